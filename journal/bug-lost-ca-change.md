@@ -4,11 +4,13 @@
 
 **Cause.** The commands judged a plan by the cluster file's newest CAs, and brokers judge it by those of its last block. `cert renew` had overwritten the only certificates that count there.
 
-**Fix.** `cert renew` keeps a certificate of the former CA as `NAME.crt.former`. It is for the same key, so the recovery can finish with it, though the CA's key is gone. `recover plan` and `apply` refuse a plan that leaves fewer than 2f+1 members with keys that count, and name them and the way back. A signature under a CA that the plan gives up is refused and not counted.
+**Fix.** `cert renew` keeps a certificate of the former CA as `NAME.crt.former-ID`, where the ID is the start of that CA's key. It is for the same key, so the recovery can finish with it, though the CA's key is gone. `recover plan` and `apply` refuse a plan that leaves fewer than 2f+1 heard members whose present CAs and keys count, and name the others, their files and the way back. A signature under a CA that the plan gives up is refused and not counted.
 
-**Tests.** The script `recover-lost-ca` goes through the refusal, the recovery and the change made again. `TestASignatureUnderACAThatThePlanGivesUpIsRefused` has the case of one member.
+**Attempts that failed.** The first fix kept one `NAME.crt.former`, so a second change of CA overwrote the certificates of the backups. It also let a member count while its old CA was not retired. But its broker may have a renewed certificate by then, so with two such members the plan was taken, and the cluster split two against two. Asking each broker for its certificate would not be enough, since it takes up a renewed file at any moment, and so do its stores.
 
-**Cost.** Members put files back by hand. A hostile broker can hide the cause, by showing the lost proofs as its own.
+**Tests.** The script `recover-lost-ca` goes through the refusal, the recovery and the change made again, with a member that changed twice. `TestAPlanIsRefusedIfLostChangesOfCALeaveNoQuorum` has unfinished changes and unheard brokers. `TestASignatureUnderACAThatThePlanGivesUpIsRefused` has the case of one member.
+
+**Cost.** Members put files back by hand. A plan is refused even if those members have renewed nothing yet, and then only the cluster files need cutting. A hostile broker can hide the cause, by showing the lost proofs as its own.
 
 **What is left.** If more than f members have neither the old certificates nor the old CA's key, the plan is refused and only `recover export` remains. The script `recover-lost-ca-no-former` is marked for that. Letting brokers take the plan under the newer CAs would not do. Execution would still refuse those members' requests, so their brokers could not rejoin, and 2f+1 admins could never approve the changes again. The lost approvals cannot be replayed either, since requests expire and name their history. A recovery's first block would have to enact the proofs in the cluster file. That changes what a block holds, so it cannot help under released rules, and it was not built.
 

@@ -59,6 +59,11 @@ func (r Rules) mostRevoked() int {
 // Issuer returns the key of a member's CA.
 func (c *Cluster) Issuer(m wire.MemberID) PublicKey { return c.members[m].issuers[0] }
 
+// HasIssuer reports whether a member's certificates from a CA count.
+func (c *Cluster) HasIssuer(m wire.MemberID, ca PublicKey) bool {
+	return slices.Contains(c.members[m].issuers, ca)
+}
+
 // SharesIssuer reports whether some certificates of a member count in both configurations.
 func (c *Cluster) SharesIssuer(other *Cluster, m wire.MemberID) bool {
 	return c.members[m].sharesIssuer(other.members[m])

@@ -28,42 +28,58 @@ func (p *Plan) keptKeys() *identity.Cluster {
 	return kept
 }
 
-// CheckKeys refuses a plan that goes back to keys which more than f members have since replaced.
+// CheckKeys refuses a plan that goes back to keys under which too few of the brokers that were heard are sure to count.
 func (p *Plan) CheckKeys() error {
 	kept := p.keptKeys()
 	if kept == nil {
 		return nil
 	}
-	var strangers []wire.MemberID
+	var strangers, absent []wire.MemberID
 	for id := range wire.MemberID(kept.Size()) {
-		if !kept.SharesIssuer(p.Cluster, id) || !bytes.Equal(kept.Member(id).GetBrokerKey(), p.Cluster.Member(id).GetBrokerKey()) {
+		switch {
+		// That the former CA is kept is not enough: a broker or store may take up a renewed certificate at any moment.
+		case !kept.HasIssuer(id, p.Cluster.Issuer(id)) || !bytes.Equal(kept.Member(id).GetBrokerKey(), p.Cluster.Member(id).GetBrokerKey()):
 			strangers = append(strangers, id)
+		case p.Accounts[id] == nil:
+			absent = append(absent, id)
 		}
 	}
-	if kept.Size()-len(strangers) >= kept.Quorum() {
+	left := kept.Size() - len(strangers)
+	if left-len(absent) >= kept.Quorum() {
 		return nil
 	}
+	remedy := p.wayBack(kept, strangers...)
+	if left >= kept.Quorum() {
+		remedy = fmt.Sprintf("start the brokers of %s, or %s", strings.Join(p.Names(absent), ", "), remedy)
+	}
 	return fmt.Errorf("no broker that was heard has the changes that gave %s their present CAs or keys, and too few members are left to go on: %s",
-		strings.Join(p.Names(strangers), ", "), p.wayBack(kept))
+		strings.Join(p.Names(strangers), ", "), remedy)
 }
 
 // checkIssuer refuses a signature that brokers would not count.
 func (p *Plan) checkIssuer(s *wire.RecoverySignature) error {
-	if kept := p.keptKeys(); kept != nil {
-		if _, err := kept.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate()); err != nil {
-			return fmt.Errorf("%w, so brokers would not count it: have other members sign, or %s", ErrLostCA, p.wayBack(kept))
+	if kept, id := p.keptKeys(), wire.MemberID(s.GetMember()); kept != nil && kept.Member(id) != nil {
+		if _, err := kept.Authenticate(id, s.GetCertificate()); err != nil {
+			return fmt.Errorf("%w, so brokers would not count it: have other members sign, or %s", ErrLostCA, p.wayBack(kept, id))
 		}
 	}
 	return nil
 }
 
-func (p *Plan) wayBack(kept *identity.Cluster) string {
+// FormerSuffix ends the name under which a certificate of a CA is kept once another CA has renewed it.
+func FormerSuffix(ca identity.PublicKey) string { return fmt.Sprintf(".former-%x", ca[:4]) }
+
+func (p *Plan) wayBack(kept *identity.Cluster, members ...wire.MemberID) string {
 	changes := 0
 	for _, answer := range p.source.GetAnswers() {
 		if i := slices.IndexFunc(answer.GetChanges(), func(c *wire.MembersChange) bool { return c.GetVersion() == kept.Version() }); i >= 0 {
 			changes = i + 1
 		}
 	}
-	return fmt.Sprintf("put back the certificates and keys of version %d, and keep only the first %d [[change]] entries of the cluster file "+
-		"(see \"If changes of keys were lost\" in docs/recovery.md)", kept.Version(), changes)
+	var files []string
+	for _, id := range members {
+		files = append(files, fmt.Sprintf("%s as *.crt%s", kept.Member(id).GetName(), FormerSuffix(kept.Issuer(id))))
+	}
+	return fmt.Sprintf("put back the certificates and keys of version %d (cert renew kept those of %s), and keep only the first %d [[change]] entries of the cluster file "+
+		"(see \"If changes of keys were lost\" in docs/recovery.md)", kept.Version(), strings.Join(files, ", "), changes)
 }

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,35 +15,72 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
-// Member 3 has two CAs in the cluster file, and its admin has a certificate of the new one.
-func TestASignatureUnderACAThatThePlanGivesUpIsRefused(t *testing.T) {
-	keys, fresh := identitytest.New(4, 1), identitytest.New(4, 2)
+// changeCAs returns the configuration in which some members have begun to change to the CAs of fresh, and its proof.
+func changeCAs(t *testing.T, keys, fresh *identitytest.Keys, members ...wire.MemberID) (*identity.Cluster, []*wire.MembersChange, time.Time) {
 	chain := controltest.New(keys)
-	chain.Decide(nil, chain.Change(func(c *wire.Cluster) {
-		c.Members[3].Ca, c.Members[3].FormerCa = fresh.Authority(3).Certificate, c.Members[3].Ca
-	})...)
-	changes := chain.Decide(nil).MembersChanges
+	var changes []*wire.MembersChange
+	for _, id := range members {
+		chain.Decide(nil, chain.Change(func(c *wire.Cluster) {
+			c.Members[id].Ca, c.Members[id].FormerCa = fresh.Authority(id).Certificate, c.Members[id].Ca
+		})...)
+		changes = append(changes, chain.Decide(nil).MembersChanges...)
+	}
 	exported, err := control.Follow(keys.Cluster, changes...)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return exported, changes, time.Unix(0, chain.State.Time())
+}
+
+// planKeeping makes a plan from the accounts of the first brokers, of which one has some changes.
+func planKeeping(t *testing.T, keys *identitytest.Keys, exported *identity.Cluster, heard wire.MemberID, changes []*wire.MembersChange) *recovery.Plan {
+	var answers []*wire.RecoveryAnswer
+	for id := range heard {
+		account := &wire.RecoveryAccount{Challenge: slices.Concat(nonce(0), nonce(1), nonce(2), nonce(3)), Nonce: nonce(byte(id))}
+		answers = append(answers, &wire.RecoveryAnswer{Account: keys.Notary(id).Sign(recovery.DomainAccount, account)})
+	}
+	answers[1].Changes = changes
+	p, err := recovery.NewPlan(exported, answers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+// Member 3 has two CAs in the cluster file, and its admin has a certificate of the new one.
+func TestASignatureUnderACAThatThePlanGivesUpIsRefused(t *testing.T) {
+	keys, fresh := identitytest.New(4, 1), identitytest.New(4, 2)
+	exported, changes, now := changeCAs(t, keys, fresh, 3)
 	for want, oneBrokerHas := range map[error][]*wire.MembersChange{nil: changes, recovery.ErrLostCA: nil} {
-		var answers []*wire.RecoveryAnswer
-		for id := range wire.MemberID(4) {
-			account := &wire.RecoveryAccount{Challenge: slices.Concat(nonce(0), nonce(1), nonce(2), nonce(3)), Nonce: nonce(byte(id))}
-			answers = append(answers, &wire.RecoveryAnswer{Account: keys.Notary(id).Sign(recovery.DomainAccount, account)})
-		}
-		answers[1].Changes = oneBrokerHas
-		p, err := recovery.NewPlan(exported, answers)
-		if err != nil {
-			t.Fatal(err)
-		}
-		now := time.Unix(0, chain.State.Time())
+		p := planKeeping(t, keys, exported, 4, oneBrokerHas)
 		if err := errors.Join(p.CheckKeys(), p.Sign(keys.Credential(3, identity.Admin), now)); err != nil {
 			t.Errorf("the plan, or a certificate of the old CA, is refused: %v", err)
 		}
 		if err := p.Sign(fresh.Credential(3, identity.Admin), now); !errors.Is(err, want) {
 			t.Errorf("signing under the new CA gave %v, want %v", err, want)
+		}
+	}
+}
+
+// No old CA is retired yet, but the brokers may have certificates of the new ones.
+func TestAPlanIsRefusedIfLostChangesOfCALeaveNoQuorum(t *testing.T) {
+	keys, fresh := identitytest.New(4, 1), identitytest.New(4, 2)
+	for name, c := range map[string]struct {
+		changed []wire.MemberID
+		kept    int
+		heard   wire.MemberID
+		refusal string
+	}{
+		"two are lost":                           {[]wire.MemberID{2, 3}, 0, 4, "first 0 [[change]]"},
+		"one of two is lost":                     {[]wire.MemberID{2, 3}, 1, 4, ""},
+		"two of three are lost":                  {[]wire.MemberID{1, 2, 3}, 1, 4, "first 1 [[change]]"},
+		"one is lost, and its broker is unheard": {[]wire.MemberID{3}, 0, 3, ""},
+		"one is lost, and another is unheard":    {[]wire.MemberID{2}, 0, 3, "start the brokers of " + keys.Cluster.Member(3).GetName()},
+	} {
+		exported, changes, _ := changeCAs(t, keys, fresh, c.changed...)
+		err := planKeeping(t, keys, exported, c.heard, changes[:c.kept]).CheckKeys()
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: got %v, want %q", name, err, c.refusal)
 		}
 	}
 }

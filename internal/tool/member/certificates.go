@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
 // DefaultValidity is how long a certificate lasts unless its issuer says otherwise.
@@ -90,7 +91,7 @@ func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, erro
 }
 
 // keepFormer copies a certificate that one of another CA is about to replace. A recovery
-// may go back to its CA after that one's key is destroyed.
+// may go back to any earlier CA after that one's key is destroyed, so each has copies of its own.
 func (f *Folder) keepFormer(path string, peer identity.Peer) error {
 	if ca, err := identity.KeyOfCA(f.authority.Certificate); err != nil || ca == peer.Issuer {
 		return err
@@ -99,7 +100,7 @@ func (f *Folder) keepFormer(path string, peer identity.Peer) error {
 	if err != nil {
 		return err
 	}
-	return config.Replace(path+".former", text, config.Public)
+	return config.Replace(path+recovery.FormerSuffix(peer.Issuer), text, config.Public)
 }
 
 // Certificates reads those in the folder, in order of file name.
