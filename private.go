@@ -128,15 +128,48 @@ func (c *Client) open(ctx context.Context, e fetch.Event, offset uint64) (lane.E
 		return plain, key, err
 	}
 	// The event may name a version whose number a lost one had.
-	for _, err := c.conn.Describe(ctx); err != nil; _, err = c.conn.Describe(ctx) {
-		if err := c.conn.Usable(ctx); err != nil {
-			return nil, key, err
-		}
-		time.Sleep(keysPoll)
+	plain, key, err = c.reader.OpenAsked(c.conn.Cluster(), e.Event, e.Origin, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
+		return c.keptReadership(ctx, eventAt(e, offset), keptVersion{recovery, topic, version})
+	})
+	if !errors.Is(err, errFollowed) {
+		return plain, key, err
 	}
 	c.reader.Forget()
 	c.readsAfter.Store(recovery)
 	return c.openAsKnown(ctx, e, offset)
+}
+
+// keptVersion is a version of a topic's readers in the history of one recovery.
+type keptVersion struct {
+	recovery uint64
+	topic    wire.TopicID
+	version  uint64
+}
+
+var errFollowed = errors.New("the client's configuration has followed the recovery")
+
+// keptReadership returns errFollowed after an ordered read or, without a quorum, the word of f+1 brokers that are past the recovery.
+func (c *Client) keptReadership(ctx context.Context, event *wire.EventQuery, v keptVersion) (*wire.Readership, error) {
+	if readers, ok := c.keptReaders.Load(v); ok {
+		return readers.(*wire.Readership), nil
+	}
+	readers, err := c.awaitReadership(ctx, event, v.version, func(ctx context.Context) (*wire.Readership, error) {
+		_, err := c.conn.Describe(ctx)
+		return nil, err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case readers == nil:
+		return nil, errFollowed
+	case v.version <= readers.GetLatestVersion():
+		c.keptReaders.Store(v, readers)
+	}
+	return readers, nil
+}
+
+func eventAt(e fetch.Event, offset uint64) *wire.EventQuery {
+	return &wire.EventQuery{Topic: uint32(e.Event.Lane().Topic), Lane: e.Event.Lane().Number, Offset: offset}
 }
 
 func (c *Client) openAsKnown(ctx context.Context, e fetch.Event, offset uint64) (lane.Event, private.EventKey, error) {
@@ -153,7 +186,9 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event, offset uint64) 
 	}
 	return c.reader.OpenArrived(c.conn.Cluster(), e.Event, e.Origin, e.Arrived, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
 		last.wait(e.Origin.Time)
-		readers, err := c.readership(ctx, &wire.EventQuery{Topic: uint32(topic), Lane: e.Event.Lane().Number, Offset: offset}, version)
+		readers, err := c.awaitReadership(ctx, eventAt(e, offset), version, func(ctx context.Context) (*wire.Readership, error) {
+			return c.askReadership(ctx, topic, version)
+		})
 		if err == nil && version > readers.GetLatestVersion() {
 			last.heard, last.blockTime = time.Now(), cmp.Or(readers.GetTime(), time.Now().UnixNano()) // earlier rules tell no time
 		}
@@ -161,11 +196,8 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event, offset uint64) 
 	})
 }
 
-// readership finds that of the version which an event names. It waits for as long as f+1 brokers are out of reach.
-func (c *Client) readership(ctx context.Context, event *wire.EventQuery, version uint64) (*wire.Readership, error) {
-	ordered := func(ctx context.Context) (*wire.Readership, error) {
-		return c.askReadership(ctx, wire.TopicID(event.Topic), version)
-	}
+// awaitReadership finds that of the version which an event names. It waits for as long as f+1 brokers are out of reach.
+func (c *Client) awaitReadership(ctx context.Context, event *wire.EventQuery, version uint64, ordered func(context.Context) (*wire.Readership, error)) (*wire.Readership, error) {
 	unordered := func(ctx context.Context) (*wire.Readership, error) {
 		return c.conn.ExecutedReadership(ctx, event, version)
 	}
