@@ -18,7 +18,7 @@ An idle cluster ran out of that small ballast in three minutes, since under the 
 
 ## Tests
 
-`TestARestartOnAFullDiskKeepsTheReserve` and `TestTheReserveIsHeldBeforeTheDiskFillsAllAtOnce`, each for a broker and a store, and `TestAnIdleClusterGoesOnAfterItsDisksFillAllAtOnce`. `TestRetentionBoundsTheDiskAndNeverJumps` now leaves the ballast out of its sum, and its limit is lower by the 2 MiB that the ballast then had. `TestSpaceComesBackOnceABurstExpires` lets the ballast grow before its first measure.
+`TestARestartOnAFullDiskKeepsTheReserve` and `TestTheReserveIsHeldBeforeTheDiskFillsAllAtOnce`, each for a broker and a store, and `TestAnIdleClusterGoesOnAfterItsDisksFillAllAtOnce`. `TestRetentionBoundsTheDiskAndNeverJumps` now leaves the ballast out of its sum, and its limit is lower by the 2 MiB that the ballast then had. `TestSpaceComesBackOnceABurstExpires` leaves it out too. Letting the ballast grow before the first measure hid a leak of 47 MiB in the vote log, for which the ballast made room. The limit is halved, since the earlier ballast grew with such a leak and so counted it twice.
 
 ## Cost
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 const (
@@ -175,8 +176,25 @@ func TestADamagedExtractIsFetchedAgainAndGoesAtItsTopicsAge(t *testing.T) {
 
 func TestSpaceComesBackOnceABurstExpires(t *testing.T) {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(10 * time.Second), RetentionBytes: 1 << 30})
-	taken := func() int64 { return l.status(0).DiskTotal - l.status(0).DiskFree }
-	l.RunFor(2 * time.Minute) // until the ballast has its size
+	// The ballast grows with time, and shrinks by what the vote log takes, so it would hide a leak.
+	taken := func() (bytes int64) {
+		folder := l.Nodes[0].Machine.Disk.Mount()
+		free, total, spaceErr := folder.Space()
+		names, err := folder.List()
+		for _, name := range names {
+			if strings.HasPrefix(name, "ballast") {
+				err = errors.Join(err, disk.With(folder, name, disk.Direct, func(f disk.File) error {
+					size, err := f.Size()
+					bytes -= size
+					return err
+				}))
+			}
+		}
+		if err := errors.Join(spaceErr, err); err != nil {
+			t.Fatal(err)
+		}
+		return bytes + total - free
+	}
 	before := taken()
 	l.appendMany(60, 1_000_000)
 	peak := taken()
@@ -184,7 +202,7 @@ func TestSpaceComesBackOnceABurstExpires(t *testing.T) {
 		l.appendMany(1, 100)
 		l.RunFor(2 * time.Second)
 	}
-	if left := taken() - before; left > 16<<20 {
+	if left := taken() - before; left > 8<<20 {
 		t.Errorf("a burst took %d MiB, and %d stay a minute later", (peak-before)>>20, left>>20)
 	}
 }
