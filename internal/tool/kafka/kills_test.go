@@ -141,7 +141,7 @@ func throughKills(t *testing.T, want promise, send sender) {
 		mu.Lock()
 		settled = lastAcknowledged
 		mu.Unlock()
-		eventually(t, "every account has had payments acknowledged since the last refusal", func() bool {
+		ended := func() bool {
 			mu.Lock()
 			defer mu.Unlock()
 			settled = max(settled, lastFailed)
@@ -151,7 +151,15 @@ func throughKills(t *testing.T, want promise, send sender) {
 				}
 			}
 			return true
-		})
+		}
+		// The bound is in payments, since a client's backlog may take any time.
+		for limit := count() + 100_000; !ended(); {
+			before := count()
+			if before > limit {
+				t.Fatal("some account has had no payment acknowledged since the last refusal")
+			}
+			eventually(t, "more are acknowledged", func() bool { return count() > before })
+		}
 	}
 	close(stop)
 	running.Wait()
