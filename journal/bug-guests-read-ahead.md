@@ -20,7 +20,7 @@
 
 **Cause.** A guest followed a pace of at most 250 ms, so it sealed more small batches than its allowance let leave, and sealed batches cannot be merged. The read-ahead had let that backlog through in bursts.
 
-**Fix.** A guest follows the whole pace while the relay owes it a result. That gives a hostile relay nothing, since it could withhold the result anyway, and is left for that. On real processes the worst wait was then 3.3 s. It needs no vote, but producers must be upgraded.
+**Fix.** A guest follows the whole pace while the relay owes it a result. That gives a hostile relay nothing, since it could withhold the result anyway, and is left for that. On real processes the worst wait was then 3.3 s. It needs no vote, but producers must be upgraded. At first that pace had no bound, and a liar overflowed a timer in simulator seed 130. It is now at most five minutes (`TestNoPaceThatAnotherMembersRelayAsksForStopsAGuest`).
 
 **Test.** `TestProducersWhoseOwnBrokerIsDeadKeepUpOnASmallBudget`.
 

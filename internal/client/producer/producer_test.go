@@ -164,6 +164,15 @@ func TestNoPaceThatARelayAsksForStopsAProducer(t *testing.T) {
 	}
 }
 
+func TestNoPaceThatAnotherMembersRelayAsksForStopsAGuest(t *testing.T) {
+	c := start(t)
+	c.Relay(2)
+	c.Nodes[1].Kill()
+	s := open(t, c, 1, "", func(m *wire.ToProducer) { m.Pace = math.MaxInt64 })
+	load(c, time.Second, s)
+	s.expectAllOnceInOrder()
+}
+
 func TestBrokersThatARelayCannotReachPullItsBundles(t *testing.T) {
 	c := start(t)
 	relay := c.Relay(1)

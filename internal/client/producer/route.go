@@ -90,7 +90,7 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		return nil, err
 	}
 	return func() {
-		r.asked = max(time.Duration(m.Pace), 0)
+		r.asked = min(max(time.Duration(m.Pace), 0), lastPatience) // one that owes a result is left by then
 		if r.p.pace = min(r.asked, credit.SlowestPace); r.guest() {
 			r.p.pace = min(r.p.pace, maxPace)
 		}
