@@ -37,3 +37,5 @@ A client that fetches for 6 s and gets no heartbeat through is still served with
 Nor can the gateway keep an epoch from a program with the owner's client id and host that asks first, for just the owner's lanes, from the committed offset. Those are the owner's own bytes. To tell them apart, the owner's fetch would have to repeat something that only the owner was told. Answers to a member carry only its lanes, its offsets and their leader epochs. Any program may ask for the first two, and kafka-go and KafkaJS do not repeat the third. `TestProgramWithTheOwnersClientIDThatFetchesFirstGetsNoEpoch` stays marked.
 
 The Java example could not be compiled, for want of Kafka's jar. `javac` finds no error of syntax in it.
+
+**Found by** the models that reviewed the third release.

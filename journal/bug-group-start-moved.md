@@ -45,3 +45,5 @@ The cost is one more ordered read as a worker starts, unless it knows that the f
 A worker of an earlier release joins without looking. The third rules must accept that join, and any broker of that release or any liar can have it ordered, so this build's brokers cannot keep it out. The group then counts as begun, since stopping it would also stop every group that an earlier release started at a lane's end on purpose. `TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved` is marked as a known bug.
 
 Two narrow cases pass for the same reason, that nothing shows them. A group that follows another of its name counts as begun once retention has removed the start of its ledger. And a group can be deleted and made again between a worker's look and its first join.
+
+**Found by** the models that reviewed the third release.

@@ -25,3 +25,5 @@ A client with nowhere to write, and one from `DialWith`, which touches no file, 
 **What is left.** Certificates that an earlier release or another tool first issued must be revoked by file to end the whole key.
 
 **A second try** found [three faults around the kept copy](bug-kept-keys.md). It also made a retired CA count as a change that clients keep and `verify` names, which no test covers.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ The seal after a synced frame was not itself synced. If a power loss took it, an
 ## Cost
 
 Each vote waits for two syncs in turn, one of them on the state folder's disk. The time was not measured. Simulated brokers have no state folder, so their timings leave the second out.
+
+**Found by** the models that reviewed the third release.

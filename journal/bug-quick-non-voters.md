@@ -31,3 +31,5 @@
 **Test.** `TestALeaderInheritsNoSlownessFromAnOutage`.
 
 **Cost.** Beside a slow honest broker, each liar can make patience grow afresh once a minute. If one broker's outages end less than a minute apart, the second is forgotten only when that minute is over.
+
+**Found by** the models that reviewed the third release.

@@ -24,6 +24,6 @@ A writer knows only the configuration, and all of a member's holders have the sa
 
 Fixes do exist, and none was built. Identity-based encryption would give a key for each topic's name from one public key, at the price of a new kind of key, card and envelope. It would not help with revocation. Or a member could keep its key in a server that opens envelopes for certificates that it has checked. That would close both halves, but the member could then read only while that server is up, and the key would be online.
 
-**Found by** the models that reviewed the third release.
-
 Two smaller changes were weighed on paper, and lost. `cert issue` could withhold the key where every topic that a limit names is open to all. But it knows only the founding topics, as they were then, and a holder of any private topic would still open all the others. A revocation could withdraw the member's reading key from the configuration. But writers then wait, so one member could stop every private topic that it reads, with no vote. If they left that member out instead, it could never open those events.
+
+**Found by** the models that reviewed the third release.
