@@ -14,13 +14,13 @@ import (
 // A cursor is big-endian:
 //
 //	u8 version, u64 producer id, u16 producer epoch, u64 hash of the topic's name, u16 stripe
-//	u64 session, five times; i64 newest timestamp; u64 and i64 of the horizon
+//	five u64 words of [sessionIDs]; i64 newest timestamp; u64 and i64 of the horizon
 //	u24 next sequence, for each lane of the stripe
 //
 // Version 1 lacks the second line, and its sequences are u32. Released gateways take any other
 // version for no cursor, and would store a retry again.
 //
-// Once a sequence has wrapped, the fifth session gives way to wrappedMark and a bit for each lane
+// Once a sequence has wrapped, the fifth word gives way to wrappedMark and a bit for each lane
 // whose sequence has. Released gateways take that for a session with no events, and drop it.
 const (
 	cursorVersion = 2
@@ -50,10 +50,6 @@ func (o owner) sameButForEpoch(other owner) bool {
 	return o == other
 }
 
-// sessionIDs are the last sessions that stored an owner's events, newest first. The log
-// says which session each event is of, so they lead to a retry's offset.
-type sessionIDs [5]uint64
-
 // cursor is all that is kept of an owner.
 type cursor struct {
 	owner    owner
@@ -80,12 +76,14 @@ func parseCursor(b []byte, last uint64) (c cursor) {
 			c.next[i] = r.Uint32() & sequenceMask
 		}
 	case cursorVersion:
-		for i := range c.sessions {
-			c.sessions[i] = uint64(r.Int64())
+		var words [sessionWords]uint64
+		for i := range words {
+			words[i] = uint64(r.Int64())
 		}
-		if fifth := &c.sessions[len(c.sessions)-1]; *fifth&wrappedMark != 0 {
+		if fifth := &words[sessionWords-1]; *fifth&wrappedMark != 0 && !isPacked(*fifth) {
 			c.wrapped, *fifth = *fifth&^wrappedMark, 0
 		}
+		c.sessions = unpackSessions(words[:])
 		c.newest, c.forgotten = r.Int64(), horizon{uint64(r.Int64()), r.Int64()}
 		for i := range c.next {
 			c.next[i] = uint32(uint8(r.Int8()))<<16 | uint32(r.Uint16())
@@ -105,12 +103,10 @@ func (c *cursor) appendTo(b []byte) []byte {
 	be := binary.BigEndian
 	b = be.AppendUint16(be.AppendUint64(append(b, cursorVersion), uint64(c.owner.producer)), uint16(c.owner.epoch))
 	b = be.AppendUint16(be.AppendUint64(b, c.owner.topic), c.owner.stripe)
-	sessions := c.sessions
-	if c.wrapped != 0 {
-		sessions[len(sessions)-1] = wrappedMark | c.wrapped
-	}
-	for _, id := range sessions {
-		b = be.AppendUint64(b, id)
+	words := [sessionWords]uint64{sessionWords - 1: wrappedMark | c.wrapped}
+	c.sessions.pack(words[:c.roomForSessions()])
+	for _, word := range words {
+		b = be.AppendUint64(b, word)
 	}
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, uint64(c.newest)), c.forgotten.producers), uint64(c.forgotten.newest))
 	for _, next := range c.next {
@@ -130,13 +126,30 @@ func (c *cursor) sign(session uint64) {
 	if c.sessions[0] != session {
 		copy(c.sessions[1:], c.sessions[:])
 		c.sessions[0] = session
+		c.dropUnstoredSessions()
 	}
+}
+
+// roomForSessions is in words.
+func (c *cursor) roomForSessions() int {
+	if c.wrapped != 0 {
+		return sessionWords - 1
+	}
+	return sessionWords
+}
+
+// dropUnstoredSessions keeps c equal to what the cluster will have.
+func (c *cursor) dropUnstoredSessions() {
+	words := make([]uint64, c.roomForSessions())
+	c.sessions.pack(words)
+	c.sessions = unpackSessions(words)
 }
 
 func (c *cursor) advance(lane, events int) {
 	next := &c.next[lane%stripeLanes]
 	if *next += uint32(events); *next > sequenceMask {
 		c.wrapped |= 1 << (lane % stripeLanes)
+		c.dropUnstoredSessions()
 	}
 	*next &= sequenceMask
 }
@@ -154,10 +167,10 @@ func (c *cursor) saw(lane int) bool { return c.count(lane) != 0 }
 
 // unlistedBelow returns a session below which the owner may have had some that the cursor no longer lists, or 0.
 func (c *cursor) unlistedBelow() uint64 {
-	if c.wrapped != 0 {
-		return c.sessions[len(c.sessions)-2]
+	if n := c.sessions.count(); n >= c.roomForSessions() {
+		return c.sessions[n-1]
 	}
-	return c.sessions[len(c.sessions)-1]
+	return 0
 }
 
 // stored returns how many records from a sequence on were sent before. It is not ok if

@@ -16,9 +16,11 @@ const maxSearched = 1 << 20
 
 var (
 	// errNoOffsets is never an answer.
-	errNoOffsets = errors.New("the records are stored, but not side by side")
-	errUnchecked = fmt.Errorf("other records may be stored under these sequences, and the gateway cannot read "+
-		"them to compare; give its profile the role reader, and look in the topic: %w", kerr.UnknownServerError)
+	errNoOffsets  = errors.New("the records are stored, but not side by side")
+	errUnchecked  = fmt.Errorf("other records may be stored under these sequences; look in the topic: %w", kerr.UnknownServerError)
+	errUnreadable = fmt.Errorf("the gateway cannot read the stored records to compare them, for which its profile needs the role reader: %w", errUnchecked)
+	errOutOfReach = fmt.Errorf("the gateway cannot find the stored records to compare them, since they are trimmed, "+
+		"over a million events back, or from before the producer's last few sessions: %w", errUnchecked)
 )
 
 // search looks in the log for records that were stored before. An owner's events in a
@@ -89,16 +91,15 @@ func (s *search) interrupted() bool {
 }
 
 func (s *search) finish(err error) {
-	if isUnreadable(err) {
-		s.giveUp()
-		return
+	switch {
+	case errors.Is(err, tallylog.ErrTrimmed):
+		err = errOutOfReach
+	case isUnreadable(err):
+		err = errUnreadable
 	}
 	s.err, s.round, s.later = err, nil, nil
 	close(s.done)
 }
-
-// giveUp refuses the batch. Its sequences are stored, but nothing shows that its records are.
-func (s *search) giveUp() { s.finish(errUnchecked) }
 
 // begin sets where the reading starts.
 func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
@@ -125,11 +126,11 @@ func (s *search) step(kept tallylog.LaneRange) {
 	s.later, s.round = append(s.round, s.later...), nil
 	switch {
 	case slices.ContainsFunc(s.later, func(e sighted) bool { return e.closed }):
-		s.giveUp()
+		s.finish(errUnreadable)
 	case len(s.later) >= s.behind:
 		s.finish(s.judge(s.later[len(s.later)-s.behind:][:s.count]))
 	case s.from <= kept.Start || s.searched >= maxSearched:
-		s.giveUp()
+		s.finish(errOutOfReach)
 	default:
 		length := min(max(fewest, uint64(s.behind), 3*s.searched), s.from-kept.Start)
 		s.from, s.to, s.searched = s.from-length, s.from, s.searched+length
