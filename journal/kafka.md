@@ -42,7 +42,7 @@ These ways to the true offset had been turned down, and still are:
 - Keeping five offsets for each lane of each name would put Kafka's bookkeeping into every broker's execution and checkpoints.
 
 What I had missed is that every event carries its producer's session id, under the brokers' signatures. One session serves one Kafka producer, so the record with sequence
-s is the (next - s)th of that producer's events from the lane's end. The cursor now lists its last five sessions; sequences shrank to 24 bits to make room, since a retry is
+s is the (next - s)th of that producer's events from the lane's end. The cursor now lists [its last sessions](bug-unlisted-sessions.md); sequences shrank to 24 bits to make room, since a retry is
 never more than five batches behind. The bytes are compared too, but only as a check that a client has not given a used sequence to other records.
 All searches of a topic share their reads, because after a crash every lane may have some. No offset was wrong in the same tests afterwards.
 
