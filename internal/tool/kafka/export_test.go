@@ -4,3 +4,10 @@ package kafka
 func (g *Gateway) HasDated(topic string) bool {
 	return g.catalog.last(topic).given.reached().by.height.Load() != 0
 }
+
+// Connections counts those whose end the gateway has yet to see.
+func (g *Gateway) Connections() int {
+	g.acknowledged.mu.Lock()
+	defer g.acknowledged.mu.Unlock()
+	return len(g.acknowledged.open)
+}

@@ -8,36 +8,71 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
+// settle sends a record as a producer that is not idempotent, until the answer is one that no client retries.
+func (w *wire) settle(value string) (answer kmsg.ProduceResponseTopicPartition) {
+	eventually(w, "there is an answer that no client retries", func() bool {
+		answer = w.produce(-1, 0, -1, value)
+		return !kerr.IsRetriable(kerr.ErrorForCode(answer.ErrorCode))
+	})
+	return answer
+}
+
 func TestOnlyThePlainProducersThatLostRecordsAreToldOfARecovery(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	send := func(w *wire, value string) (answer kmsg.ProduceResponseTopicPartition) {
-		eventually(t, "there is an answer that no client retries", func() bool {
-			answer = w.produce(-1, 0, -1, value)
-			return !kerr.IsRetriable(kerr.ErrorForCode(answer.ErrorCode))
-		})
-		return answer
-	}
 	// These have the client id that a library gives by default.
 	kept, bereft, another := r.dial("default"), r.dial("default"), r.dial("default")
-	wantOffset(t, send(kept, "kept"), 0)
+	wantOffset(t, kept.settle("kept"), 0)
 	backup := recoverytest.BackUp(t, r.cluster)
 	returning := r.dial("returning")
 	for i, w := range []*wire{bereft, another, returning} {
-		wantOffset(t, send(w, "lost"), int64(1+i))
+		wantOffset(t, w.settle("lost"), int64(1+i))
 	}
 	must(0, returning.Close())(t)
 
 	backup.Recover()
-	wantOffset(t, send(r.dial("default"), "new"), 1)
-	wantOffset(t, send(kept, "kept"), 2)
+	wantOffset(t, r.dial("default").settle("new"), 1)
+	wantOffset(t, kept.settle("kept"), 2)
 	for i, w := range []*wire{bereft, another, r.dial("returning")} {
-		wantCode(t, send(w, "untold").ErrorCode, kerr.TopicAuthorizationFailed)
-		wantOffset(t, send(w, "told"), int64(3+i))
+		wantCode(t, w.settle("untold").ErrorCode, kerr.TopicAuthorizationFailed)
+		wantOffset(t, w.settle("told"), int64(3+i))
+	}
+}
+
+func TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	bereft := r.dial("default")
+	wantOffset(t, bereft.settle("lost"), 0)
+	must(0, bereft.Close())(t)
+	eventually(t, "the gateway has seen the connection close", func() bool { return r.gateway.Connections() == 0 })
+
+	backup.Recover()
+	other := r.dial("default").settle("new")
+	if r.dial("default").settle("untold").ErrorCode != kerr.TopicAuthorizationFailed.Code {
+		t.Errorf("the producer whose record was given up is not told, and one that lost nothing got %v", kerr.ErrorForCode(other.ErrorCode))
+	}
+}
+
+func TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	wantOffset(t, r.dial("bereft").settle("lost"), 0)
+
+	r.stop()
+	backup.Recover()
+	r.start()
+	if r.dial("bereft").settle("untold").ErrorCode != kerr.TopicAuthorizationFailed.Code {
+		t.Error("the producer whose record was given up is not told")
 	}
 }
 
