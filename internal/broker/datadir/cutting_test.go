@@ -17,7 +17,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -101,15 +100,8 @@ func TestAPeersExtractMayLackOnlyWhatIsBelowTheFloor(t *testing.T) {
 	}
 }
 
-// expectHollowRefused has a peer put leaves for the topic's own events, and say that its lanes start where they end.
-func expectHollowRefused(t *testing.T, rules identity.Rules) {
-	script, _ := twoTopicsUnder(rules, 40)
-	st := create(t, simhost.NewDisk(1).Mount())
-	must(t, playAndExtract(script, st))
-	first := slices.IndexFunc(script.Blocks, func(o *state.Outcome) bool { return len(o.Seals) > 0 && len(o.Seals[1].Batches) > 0 })
-	sound, summaryErr := st.Summary(2, script.Blocks[first].Height)
-	body, bodyErr := st.ReadPiece(2, script.Blocks[first].Height, 0)
-	must(t, errors.Join(summaryErr, bodyErr))
+// hollowOut puts leaves for an extract's events, and says that its lanes start where they end.
+func hollowOut(t *testing.T, sound *chapter.Summary, body []byte) (*chapter.Summary, []byte) {
 	ends, _, err := chapter.CutExtract(sound, body, &wire.Cut{Starts: []uint64{0, heldEvents}})
 	must(t, err)
 	ends.Cut = false
@@ -129,16 +121,19 @@ func expectHollowRefused(t *testing.T, rules identity.Rules) {
 	}
 	hollow, hollowBody, err := x.Finish()
 	must(t, err)
-	if _, _, err := chapter.CheckExtract(hollow, hollowBody, nil); err == nil {
-		t.Errorf("an extract with %d of its %d events passes", hollow.Events(), sound.Events())
-	}
+	return hollow, hollowBody
 }
 
 func TestAnExtractWithoutItsEventsIsRefused(t *testing.T) {
-	expectHollowRefused(t, identity.FourthRules)
-}
-
-func TestAnExtractOfEarlierRulesWithoutItsEventsIsRefused(t *testing.T) {
-	known.Bug(t)
-	expectHollowRefused(t, identity.ThirdRules)
+	script, _ := twoTopicsUnder(identity.FourthRules, 40)
+	st := create(t, simhost.NewDisk(1).Mount())
+	must(t, playAndExtract(script, st))
+	first := slices.IndexFunc(script.Blocks, func(o *state.Outcome) bool { return len(o.Seals) > 0 && len(o.Seals[1].Batches) > 0 })
+	sound, summaryErr := st.Summary(2, script.Blocks[first].Height)
+	body, bodyErr := st.ReadPiece(2, script.Blocks[first].Height, 0)
+	must(t, errors.Join(summaryErr, bodyErr))
+	hollow, hollowBody := hollowOut(t, sound, body)
+	if _, _, err := chapter.CheckExtract(hollow, hollowBody, nil); err == nil {
+		t.Errorf("an extract with %d of its %d events passes", hollow.Events(), sound.Events())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,7 +82,7 @@ func (s *Dir) extractOldest() (bool, error) {
 		return false, err
 	}
 	if oldest.After > floor || oldest.Height > upTo {
-		return s.passAbsent(oldest), nil
+		return s.passAbsent(oldest)
 	}
 	if err = s.buildExtracts(oldest); errors.Is(err, errAwaiting) {
 		return false, err
@@ -95,15 +96,18 @@ func (s *Dir) extractOldest() (bool, error) {
 // passAbsent raises the floor to the oldest chapter here, if the extracts of the absent ones
 // below it are here. Until then, loose bundles may be the only honest copies of what those
 // held. A disk does not wait for one that a peer has supplied and that it has no room for.
-func (s *Dir) passAbsent(oldest *filed) bool {
+func (s *Dir) passAbsent(oldest *filed) (bool, error) {
 	h, whole := s.History, true
 	h.extracts.noteNewest(oldest.After, oldest.Seals, extract.Before)
 	s.extracting.writing.Lock()
 	defer s.extracting.writing.Unlock()
+	if err := h.extracts.dropHollow(h.Floor(), math.MaxInt); err != nil {
+		return false, err
+	}
 	h.extracts.visitGaps(func(topic wire.TopicID, top, _ uint64) {
 		whole = whole && top <= max(h.Floor(), s.extracting.refused[topic])
 	})
-	return whole && h.raiseFloor(oldest.After)
+	return whole && h.raiseFloor(oldest.After), nil
 }
 
 // oldestChapter returns the first sound chapter above a floor, and the height up to which
@@ -280,7 +284,9 @@ func (s *Dir) PutExtract(summary *chapter.Summary, body []byte) error {
 	_, hasChapter := s.catalog.present().at(summary.Height)
 	err := s.makeRoom(int64(len(summary.Bytes)+len(body)), hasChapter)
 	if err == nil {
-		err = asFull(s.History.extracts.catalog(summary.Topic).putChapter(summary, body))
+		x := s.History.extracts
+		x.unchecked[summary.Topic] = x.unchecked[summary.Topic].with(keyOf(summary))
+		err = asFull(x.catalog(summary.Topic).putChapter(summary, body))
 	}
 	if errors.Is(err, ErrFull) && !hasChapter {
 		s.extracting.refused[summary.Topic] = max(s.extracting.refused[summary.Topic], summary.Height)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -18,6 +19,9 @@ type extracts struct {
 	chapters *catalog
 	floors   atomic.Pointer[wire.Floors] // nil under the first rules
 	newest   atomic.Pointer[newestExtracts]
+	starts   atomic.Pointer[laneStarts] // nil until a block is added
+
+	unchecked map[wire.TopicID]keys // may be hollow; used with the lock for writing extracts
 
 	mu       sync.Mutex // never held during a disk call
 	catalogs map[wire.TopicID]*catalog
@@ -30,7 +34,7 @@ type newestExtracts struct {
 }
 
 func newExtracts(chapters *catalog, names []string) *extracts {
-	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}}
+	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}, unchecked: map[wire.TopicID]keys{}}
 	for _, name := range names {
 		if k, ok := parseExtractKey(name); ok {
 			s := x.catalog(k.topic)
@@ -39,7 +43,7 @@ func newExtracts(chapters *catalog, names []string) *extracts {
 				s.known = s.known[:n-1] // a crash has left two cuts
 			}
 			s.known = append(s.known, k)
-			s.sound = s.known
+			s.sound, x.unchecked[k.topic] = s.known, s.known
 		}
 	}
 	return x
@@ -63,7 +67,11 @@ func (x *extracts) topics() []wire.TopicID {
 
 // floor returns a topic's floor, unless there is no such topic or the first rules are in force.
 func (x *extracts) floor(topic wire.TopicID) (uint64, bool) {
-	if floors := x.floors.Load().GetTopics(); topic > 0 && int64(topic) <= int64(len(floors)) {
+	return floorIn(x.floors.Load(), topic)
+}
+
+func floorIn(all *wire.Floors, topic wire.TopicID) (uint64, bool) {
+	if floors := all.GetTopics(); topic > 0 && int64(topic) <= int64(len(floors)) {
 		return floors[topic-1], true
 	}
 	return 0, false
@@ -156,11 +164,24 @@ type ExtractGap struct {
 	Topic wire.TopicID
 	extract.Link
 	Floors *wire.Floors // which say how much of it may be absent
+	begins beginning
+}
+
+// Check builds again a peer's extract, whose summary chapter.ParseExtractSummary returned. It does not block.
+func (g ExtractGap) Check(s *chapter.Summary, body []byte) (*chapter.Summary, []byte, error) {
+	s, body, err := chapter.CheckExtract(s, body, s.CutIn(g.Floors))
+	if err == nil && g.begins.isHollow(s) {
+		return nil, nil, chapter.ErrUnsealed
+	}
+	return s, body, err
 }
 
 // ExtractGaps returns the newest extract of each run of absent ones.
 func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 	x := s.History.extracts
+	s.extracting.writing.Lock()
+	err = x.dropHollow(0, hollowStep)
+	s.extracting.writing.Unlock()
 	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
 		for below := newest.Height + 1; err == nil; {
 			var gap Gap
@@ -168,7 +189,11 @@ func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, lacksNothing, below); !found {
 				break
 			}
-			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}, x.floors.Load()}), gap.Height
+			var b beginning
+			if b, err = x.beginningOf(topic, gap.Height); IsAbsent(err) {
+				err = nil // the one below is a gap too
+			}
+			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}, x.floors.Load(), b}), gap.Height
 		}
 	})
 	return gaps, err

@@ -38,6 +38,7 @@ func (h *History) Add(o *state.Outcome) {
 	defer h.mu.Unlock()
 	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
 	h.steps = o.Steps
+	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes})
 	h.follow(o.Floor, o.Floors)
 }
 

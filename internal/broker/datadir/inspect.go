@@ -63,9 +63,11 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 		return nil, err
 	}
 	// Chapters may have gone since the checkpoint that names the floor.
-	if oldest, _, err := s.oldestChapter(s.History.Floor()); oldest != nil {
-		s.passAbsent(oldest)
-	} else if err != nil && !IsAbsent(err) {
+	oldest, _, err := s.oldestChapter(s.History.Floor())
+	if oldest != nil {
+		_, err = s.passAbsent(oldest)
+	}
+	if err != nil && !IsAbsent(err) {
 		return nil, err
 	}
 	in.Checkpoint, in.Floor = s.Latest(), s.History.Floor()

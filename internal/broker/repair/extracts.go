@@ -79,7 +79,7 @@ func (d *extractDownload) take(a answer) verdict {
 		if d.body = append(d.body, a.body...); int64(len(d.body)) < d.summary.BodySize {
 			return askAgain
 		}
-		if d.summary, d.body, err = chapter.CheckExtract(d.summary, d.body, d.summary.CutIn(d.gap.Floors)); err == nil {
+		if d.summary, d.body, err = d.gap.Check(d.summary, d.body); err == nil {
 			return complete
 		}
 	}
