@@ -9,7 +9,7 @@
 - A checkpoint also falls when one topic has taken its proportion of `checkpoint_bytes`, or a sixteenth of its size if that is more, and at least 1 MiB. Without that, twelve topics that were busy in turn kept twice `retention_bytes`.
 - A broker that has no room for `retention_bytes` beside a backlog reports it in portions of `checkpoint_bytes`, with at least one bundle of each stream. Checkpoints then fall between them. This needs no vote.
 
-**Tests.** `TestFullDisksCutNoTopicBelowItsSize`, `TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize` and `TestABacklogThatFillsTheDisksDrainsAndTheTopicKeepsItsSize` each fail without their part. `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` shows the cost.
+**Tests.** `TestFullDisksCutNoTopicOfLargeEventsBelowItsSize`, `TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize` and `TestABacklogThatFillsTheDisksDrainsAndTheTopicKeepsItsSize` each fail without their part. `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` shows the cost.
 
 **Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size, nor a copy of its kept part, can stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12 MiB, which the known bug `TestSmallDisksWithNoRoomForABurstGoOnTakingAppends` shows. On real processes, bursts into 64 MiB do it on disks of 128 MiB. [Sizing](../docs/sizing.md#disk) asks for 39 and about 180 MiB. Speed was not measured.
 

@@ -92,6 +92,6 @@ That stops the cluster, and the same runs show that it must. Let r start on an e
 
 ## Cost
 
-Each sync of the vote log is followed by one small write, its sync and a rename. Its time was not measured. A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly.
+Each sync of the vote log is followed by one small write, its sync and a rename. It was timed only [together with the other fixes](../docs/performance.md#what-this-releases-fixes-cost). A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly. So is one whose files of an earlier release were copied in two passes, or had their modes changed one by one, and one that moves after going back. A tester showed each on real processes. The rule that does it also catches restores by `rsync --inplace`, and was kept, since a needless mark loses nothing.
 
 **Found by** the models that reviewed the third release, and by testers, models that did not write the code, on real processes.

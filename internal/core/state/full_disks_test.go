@@ -94,13 +94,25 @@ func TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize(t *tes
 }
 
 func TestATopicKeepsItsSizeWhenWhatAGroupHeldGivesTheRoomBack(t *testing.T) {
-	l := newLog(retain(time.Hour, 100_000, 100_000))
-	for range 3 {
-		l.Append(large(1), large(1), large(1), large(1))
+	for rules, want := range map[identity.Rules]uint64{identity.ThirdRules: 8, identity.NewestRules: 10} {
+		l := newLog(retain(time.Hour, 100_000, 100_000), func(c *wire.Cluster) { c.Rules = uint32(rules) })
+		for range 3 {
+			l.Append(large(1), large(1), large(1), large(1))
+		}
+		l.Execute(nil, l.Change(noGroups)...)
+		idleWithFull(l, 3, time.Second)
+		if start := idle(l, time.Minute).Lanes.Start(laneID(0)); start != want {
+			t.Errorf("under rules %d the lane starts at %d of 12, want %d", rules, start, want)
+		}
 	}
-	l.Execute(nil, l.Change(noGroups)...)
-	idleWithFull(l, 3, time.Second)
-	if start := idle(l, time.Minute).Lanes.Start(laneID(0)); start != 10 {
-		t.Errorf("the lane starts at %d of 12, want 10", start)
+}
+
+// Without its oldest event the topic would be below its size, and with it, it is far past that.
+func TestFullDisksCutNoTopicOfLargeEventsBelowItsSize(t *testing.T) {
+	l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), noGroups)
+	event := lane.Fields{Lane: lane.ID{Topic: 1}, Value: make([]byte, 900_000)}
+	l.Append(event, event, event)
+	if start := idleWithFull(l, 3, 2*time.Minute).Lanes.Start(laneID(0)); start != 0 {
+		t.Errorf("the size needs all 3 events, and the lane starts at %d", start)
 	}
 }
