@@ -10,6 +10,6 @@
 
 **Tests.** Those of `appender/producer_ids_test.go`.
 
-**Cost.** None was seen. A gateway whose clock lags another's by more than that takes to use 2,048 names can still refuse a new producer.
+**Cost, which is open.** A horizon now passes every older producer, at any gateway. So after a post-dated record and a reuse of names, such a producer is refused in a stripe that it has not yet written, and librdkafka then in all. Before, that hit only the producers of the older gateway, but new ones too. A second tester showed it on real processes, and `TestOlderProducerIsServedAfterAnotherGatewayForgetsPostdatedRecords` is marked for it. Nothing is lost or doubled. A gateway whose clock lags another's by more than that takes to use 2,048 names can still refuse a new producer.
 
 **Found by** a tester, a model that did not write the code, on real processes.

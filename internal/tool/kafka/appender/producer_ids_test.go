@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -28,6 +29,19 @@ func TestNewProducerIsServedWhileAnotherGatewayForgetsPostdatedRecords(t *testin
 		write(b, b.NewProducer(), time.Now())
 		write(a, id, time.Now())
 	}
+}
+
+func TestOlderProducerIsServedAfterAnotherGatewayForgetsPostdatedRecords(t *testing.T) {
+	known.Bug(t)
+	cluster := tallytest.New(t, tallytest.Config{})
+	a := newAppender(t, cluster, 8, 8)
+	b := newAppender(t, cluster, 2, 8)
+	b.prefix = namePrefix + "b."
+	id := a.NewProducer()
+	for i, date := range []time.Time{time.Now().AddDate(0, 0, 1), time.Now(), time.Now(), time.Now()} {
+		wantStored(t, b, batchOf(b.NewProducer(), 0, date.UnixMilli()), int64(i), nil)
+	}
+	wantStored(t, a, batchOf(id, 0, time.Now().UnixMilli()), 4, nil)
 }
 
 func TestNewProducerIsBeyondTheHorizonOfAClockThatIsAhead(t *testing.T) {
