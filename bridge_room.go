@@ -19,7 +19,7 @@ const (
 )
 
 // room bounds the large events that the streams of one holder or reader have at hand.
-// All but missed belongs to the client's loop.
+// All but missed and looks belongs to the client's loop.
 type room struct {
 	loop   loop.Loop
 	notify func()
@@ -30,6 +30,24 @@ type room struct {
 	// missed says that a Peek has found nothing since the last look. A caller
 	// that is busy misses nothing, so no events are dropped only to be fetched again.
 	missed atomic.Bool
+	looks  atomic.Uint64
+}
+
+// pace is how the caller comes back to a stream. The stream's lock guards it.
+type pace struct {
+	lastMiss, missBefore uint64 // the last two counts of looks at which a Peek found nothing
+	shown                bool   // a Peek has come for the events at hand
+	wasted               int    // times in a row that events were fetched again, and dropped unshown
+}
+
+func (p *pace) show() { p.shown, p.wasted = true, 0 }
+
+// miss notes that a Peek has found nothing.
+func (r *room) miss(p *pace) {
+	r.missed.Store(true)
+	if now := r.looks.Load(); now != p.lastMiss {
+		p.missBefore, p.lastMiss = p.lastMiss, now
+	}
 }
 
 // places go to streams in turn.
@@ -59,6 +77,16 @@ func (r *room) enter(s *Stream, p *places) bool {
 
 func (p *places) admit(s *Stream) { s.place, s.inLine, s.idle, p.users = p, nil, 0, append(p.users, s) }
 
+// lap returns the latest count of looks since which the caller has asked twice for a stream in line.
+func (p *places) lap() (lap uint64) {
+	for _, s := range p.line {
+		s.mu.Lock()
+		lap = max(lap, s.pace.missBefore)
+		s.mu.Unlock()
+	}
+	return lap
+}
+
 // leave gives up a stream's place, or its turn.
 func (r *room) leave(s *Stream) {
 	same := func(other *Stream) bool { return other == s }
@@ -86,14 +114,16 @@ func (r *room) watch() {
 // look makes room for the streams in line.
 func (r *room) look() {
 	r.watching = false
+	r.looks.Add(1)
 	pressed := r.missed.Swap(false) || r.committing()
 	for _, p := range []*places{&r.first, &r.again} {
 		if len(p.line) == 0 {
 			continue
 		}
+		lap := p.lap()
 		for _, s := range slices.Clone(p.users) {
 			if pressed && len(p.line) > 0 {
-				s.age()
+				s.age(lap)
 			}
 		}
 		r.watch()

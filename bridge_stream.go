@@ -53,6 +53,7 @@ type Stream struct {
 	bytes    int      // of records
 	full     bool     // more may be waiting for room
 	asked    bool     // a Peek has found nothing, since the stream began or last dropped events
+	pace     pace
 	err      error
 	opening  bool  // some events have been taken, and are not yet among the records
 	locked   error // why those wait
@@ -64,7 +65,7 @@ type Stream struct {
 
 // Peek returns the events at hand from an offset on, without waiting, and forgets those
 // below it. Events that it has returned before may not be at hand again at once.
-// The offset must not be below Start. An error means that no more will come,
+// An offset below Start gives ErrInvalid. Any other error means that no more will come,
 // unless it is ErrNoReadingKey. The next event is then one that others may be able to open,
 // and the stream goes on once the key file has its key, or once Peek is given a later offset.
 func (s *Stream) Peek(offset uint64) ([]Record, error) {
@@ -83,17 +84,22 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	}
 	if len(s.records) == 0 {
 		s.asked = true
-		s.room.missed.Store(true)
+		s.room.miss(&s.pace)
 		s.records = nil // so that an idle lane holds on to no payloads
 		if s.opening && (s.locked == nil || s.lockedAt < offset && errors.Is(s.locked, ErrNoReadingKey)) {
 			return nil, nil
 		}
+		if s.locked != nil {
+			s.pace.show()
+		}
 		return nil, cmp.Or(s.err, s.locked, s.client.conn.Usable(context.Background()))
 	}
+	s.pace.show()
 	return s.records[:len(s.records):len(s.records)], nil
 }
 
-// Start returns the lowest offset that Peek accepts.
+// Start returns the lowest offset that Peek accepts. That is the last one that Peek was given,
+// or the one given to Commit if a held lane has dropped the events in between.
 func (s *Stream) Start() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -112,7 +118,7 @@ func (s *Stream) fill() {
 			break
 		}
 		if s.next = first + uint64(len(events)); !owed {
-			s.large = s.place != nil
+			s.large, s.pace.shown = s.place != nil, false
 			s.receive(first, events)
 		}
 	}
@@ -133,6 +139,9 @@ func (s *Stream) mayTake() bool {
 	}
 	if s.large && s.next >= s.dropped {
 		s.room.leave(s) // its next large event waits its turn
+	}
+	if s.missing() && len(s.records) == 0 {
+		s.start = max(s.start, s.feed.Next()) // the feed cannot go back below a commit
 	}
 	if s.large, s.idle = false, 0; s.missing() && !s.goBack() {
 		return false
@@ -165,14 +174,22 @@ func (s *Stream) goBack() bool {
 }
 
 // age is for a stream whose place another wants. Only time that it waits for its caller, or for a key, counts.
-func (s *Stream) age() {
+// Events that were fetched again wait to be shown, unless the caller has passed this stream over: it last
+// asked for it before lap, and has since asked twice for one in line. Each time that is so, they wait twice as long.
+func (s *Stream) age(lap uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.large && (!s.opening || s.locked != nil) {
-		if s.idle++; s.idle >= maxIdle {
-			s.drop()
-		}
+	unshown := s.place == &s.room.again && !s.pace.shown
+	if !s.large || s.opening && s.locked == nil || unshown && s.pace.lastMiss >= lap {
+		return
 	}
+	if s.idle++; s.idle < maxIdle || unshown && s.idle < maxIdle<<s.pace.wasted {
+		return
+	}
+	if unshown {
+		s.pace.wasted++
+	}
+	s.drop()
 }
 
 // drop forgets the events at hand. They are fetched again if the caller asks for them.
