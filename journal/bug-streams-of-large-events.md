@@ -20,4 +20,6 @@ A held lane goes back to its committed offset, since vouchers need receipts from
 
 Also, `Peek` below a held lane's commit, after a drop, returned nothing and fetched for ever, 921 MB in 15 s. The lane can go back only to its commit, so the stream always found events missing. `Start` now moves up to the commit, and such a `Peek` gives `ErrInvalid`. The test is `TestPeekBelowACommitGivesTheEventOrSaysThatItIsGone`.
 
+**A commit waited behind lanes that nobody pulled.** With 900 lanes looked at and never pulled, and one broker killed, a commit took 42 s, and could miss a handoff's deadline. A new source had to send the events again in order to vouch, and waited for a loan at the back of the line. A lane that a commit waits for now gets the next loan, and the same case takes under a second. The test is `TestALaneThatACommitWaitsForGetsTheNextLoan`.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -19,6 +19,7 @@ type cursor struct {
 	number    uint32
 	epoch     uint64
 	committed uint64
+	finished  uint64 // a commit waits for the events below it
 
 	verifier *verify.Lane // has one copy for each track
 	tracks   []*track     // one for each active source

@@ -62,3 +62,46 @@ func TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes(t *testing.T) {
 		t.Errorf("%d lanes still wait, and stuck ones keep %d of the loans for those", len(waiting), c.awaited.out)
 	}
 }
+
+// Every loan is kept by a lane whose event is not taken, and many more lanes are in line.
+func TestALaneThatACommitWaitsForGetsTheNextLoan(t *testing.T) {
+	const lanes, large = 1024, 6 * maxLoans
+	for name, commit := range map[string]func(*consumer){
+		"it is fetched again": func(c *consumer) {
+			c.Open(0, c.cursor(0).epoch, 0)
+			c.Take(0)
+			c.Finished(0, 1)
+		},
+		"a source must send it again": func(c *consumer) {
+			c.cursor(0).rewind(c.active[0])
+			c.Vouch([]Span{{0, 0, 1}}, func(Vouched) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, setup{lanes: lanes})
+			c := r.consume(1, lanesUpTo(lanes)...)
+			r.idle(time.Second)
+			for n := range uint32(large) {
+				c.paused[n] = true
+				c.Take(n)
+				r.append(1, 70<<10, n)
+				r.world.RunFor(5 * ms)
+			}
+			r.world.RunFor(200 * ms)
+			if _, events := c.Take(0); len(events) != 1 {
+				t.Fatal("the first lane has no event")
+			}
+			// Lanes that are stuck keep the loans for reading ahead.
+			c.ahead.out = maxLoans
+			commit(c)
+			r.world.RunFor(200 * ms)
+			if c.cursor(0).inLine != &c.awaited || len(c.awaited.waiting) <= maxLoans {
+				t.Fatal("the lane is not in a long line")
+			}
+			c.Take(1)
+			if c.cursor(0).loan == nil {
+				t.Error("the loan went to a lane that no commit waits for")
+			}
+		})
+	}
+}

@@ -56,6 +56,7 @@ func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
 	for _, span := range spans {
 		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
 			r.needs = append(r.needs, need{c, min(span.To, c.end())})
+			f.Finished(span.Lane, span.To)
 		}
 	}
 	f.vouchers = append(f.vouchers, r)

@@ -102,6 +102,9 @@ func (l *Lane) Finish(offset uint64) {
 	if offset = min(offset, l.finishable()); offset > l.done && !l.released {
 		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
+		if l.Owes() && !l.lost {
+			l.session.fetcher.Finished(l.Number, offset)
+		}
 		// On a machine that is short of processors, the timer waits behind the events.
 		if !l.lost && l.session.pulse.now().After(l.session.overdue) {
 			l.session.timer.Stop()
