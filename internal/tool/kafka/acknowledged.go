@@ -18,13 +18,22 @@ import (
 // maxAcknowledged bounds the pairs of writer and topic that are remembered.
 const maxAcknowledged = 1 << 16
 
-var errSessionLost = fmt.Errorf("a recovery ended the session that the topic's producers share: %w", kerr.RequestTimedOut)
+var errSessionLost = fmt.Errorf("a recovery came while the batch was on its way: %w", kerr.RequestTimedOut)
 
-// writer is all that shows which producer sent a batch that is not idempotent.
+// writer is all that shows which producer sent a batch: its id if it is idempotent, and otherwise where it called from.
 type writer struct {
+	producer int64 // or -1
 	consumer.Caller
 	connection uint64 // or 0 for all that have closed, whose producers may come back on any other
 	topic      string
+}
+
+// who is for a message.
+func (w writer) who() string {
+	if w.producer >= 0 {
+		return fmt.Sprintf("producer id %d", w.producer)
+	}
+	return fmt.Sprintf("client id %.64q", w.ClientID)
 }
 
 // tally is what a writer was told is stored, between two recoveries.
@@ -34,8 +43,8 @@ type tally struct {
 	term  uint64
 }
 
-// acknowledged finds out which of the producers that are not idempotent lost records in a recovery.
-// They share a session, which cannot tell. It is safe for concurrent use.
+// acknowledged finds out which producers lost records in a recovery.
+// Sessions cannot tell, since some are shared and idle ones close. It is safe for concurrent use.
 type acknowledged struct {
 	catalog *catalog
 	mu      sync.Mutex
@@ -100,6 +109,9 @@ func (a *acknowledged) note(ctx context.Context, w writer, t *topic, lane int32,
 		return err
 	}
 	s := &tally{topic: t.number, term: a.catalog.clients.Recovery()}
+	if w.producer >= 0 && s.term != t.recovery {
+		return errSessionLost // the offset may be of either history, and the retry will show which
+	}
 	s.raise(uint32(lane), uint64(end), a.catalog.soon)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -109,12 +121,12 @@ func (a *acknowledged) note(ctx context.Context, w writer, t *topic, lane int32,
 
 // check returns ErrHistoryLost, once, if a recovery gave up what a writer may have been told is stored.
 func (a *acknowledged) check(ctx context.Context, w writer, now *topic) error {
-	for _, w := range []writer{w, {w.Caller, 0, w.topic}} {
+	for _, w := range []writer{w, {w.producer, w.Caller, 0, w.topic}} {
 		for s := a.takeOlder(w, now.recovery); s != nil; s = a.takeOlder(w, now.recovery) {
 			how, err := a.catalog.lostOf(ctx, s.reach, s.topic, s.term, now)
 			if how != "" {
-				lost := fmt.Errorf("%w: a producer of topic %q with client id %.64q %s. Compare what it sent last with the log",
-					tallylog.ErrHistoryLost, w.topic, w.ClientID, how)
+				lost := fmt.Errorf("%w: a producer of topic %q with %s %s. Compare what it sent last with the log",
+					tallylog.ErrHistoryLost, w.topic, w.who(), how)
 				a.catalog.log.Error("acknowledged records are lost", "from", w.Origin, "error", lost)
 				return lost
 			}

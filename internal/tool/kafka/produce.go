@@ -219,16 +219,22 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if !c.AnyLane {
 		batch.KeyedFor = t.lanes
 	}
+	w, count := writer{producer: batch.ProducerID, topic: t.name}, int64(len(batch.Events))
 	if batch.ProducerID < 0 {
-		w, count := writer{c.caller, c.number, t.name}, int64(len(batch.Events))
-		if err := c.acknowledged.check(ctx, w, t); err != nil {
-			return appender.Receipt{}, err
-		}
-		b.note = func(ctx context.Context, first int64, err error) error {
-			return c.acknowledged.note(ctx, w, t, p.Partition, first+count, err)
-		}
+		w = writer{-1, c.caller, c.number, t.name}
 	}
-	return c.appender.Append(ctx, batch)
+	if err := c.acknowledged.check(ctx, w, t); err != nil {
+		return appender.Receipt{}, err
+	}
+	came := time.Now()
+	receipt, err := c.appender.Append(ctx, batch)
+	b.note = func(ctx context.Context, first int64, err error) error {
+		if err == nil && receipt.Recalled() {
+			_, err = c.catalog.info.since(ctx, came) // an idle gateway has heard of no recovery
+		}
+		return c.acknowledged.note(ctx, w, t, p.Partition, first+count, err)
+	}
+	return receipt, err
 }
 
 func checkKeys(events []tallylog.Event, lanes int) error {
@@ -249,8 +255,11 @@ func (b *appending) wait(ctx context.Context) {
 	if b.err == nil {
 		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
 	}
-	if b.note != nil {
-		b.err = b.note(ctx, b.answer.BaseOffset, b.err)
+	if b.note == nil {
+		return
+	}
+	if b.err = b.note(ctx, b.answer.BaseOffset, b.err); b.err != nil {
+		b.answer.BaseOffset = -1
 	}
 }
 

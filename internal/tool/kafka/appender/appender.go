@@ -163,7 +163,7 @@ func (a *Appender) AppendInParts(ctx context.Context, b records.Batch) (r Receip
 	// Nobody may have waited for the send that ended the session.
 	if !s.session.working() || s.session.lastFailed() {
 		a.close(s.session)
-		if s.session, err = openSession(ctx, a.clients.Next(), ""); err != nil {
+		if s.session, err = a.openSession(ctx, ""); err != nil {
 			return Receipt{}, err
 		}
 	}
@@ -244,9 +244,12 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*sessi
 	if !a.claims(s, o) {
 		return errClaimLost
 	}
-	if !s.session.working() || s.session.cursor.owner != o {
+	if !s.session.working() || s.session.cursor.owner != o || a.outdated(s.session) {
 		if err := a.open(ctx, s, b); err != nil {
 			return err
+		}
+		if a.outdated(s.session) {
+			return errClaimLost // the opening brought news of a recovery
 		}
 	}
 	if err = f(s.session); errors.Is(err, ErrGap) {

@@ -217,7 +217,8 @@ func (c *course) match(epoch int16, marks []digest) (repeats []repeat) {
 }
 
 // locate returns, as a search that has ended, those of the repeated records that are stored. It is nil for none.
-func locate(ctx context.Context, repeats []repeat) (*search, error) {
+// The event is any of their lane.
+func (s *session) locate(ctx context.Context, e *tallylog.Event, repeats []repeat) (*search, error) {
 	found := &search{done: make(chan struct{})}
 	close(found.done)
 	for _, r := range repeats {
@@ -226,6 +227,11 @@ func locate(ctx context.Context, repeats []repeat) (*search, error) {
 			break
 		} else if err != nil {
 			return nil, cmp.Or(ctx.Err(), errUnsure)
+		}
+		if kept, err := s.kept(ctx, e, r, first); err != nil {
+			return nil, err
+		} else if !kept {
+			break
 		}
 		offset := uint64(first) + uint64(r.from)
 		if found.count == 0 {

@@ -38,7 +38,7 @@ func (a *Appender) loseTrack(o owner) {
 
 // giveUp closes a session whose name is about to be opened again. Courses have counted on all its sends.
 func (a *Appender) giveUp(s *session) {
-	if a.close(s); s != nil && (!s.settled() || s.lastFailed()) {
+	if a.close(s); s != nil && (!s.settled() || s.lastFailed() || a.outdated(s)) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.loseTrack(s.cursor.owner)

@@ -80,7 +80,7 @@ func (a *Appender) openName(ctx context.Context, s *slot) (*session, cursor, err
 		return nil, cursor{}, err
 	}
 	defer s.opening.Release(1)
-	next, err := openSession(ctx, a.clients.Next(), s.name)
+	next, err := a.openSession(ctx, s.name)
 	if err != nil {
 		return nil, cursor{}, err
 	}

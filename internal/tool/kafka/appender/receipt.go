@@ -16,10 +16,16 @@ type Receipt struct {
 	earlier *search           // for those of its first records that were sent before, if any
 	rest    *tallylog.Pending // for the others, if any
 	opening bool              // rest is its session's first send
+	again   bool              // it was given for an earlier try too
 
 	course    *course // nil unless the producer is idempotent
 	numbering records.Numbering
+	term      uint64 // of the last recovery before it was given
 }
+
+// Recalled reports whether the outcome rests on an earlier try. The cluster may then not be
+// asked, so the caller must find out that no recovery has come since it last heard.
+func (r Receipt) Recalled() bool { return r.again || r.earlier != nil }
 
 // Told notes that the client is being sent the batch's offset.
 func (r Receipt) Told() {

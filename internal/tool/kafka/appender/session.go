@@ -24,6 +24,7 @@ const remembered = 5
 type session struct {
 	client   *tallylog.Client
 	producer *tallylog.Producer
+	term     uint64      // of the last recovery that was known before it opened
 	failed   atomic.Bool // a send did, so cursor may be ahead of the cluster's
 	closed   bool
 	last     tallylog.Pending // if it succeeds, all earlier sends have
@@ -63,12 +64,13 @@ func (h *history) find(sequence int32) *attempt {
 	return nil
 }
 
-func openSession(ctx context.Context, client *tallylog.Client, name string) (*session, error) {
+func (a *Appender) openSession(ctx context.Context, name string) (*session, error) {
+	client, term := a.clients.Next(), a.clients.Recovery()
 	p, err := client.OpenProducer(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return &session{client: client, producer: p}, nil
+	return &session{client: client, producer: p, term: term}, nil
 }
 
 // checkLanes refuses a batch whose keys were checked for another topic of its name. A later recovery that gives the topic up ends the session.
@@ -91,7 +93,7 @@ func (s *session) settled() bool { return s.last.Ready() }
 // resume starts from a cursor, and keeps the receipts of the name's last session if they still hold.
 func (s *session) resume(c cursor, old *session) {
 	s.cursor, s.earlier, s.lanes = c, c, map[int]*history{}
-	if old != nil && old.settled() && !old.failed.Load() && !old.lastFailed() &&
+	if old != nil && old.term == s.term && old.settled() && !old.failed.Load() && !old.lastFailed() &&
 		old.cursor.owner == c.owner && old.cursor.sessions == c.sessions && old.cursor.next == c.next {
 		s.lanes = old.lanes
 	}
@@ -106,7 +108,7 @@ func (s *session) appendOnce(ctx context.Context, b records.Batch, c *course, en
 	marks := marksOf(b.Events)
 	r, err := s.appendNew(ctx, b, marks, c, ended, f)
 	if err == nil {
-		r.course, r.numbering = c, b.Numbering
+		r.course, r.numbering, r.term = c, b.Numbering, s.term
 		c.await(&unanswered{Numbering: b.Numbering, marks: marks, receipt: r})
 	}
 	return r, err
@@ -130,7 +132,9 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		switch known := h.find(b.Sequence); {
 		case known == nil:
 		case known.likeness.checkRetry(this.likeness) == nil && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
-			return known.receipt, nil
+			r = known.receipt
+			r.again = true
+			return r, nil
 		case known.likeness.contents != this.likeness.contents && known.receipt.earlier.gaveUp():
 			return r, errOtherRecords
 		}
@@ -138,7 +142,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 	}
 	if stored == 0 {
 		repeats := c.match(b.ProducerEpoch, marks)
-		if earlier, err = locate(ctx, repeats); err != nil {
+		if earlier, err = s.locate(ctx, &b.Events[0], repeats); err != nil {
 			return r, err
 		}
 		fresh := b.Events[earlier.found():]

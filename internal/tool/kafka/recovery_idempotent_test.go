@@ -1,0 +1,98 @@
+package kafka_test
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// insist sends a request until the answer is one that no client retries.
+func (w *wire) insist(request *kmsg.ProduceRequest) (answer kmsg.ProduceResponseTopicPartition) {
+	eventually(w, "there is an answer that no client retries", func() bool {
+		answer = w.append(request)
+		return !kerr.IsRetriable(kerr.ErrorForCode(answer.ErrorCode))
+	})
+	return answer
+}
+
+func TestARetryIsNotAcknowledgedFromAHistoryThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	w := r.dial("p")
+	wantOffset(t, w.insist(inEpoch(0, 0, 0, "kept")), 0)
+	backup := recoverytest.BackUp(t, r.cluster)
+	retried := inEpoch(0, 0, 1, "retried")
+	wantOffset(t, w.insist(retried), 1)
+
+	backup.Recover()
+	// The gateway cannot know that its answer never arrived.
+	wantCode(t, w.insist(retried).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantOffset(t, w.insist(retried), 1)
+	r.wantStored("kept", "retried")
+}
+
+func TestANewEpochStoresAgainJustTheUnansweredRecordsThatARecoveryGaveUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+	w := r.dial("p")
+	wantOffset(t, w.insist(inEpoch(0, 0, 0, "before")), 0)
+	leaveUnanswered := func(sequence int32, value string) {
+		r.duringOutage(func() {
+			hasty := inEpoch(0, 0, sequence, value)
+			hasty.TimeoutMillis = 1
+			wantCode(t, w.append(hasty).ErrorCode, kerr.RequestTimedOut)
+		})
+		eventually(t, "it is stored", func() bool { return len(r.stored()) == int(sequence)+1 })
+	}
+	leaveUnanswered(1, "kept")
+	backup := recoverytest.BackUp(t, r.cluster)
+	leaveUnanswered(2, "lost")
+	// The gateway has now heard that it is stored, or it would itself send it again.
+	wantOffset(t, w.insist(inEpoch(0, 1, 0, "acknowledged")), 0)
+
+	backup.Recover()
+	backup.Send(topic, "another's")
+	wantCode(t, w.insist(inEpoch(1, 1, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantOffset(t, w.insist(inEpoch(1, 0, 0, "kept")), 1)
+	wantOffset(t, w.insist(inEpoch(1, 0, 1, "lost")), 3)
+	r.wantStored("before", "kept", "another's", "lost")
+}
+
+func TestOnlyTheIdempotentProducersThatLostRecordsAreToldThoughTheyHungUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+	const kept, bereft = 7, 8
+	w := r.dial("p")
+	wantOffset(t, w.insist(produceRequest(kept, 0, 0, "kept")), 0)
+	backup := recoverytest.BackUp(t, r.cluster)
+	wantOffset(t, w.insist(produceRequest(bereft, 0, 0, "lost")), 1)
+	must(0, w.Close())(t)
+	eventually(t, "the gateway has seen the connection close", func() bool { return r.gateway.Connections() == 0 })
+
+	backup.Recover()
+	w = r.dial("p")
+	wantOffset(t, w.insist(produceRequest(kept, 0, 1, "next")), 1)
+	wantCode(t, w.insist(produceRequest(bereft, 1, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantOffset(t, w.insist(produceRequest(bereft, 1, 0, "told")), 0)
+}
+
+func TestAProducerIsToldOfItsLossThoughTheFirstRefusalNeverArrives(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	w := r.dial("bereft")
+	wantOffset(t, w.settle("lost"), 0)
+
+	backup.Recover()
+	w.settle("untold") // stands for an answer that is lost with its connection
+	must(0, w.Close())(t)
+	if r.dial("bereft").settle("untold").ErrorCode != kerr.TopicAuthorizationFailed.Code {
+		t.Error("the producer whose record was given up is not told")
+	}
+}
