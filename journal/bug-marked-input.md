@@ -13,6 +13,8 @@
 **What lost.** Dropping a later mark would change a value in silence, so it was not built.
 
 **A second try** found that UTF-16 with no mark was still appended if its first line was blank or had one character, and so was UTF-32 with a big-endian mark. A short first line is now judged
-together with the bytes that have arrived after it, and that mark is refused. `TestLinesAsPeopleSaveThem` has the cases. UTF-16 that has no mark and starts with few ASCII letters still passes for bytes.
+together with the bytes that have arrived after it, and that mark is refused. `TestLinesAsPeopleSaveThem` has the cases.
+
+**What is left.** UTF-16 that has no mark and starts with few ASCII letters, as Russian or Chinese text does, still passes for bytes, though the manual says that UTF-16 is refused. Its lines are cut at each byte that equals a newline, even inside a character. `TestUTF16WithNoMarkIsRefusedInAnyAlphabet` is marked as a known bug.
 
 **Found by** the models that reviewed the third release.

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
+)
+
+// docs/commands.md says that UTF-16 is refused. iconv -t UTF-16LE, for one, writes it with no mark.
+func TestUTF16WithNoMarkIsRefusedInAnyAlphabet(t *testing.T) {
+	known.Bug(t)
+	for name, order := range map[string]unicode.Endianness{"UTF-16LE": unicode.LittleEndian, "UTF-16BE": unicode.BigEndian} {
+		for _, text := range []string{
+			"Anna:pay 1\nBen:pay 2\n", // the control, which is refused
+			"Иванов:оплата 1\nПетров:оплата 2\n",
+			"上海分行:付款\n北京分行:付款\n", // 上 holds the byte of a newline
+		} {
+			saved, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if line, err := newLines(strings.NewReader(saved)).next(); err == nil || !strings.Contains(err.Error(), "UTF-16") {
+				t.Errorf("%q in %s is not refused as UTF-16: its first line is %q, with error %v", text, name, line, err)
+			}
+		}
+	}
+}
