@@ -24,6 +24,10 @@ A worker adds the table to an existing database, which takes the right to create
 
 On a database of an earlier release, the first form of this fix waited for the table for ever, and logged nothing unless payments were staged. A worker now adds the table, and logs whatever keeps it from starting. `TestWorkersGoOnWithADatabaseOfAnEarlierRelease` shows that.
 
-By reading, a group's id is still missed if the group is deleted before any worker of this build has seen it, or if it is made just as a worker starts and is deleted before the next round of finalising. Neither case has a test.
+## What is still open
+
+A group's id is still missed if the group is deleted before any worker of this build has seen it, or if it is made just as a worker starts and is deleted before the next round of finalising. Its committed payments then stay staged, and while no group has the name, `finalise` reports no error.
+
+`TestAPaymentIsFinalisedThoughItsGroupWasDeletedBeforeItsIDWasKept` is marked as a known bug, and shows both cases. For the first, it stages without keeping the id, as an earlier release did. For the second, it holds back the worker's queries. Both pass if the id is kept before the deletion. No fix has been tried.
 
 **Found by** a model that tried to break an earlier fix.
