@@ -186,7 +186,7 @@ I meant to catch a broker in the old history by comparing each block with the ha
 
 An account is no promise: a broker may still lock a block after giving one. To have it stop voting would let any one admin halt the cluster. To have marked brokers wait for every whole one would let one liar block every plan. I built neither at first, which was [wrong](#an-account-is-no-promise).
 
-Going back to the last block that can be executed, when every copy of a bundle is lost, would mean cutting the vote logs of whole brokers. I did not build that either. A test now shows that the plan sees this case, and that the export gives all the events before it.
+Going back to the last block that can be executed, when every copy of a bundle is lost, would mean cutting the vote logs of whole brokers. It was [built later, and undone](bug-lost-bundle.md). A test now shows that the plan sees this case, and that the export gives all the events before it.
 
 ### A block that only a liar held
 
