@@ -12,7 +12,7 @@ A held lane goes back to its committed offset, since vouchers need receipts from
 
 **Tests.** `TestLargeEventsThatNobodyPullsAreBoundedAndHoldUpNoOtherLaneOfAHolder`, its twin for a reader, and `TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes`. In the first case above, the 16 lanes now have all their events within 16 s on a crowded machine, and the heap, sampled every 4 s, was at most 67 MiB.
 
-**Cost.** Half as many large events are on their way at once, and speed was not measured. A lane's first large event can wait about a second for each 32 lanes ahead of it that are looked at and never pulled. A caller that keeps looking at more than 48 such lanes has up to 16 events a second fetched again. With small events, a stream holds up to its lane's share beside the fetcher's, as a worker does.
+**Cost.** Half as many large events are on their way at once, and speed was not measured. A lane's first large event can wait about a second for each 32 lanes ahead of it that are looked at and never pulled. A caller that keeps looking at more than 48 such lanes has up to 16 events a second fetched again. With small events, a stream holds up to its lane's share beside the fetcher's, as a worker does. A tester saw the worst wait of busy lanes beside slowly polled ones rise from 0.2 to 3.2 s, and from 1.4 to 14 s when events are peeked again.
 
 **An attempt that failed.** At first a source that was behind always borrowed from the loans for waiting lanes. The lane's other sources could then not read ahead until it had repaid, and `TestEveryEventArrivesThroughRandomFaults` failed. Such a lane now takes a loan for reading ahead whenever one is free.
 

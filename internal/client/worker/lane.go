@@ -135,7 +135,19 @@ func (l *Lane) SetTrouble(trouble string) { l.trouble = clip(trouble) }
 func (l *Lane) Release() {
 	if !l.released && !l.lost {
 		l.released = true
+		l.discardUnwanted()
 		l.session.flushSoon()
+	}
+}
+
+// discardUnwanted forgets the events that a released lane will never give, since they may hold a loan
+// that a commit needs. They do not count as taken, and such a lane neither takes nor finishes again.
+func (l *Lane) discardUnwanted() {
+	if !l.released || l.Owes() {
+		return
+	}
+	if cost, _ := l.Ready(); cost > 0 {
+		l.session.fetcher.Take(l.Number)
 	}
 }
 
