@@ -2,15 +2,29 @@
 
 [The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
 
+**A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. No run here provokes those bugs.
+
 ## The last runs
 
-They were made five at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated.
+They were made five at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. A second checker ran beside them for the first three minutes.
 
 | Commit | Command | Result |
 |---|---|---|
-| d01a83d | `JOBS=5 .ci/promises`, 292 s | All 14 runs held |
+| 3e24c76 | `JOBS=5 .ci/promises`, 262 s | All 14 runs held |
 
-Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `readers`, `commands`, `loss`, `full-disks` and `stores`, and `catch-up-first` in `kcat` and `loss`.
+Three checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss`, `stores` and `siblings`; `catch-up-first` in `loss` and `kcat`; and `refused-is-final` in `siblings`.
+
+The second checker was written by a model that did not write the code, and is not kept in the repository. At f9a90ba, on real processes with none that lied on the wire, it found that 68 promises held, 10 were broken and 25 were not exercised. At 3e24c76 only its first load of eleven (21,950 acknowledged sends, 19 rounds of faults) and its cases for P16 and P19 were run, once each, and all held. For the rest of the ten, this table gives the word of the bug files.
+
+| Broken at f9a90ba | Now |
+|---|---|
+| P2, P12, P53 | Open: [an unmarked rollback of a whole machine](bug-unmarked-disk-fork.md) can fork the log beside two liars |
+| P57 | Open: [a silent proxy](bug-silent-proxy.md) is noticed late |
+| P9, P11 | Fixed: [a crowd on a small budget](bug-small-budget.md) |
+| P16 | Fixed: [a private read without a quorum](bug-private-read-needs-quorum.md) |
+| P19 | Fixed for [32 slow calls](bug-slow-calls-block-others.md), and open once such calls fill a worker's memory |
+| P55 | Fixed for [disks that fill all at once](bug-reserve-given-away.md), and open where [joins and commits use up the reserve](bug-stuck-group-stops-other-topics.md) |
+| P72 | Fixed under rules 4: [a topic cut below its size](bug-cut-below-size.md). The earlier rules still make the cut |
 
 To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
 
