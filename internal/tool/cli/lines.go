@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tallyway/tallylog"
 )
@@ -17,6 +20,8 @@ const maxLine = 8 * tallylog.MaxEventSize
 const byteOrderMark = "\ufeff"
 
 var errEventSize = fmt.Errorf("an event's key, value and headers may have %d bytes (1 MiB) in all", tallylog.MaxEventSize)
+
+var errWide = errors.New("the input is UTF-16 or UTF-32: save it as UTF-8, or give bytes that are not text with --format json")
 
 // lines reads numbered lines that end in LF, CRLF or the end of the input.
 type lines struct {
@@ -45,8 +50,12 @@ func (l *lines) next() ([]byte, error) {
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
 	}
+	wide := l.number == 1 && hasWideLineEnd(slices.Concat(line, l.arrived(4096)))
 	line, ended := bytes.CutSuffix(line, []byte("\n"))
 	line = bytes.Clone(bytes.TrimSuffix(line, []byte("\r")))
+	if wide {
+		return line, errWide
+	}
 	return line, l.doubt(line, ended)
 }
 
@@ -54,7 +63,7 @@ func (l *lines) next() ([]byte, error) {
 func (l *lines) doubt(line []byte, ended bool) error {
 	switch {
 	case bytes.HasPrefix(line, []byte("\xff\xfe")), bytes.HasPrefix(line, []byte("\xfe\xff")), l.number == 1 && l.startsWide(line):
-		return errors.New("the input is UTF-16 or UTF-32: save it as UTF-8, or give bytes that are not text with --format json")
+		return errWide
 	case bytes.HasPrefix(line, []byte(byteOrderMark)):
 		return errors.New("it starts with a second byte-order mark, as when files are joined: give each file by itself")
 	case l.number == 1 && !ended && bytes.Contains(line, []byte("\r")):
@@ -66,21 +75,36 @@ func (l *lines) doubt(line []byte, ended bool) error {
 }
 
 // ready reports whether next would return without waiting for input.
-func (l *lines) ready() bool {
-	buffered, _ := l.in.Peek(l.in.Buffered())
-	return bytes.IndexByte(buffered, '\n') >= 0
+func (l *lines) ready() bool { return bytes.IndexByte(l.arrived(maxLine), '\n') >= 0 }
+
+// arrived returns the next bytes, up to a limit, without waiting for any.
+func (l *lines) arrived(limit int) []byte {
+	next, _ := l.in.Peek(min(l.in.Buffered(), limit))
+	return next
 }
 
 // startsWide also looks at what has come after the first line, which may be too short to tell by.
 func (l *lines) startsWide(first []byte) bool {
-	const enough = 16
-	next, _ := l.in.Peek(min(l.in.Buffered(), enough))
 	return bytes.HasPrefix(first, []byte("\x00\x00\xfe\xff")) || hasWideLetters(first) ||
-		len(first) < 4 && hasWideLetters(slices.Concat(first, []byte("\n"), next))
+		len(first) < 4 && hasWideLetters(slices.Concat(first, []byte("\n"), l.arrived(16)))
 }
 
 // hasWideLetters tells UTF-16 that has no byte-order mark, where each ASCII character has a NUL beside it.
 func hasWideLetters(line []byte) bool {
 	nuls := bytes.Count(line, []byte{0})
 	return nuls > 1 && 3*nuls >= len(line) && !bytes.Contains(line, []byte{0, 0})
+}
+
+// hasWideLineEnd tells UTF-16 of any alphabet by its newlines. Text with NULs between its fields may
+// have those two bytes as well, so it lets pass whatever else reads as UTF-8 text.
+func hasWideLineEnd(start []byte) bool {
+	for unit := range slices.Chunk(start, 2) {
+		if string(unit) == "\n\x00" || string(unit) == "\x00\n" {
+			whole := bytes.ReplaceAll(start[:bytes.LastIndexByte(start, '\n')+1], []byte("\r\n"), nil)
+			return bytes.ContainsFunc(whole, func(r rune) bool {
+				return r == utf8.RuneError || unicode.IsControl(r) && !strings.ContainsRune("\x00\t\n", r)
+			})
+		}
+	}
+	return false
 }

@@ -5,18 +5,16 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // docs/commands.md says that UTF-16 is refused. iconv -t UTF-16LE, for one, writes it with no mark.
 func TestUTF16WithNoMarkIsRefusedInAnyAlphabet(t *testing.T) {
-	known.Bug(t)
 	for name, order := range map[string]unicode.Endianness{"UTF-16LE": unicode.LittleEndian, "UTF-16BE": unicode.BigEndian} {
 		for _, text := range []string{
 			"Anna:pay 1\nBen:pay 2\n", // the control, which is refused
 			"Иванов:оплата 1\nПетров:оплата 2\n",
 			"上海分行:付款\n北京分行:付款\n", // 上 holds the byte of a newline
+			"Παπαδόπουλος:πληρωμή\n", "山田:お支払い\r\n", "शर्मा:भुगतान\n", "محمد:دفع\n", "김민준:지불\n",
 		} {
 			saved, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
 			if err != nil {
@@ -25,6 +23,15 @@ func TestUTF16WithNoMarkIsRefusedInAnyAlphabet(t *testing.T) {
 			if line, err := newLines(strings.NewReader(saved)).next(); err == nil || !strings.Contains(err.Error(), "UTF-16") {
 				t.Errorf("%q in %s is not refused as UTF-16: its first line is %q, with error %v", text, name, line, err)
 			}
+		}
+	}
+}
+
+func TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16(t *testing.T) {
+	for _, want := range []string{"key\x00value1\x00", "\x00key\tvalue", "Иванов\x00оплата 1\x00"} {
+		// So long that what is looked at ends inside a character.
+		if line, err := newLines(strings.NewReader(strings.Repeat(want+"\n", 1000))).next(); err != nil || string(line) != want {
+			t.Errorf("%q is read as %q, with error %v", want, line, err)
 		}
 	}
 }
