@@ -24,10 +24,6 @@ Finalising takes two searches or more where it took one. While misdated events o
 
 It read the look-ups by time and found nothing new there. The example still [stranded a deleted group's payments](bug-finalise-deleted-group.md), which is mended.
 
-## What is still open
-
-Only 32 steps of the clock are remembered, and the smallest is forgotten first. If that was a step back, a look-up of a time that it crossed searches dates that fall as though they rose, and can skip events with no error. What it skips is not bounded by the size of that step. On four brokers in one process, the clocks were put back 2 minutes and then stepped by an hour, each way in turn. A read from an early event's own date gave all 185 events after 32 steps, and none of 186 after the 33rd.
-
-`TestALookUpByTimeSkipsNothingAfterManyStepsOfTheClocks` is marked as a known bug, and fails at the 33rd step. No fix has been tried.
+A tester later found that [a step back could be forgotten](bug-forgotten-step.md).
 
 **Found by** the models that reviewed the third release.

@@ -121,7 +121,7 @@ func (s *State) astray(reports []*Report) bool {
 func (s *State) tick(b *Block) {
 	next, _ := s.clockAfter(b.Reports)
 	if from := s.time + next.steady - s.steady; next.time < s.time || next.time-from >= int64(maxStep) {
-		s.steps = s.steps.with(&wire.TimeStep{Height: b.Height, From: from, To: next.time})
+		s.steps = s.steps.with(&wire.TimeStep{Height: b.Height, From: from, To: next.time}, s.cluster.Rules())
 	}
 	if secondOf(next.steady) > secondOf(s.steady) {
 		s.used.expire(next.steady)
@@ -135,7 +135,7 @@ func (s *State) start(reports []*Report) {
 	s.settled, _ = s.middle(reports, (*wire.Report).GetClock)
 	s.settled, s.agreedAt = max(s.settled, 0), s.elapsed
 	if s.time-s.settled >= int64(maxStep) { // it jumped under the first rules
-		s.steps = s.steps.with(&wire.TimeStep{Height: s.height, From: s.settled, To: s.time})
+		s.steps = s.steps.with(&wire.TimeStep{Height: s.height, From: s.settled, To: s.time}, s.cluster.Rules())
 	}
 	for broker := range wire.MemberID(s.cluster.Size()) {
 		s.voidReports(broker)

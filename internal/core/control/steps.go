@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// maxSteps bounds the steps that are remembered. The smallest go first.
+// maxSteps bounds the remembered steps that may be forgotten. The smallest go first.
 const maxSteps = 32
 
 // Steps lists the blocks at which block time stepped, by rising height. Between two of
@@ -28,13 +28,18 @@ func (s *State) RealSteps() Steps {
 	return s.steps
 }
 
-func (steps Steps) with(step *wire.TimeStep) Steps {
+func (steps Steps) with(step *wire.TimeStep, rules identity.Rules) Steps {
 	steps = append(slices.Clone(steps), step)
-	if len(steps) <= maxSteps {
+	// To forget a step forward only makes a look-up start early, but to forget a step back makes
+	// it skip events. Those can all be kept, since each takes the clocks of f+1 honest brokers.
+	spare := slices.DeleteFunc(slices.Clone(steps), func(s *wire.TimeStep) bool {
+		return rules >= identity.FourthRules && s.GetTo() < s.GetFrom()
+	})
+	if len(spare) <= maxSteps {
 		return steps
 	}
 	size := func(s *wire.TimeStep) int64 { return max(s.GetTo()-s.GetFrom(), s.GetFrom()-s.GetTo()) }
-	smallest := slices.MinFunc(steps, func(a, b *wire.TimeStep) int { return cmp.Compare(size(a), size(b)) })
+	smallest := slices.MinFunc(spare, func(a, b *wire.TimeStep) int { return cmp.Compare(size(a), size(b)) })
 	return slices.DeleteFunc(steps, func(s *wire.TimeStep) bool { return s == smallest })
 }
 
