@@ -24,6 +24,6 @@ Finalising takes two searches or more where it took one. While misdated events o
 
 It read the look-ups by time and found nothing new there. The example still [stranded a deleted group's payments](bug-finalise-deleted-group.md), which is mended.
 
-A tester later found that [a step back could be forgotten](bug-forgotten-step.md).
+[A step back could also be forgotten](bug-forgotten-step.md), which is mended.
 
 **Found by** the models that reviewed the third release.

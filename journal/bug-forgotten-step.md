@@ -12,4 +12,4 @@
 
 **What lost, on paper.** Merging two steps into one stretch of unknown dates keeps the list at 32, but needs a new format, and makes look-ups in that stretch start early.
 
-**Found by** a tester, a model that did not write the code.
+**Found by** the model that was checking the journal against the tests.

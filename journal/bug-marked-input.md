@@ -15,6 +15,6 @@
 **A second try** found that UTF-16 with no mark was still appended if its first line was blank or had one character, and so was UTF-32 with a big-endian mark. A short first line is now judged
 together with the bytes that have arrived after it, and that mark is refused. `TestLinesAsPeopleSaveThem` has the cases.
 
-**A third try**, by a tester on real processes, found that UTF-16 with no mark still passed if it began with few ASCII letters, as Russian or Chinese text does. The first line and the next 4 KiB are now searched for a two-byte newline. Input that has one is refused, unless it also reads as UTF-8 text with NULs in it, which a program may really write. Only a few short lines of UTF-16 can read that way, and their bytes cannot tell which was meant. `TestUTF16WithNoMarkIsRefusedInAnyAlphabet` shows the fix, and `TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16` its limit.
+**A third fix.** UTF-16 with no mark still passed if it began with few ASCII letters, as Russian or Chinese text does. The first line and the next 4 KiB are now searched for a two-byte newline. Input that has one is refused, unless it also reads as UTF-8 text with NULs in it, which a program may really write. Only a few short lines of UTF-16 can read that way, and their bytes cannot tell which was meant. `TestUTF16WithNoMarkIsRefusedInAnyAlphabet` shows the fix, and `TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16` its limit.
 
 **Found by** the models that reviewed the third release.
