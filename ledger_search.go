@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -102,36 +101,17 @@ func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGrou
 	return c.findGroup(ctx, filter)
 }
 
-// findDeletedGroup goes by the changes of the configuration, since a group's id is the height
-// of the one that made it. If it finds none, the cause may be why the name could not be described.
+// findDeletedGroup may fail, if there is no such group, with why the name could not be described.
 func (c *Client) findDeletedGroup(ctx context.Context, name string, id uint64, undescribed error) (foundGroup, error) {
-	changes, current, err := c.conn.AppliedChanges(ctx)
-	if err == nil && current.GetVersion() > c.conn.Cluster().Version() {
-		_, err = c.conn.Describe(ctx) // its topic may be new to this client
-	}
+	lives, err := c.pastLives(ctx, name)
 	if err != nil {
 		return foundGroup{}, err
 	}
-	named := func(part *wire.Cluster) *wire.Group {
-		if i := slices.IndexFunc(part.GetGroups(), func(g *wire.Group) bool { return g.Name == name }); i >= 0 {
-			return part.Groups[i]
-		}
-		return nil
-	}
-	wanted, alive := &wire.GroupIdentity{Id: id}, id == 0
-	for _, change := range changes {
-		switch before, after := named(change.Before), named(change.After); {
-		case identity.RulesOf(change.Before) == identity.FirstRules:
-			// As in execution: the name may have been used again, and a group with no history got an id here.
-			if change.Before.GetVersion() > 1 {
-				wanted.Follows, alive = change.Height, alive || id == change.Height
-			}
-		case before == nil && after != nil:
-			alive = id == change.Height
-		case before != nil && after == nil && alive:
-			info := &wire.GroupInfo{Identity: wanted, Lanes: []*wire.GroupLaneInfo{{Epoch: 1}}}
-			described := &wire.Result{Height: change.Height, Value: &wire.Result_Group{Group: &wire.GroupResult{Info: info}}}
-			return foundGroup{topic: wire.TopicID(before.Topic), described: described, deleted: true}, nil
+	for _, l := range lives {
+		if id == l.id || l.id == 0 && id == l.follows {
+			info := &wire.GroupInfo{Identity: &wire.GroupIdentity{Id: id, Follows: l.follows}, Lanes: []*wire.GroupLaneInfo{{Epoch: 1}}}
+			described := &wire.Result{Height: l.deletedAt, Value: &wire.Result_Group{Group: &wire.GroupResult{Info: info}}}
+			return foundGroup{topic: l.topic, described: described, deleted: true}, nil
 		}
 	}
 	if undescribed != nil {

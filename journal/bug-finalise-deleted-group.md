@@ -24,10 +24,16 @@ A worker adds the table to an existing database, which takes the right to create
 
 On a database of an earlier release, the first form of this fix waited for the table for ever, and logged nothing unless payments were staged. A worker now adds the table, and logs whatever keeps it from starting. `TestWorkersGoOnWithADatabaseOfAnEarlierRelease` shows that.
 
-## What is still open
+## Groups that no worker had seen
 
-A group's id is still missed if the group is deleted before any worker of this build has seen it, or if it is made just as a worker starts and is deleted before the next round of finalising. Its committed payments then stay staged, and while no group has the name, `finalise` reports no error.
+A group's id was still missed if the group was deleted before any worker of this build had seen it, or if it was made just as a worker started and was deleted before the next round of finalising. Its committed payments stayed staged, with no error.
 
-`TestAPaymentIsFinalisedThoughItsGroupWasDeletedBeforeItsIDWasKept` is marked as a known bug, and shows both cases. For the first, it stages without keeping the id, as an earlier release did. For the second, it holds back the worker's queries. Both pass if the id is kept before the deletion. No fix has been tried.
+The cause was that an id could be learnt only while its group lived. The cluster's history of changes has them all, so `Client.DeletedGroups` now lists them. Whenever payments are staged and the present group's id is not in `ledgers`, the example adds every id above the highest that it has. A ledger that retention has taken is reported, and no longer keeps later ones waiting. The example's workers now insist on the topic `payments`, since only that topic's groups are looked up.
+
+`TestAPaymentIsFinalisedThoughItsGroupWasDeletedBeforeItsIDWasKept` shows both cases, and `TestPaymentsOfSeveralGroupsThatCameAndWentUnseenAreFinalised` shows that the ledgers go in order.
+
+The cost is one more query of the database in each round, and a read of the history of changes when the group changes while payments are staged. A bank that upgrades with payments staged reads the ledgers of all earlier groups once, and reports those that are gone once.
+
+The first rules kept no history, and began each group's epochs at 1, so nothing can tell what a group that was deleted under them had committed. While no group has the name, `finalise` reports that.
 
 **Found by** a model that tried to break an earlier fix.

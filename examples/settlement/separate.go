@@ -106,16 +106,48 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 	return errors.Join(failures...)
 }
 
-// noteGroup describes the group and keeps its id, by which its ledger is found once it is deleted.
+// noteGroup describes the group, and keeps the ids of all groups of its name that may credit what is staged.
+// The highest id is never forgotten, and shows how far that has got.
 func noteGroup(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) (*tallylog.GroupInfo, error) {
 	if _, err := db.Exec(ctx, addLedgers); err != nil {
 		return nil, err
 	}
-	info, err := client.DescribeGroup(ctx, group)
-	if err == nil {
-		_, err = db.Exec(ctx, `INSERT INTO ledgers VALUES ($1) ON CONFLICT DO NOTHING`, info.ID)
+	var present *uint64
+	info, undescribed := client.DescribeGroup(ctx, group)
+	if undescribed == nil {
+		present = &info.ID
+	} else if !errors.Is(undescribed, tallylog.ErrNotFound) {
+		return nil, undescribed
 	}
-	return info, err
+	ids, err := unseenGroups(ctx, client, db, present)
+	if err != nil {
+		return nil, err
+	}
+	if present != nil {
+		ids = append(ids, *present)
+	}
+	if _, err := db.Exec(ctx, `
+		INSERT INTO ledgers SELECT id FROM unnest($1::bigint[]) AS id WHERE id > ALL (SELECT id FROM ledgers) ORDER BY id
+		ON CONFLICT DO NOTHING`, ids); err != nil {
+		return nil, err
+	}
+	return info, undescribed
+}
+
+// unseenGroups returns the ids of the deleted groups, if one that credits a staged payment may have come and gone unseen.
+func unseenGroups(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, present *uint64) (ids []uint64, err error) {
+	var possible bool
+	const mayHaveMissed = `SELECT EXISTS (SELECT FROM staged) AND NOT EXISTS (SELECT FROM ledgers WHERE id = $1)`
+	if err := db.QueryRow(ctx, mayHaveMissed, present).Scan(&possible); err != nil || !possible {
+		return nil, err
+	}
+	deleted, err := client.DeletedGroups(ctx, group)
+	for _, g := range deleted {
+		if g.Topic == topic {
+			ids = append(ids, g.ID)
+		}
+	}
+	return ids, err
 }
 
 // resolveDeleted resolves all commits of the groups before the present one, if there is one, and then forgets
@@ -126,23 +158,26 @@ func resolveDeleted(ctx context.Context, client *tallylog.Client, db *pgxpool.Po
 	if err != nil {
 		return err
 	}
+	if present == nil && len(ledgers) == 0 {
+		return fmt.Errorf("payments are staged, and the cluster has no record of a group %q", group)
+	}
+	var gone error // one ledger's loss must not keep the later ones waiting
 	for _, l := range ledgers {
-		var gone error
 		for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &l.ID}) {
 			if err == nil {
 				err = resolve(ctx, db, entry)
 			}
 			if errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, tallylog.ErrNotFound) {
-				gone = fmt.Errorf("payments may be staged for the deleted group with id %d: %w", l.ID, err)
+				gone = errors.Join(gone, fmt.Errorf("payments may be staged for the deleted group with id %d: %w", l.ID, err))
 			} else if err != nil {
 				return err
 			}
 		}
-		if _, err := db.Exec(ctx, `DELETE FROM ledgers WHERE id = $1 AND id < $2`, l.ID, present); err != nil || gone != nil {
+		if _, err := db.Exec(ctx, `DELETE FROM ledgers WHERE id = $1 AND id < $2`, l.ID, present); err != nil {
 			return errors.Join(gone, err)
 		}
 	}
-	return nil
+	return gone
 }
 
 // resolveFrom resolves the commit of one offset, and all commits of any lane that came after it.

@@ -16,7 +16,7 @@ func workShared(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) 
 
 // work runs a worker that gives each batch's payments to store, in one transaction.
 func work(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, store func(context.Context, pgx.Tx, tallylog.Batch, []payment) error) error {
-	worker, err := client.NewWorker(tallylog.WorkerConfig{Group: group}, func(ctx context.Context, batch tallylog.Batch) error {
+	worker, err := client.NewWorker(tallylog.WorkerConfig{Group: group, Topic: topic}, func(ctx context.Context, batch tallylog.Batch) error {
 		payments, err := decode(batch)
 		if err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -26,7 +25,6 @@ func (f beforeQuery) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx
 func (beforeQuery) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData) {}
 
 func TestAPaymentIsFinalisedThoughItsGroupWasDeletedBeforeItsIDWasKept(t *testing.T) {
-	known.Bug(t)
 	postgres := startPostgres(t)
 	for _, name := range []string{"staged by an earlier release", "made as the worker starts"} {
 		t.Run(name, func(t *testing.T) {
@@ -86,5 +84,36 @@ func TestAPaymentIsFinalisedThoughItsGroupWasDeletedBeforeItsIDWasKept(t *testin
 				t.Errorf("the books have %v, and %v is still staged, with the error %v", books, left, err)
 			}
 		})
+	}
+}
+
+// The later groups' commits cover the same offset, and would drop the earlier copies unapplied.
+func TestPaymentsOfSeveralGroupsThatCameAndWentUnseenAreFinalised(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client := must(tallylog.Dial(ctx, tallytest.New(t, tallytest.Config{Lanes: 1}).AdminProfile()))
+	defer func() { check(t, client.Close()) }()
+	db, producer := startPostgres(t).create("bank"), must(client.OpenProducer(ctx, ""))
+	must(must(producer.Send(ctx, nil, tallylog.Event{Topic: topic, Value: []byte(`{"id":"first","payer":"a","payee":"b","cents":1}`)})).Wait(ctx))
+	const groups = 3
+	for i := range groups {
+		if i > 0 {
+			must(client.Admin().Propose(ctx, "", tallylog.DeleteGroup(group)))
+			must(client.Admin().Propose(ctx, "", tallylog.CreateGroup(tallylog.GroupConfig{Name: group, Topic: topic, Members: []string{"*"}}, []uint64{0})))
+		}
+		working, stop := context.WithCancel(ctx)
+		worked := make(chan error)
+		go func() { worked <- work(working, client, db, stage) }()
+		for must(client.DescribeGroup(ctx, group)).Lanes[0].Committed == 0 {
+			check(t, sleep(ctx, pollPeriod))
+		}
+		stop()
+		check(t, <-worked)
+	}
+	err := finalise(ctx, client, db)
+	type row struct{ ID string }
+	books, left := must(collect[row](ctx, db, `SELECT id FROM journal`)), must(collect[row](ctx, db, `SELECT id FROM staged`))
+	if err != nil || len(left) > 0 || len(books) != groups {
+		t.Errorf("the books have %v, and %v is still staged, with the error %v", books, left, err)
 	}
 }
