@@ -4,12 +4,16 @@
 
 **The cause.** The comparison left out timestamps, since KafkaJS dates each retry anew. Its digest also did not mark where a record ends.
 
-**The fix.** A client dates a retry anew only by its clock. So two timestamps may differ only if each is within 15 minutes of its own record's arrival, which for a record read from the lane is the time of its block. Other timestamps get `UNKNOWN_SERVER_ERROR`, since they may also be a retry from a wrong clock. The digest counts each record's headers.
+**The fix.** A retry must repeat its timestamps. Equal records with others get `UNKNOWN_SERVER_ERROR`, and the gateway logs the cause. A new producer may then send them. The digest counts each record's headers.
+
+**Why nothing better exists.** After any failed try, KafkaJS takes back the batch's sequences and asks for metadata. It then either tries again, or fails the send and goes on to the program's next. If that is an equal record with no `timestamp`, the two requests have the same id, epoch, sequence and contents, and a date from the same clock. How many tries the client has left is on no wire, since tries that reached no gateway count too. So the gateway must answer both alike. An acknowledgement loses the new record, and storing doubles the retry, which leaves a refusal.
+
+**An attempt that failed.** At first two dates could differ if each was within 15 minutes of its record's arrival. That spared KafkaJS's retries, and still lost an equal record of the present.
 
 **Tests.** Those of `appender/dated_retry_test.go`.
 
-**Cost.** A retry that is dated anew is refused, and not stored again, if its client's clock is over 15 minutes off. So is one that must be looked up in the lane, if the first try waited that long for its block. A retry that keeps its timestamps is not affected.
+**Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way. sarama 1.62 sends the same batch again, and is not affected.
 
-**What is left.** If the two records are equal and both are dated in the present, the second is still acknowledged and lost. KafkaJS then sends just what it sends for a retry: the same id, epoch, sequence and contents, and a later date. Refusing both would fail every retry of a default KafkaJS producer whose answer was lost. The gateway could know of a failure that its own answer caused, but not of a client that ran out of retries, so that would not close the case, and it was not built. An id in each record does close it. `TestEqualPaymentOfThePresentUnderAStoredSequenceIsNotLost` is marked as a known bug.
+**What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once. Its request is what every client sends for a retry, so refusing it would end retries altogether. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked as a known bug.
 
 **Found by** a tester, a model that did not write the code, on real processes.

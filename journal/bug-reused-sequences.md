@@ -4,7 +4,7 @@
 
 **The cause.** After a failure KafkaJS gives the send's sequences to its next records. The gateway took those for a retry in two cases. It compared only keys and values, so it missed a payment whose id was in a header. And where it could not read the lane, it went by the sequences unless the batch had a later date.
 
-**The fix.** A batch is acknowledged as a retry only if it has been compared, in memory or in the lane. The comparison covers headers, tells a missing field from an empty one, and no longer lets fields change places. Timestamps are [compared apart](bug-dated-retry.md), since KafkaJS dates each retry anew. A batch that cannot be compared gets `UNKNOWN_SERVER_ERROR`, so an unreadable retry no longer gets negative offsets.
+**The fix.** A batch is acknowledged as a retry only if it has been compared, in memory or in the lane. The comparison covers headers, tells a missing field from an empty one, and no longer lets fields change places. It also covers [timestamps](bug-dated-retry.md). A batch that cannot be compared gets `UNKNOWN_SERVER_ERROR`, so an unreadable retry no longer gets negative offsets.
 
 **Options that lost, on paper.** A cursor has no room for the hashes of five batches in each of 57 lanes. Trusting the sequences of some clients by their names would rest on what their next versions do after an error.
 

@@ -16,10 +16,16 @@ func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T
 	kafkaJSStoresOnce(t, "report", "8")
 }
 
-// It sends a retry to another partition, with that one's next sequence and a new timestamp.
+// It sends a retry to another partition, with that one's next sequence.
 func TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills(t *testing.T) {
 	known.Race(t)
 	kafkaJSStoresOnce(t, "report")
+}
+
+// It dates each retry anew, which is also how it sends an equal record after a send that failed.
+func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
+	known.Race(t)
+	kafkaJSStoresOnce(t, "report", "8", "undated")
 }
 
 func kafkaJSStoresOnce(t *testing.T, args ...string) {

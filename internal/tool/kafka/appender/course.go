@@ -250,7 +250,7 @@ func (s *session) locate(ctx context.Context, e *tallylog.Event, repeats []repea
 
 // neverStored reports whether a receipt's error says that its batch is not in the log, and will not be.
 func neverStored(err error) bool {
-	return errors.Is(err, tallylog.ErrRefused) || errors.Is(err, errOtherRecords)
+	return errors.Is(err, tallylog.ErrRefused) || errors.Is(err, errOtherRecords) || errors.Is(err, errOtherDates)
 }
 
 // strike drops the earlier epochs' records that a batch has repeated or passed over.

@@ -23,7 +23,7 @@ func datedBatch(producer int64, dates ...time.Time) records.Batch {
 	return b
 }
 
-func TestOtherDatesPassForARetryOnlyIfTheClientsClockGaveBoth(t *testing.T) {
+func TestOtherDatesNeverPassForARetry(t *testing.T) {
 	t.Parallel()
 	type dates = []time.Time
 	now := time.Now()
@@ -38,8 +38,9 @@ func TestOtherDatesPassForARetryOnlyIfTheClientsClockGaveBoth(t *testing.T) {
 		"past, then now":    {dates{february}, dates{now}, false},
 		"now, then ahead":   {dates{now}, dates{due}, false},
 		"one of two is off": {dates{now, february}, dates{later, march}, false},
-		"dated anew":        {dates{now}, dates{later}, true},
-		"partly dated anew": {dates{now, february}, dates{later, february}, true},
+		"dated anew":        {dates{now}, dates{later}, false},
+		"partly dated anew": {dates{now, february}, dates{later, february}, false},
+		"partly dated":      {dates{now, {}}, dates{now, {}}, true},
 		"not dated":         {dates{{}}, dates{{}}, true},
 	} {
 		offset := end
@@ -60,14 +61,15 @@ func TestOtherDatesPassForARetryOnlyIfTheClientsClockGaveBoth(t *testing.T) {
 	}
 }
 
-func TestGatewayThatMayNotReadKnowsARetryThatWasDatedAnew(t *testing.T) {
+func TestGatewayThatMayNotReadKnowsARetryOnlyByItsOwnDate(t *testing.T) {
 	t.Parallel()
 	a := newAppender(t, tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
 		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}},
 	}}), 1, 1)
 	now := time.Now()
 	wantStored(t, a, datedBatch(1, now), 0, nil)
-	wantStored(t, a, datedBatch(1, now.Add(time.Second)), 0, nil)
+	wantStored(t, a, datedBatch(1, now), 0, nil)
+	wantStored(t, a, datedBatch(1, now.Add(time.Second)), -1, kerr.UnknownServerError)
 	wantStored(t, a, datedBatch(1, now.AddDate(0, 1, 0)), -1, kerr.UnknownServerError)
 }
 
@@ -83,11 +85,29 @@ func TestHeaderIsNotTakenForTheNextRecord(t *testing.T) {
 
 // KafkaJS sends these same bytes for a retry, and for an equal payment after a send that failed but was stored.
 func TestEqualPaymentOfThePresentUnderAStoredSequenceIsNotLost(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 1, 1)
 	now := time.Now()
 	wantStored(t, a, datedBatch(1, now), 0, nil)
 	if offset, err := store(t.Context(), a, datedBatch(1, now.Add(time.Second))); err == nil && offset == 0 {
+		t.Error("the second payment was acknowledged with the first one's offset")
+	}
+}
+
+func TestPaymentThatWasRefusedForItsDateIsTakenFromANewProducer(t *testing.T) {
+	t.Parallel()
+	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 8, 8)
+	wantTold(t, a, batchOf(1, 0, 10), 0)
+	abandon(t, a, batchOf(1, 0, 11))
+	wantTold(t, a, batchOf(2, 0, 11), 1)
+}
+
+// The program gave both payments one timestamp, so the second is what any client sends for a retry.
+func TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost(t *testing.T) {
+	known.Bug(t)
+	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 1, 1)
+	abandon(t, a, batchOf(1, 0, 10))
+	if offset, err := store(t.Context(), a, batchOf(1, 0, 10)); err == nil && offset == 0 {
 		t.Error("the second payment was acknowledged with the first one's offset")
 	}
 }

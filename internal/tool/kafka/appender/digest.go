@@ -10,13 +10,10 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// presentWithin is how far a date that a client took from its clock may lie from its record's arrival.
-const presentWithin = 15 * time.Minute
-
 var (
 	errOtherRecords = fmt.Errorf("other records are stored under these sequences: %w", kerr.OutOfOrderSequenceNumber)
-	errOtherDates   = fmt.Errorf("equal records with other timestamps are stored under these sequences, so these are new ones, "+
-		"or a retry whose client's clock is wrong; look in the topic: %w", kerr.UnknownServerError)
+	errOtherDates   = fmt.Errorf("equal records with other timestamps are stored under these sequences, so these are new ones, or a retry that "+
+		"its client dated anew; look in the topic, start a new producer, and in KafkaJS give each record a timestamp: %w", kerr.UnknownServerError)
 )
 
 // digest is a hash that is never stored.
@@ -44,32 +41,19 @@ func contentsOf(key, value []byte, headers []tallylog.Header) digest {
 }
 
 // likeness tells a retry from other records that a client has given the same sequences, as KafkaJS does after a failure.
-// KafkaJS and sarama date a retry anew, but only by their clocks, so one date of the present may stand for another.
-type likeness struct {
-	contents, dates digest
-	chosenDates     digest // takes all dates of the present for the same
-}
+// A retry that was dated anew has the very bytes of a later, equal record, so it does not pass for one.
+type likeness struct{ contents, dates digest }
 
-func likenessOfOne(contents digest, date, arrived time.Time) likeness {
-	l := likeness{contents: contents, dates: digest(date.UnixMilli())}
-	if !date.IsZero() && date.Sub(arrived).Abs() > presentWithin {
-		l.chosenDates = digest(1).then(l.dates)
-	}
-	return l
-}
-
-// likenessOf is for events that have just arrived.
 func likenessOf(events []tallylog.Event) (l likeness) {
-	now := time.Now()
 	for i := range events {
 		e := &events[i]
-		l = l.then(likenessOfOne(contentsOf(e.Key, e.Value, e.Headers), e.Timestamp, now))
+		l = l.then(contentsOf(e.Key, e.Value, e.Headers), e.Timestamp)
 	}
 	return l
 }
 
-func (l likeness) then(next likeness) likeness {
-	return likeness{l.contents.then(next.contents), l.dates.then(next.dates), l.chosenDates.then(next.chosenDates)}
+func (l likeness) then(contents digest, date time.Time) likeness {
+	return likeness{l.contents.then(contents), l.dates.then(digest(date.UnixMilli()))}
 }
 
 // checkRetry says why some records are no retry of l's, if they are not.
@@ -77,7 +61,7 @@ func (l likeness) checkRetry(retry likeness) error {
 	switch {
 	case l.contents != retry.contents:
 		return errOtherRecords
-	case l.dates != retry.dates && l.chosenDates != retry.chosenDates:
+	case l.dates != retry.dates:
 		return errOtherDates
 	}
 	return nil

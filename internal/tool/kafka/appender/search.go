@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -31,6 +32,7 @@ type search struct {
 	lane     int
 	count    int
 	likeness likeness
+	undated  []bool // the gateway dates such a record as it sends it
 	sessions sessionIDs
 	// The first record is so many of the sessions' events before the end of the last
 	// send or, without one, of the lane.
@@ -49,7 +51,8 @@ type search struct {
 
 type sighted struct {
 	offset   uint64
-	likeness likeness
+	contents digest
+	date     time.Time
 	closed   bool // it could not be opened
 }
 
@@ -116,7 +119,7 @@ func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
 
 func (s *search) see(r *tallylog.Record) {
 	if s.from <= r.Offset && r.Offset < s.to && slices.Contains(s.sessions[:], r.Session) {
-		s.round = append(s.round, sighted{r.Offset, likenessOfOne(contentsOf(r.Key, r.Value, r.Headers), r.Timestamp, r.Appended), r.Err != nil})
+		s.round = append(s.round, sighted{r.Offset, contentsOf(r.Key, r.Value, r.Headers), r.Timestamp, r.Err != nil})
 	}
 }
 
@@ -139,8 +142,11 @@ func (s *search) step(kept tallylog.LaneRange) {
 
 func (s *search) judge(found []sighted) error {
 	var stored likeness
-	for _, e := range found {
-		stored = stored.then(e.likeness)
+	for i, e := range found {
+		if s.undated[i] {
+			e.date = time.Time{}
+		}
+		stored = stored.then(e.contents, e.date)
 	}
 	if err := stored.checkRetry(s.likeness); err != nil {
 		return err

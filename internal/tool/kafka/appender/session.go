@@ -182,8 +182,12 @@ func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *se
 	if h.last != nil {
 		before = &s.cursor
 	}
+	undated := make([]bool, len(events))
+	for i := range events {
+		undated[i] = events[i].Timestamp.IsZero()
+	}
 	return &search{
-		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), likeness: likenessOf(events),
+		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), likeness: likenessOf(events), undated: undated,
 		behind: behind, sessions: before.sessions, last: h.last,
 	}
 }

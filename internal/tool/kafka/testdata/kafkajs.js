@@ -1,5 +1,5 @@
 // A KafkaJS client for the tests, with JSON lines in and out.
-// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES] | consume GROUP NAME | lag GROUP)
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES [undated]] | consume GROUP NAME | lag GROUP)
 const readline = require('node:readline')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -12,7 +12,7 @@ async function produce() {
   await producer.connect()
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const { Key, Value } = JSON.parse(line)
-    const [sent] = await producer.send({ topic, compression: CompressionTypes.GZIP, messages: [{ key: Key, value: Value }] })
+    const [sent] = await producer.send({ topic, compression: CompressionTypes.GZIP, messages: [{ key: Key, value: Value, timestamp: Date.now() }] })
     print({ Key, Value, Lane: sent.partition, Offset: Number(sent.baseOffset) })
   }
   await producer.disconnect()
@@ -25,7 +25,8 @@ async function report() {
   await producer.connect()
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const { Value } = JSON.parse(line)
-    await producer.send({ topic, messages: [{ value: Value, partition: lanes ? Value % lanes : undefined }] }).then(
+    const timestamp = process.argv[6] === 'undated' ? undefined : Date.now()
+    await producer.send({ topic, messages: [{ value: Value, timestamp, partition: lanes ? Value % lanes : undefined }] }).then(
       ([sent]) => print({ Value, Lane: sent.partition, Offset: Number(sent.baseOffset) }),
       error => print({ Value, Error: error.message }))
   }
