@@ -269,11 +269,20 @@ func (c *course) strike(epoch int16, repeats []repeat) {
 	})
 }
 
-// await notes a batch whose client is waiting for its offsets.
+// await notes a batch whose client is waiting for its offsets. It takes the place of
+// another with its sequence only if it is the same, or that one is not stored.
 func (c *course) await(u *unanswered) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unanswered = slices.DeleteFunc(c.unanswered, func(other *unanswered) bool { return other.Numbering == u.Numbering })
+	if i := slices.IndexFunc(c.unanswered, func(other *unanswered) bool { return other.Numbering == u.Numbering }); i >= 0 {
+		switch listed := c.unanswered[i]; {
+		case slices.Equal(listed.marks, u.marks):
+			u.abandoned = listed.abandoned
+		case !u.receipt.sentNow() && !listed.receipt.earlier.refuted():
+			return
+		}
+		c.unanswered = slices.Delete(c.unanswered, i, i+1)
+	}
 	at := slices.IndexFunc(c.unanswered, func(other *unanswered) bool {
 		return other.ProducerEpoch < u.ProducerEpoch || u.Precedes(other.Numbering)
 	})

@@ -27,6 +27,9 @@ type Receipt struct {
 // asked, so the caller must find out that no recovery has come since it last heard.
 func (r Receipt) Recalled() bool { return r.again || r.earlier != nil }
 
+// sentNow reports whether this try has sent anything, which it does only behind all that is stored.
+func (r Receipt) sentNow() bool { return r.rest != nil && !r.again }
+
 // Told notes that the client is being sent the batch's offset.
 func (r Receipt) Told() {
 	if r.course != nil {

@@ -88,6 +88,9 @@ func (s *search) found() int {
 // gaveUp reports whether the records cannot be found.
 func (s *search) gaveUp() bool { return s != nil && s.over() && errors.Is(s.err, errUnchecked) }
 
+// refuted reports whether other records are stored in their place.
+func (s *search) refuted() bool { return s != nil && s.over() && neverStored(s.err) }
+
 // interrupted reports whether it ended by trouble that may pass.
 func (s *search) interrupted() bool {
 	return s != nil && s.over() && !isStored(s.err) && !errors.As(s.err, new(*kerr.Error))
