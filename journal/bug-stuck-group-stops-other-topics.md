@@ -32,10 +32,20 @@ Under the fourth rules, once f+1 disks are down to their reserve, a checkpoint t
 
 `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfCheckpoints` failed before that. `TestBrokersRestartAndRefillFromACheckpointThatEndsNoChapter` restarts one broker and empties another at such a checkpoint, with and without stores.
 
-## What is left
+## Joins and commits used up the reserve
 
-Joins, moves and commits leave records, and a checkpoint after any record must end its chapter. So a member that joins a group between large requests can still use up the reserve, and `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfJoins` is marked for it. Workers that keep coming and going do so far more slowly.
+Joins, moves and commits leave records, and a checkpoint after any record must end its chapter. Their allowance was a rate, and did not count chapters. So a member that joined a group between large requests used up the reserve in under two minutes, and workers that came and went did so slowly. The same went for the reserve of inodes.
 
-No fix keeps every promise. The ledger must keep each record while the stuck group holds the floor, a full cluster must take the joins and commits by which a group frees it, and a disk is finite. Smaller chapters would only put the end off. What remains is to refuse joins and commits near the end of the reserve, which leaves a vote as the only remedy. That was not built.
+Under the fourth rules, a broker that is down to its reserve reports how much of it is left, in the same field as its room. The figure falls to nothing as its last inodes go. Execution takes that of f+1 brokers.
+
+- It keeps back four chapters and one move of each lane that has workers. The rest is spare.
+- It counts what each member has taken since the disks last had room, with a whole chapter for the first record in one. A join or commit is refused if its member would then have taken more than is still spare. Two hostile members so leave a third, with which the others can drain the group.
+- Lanes that stall move with no request. So once nothing is spare, all sessions end with the cause `full`, and no record can follow but those of a vote.
+
+`TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfJoins`, `TestAClusterWithNoInodesLeftCanVoteToFreeThemAfterAnyNumberOfJoins`, `TestHostileMembersLeaveTheOthersPartOfTheReserveToDrainWith` and `TestLanesThatGoOnStallingLeaveTheLastOfTheReserveForAVote` each failed without it.
+
+The cost is that commits no longer go on for as long as a byte is left. The ledger must keep each record and a disk is finite, so something has to be refused. If every member's workers use up their part before the stuck group commits, only a vote or more disk frees the cluster. One honest broker whose reserve is nearly gone can stop commits beside f liars, as it can stop appends.
+
+Fullness is still judged by the reports of each block. While one honest broker has room, a hostile leader can leave out enough of them to hide it.
 
 **Found by** the models that reviewed the third release.

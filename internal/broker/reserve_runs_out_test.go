@@ -11,7 +11,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Vote logs are freed only at a checkpoint, and a chapter names every lane. The stuck group keeps
@@ -24,7 +23,7 @@ func TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfCheckpoints(t *testing
 
 // Each join leaves a record, which the next checkpoint must put in a chapter.
 func TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfJoins(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	voteAfterCheckpoints(t, true)
 }
 

@@ -14,7 +14,9 @@ type Condition struct {
 	LacksChapters bool
 	Room          wire.Room
 	BundleBytes   uint64 // that segments hold, with their padding
-	RoomBytes     uint64 // that new bundles can still take, and at least 1; 0 until it is known
+	// RoomBytes is what new bundles can still take, or at ROOM_RESERVE what chapters and checkpoints can.
+	// It is at least 1, or 0 until it is known.
+	RoomBytes uint64
 }
 
 // Condition does not block.
@@ -31,13 +33,13 @@ func (s *Dir) Condition() Condition {
 	if storesLow || s.IsLow() {
 		c.Room = wire.Room_ROOM_LOW
 		if s.reserve.lastSeen().room() < 0 {
-			c.Room = wire.Room_ROOM_RESERVE
+			c.Room, c.RoomBytes = wire.Room_ROOM_RESERVE, uint64(s.reserve.left.Load())
 		}
 	}
 	return c
 }
 
-// RoomBytes is that of Condition. It does not block.
+// RoomBytes returns what new bundles can still take, as Condition does. It does not block.
 func (s *Dir) RoomBytes() uint64 {
 	if s.reserve.lastSeen().total == 0 {
 		return 0

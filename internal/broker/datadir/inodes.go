@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -14,6 +15,8 @@ const (
 	spareFiles = 64
 	// Bundles leave an eighth of the inodes free, up to this many.
 	maxInodeReserve = 256
+	// lastInodes are for the chapters, extracts and checkpoints of a vote that frees the disk.
+	lastInodes = spareFiles / 4
 )
 
 // errNoInodes is a want of room for which no bytes are to be given up.
@@ -22,6 +25,18 @@ var errNoInodes = errors.New("no inodes")
 func (b *ballast) lacksInodes() bool {
 	free, total, err := b.Inodes()
 	return err == nil && total > 0 && free == 0
+}
+
+// withinInodes returns a part of the bytes that the reserve has left, which falls to none as its inodes go.
+func (b *ballast) withinInodes(bytes int64) int64 {
+	free, total, err := b.Inodes()
+	if err != nil || total == 0 {
+		return bytes
+	}
+	b.sparing.Lock()
+	defer b.sparing.Unlock()
+	inodes := free + int64(quorum.Count(b.spare[:], func(exists bool) bool { return exists }))
+	return bytes * (min(inodes, spareFiles) - min(inodes, lastInodes)) / (spareFiles - lastInodes)
 }
 
 func (b *ballast) spareName(n int) string { return fmt.Sprintf("%s.%02d", b.name, n) }

@@ -33,6 +33,7 @@ type reserve struct {
 	votes  *ballast
 	voting bool // a store's folder has no votes
 	seen   atomic.Pointer[space]
+	left   atomic.Int64 // what all but votes can still take, and at least 1; 0 before the first tend
 	// Only tend uses these. votesHad is the most that the vote log and its ballast have
 	// held, and grown is what they are to hold even while the disk has plenty of room.
 	votesHad, grown int64
@@ -123,7 +124,10 @@ func (r *reserve) tend(votes, bundles int64) error {
 	err = errors.Join(r.votes.hold(forVotes-votes, forVotes/16), r.hold(forRest, forRest/2), r.votes.holdInodes(), r.holdInodes())
 	r.votesHad = max(r.votesHad, min(votes+r.votes.size.Load(), forVotes))
 	if err == nil {
-		_, err = r.measure()
+		s, err = r.measure()
+	}
+	if err == nil {
+		r.left.Store(max(r.withinInodes(s.free+s.held-max(forVotes-votes, r.votes.size.Load())), 1))
 	}
 	return err
 }

@@ -32,6 +32,8 @@ type Env struct {
 	Checkpoints func(wire.TopicID) []*wire.RetentionMark
 	// Room is that of the block.
 	Room wire.Room
+	// Reserve is nil unless the disks are known to be down to it, under the fourth rules.
+	Reserve *Reserve
 	// IDFloor is that of the latest recovery. New worker ids, epochs and versions are above it.
 	IDFloor uint64
 }
@@ -148,6 +150,7 @@ func (gs *Groups) Execute(env Env, request *identity.Request) (*wire.GroupResult
 // EndBlock moves the lanes that must move, and returns the block's changes.
 func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
+	gs.keepReserve(env)
 	for _, g := range gs.groups {
 		if env.Elapsed-g.ReviewedAt >= reviewPeriod && len(g.Lanes) > 0 {
 			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it

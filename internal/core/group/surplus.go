@@ -44,15 +44,6 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 	return nil
 }
 
-// chargeReserve takes all of a commit or join from the allowance. Else those
-// could use up the reserve, which the commits that let history go still need.
-func (g *group) chargeReserve(env Env, member wire.MemberID, bytes int) *wire.Refusal {
-	if !g.spend(env, member, min(bytes, surplusBytes)) {
-		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, and member %d is at its limit for commits and joins until there is room", member)
-	}
-	return nil
-}
-
 func (g *group) spend(env Env, member wire.MemberID, bytes int) bool {
 	cost := time.Duration(bytes) * (surplusPeriod / surplusBytes)
 	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[member], env.Elapsed, cost, surplusPeriod)

@@ -87,6 +87,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	}
 	m.heldBack = m.retention.holdBack(env, m.groups, d.Block.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)
+	env.Reserve = m.reserve(env, d.Block.ReserveBytes(cluster))
 	out.Answers = m.executeRequests(env, d)
 
 	env.Cluster = d.Cluster
