@@ -1,18 +1,20 @@
-# A Kafka producer that may not read its topic is told of a loss that never was
+# A Kafka producer that may not read its topic was told of a loss that never was
 
-This bug is open. It came with bbab6a06.
+It came with bbab6a06.
 
 **How it showed.** Idempotent producers sent steadily to a topic that their member may write but not read, through a recovery that lost nothing. franz-go, sarama, librdkafka and KafkaJS all got `TOPIC_AUTHORIZATION_FAILED`, in 4 runs of 4. Many more records then failed with `UNKNOWN_SERVER_ERROR`: up to 1,428 in all for franz-go, which was told that up to 39 stored records had failed. Nothing acknowledged was lost, doubled or reordered. No record failed before that commit, on a readable topic, or without a recovery.
 
-**Causes.** Both were read from the code and the gateway's log.
+**The causes.**
 
-1. The gateway checks what it has acknowledged to each producer id. Unless it has dated that by a block that the recovery kept, `lostOf` asks the brokers where the lanes ended. They refuse a member that may not read the topic, and the refusal counts as a loss. Before, the renewal of the producer's session answered without reading. Producers that are not idempotent use the same check, but were not tried on such a topic.
-2. `acknowledged.note` answers a batch that succeeded across the recovery with `REQUEST_TIMED_OUT`. The session is opened again without its receipts, so the retry must be looked for in the lane, which the member may not read. That gives `UNKNOWN_SERVER_ERROR`.
+1. The gateway checks what it has acknowledged by asking the brokers where the lanes ended in the last kept block. They refused a member that may not read the topic, and the refusal counted as a loss.
+2. The gateway [dropped every receipt from before a recovery](bug-kafka-retry-after-recovery.md), and cut short the sends that the recovery had held up. Their retries had to be looked for in the lane, which gave `UNKNOWN_SERVER_ERROR`.
 
-**Why bbab6a06 is kept.** Without it, [a retry is acknowledged and not stored](bug-kafka-retry-after-recovery.md), and [an idle producer is never told of a real loss](bug-kafka-idle-idempotent-producer.md). A false acknowledgement is worse than a false refusal.
+**The fix.** Brokers tell a topic's writers where its lanes ended, but only in the last block that a recovery kept. The gateway lets a session from before a recovery finish its sends, and keeps its receipts if the cluster's cursor has them all. That is proof only from version 4 of the rules, under which a lost batch is not executed again.
 
-**Attempts.** No fix was tried. The brokers could let a topic's writers ask for its ends, or the gateway could take the renewal of an open session as proof that its sends and receipts were kept.
+**An option that lost, on paper.** The height of a batch's result would need no question. But one proof covers a run of results, so it is only an upper bound, and could still report a false loss.
 
-**Test.** `TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing` is marked as a known bug. It shows the first cause. The second has no test.
+**Tests.** Those of `recovery_write_only_test.go`, and `TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom`.
+
+**Cost.** A writer can learn the lanes' ends at each recovery, much as it learns the present ones by appending. Each session's first batch after a recovery waits for one more ordered request. Until the vote for version 4, a retry from before a recovery still needs the right to read, and brokers of earlier releases do not answer the question.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -4,13 +4,12 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 )
 
 func TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	r := newRig(t, writeOnly(1))
 	w := r.dial("p")
@@ -32,4 +31,38 @@ func TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing(t *te
 		t.Fatalf("the producer lost nothing, and its next record gets %v", kerr.ErrorForCode(answer.ErrorCode))
 	}
 	r.wantStored("first", "second", "third")
+}
+
+func TestAProducerThatMayNotReadIsToldOfARealLoss(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, writeOnly(1), quietly)
+	w := r.dial("p")
+	wantOffset(t, w.insist(inEpoch(0, 0, 0, "kept")), 0)
+	backup := recoverytest.BackUp(t, r.cluster)
+	wantOffset(t, w.insist(inEpoch(0, 0, 1, "lost")), 1)
+
+	backup.Recover()
+	wantCode(t, w.insist(inEpoch(0, 0, 2, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
+	r.wantStored("kept")
+}
+
+func TestAGatewayThatMayNotReadKnowsTheRetriesOfWhatARecoveryKeptOrHeldUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, writeOnly(1), quietly)
+	w, gone := r.dial("p"), r.dial("gone")
+	kept, heldUp, unheard := inEpoch(0, 0, 0, "kept"), inEpoch(0, 0, 1, "held up"), produceRequest(99, 0, 0, "unheard")
+	wantOffset(t, w.insist(kept), 0)
+	wantOffset(t, gone.insist(unheard), 1)
+	must(0, gone.Close())(t)
+	backup := recoverytest.BackUp(t, r.cluster)
+	must(0, r.cluster.StopBroker(2))(t)
+	must(0, r.cluster.StopBroker(3))(t)
+	w.send(heldUp)
+
+	backup.Recover()
+	w.receive(&kmsg.ProduceResponse{Version: heldUp.Version})
+	wantOffset(t, w.insist(kept), 0)
+	wantOffset(t, w.insist(heldUp), 2)
+	wantOffset(t, r.dial("gone").insist(unheard), 1)
+	r.wantStored("kept", "unheard", "held up")
 }

@@ -40,11 +40,23 @@ func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Rol
 
 const historyRoles = identity.Reader | identity.Worker | identity.Admin
 
-func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {
-	topic := wire.TopicID(q.Topic)
-	if denial := s.deny(peer, topic, historyRoles); denial != nil {
+// ends also tells a topic's writers where a recovery went on from, since they must learn whether it kept their events.
+func (s *Server) ends(peer identity.Peer, height uint64, q *wire.OffsetsQuery) (*wire.QueryAnswer, error) {
+	cluster, topic := s.cfg.Trust.Cluster(), wire.TopicID(q.GetTopic())
+	writes := peer.Roles.Has(identity.Producer) && cluster.MayWrite(peer.Member, topic) && cluster.TopicDenial(peer, topic) == nil
+	if denial := s.deny(peer, topic, historyRoles); denial != nil && (!writes || !s.wentOnFrom(height)) {
 		return denial, nil
 	}
+	return s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
+}
+
+// wentOnFrom reports whether a block is the last that some recovery kept.
+func (s *Server) wentOnFrom(height uint64) bool {
+	return s.cfg.Recoveries != nil && slices.ContainsFunc(s.cfg.Recoveries(), func(r *wire.Recovery) bool { return r.GetHeight() == height+1 })
+}
+
+func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {
+	topic := wire.TopicID(q.Topic)
 	lanes := s.cfg.Trust.Cluster().Topic(topic).GetLanes()
 	answer := &wire.QueryAnswer{}
 	for i, r := range q.Lanes {

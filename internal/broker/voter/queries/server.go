@@ -167,9 +167,12 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*wire.QueryAnswer, error) {
 	switch q := query.GetQuestion().(type) {
 	case *wire.Query_Offsets:
-		return s.offsets(peer, q.Offsets, func(id lane.ID) (uint64, error) { return s.cfg.History.OffsetAt(id, q.Offsets.Time) })
+		if denial := s.deny(peer, wire.TopicID(q.Offsets.GetTopic()), historyRoles); denial != nil {
+			return denial, nil
+		}
+		return s.offsets(q.Offsets, func(id lane.ID) (uint64, error) { return s.cfg.History.OffsetAt(id, q.Offsets.Time) })
 	case *wire.Query_Ends:
-		return s.offsets(peer, q.Ends, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, query.Height) })
+		return s.ends(peer, query.Height, q.Ends)
 	case *wire.Query_Records:
 		return s.records(peer, query.Height, q.Records)
 	case *wire.Query_Event:

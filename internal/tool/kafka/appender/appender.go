@@ -260,6 +260,9 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*sessi
 
 // open gives the slot a session for a batch's owner.
 func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
+	if err := a.outwaitRecovery(ctx, s.session); err != nil {
+		return err
+	}
 	a.giveUp(s.session)
 	next, found, err := a.openName(ctx, s)
 	if err != nil {
@@ -283,7 +286,7 @@ func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
 
 func (a *Appender) close(s *session) {
 	if s != nil && !s.closed {
-		s.closed = true
+		s.closed, s.closedIn = true, a.clients.Recovery()
 		a.closing.Go(s.close)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // Recovered closes the sessions that producers share, since a recovery may have ended them for what only
@@ -14,6 +15,26 @@ func (a *Appender) Recovered() {
 
 // outdated reports whether a session's cursor and receipts may be of a history that was given up.
 func (a *Appender) outdated(s *session) bool { return s.term < a.clients.Recovery() }
+
+// outwaitRecovery ends a session from before a recovery in good order, so that its sends have outcomes and the cluster
+// says whether it kept them. Opening its name would leave them in doubt, which only reading can settle. It may be nil.
+func (a *Appender) outwaitRecovery(ctx context.Context, s *session) error {
+	if !s.working() || !a.outdated(s) {
+		return nil
+	}
+	if _, err := s.last.Wait(ctx); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil || s.producer.Close(ctx) != nil {
+		s.failed.Store(true)
+	}
+	return nil
+}
+
+// continues reports whether a closed session's batches are where its receipts say, given that s's history has them all.
+func (s *session) continues(old *session) bool {
+	_, descends := blocking.Of(s.client).Core.KnownRecoveries().After(old.closedIn)
+	return old.term == s.term || old.suspends && descends
+}
 
 // kept reports whether repeated records are still in the log, given the offset that their batch got.
 // It reads an event's lane if a recovery has come since.

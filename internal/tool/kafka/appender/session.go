@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
@@ -27,6 +28,9 @@ type session struct {
 	term     uint64      // of the last recovery that was known before it opened
 	failed   atomic.Bool // a send did, so cursor may be ahead of the cluster's
 	closed   bool
+	closedIn uint64 // the term of the last recovery that was known by then
+	// suspends says that the cluster executes none of its batches again once a recovery has given them up.
+	suspends bool
 	last     tallylog.Pending // if it succeeds, all earlier sends have
 	sent     bool
 
@@ -66,11 +70,12 @@ func (h *history) find(sequence int32) *attempt {
 
 func (a *Appender) openSession(ctx context.Context, name string) (*session, error) {
 	client, term := a.clients.Next(), a.clients.Recovery()
+	known := blocking.Of(client).Cluster()
 	p, err := client.OpenProducer(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return &session{client: client, producer: p, term: term}, nil
+	return &session{client: client, producer: p, term: term, suspends: known.Rules() >= identity.FourthRules}, nil
 }
 
 // checkLanes refuses a batch whose keys were checked for another topic of its name. A later recovery that gives the topic up ends the session.
@@ -93,7 +98,7 @@ func (s *session) settled() bool { return s.last.Ready() }
 // resume starts from a cursor, and keeps the receipts of the name's last session if they still hold.
 func (s *session) resume(c cursor, old *session) {
 	s.cursor, s.earlier, s.lanes = c, c, map[int]*history{}
-	if old != nil && old.term == s.term && old.settled() && !old.failed.Load() && !old.lastFailed() &&
+	if old != nil && s.continues(old) && old.settled() && !old.failed.Load() && !old.lastFailed() &&
 		old.cursor.owner == c.owner && old.cursor.sessions == c.sessions && old.cursor.next == c.next {
 		s.lanes = old.lanes
 	}
