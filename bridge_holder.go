@@ -96,8 +96,9 @@ func (h *Holder) Err() error {
 	return ErrClosed
 }
 
-// Close releases every lane and leaves the group. If ctx ends first, it stops as a kill
-// would, and the error matches ErrUnknown.
+// Close releases every lane and leaves the group. It returns nil only if all the lanes that it
+// still held were handed over with their commits. If the group takes one first, the error matches
+// ErrFenced. If ctx ends first, it stops as a kill would, and the error matches ErrUnknown.
 func (h *Holder) Close(ctx context.Context) error {
 	h.client.conn.Loop.Post(func() {
 		h.closing = true

@@ -8,6 +8,6 @@
 
 **Test.** `TestReleasedLanesKeepNoLoanThatTheirCommitNeeds` kills each broker in turn. Without the fix, two of its four cases have not handed over their lanes after a simulated minute. The case above was run once more on real processes, and all six holders committed everything and closed within 0.7 s. That run alone proves little, since two holders without the fix passed beside them.
 
-**Cost.** A released lane with a backlog goes on fetching events, only to discard them, until its release is accepted. That traffic was not measured.
+**Cost.** A released lane with a backlog went on fetching events, only to discard them, which [filled a narrow link](bug-narrow-close.md). It no longer does.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -20,11 +20,13 @@ type cursor struct {
 	epoch     uint64
 	committed uint64
 	finished  uint64 // a commit waits for the events below it
+	vouching  int    // requests for vouchers that wait for the lane
 
 	verifier *verify.Lane // has one copy for each track
 	tracks   []*track     // one for each active source
 	disputed bool         // two tracks disagree past the verified end
 	reasked  uint         // tracks that askIfTrimmed has restarted
+	ending   bool         // only vouchers up to finished are wanted
 	stopped  bool
 
 	flowing     bool      // it has verified something
@@ -32,6 +34,7 @@ type cursor struct {
 
 	ready     []Event
 	readyCost uint64
+	eventCost uint64         // the mean of those last verified
 	unhandled measure.Cohort // the verified events that the consumer has not begun on
 	wasFull   bool           // it had ready events when credit was last granted
 	awaited   bool           // the last Take found nothing
@@ -76,6 +79,7 @@ func (c *cursor) addTrackFrom(s *source, from uint64) {
 	}
 	c.tracks = append(c.tracks, t)
 	s.change(c.number)
+	c.retireTracks()
 }
 
 func (c *cursor) removeTrack(s *source) {
@@ -150,6 +154,7 @@ func (c *cursor) advance() {
 		f.dismiss(f.sources[liar.Broker], lied)
 		f.doubtHistory()
 	}
+	c.retireTracks()
 	c.mendTracks()
 	c.repay() // the last copy may come after the event was taken
 	c.grant()
@@ -166,7 +171,7 @@ func (c *cursor) released(count int, cost uint64, live bool) {
 	if len(c.ready) == count {
 		c.tell(c.announce)
 	}
-	c.readyCost += cost
+	c.readyCost, c.eventCost = c.readyCost+cost, cost/uint64(count)
 	for i, now := len(c.ready)-count, private.Now(); i < len(c.ready); i++ {
 		c.ready[i].Arrived = now
 	}
@@ -187,6 +192,9 @@ func (c *cursor) mendTracks() {
 	f := c.fetcher
 	for i := len(c.tracks) - 1; i >= 0; i-- {
 		t := c.tracks[i]
+		if t.retired {
+			continue
+		}
 		if (t.progress == trailing || t.progress == resending) && t.Known() >= t.owedTo {
 			t.gained(f.loop.Now())
 		}
@@ -207,7 +215,7 @@ func (c *cursor) mendTracks() {
 func (c *cursor) restart(old *track) {
 	t := c.rewind(old.source)
 	t.headsOnly, t.progress = false, level
-	if old.progress != level {
+	if old.progress != level && !t.retired {
 		t.fallBehind(resending, old.owedSince)
 	}
 }

@@ -29,6 +29,7 @@ type track struct {
 	source    *source
 	id        uint64 // of the subscription
 	headsOnly bool   // it was asked for no more bytes
+	retired   bool   // it is kept only for its receipt
 	trimmedTo uint64 // where its source says that the lane now starts
 	window
 

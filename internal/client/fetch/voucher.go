@@ -57,6 +57,9 @@ func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
 		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
 			r.needs = append(r.needs, need{c, min(span.To, c.end())})
 			f.Finished(span.Lane, span.To)
+			if c.vouching++; c.vouching > 1 {
+				c.grant() // a track may have stopped at what the last one needed
+			}
 		}
 	}
 	f.vouchers = append(f.vouchers, r)
@@ -67,8 +70,16 @@ func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
 // pursueVouchers asks each source as soon as it has delivered enough to vouch.
 func (f *Fetcher) pursueVouchers() {
 	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
-		r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return n.cursor.stopped || n.to <= n.cursor.committed })
-		if len(r.needs) == 0 || len(r.got) >= f.witnesses() {
+		r.needs = slices.DeleteFunc(r.needs, func(n need) bool {
+			c := n.cursor
+			met := c.stopped || n.to <= c.committed || len(r.got) >= f.witnesses()
+			if met {
+				c.vouching--
+				c.grant()
+			}
+			return met
+		})
+		if len(r.needs) == 0 {
 			f.post(func() { r.done(Vouched{r.got, r.short}) })
 			return true
 		}

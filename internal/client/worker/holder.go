@@ -25,6 +25,8 @@ const (
 	joinPause       = 250 * time.Millisecond
 )
 
+var errSeized = fmt.Errorf("%w: lanes were taken at the handoff deadline, so their last commits may be missing: %w", client.ErrUnknown, client.ErrFenced)
+
 // Config says which group to join.
 type Config struct {
 	Client      *client.Client
@@ -47,7 +49,7 @@ type Observer struct {
 	// Committed reports that the ledger credits [from, to) to this worker. It may follow
 	// Lost, and is missing for a commit whose outcome stayed unknown.
 	Committed func(l *Lane, from, to uint64)
-	// Stopped runs once and last, with nil after leaving in good order.
+	// Stopped runs once and last, with nil only if every lane that was held at Leave was handed over.
 	Stopped func(error)
 }
 
@@ -74,6 +76,7 @@ type Holder struct {
 	everJoined       bool
 	groupID          uint64 // of the group that it first joined
 	leaving, stopped bool
+	seizedLeaving    bool   // a lane was taken at the deadline after Leave
 	cancelJoin       func() // set while a join, or a check of the history, is on its way
 	commitsOnTheWay  int
 }
@@ -127,7 +130,11 @@ func (h *Holder) Stop(err error) {
 
 func (h *Holder) stopIfLeft() {
 	if h.leaving && !h.stopped && h.session == nil && h.cancelJoin == nil && h.commitsOnTheWay == 0 {
-		h.finish(nil)
+		var err error
+		if h.seizedLeaving {
+			err = errSeized
+		}
+		h.finish(err)
 	}
 }
 

@@ -56,6 +56,7 @@ func (l *Lane) take() (first uint64, events []fetch.Event) {
 	first = l.taken
 	if l.taken += uint64(len(events)); owed && !l.Owes() {
 		l.Hurry()
+		l.discardUnwanted()
 	}
 	return first, events
 }
@@ -140,12 +141,13 @@ func (l *Lane) Release() {
 	}
 }
 
-// discardUnwanted forgets the events that a released lane will never give, since they may hold a loan
-// that a commit needs. They do not count as taken, and such a lane neither takes nor finishes again.
+// discardUnwanted stops and forgets the events that a released lane will never give, since they take loans
+// and bandwidth that a commit needs. They do not count as taken, and such a lane neither takes nor finishes again.
 func (l *Lane) discardUnwanted() {
 	if !l.released || l.Owes() {
 		return
 	}
+	l.session.fetcher.EndAt(l.Number, l.done)
 	if cost, _ := l.Ready(); cost > 0 {
 		l.session.fetcher.Take(l.Number)
 	}
