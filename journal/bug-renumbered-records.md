@@ -10,7 +10,7 @@
 
 **A new producer id.** A client that takes a new id in place of a new epoch looks like another producer. The gateway keeps the hashes of batches whose clients got an error or hung up, for the last 256 such producers of a lane. It refuses a younger producer's first records if they equal stored ones among those, as the tests of `new_id_test.go` show. It cannot give them the old offsets, since they may be another producer's equal payments.
 
-**What is left.** If the answer was written and lost, or the client reaches another process, the record is stored twice, as it is in Kafka. The marked test `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` shows that. The requests are then the very ones of a second producer with an equal record, and name no forerunner. To refuse them, a gateway would have to search the lane for every new producer's first record, and one that may not read would have to refuse every producer.
+**What is left.** If the answer was written and lost, or the client reaches another process, the record is stored twice, as it is in Kafka. The marked tests `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` and `TestUnansweredRecordIsStoredOnceUnderANewProducerIDAfterARestart` show that. The requests are then the very ones of a second producer with an equal record, and name no forerunner. To refuse them, a gateway would have to search the lane for every new producer's first record, and one that may not read would have to refuse every producer. It would also refuse for good what `TestNewProducerIDIsRefusedOnlyWhatMayRepeatAnAbandonedBatch` wants stored, which is the same two requests. Hashes on disk would not close the case, since a gateway that is killed cannot know which of its answers arrived.
 
 **Tests.** Those of `renumbered_test.go`, and `TestLibrdkafkaStoresOnceWhenTheGatewayRestartsAfterSomeRecordsExpired`.
 

@@ -5,6 +5,8 @@ package kafka_test
 import (
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -22,7 +24,23 @@ func TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	r.dial("p").produce(7, 0, 0, "pay 10")
-	r.crash()
 	r.dial("p").produce(8, 0, 0, "pay 10")
 	r.wantStored("pay 10")
+}
+
+// The first gateway knew that the client had no offset, and would have refused the copy.
+func TestUnansweredRecordIsStoredOnceUnderANewProducerIDAfterARestart(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	w := r.dial("p")
+	wantOffset(t, w.produce(7, 0, 0, "before"), 0)
+	r.duringOutage(func() {
+		hasty := produceRequest(7, 0, 1, "pay 10")
+		hasty.TimeoutMillis = 1
+		wantCode(t, w.append(hasty).ErrorCode, kerr.RequestTimedOut)
+	})
+	eventually(t, "it is stored", func() bool { return len(r.stored()) == 2 })
+	r.crash()
+	r.dial("p").produce(8, 0, 0, "pay 10")
+	r.wantStored("before", "pay 10")
 }
