@@ -10,6 +10,8 @@
 
 **Tests.** Those of `appender/producer_ids_test.go`.
 
-**Cost, which is open.** A horizon now passes every older producer, at any gateway. So after a post-dated record and a reuse of names, such a producer is refused in a stripe that it has not yet written, and librdkafka then in all. Before, that hit only the producers of the older gateway, but new ones too. A second tester showed it on real processes, and `TestOlderProducerIsServedAfterAnotherGatewayForgetsPostdatedRecords` is marked for it. Nothing is lost or doubled. A gateway whose clock lags another's by more than that takes to use 2,048 names can still refuse a new producer.
+**A regression, and its fix.** A horizon then passed every older producer, at any gateway. After one post-dated record and a reuse of names, such a producer was refused in each stripe that it had not yet written, and librdkafka then in all. A second tester showed it on real processes. A gateway now takes a name last of all from an owner whose records are dated ahead, so its horizon stays in the past. Such owners keep at most half the names, or they would crowd out the running producers. The tests are `TestOlderProducerIsServedAfterAnotherGatewayForgetsPostdatedRecords` and `TestPostdatedRecordsKeepAtMostHalfTheNames`.
+
+**What is left.** An older producer's first record in a stripe is still refused if it is dated no later than a forgotten one. That takes a back-dated record, or over 1,024 owners with post-dated ones. The other gateway may have stored just that record for it, and then reused the name, which leaves the same cursors. Only reading the lane back to the producer's start could tell, which has no bound. Nothing is lost or doubled, and `TestOlderProducersBackdatedRecordIsServedAfterAnotherGatewayForgetsLaterOnes` is marked for it. A gateway whose clock lags another's by more than that takes to use 2,048 names can refuse a new producer in the same way.
 
 **Found by** a tester, a model that did not write the code, on real processes.

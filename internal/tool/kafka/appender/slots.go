@@ -163,17 +163,37 @@ func (a *Appender) named() []*slot {
 // quiet reports whether closing the slot's session would cut nothing short.
 func (s *slot) quiet() bool { return s.users == 0 && (s.session == nil || s.session.settled()) }
 
-// spare returns a new slot or, when there are no more, the quiet one that was used longest ago.
-func (a *Appender) spare() (oldest *slot) {
+// spare returns a new slot or, when there are no more, the quiet one that was used longest ago. It passes over owners with
+// records that are dated ahead, for up to half the names: a horizon that took in their dates would cover every record of the present.
+func (a *Appender) spare() *slot {
 	if len(a.slots) < a.maxSlots {
 		return a.slot(len(a.slots))
 	}
+	var oldest, soonest *slot
+	ahead, now := 0, time.Now().UnixMilli()
 	for _, s := range a.slots {
-		if (oldest == nil || s.lastUsed.Before(oldest.lastUsed)) && s.quiet() {
+		switch {
+		case !s.quiet():
+		case s.newest() > now:
+			if ahead++; soonest == nil || s.newest() < soonest.newest() {
+				soonest = s
+			}
+		case oldest == nil || s.lastUsed.Before(oldest.lastUsed):
 			oldest = s
 		}
 	}
+	if oldest == nil || ahead > a.maxSlots/2 {
+		return soonest
+	}
 	return oldest
+}
+
+// newest returns the latest timestamp among the records of a quiet slot's owner.
+func (s *slot) newest() int64 {
+	if s.session == nil {
+		return s.found.newest
+	}
+	return max(s.found.newest, s.session.cursor.newest)
 }
 
 func (a *Appender) slot(number int) *slot {
