@@ -19,7 +19,7 @@ Three ways to a copy stay open. Each has a marked test in `open_copies_test.go`.
 
 **A client that leaves over ten answers unread.** Kafka allows an idempotent producer five in a partition. One that breaks that rule can get a copy if the gateway had written each answer in time, or if after a restart the record is beyond the further look or has an equal within the window. The test is `TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch`. The gateway cannot stop reading at ten, since it has answered them, and only the client knows whether it read the answers. A client that keeps the rule and makes an equal payment sends the very same requests, so one of the two must suffer. Refusing both was tried, and broke `TestEqualOfARecordThatTheClientMustHaveHeardOfIsStoredInANewEpoch`. With no window at all, a gateway that may not read would refuse as many records as the client ever stored, which was [a bug of its own](bug-endless-refusals.md).
 
-**A count that wrapped at a released gateway.** Its cursor after 16,777,217 records is that of a producer with one, so the look ends too soon. The test is `TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch`. A gateway could take every count in so long a lane for wrapped. But then it could never rule out a copy for a producer with few records there, and would refuse it the same way.
+**A count that wrapped at a released gateway.** Its cursor after 16,777,217 records is that of a producer with one, so the look ended too soon. It now reads on past the count while the dates allow an equal, for up to 65,536 events, as `TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch` shows. A copy is still stored if the record is farther back or cannot be read, or if the count is just 0. The marked test is `TestBatchAtWhoseEndAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch`. The cursor is then that of a producer with few records in the lane or none, and a gateway that may not read has nothing else. To refuse the one, it would have to refuse the other in every lane of the stripe, with no count to end the refusals.
 
 **A released gateway beside this build.** It lists the names once, and later opens one and sends with [no further look](bug-two-gateways.md). This build cannot fence a session that is yet to be opened, and refusing would not help, since it cannot know that the other has the batch. `TestBatchThatAReleasedGatewayHeldUpIsStoredOnce` plays the released gateway's part with the Go client. The race ends once all of a member's gateways are upgraded.
 

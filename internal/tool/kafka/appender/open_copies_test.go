@@ -74,10 +74,20 @@ func TestBatchThatAReleasedGatewayHeldUpIsStoredOnce(t *testing.T) {
 
 // The cursor is that of a producer that has stored one record, and stands for one that has stored 16,777,217.
 func TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch(t *testing.T) {
+	t.Parallel()
+	wantNoCopyAfterWrap(t, 1)
+}
+
+func TestBatchAtWhoseEndAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch(t *testing.T) {
 	known.Bug(t)
+	wantNoCopyAfterWrap(t, 0)
+}
+
+// wantNoCopyAfterWrap has a batch of two records end so far past a multiple of 2^24.
+func wantNoCopyAfterWrap(t *testing.T, past uint32) {
 	cluster, b := tallytest.New(t, tallytest.Config{}), batchOf(7, 0, 9)
 	b.Events = slices.Concat(b.Events, batchOf(7, 0, 10).Events)
-	sendAsReleased(t, cluster, sequenceMask+2, b.Events)
+	sendAsReleased(t, cluster, sequenceMask+1+past, b.Events)
 	b.Connection, b.ProducerEpoch = 1, 1
 	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), newAppender(t, cluster, 8, 8), b) })
 }

@@ -21,7 +21,9 @@ type look struct {
 	later []uint64
 	// So many of the events may come again, and so many if the client keeps to its window.
 	repeatable, unheard int
-	covered             bool // the window has been read
+	// The cursors count so many. There are more if a count has wrapped at a released gateway.
+	counted int
+	covered bool // the window has been read
 }
 
 // trace is an event that one of a producer's earlier epochs stored.
@@ -46,17 +48,17 @@ func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Even
 	if kept {
 		last = min(last, unheard)
 	}
-	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], unheard: min(unheard, last)}
+	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], repeatable: last, unheard: min(unheard, last)}
 	for _, ended := range earlier {
 		if ended.saw(*e.Lane) {
-			l.repeatable = min(l.repeatable+ended.count(*e.Lane), last)
+			l.counted = min(l.counted+ended.count(*e.Lane), last)
 			l.unlistedBelow = max(l.unlistedBelow, ended.unlistedBelow())
 			for _, session := range ended.sessions {
 				l.epochs[session] = ended.owner.epoch
 			}
 		}
 	}
-	if l.repeatable == 0 {
+	if l.counted == 0 {
 		return 0, nil
 	}
 	back, err := l.run(ctx, client)
@@ -86,7 +88,7 @@ func (l *look) run(ctx context.Context, client *tallylog.Client) (int, error) {
 			equal := r.Err != nil || (r.Timestamp.Equal(e.Timestamp) || e.Timestamp.IsZero()) && contentsOf(r.Key, r.Value, r.Headers) == contents
 			if epoch, ok := l.epochs[r.Session]; ok {
 				traces = append(traces, trace{epoch, r.Appended.UnixNano(), r.Timestamp.UnixMilli(), equal})
-			} else if equal && r.Session < l.unlistedBelow {
+			} else if equal && begun < l.counted && r.Session < l.unlistedBelow {
 				return l.unheard, nil
 			}
 		}
@@ -94,10 +96,10 @@ func (l *look) run(ctx context.Context, client *tallylog.Client) (int, error) {
 		to, traces = from, traces[:min(len(traces), l.repeatable)]
 		window := min(l.unheard, countUnanswered(traces))
 		whole := to == 0 || len(traces) == l.repeatable
-		if l.covered = whole || window == l.unheard || window < len(traces); !l.covered {
+		if l.covered = whole || len(traces) >= l.counted || window == l.unheard || window < len(traces); !l.covered {
 			continue
 		}
-		// It reads on while the dates allow an equal, for a client that may have passed its window.
+		// It reads on while the dates allow an equal, for a client that may have passed its window, or a count that may have wrapped.
 		back := copyAmong(traces, window)
 		if back > 0 || whole || traces[len(traces)-1].date < e.Timestamp.UnixMilli() || kept.End-to >= maxSearchedPastWindow {
 			return back, nil
