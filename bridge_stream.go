@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/worker"
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -50,7 +49,8 @@ type Stream struct {
 	mu       sync.Mutex
 	start    uint64   // nothing below it is kept
 	records  []Record // from start on
-	bytes    int      // of records
+	sizes    []int    // of each, as it came, since to count its headers under the lock would hold up the loop
+	bytes    int      // their sum
 	full     bool     // more may be waiting for room
 	asked    bool     // a Peek has found nothing, since the stream began or last dropped events
 	pace     pace
@@ -75,9 +75,9 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 		return nil, fmt.Errorf("%w: the stream of lane %d has passed offset %d", ErrInvalid, s.lane, offset)
 	}
 	passed := min(offset-s.start, uint64(len(s.records)))
-	s.bytes -= sizeOf(s.records[:passed])
+	s.bytes -= sum(s.sizes[:passed])
 	moved := offset > s.start
-	s.start, s.records = offset, s.records[passed:]
+	s.start, s.records, s.sizes = offset, s.records[passed:], s.sizes[passed:]
 	if s.full && moved && s.bytes < streamBytes || !s.asked && len(s.records) == 0 {
 		s.full = false
 		s.client.conn.Loop.Post(s.fill)
@@ -85,7 +85,7 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	if len(s.records) == 0 {
 		s.asked = true
 		s.room.miss(&s.pace)
-		s.records = nil // so that an idle lane holds on to no payloads
+		s.records, s.sizes = nil, nil // so that an idle lane holds on to no payloads
 		if s.opening && (s.locked == nil || s.lockedAt < offset && errors.Is(s.locked, ErrNoReadingKey)) {
 			return nil, nil
 		}
@@ -197,7 +197,7 @@ func (s *Stream) drop() {
 	if s.opening {
 		s.stopOpening()
 	}
-	s.records, s.bytes, s.opening, s.locked = nil, 0, false, nil
+	s.records, s.sizes, s.bytes, s.opening, s.locked = nil, nil, 0, false, nil
 	s.asked, s.large, s.dropped = false, false, 0
 	s.room.leave(s)
 }
@@ -209,28 +209,25 @@ func (s *Stream) receive(first uint64, events []fetch.Event) {
 		passed = min(passed, s.opened)
 	}
 	passed = min(max(passed, first)-first, uint64(len(events)))
-	if first, events = first+passed, events[passed:]; anyEncrypted(events) {
+	if first, events = first+passed, events[passed:]; len(events) > 0 {
 		ctx, cancel := context.WithCancel(context.Background())
 		s.opening, s.stopOpening = true, cancel
 		go s.open(ctx, first, events)
-		return
 	}
-	records, _ := s.client.records(context.Background(), s.lane, first, events) // plain events cannot fail
-	s.add(records)
 }
 
-// open adds encrypted events, and waits for any key that they need. It keeps off the loop,
-// since a hostile writer can make each event cost a key exchange.
+// open adds events, and waits for any key that they need. It keeps off the loop, which sends the heartbeats,
+// since a hostile writer can make each event cost a key exchange, or give it 130,000 headers.
 func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 	for {
 		records, err := s.client.openAll(ctx, s.lane, first, events, func(r *Record) bool { return r.Offset < s.Start() })
-		first, events = first+uint64(len(records)), events[len(records):]
 		s.mu.Lock()
 		if ctx.Err() != nil { // they were dropped
 			s.mu.Unlock()
 			return
 		}
-		s.add(records)
+		s.add(records, events)
+		first, events = first+uint64(len(records)), events[len(records):]
 		s.locked, s.lockedAt = blocking.Refused(err), first
 		waits := err != nil && s.err == nil && s.client.conn.Usable(ctx) == nil
 		s.opening = waits
@@ -243,15 +240,17 @@ func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 	}
 }
 
-// add leaves out the records that Peek has passed meanwhile.
-func (s *Stream) add(records []Record) {
+// add takes the records of the first events, and leaves out those that Peek has passed meanwhile.
+func (s *Stream) add(records []Record, events []fetch.Event) {
 	if n := sort.Search(len(records), func(i int) bool { return records[i].Offset >= s.opened }); s.held && n < len(records) {
 		s.opened, s.unreadable = records[len(records)-1].Offset+1, append(s.unreadable, unreadable(records[n:])...)
 	}
 	for len(records) > 0 && records[0].Offset < s.start {
-		records = records[1:]
+		records, events = records[1:], events[1:]
 	}
-	s.bytes += sizeOf(records)
+	for _, e := range events[:len(records)] {
+		s.sizes, s.bytes = append(s.sizes, len(e.Event)), s.bytes+len(e.Event)
+	}
 	if len(records) == 0 {
 		return // even an empty slice would keep the payloads
 	}
@@ -280,10 +279,9 @@ func (s *Stream) fail(err error) {
 	s.room.leave(s)
 }
 
-func sizeOf(records []Record) (size int) {
-	for i := range records {
-		r := &records[i]
-		size += lane.EventOverhead + (&lane.Fields{Key: r.Key, Value: r.Value, Headers: r.Headers}).Size()
+func sum(sizes []int) (total int) {
+	for _, size := range sizes {
+		total += size
 	}
-	return size
+	return total
 }

@@ -6,14 +6,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // Any member that may write can send these. Kafka's format wants a header's name in UTF-8, and
 // librdkafka gives no headers at all for a record with over 100,000, not even the epoch.
 func TestAnotherMembersHeadersCannotStopAKafkaConsumer(t *testing.T) {
-	known.Race(t)
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	r.fill(0, tallylog.Event{Headers: []tallylog.Header{{Name: "\xff\xfe"}}}, tallylog.Event{Headers: make([]tallylog.Header, 120_000)})
