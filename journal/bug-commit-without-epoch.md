@@ -30,11 +30,27 @@ The Java example commits only what it has settled.
 
 **Cost.** On a topic that the member's groups consume, a plain reader's connection sees uncommitted events only after 6 s and the end of the fetch that is then waiting. Meanwhile the gateway describes those groups up to twice a second, and once more for each new connection.
 
+## A consumer that sends no heartbeat for 6 s
+
+**How it showed.** A consumer with a long heartbeat interval, or whose heartbeats did not get through, outlasted the probation. It was served with no epoch, and could skip the record and commit it.
+
+**The cause.** The probation took the passing of time for proof that a connection is no consumer's.
+
+**The fix.** It now waits for the proof. The gateway syncs a file that lists each consumer before it answers the join. A consumer stays listed until it says that it leaves, or another with its client id and host joins its group in its place. A probation ends only once every listed consumer with that client id and host has sent a heartbeat, or got its assignment, since the probation began. One that is no member any more cannot, so the connection gets only committed events. When one event has been kept from it for that consumer's session timeout, it gets an error, and the log names the cause.
+
+**An option that lost, on paper.** Serving the connection after the session timeout would spare readers, but Java's client need not drop its lanes then.
+
+**Tests.** Those of `unheard_consumer_test.go` and `consumer/roll_test.go`. Four older tests had a reader served beside a consumer with its client id that never sent a heartbeat, which is this bug. That consumer now sends one.
+
+**Cost.** A join and a leave each cost a sync. After a consumer is killed, a new reader with its client id and host gets no uncommitted events of that topic until the consumer is started again. `kcat -C` after a killed `kcat -G` fails after about 51 s, unless it has `-X client.id`.
+
 ## What no fix can change
 
-A client that fetches for 6 s and gets no heartbeat through is still served with no epoch, and its commit is then refused only once. Its requests until then are those of a plain reader, which must be served in the end, so any finite wait has such a client. Once it has fetched the record again with its epoch, its commit is that of a program that has settled the record, which must succeed or an idle lane's last event could never be committed. The two programs send the same bytes, so no memory, on disk or not, tells them apart. `TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry` and `TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart` show that, and stay marked.
+A gateway may have no note of a consumer: it came from another gateway or an earlier release, the file was lost, or a new consumer with its client id and host was taken for its successor. If it fetches for 6 s and gets no heartbeat through, it is still served with no epoch, and its commit is then refused only once. Its requests until then are those of a plain reader, which must be served in the end, so any finite wait has such a client. Once it has fetched the record again with its epoch, its commit is that of a program that has settled the record, which must succeed or an idle lane's last event could never be committed. The two programs send the same bytes, so no memory, on disk or not, tells them apart. `TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry` and `TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart` show that, and stay marked.
 
 Nor can the gateway keep an epoch from a program with the owner's client id and host that asks first, for just the owner's lanes, from the committed offset. Those are the owner's own bytes. To tell them apart, the owner's fetch would have to repeat something that only the owner was told. Answers to a member carry only its lanes, its offsets and their leader epochs. Any program may ask for the first two, and kafka-go and KafkaJS do not repeat the third. `TestProgramWithTheOwnersClientIDThatFetchesFirstGetsNoEpoch` stays marked.
+
+Two more ways lost on paper. The gateway could take the lane back once, and trust only a connection that then stops asking. But kafka-go dials anew after each rebalance, so its connection would never be trusted. Or it could tell local programs apart by the process that owns the socket. But a proxy that forks for each connection would then make a consumer's own fetches look like a stranger's, which are served with no epoch, so a rare shared epoch would be traded for lost records. With TLS, a certificate for each program already tells them apart.
 
 The Java example could not be compiled, for want of Kafka's jar. `javac` finds no error of syntax in it.
 

@@ -12,6 +12,6 @@
 
 **What is left.** Such a batch names no producer. Once a connection has closed, the next with its host and client id gets the error, and that may be another program's. Refusing all of them until a restart would stop every later program that has a library's default id. The producer that had the loss is then told nothing, though the gateway logs it. `TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID` is marked as a known bug.
 
-The gateway has no disk, so one that was restarted knows nothing of what it acknowledged, and tells no producer. The next batch of one that lost records is the same, byte for byte, as the first of a new one. `TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning` is marked too.
+A gateway that starts after the loss [refuses the topic](bug-kafka-untold-loss.md#a-gateway-that-started-after-the-loss).
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -12,6 +12,18 @@ One error is not enough, since clients retry and then succeed. Nor can the refus
 
 **Cost.** New consumers of such a topic are refused too, until the restart. A tool that only listed the lost offsets is enough for that.
 
-**What is left.** The gateway has no disk, so one that starts after the loss knows nothing of it. The fetch of a reader that was left running is then the same, byte for byte, as that of a new one which seeks to that offset. So no gateway without a disk can refuse the one and serve the other. Leader epochs would tell them apart only for clients that check their position by them, which the protocol leaves optional. A classic group's member id could name its history, but a client may join again without it, and a reader has none. Neither closes the case, and neither was built. `TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning` is marked as a known bug.
+## A gateway that started after the loss
+
+**How it showed.** A gateway that was down during the recovery, or was restarted just before it, knew nothing of what its clients had. A reader went on at its old offset, and a producer was not told.
+
+**Cause.** It had no disk. The fetch of a reader that was left running is the same, byte for byte, as that of a new one which seeks to that offset.
+
+**Fix.** Before a client is first told an offset of a topic, the gateway syncs a file that lists the topic with the last recovery's term. All that earlier processes told their clients was stored before this one began, so it asks for the cluster's height at its start. If a recovery does not keep that block, the listed topics are refused to consumers and producers. Only an orderly stop lifts a refusal, so that a service which restarts after a crash does not. That holds for the refusal above too.
+
+**Options that lost, on paper.** Exact offsets on disk would cost a sync before every answer. Leader epochs reach only the clients that check their position by them, which the protocol leaves optional. A mark in the cluster could be given up by the same recovery, and a gateway may lack the role to write one.
+
+**Tests.** `TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning`, `TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning` and those of `missed_recovery_test.go`.
+
+**Cost.** The gateway needs a folder that it can write and that lasts, and does not start without one. One that was down during a recovery needs one more restart, even if nothing was lost. Earlier releases wrote no such file, and a gateway whose file is lost starts as a new one.
 
 **Found by** a tester, a model that did not write the code, on real processes.

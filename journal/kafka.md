@@ -1,6 +1,6 @@
 # The Kafka gateway
 
-The gateway keeps nothing on disk, and serves unmodified clients. Each section is a place where Kafka's protocol says less than the cluster's promises need, or costs more.
+The gateway keeps no offsets or sequences on disk, and serves unmodified clients. Each section is a place where Kafka's protocol says less than the cluster's promises need, or costs more.
 
 ## Storing a Kafka producer's retry once, across a gateway restart
 

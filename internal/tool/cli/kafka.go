@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
@@ -46,6 +49,7 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 			}
 			defer func() { _ = listener.Close() }()
 			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
+			config.State = cmp.Or(config.State, os.Getenv("TALLYLOG_STATE"), stateFolder(a.profilePath()))
 			return a.serveKafka(ctx, config, listener, metrics)
 		}),
 	}
@@ -53,6 +57,7 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	flags := cmd.Flags()
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
 	flags.StringVar(&config.Name, "name", "", "a `NAME` that is the same at each start, and no other gateway's (default: from the host name and address)")
+	flags.StringVar(&config.State, "state", "", "a lasting `FOLDER` for what it must know after a restart (default: $TALLYLOG_STATE, or the profile's)")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
 	// has no order. Turn it on only if that order does not matter. No journal entry covers it.
@@ -62,6 +67,15 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	flags.StringVar(&files.ClientCA, "tls-client-ca", "", "the CA that must have signed each client's certificate, a PEM `FILE`")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
 	return cmd
+}
+
+// stateFolder is the profile's or, if that cannot be written, the one in which the user's clients keep changes of keys.
+func stateFolder(profile string) string {
+	folder := filepath.Dir(profile)
+	if spare, err := os.UserConfigDir(); err == nil && unix.Access(folder, unix.W_OK) != nil {
+		return filepath.Join(spare, "tallylog")
+	}
+	return folder
 }
 
 func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener, metrics string) error {

@@ -42,6 +42,8 @@ type Config struct {
 	// Name sets the gateway apart from the member's others. One that starts with the name
 	// of an earlier one reuses that one's producer names.
 	Name string
+	// State is a lasting folder, for what it must know after a restart.
+	State string
 	// Advertise is the HOST:PORT that clients are told to dial. If it is empty, each
 	// is told the one that it reached.
 	Advertise string
@@ -93,12 +95,14 @@ func New(config Config) (*Gateway, error) {
 	})
 	g.acknowledged = newAcknowledged(g.catalog)
 	g.metrics = newMetrics(g.consumers.Count)
-	if config.Advertise == "" {
-		return g, nil
+	if config.Advertise != "" {
+		var err error
+		if g.advertised, err = parseAddress(config.Advertise); err != nil {
+			return nil, fmt.Errorf("the address to advertise: %w", err)
+		}
 	}
-	var err error
-	if g.advertised, err = parseAddress(config.Advertise); err != nil {
-		return nil, fmt.Errorf("the address to advertise: %w", err)
+	if err := g.recall(); err != nil {
+		return nil, err
 	}
 	return g, nil
 }
@@ -123,6 +127,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	stopAppending()
 	g.consumers.Close()
 	upkeep.Wait()
+	g.catalog.liftRefusals()
 }
 
 func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {

@@ -24,6 +24,9 @@ type given struct {
 
 // give must succeed before a consumer is sent an offset of a lane, or the records below it.
 func (c *catalog) give(t *topic, lane int, offset uint64) error {
+	if err := c.use(t); err != nil {
+		return err
+	}
 	g := t.given
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -39,6 +42,16 @@ func (c *catalog) give(t *topic, lane int, offset uint64) error {
 
 // mayConsume is give for an answer that has no offset.
 func (c *catalog) mayConsume(t *topic) error { return c.give(t, 0, 0) }
+
+// lostToConsumers reports whether the topic, which may be nil, is refused to them.
+func (t *topic) lostToConsumers() bool {
+	if t == nil {
+		return false
+	}
+	t.given.mu.Lock()
+	defer t.given.mu.Unlock()
+	return t.given.lost != nil
+}
 
 func (g *given) reached() reach {
 	g.mu.Lock()

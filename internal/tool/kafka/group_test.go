@@ -90,11 +90,15 @@ func (w *wire) one(offset int64) *kgo.Record {
 }
 
 // second is one for a connection on probation, whose first fetch must wait that out and get nothing.
-func (w *wire) second(offset int64) *kgo.Record {
+// Consumers with its client id then send the heartbeats that it also waits for.
+func (w *wire) second(offset int64, alike ...*classic) *kgo.Record {
 	w.Helper()
 	records, code := w.fetch(offset, 1, 7*time.Second)
 	if wantCode(w, code, nil); len(records) > 0 {
 		w.Fatal("it was served during its probation")
+	}
+	for _, c := range alike {
+		wantCode(w, c.heartbeat(), nil)
 	}
 	return w.one(offset)
 }

@@ -35,7 +35,7 @@ func TestReaderWithTheOwnersClientIDGetsNoEpoch(t *testing.T) {
 	r.fill(0, make([]tallylog.Event, 3)...)
 	owner := r.join("same", group)
 	wantEpoch(t, owner.one(0), "1")
-	wantEpoch(t, r.dial("same").second(1))
+	wantEpoch(t, r.dial("same").second(1, owner))
 	wantCode(t, owner.commit(2), kerr.PolicyViolation)
 }
 
@@ -45,7 +45,7 @@ func TestExpiredConsumerGetsNoSuccessorsEpoch(t *testing.T) {
 	r.fill(0, tallylog.Event{})
 	frozen := r.joinBriefly("same")
 	successor := r.join("same", group)
-	wantEpoch(t, frozen.second(0))
+	wantEpoch(t, frozen.second(0, successor))
 	wantEpoch(t, successor.one(0), fmt.Sprint(r.group().Lanes[0].Epoch))
 }
 

@@ -43,20 +43,25 @@ func (c *catalog) describePending(ctx context.Context, topic string) (pending, e
 
 // withoutEpoch returns those of a lane's events that may be served with no epoch now. If more
 // may be later, it reports a doubt, since nothing wakes the fetch for that.
-func (c call) withoutEpoch(w wanted, events []tallylog.Record) (_ []tallylog.Record, doubt bool) {
-	known, _ := w.topic.pending.latest(time.Time{})
+func (c call) withoutEpoch(w wanted, events []tallylog.Record) (_ []tallylog.Record, doubt bool, err error) {
+	known, asking := w.topic.pending.latest(time.Time{})
+	if asking != nil {
+		return nil, true, nil // the probation must not end while the topic's groups are unknown
+	}
 	since, on := c.peer.OnProbation(w.topic.name, known.groups, w.lane, w.offset)
 	if !on {
-		return events, false
+		return events, false, nil
 	}
-	known, asking := w.topic.pending.latest(since)
-	if asking != nil {
-		return nil, true
+	if known, asking = w.topic.pending.latest(since); asking != nil {
+		return nil, true, nil
 	}
 	first, owned := known.first[w.lane]
 	if !owned || w.offset < first && uint64(len(events)) <= first-w.offset {
-		return events, false
+		return events, false, nil
 	}
 	w.topic.pending.latest(time.Now().Add(-rangesRenewal))
-	return events[:max(first, w.offset)-w.offset], true
+	if len(events) > 0 && w.offset >= first {
+		err = c.peer.Withhold(w.topic.name, w.lane, w.offset)
+	}
+	return events[:max(first, w.offset)-w.offset], true, err
 }

@@ -216,6 +216,9 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if misplaced != nil {
 		return appender.Receipt{}, misplaced
 	}
+	if err := c.catalog.use(t); err != nil {
+		return appender.Receipt{}, err
+	}
 	if !c.AnyLane {
 		batch.KeyedFor = t.lanes
 	}

@@ -62,7 +62,6 @@ func TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID(
 }
 
 func TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	backup := recoverytest.BackUp(t, r.cluster)

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -81,7 +80,6 @@ func TestConsumersAreRefusedATopicOnlyIfARecoveryGaveUpWhatTheyHadOfIt(t *testin
 }
 
 func TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	all := []string{"*"}
 	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: all, Readers: all}}})

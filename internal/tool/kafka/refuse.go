@@ -35,7 +35,7 @@ func (t translation) of(err error) *kerr.Error {
 		return t.denied
 	case errors.Is(err, tallylog.ErrNotFound):
 		return t.notFound
-	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrSkip):
+	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrSkip), errors.Is(err, consumer.ErrAlike):
 		return unreadable
 	}
 	return t.trouble

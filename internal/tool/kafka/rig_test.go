@@ -50,7 +50,7 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 	port := devnettest.Ports(t)
 	r := &rig{TB: t, cluster: tallytest.New(t, config), address: devnet.Loopback(port, 1)[0].Address}
 	r.client = r.cluster.Client(1)
-	r.config = kafka.Config{Name: "test", Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	r.config = kafka.Config{Name: "test", State: t.TempDir(), Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	for _, option := range options {
 		option(r)
 	}

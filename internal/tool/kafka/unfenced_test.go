@@ -47,7 +47,7 @@ func TestReadersWithTheOwnersClientIDCostItNoCommit(t *testing.T) {
 	wantEpoch(t, c.one(0), "1")
 	wantCode(t, c.commit(1), nil)
 	wantEpoch(t, c.one(1), "1")
-	wantEpoch(t, r.dial("same").second(1))
+	wantEpoch(t, r.dial("same").second(1, c))
 	wantCode(t, c.commit(2), nil)
 }
 
@@ -59,7 +59,7 @@ func TestCommitAfterALostAnswerCannotPassItsRecordWithNoEpoch(t *testing.T) {
 	c.one(0) // this answer never reaches the client
 	lost := c.wire
 	c.wire = r.dial("c")
-	wantEpoch(t, c.second(0))
+	wantEpoch(t, c.second(0, &classic{wire: lost, group: group, id: c.id})) // a heartbeat was still on its way
 	wantCode(t, c.heartbeat(), nil)
 	must(0, lost.Close())(t)
 	wantEpoch(t, c.soon(1), "1")

@@ -1,7 +1,8 @@
 package kafka_test
 
 // In each of these the gateway gets the same requests as in a case that must be answered otherwise.
-// The first two stand for a consumer that fetched for all its probation, and got no heartbeat through.
+// The first two stand for a consumer whose join the gateway has no note of, as when it comes from another
+// gateway, and that fetched for all its probation and got no heartbeat through.
 
 import (
 	"testing"

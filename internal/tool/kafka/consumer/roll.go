@@ -1,0 +1,134 @@
+package consumer
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka/kept"
+)
+
+// maxRoll leaves room for three times as many that are gone as a gateway takes consumers.
+const maxRoll = 4 * maxConsumers
+
+// entry is a client that was let into a group, and may still take itself for a member.
+type entry struct {
+	Caller    string // its digest
+	Group, ID string
+	Timeout   time.Duration
+
+	consumer *Consumer // nil if an earlier process let it in
+	// successor says that it has taken another's place, as it can only once.
+	successor bool
+	// done says that it has left, though it was no member by then. Such a client often joins next, and must not take another's place.
+	done bool
+}
+
+func (e *entry) gone() bool { return e.consumer == nil || e.consumer.left.Load() }
+
+// roll lists a client from its join until it says that it leaves, or another with its Caller joins in its place. It
+// outlasts the gateway, since a fetch does not show that its client has yet to hear of a restart. It is safe for concurrent use.
+type roll struct {
+	mu      sync.Mutex
+	file    kept.File[[]*entry]
+	entries []*entry // oldest first
+}
+
+func (c Caller) digest() string {
+	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", c.Origin, c.ClientID)))
+}
+
+// Recall reads the members of earlier processes from a file, and keeps its own there. It must come before any Join.
+func (r *Registry) Recall(path string) (err error) {
+	r.roll.file, r.roll.entries, err = kept.Open[[]*entry](path)
+	r.roll.entries = slices.DeleteFunc(r.roll.entries, func(e *entry) bool { return e == nil })
+	return err
+}
+
+// save needs the lock.
+func (r *roll) save() error {
+	return r.file.Save(slices.DeleteFunc(slices.Clone(r.entries), func(e *entry) bool { return e.done }))
+}
+
+// dropFirst needs the lock.
+func (r *roll) dropFirst(match func(*entry) bool) bool {
+	i := slices.IndexFunc(r.entries, match)
+	if i >= 0 {
+		r.entries = slices.Delete(r.entries, i, i+1)
+	}
+	return i >= 0
+}
+
+// enter must succeed before a consumer's client is told that it has joined.
+func (r *roll) enter(c *Consumer) error {
+	next := &entry{Caller: c.digest(), Group: c.Group, ID: c.ID, Timeout: c.Timeout, consumer: c}
+	alike := func(e *entry) bool { return e.Caller == next.Caller && e.Group == next.Group && e.gone() }
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next.successor = r.dropFirst(func(e *entry) bool { return e.Group == next.Group && e.ID == next.ID }) ||
+		r.dropFirst(func(e *entry) bool { return alike(e) && e.done }) || r.dropFirst(alike)
+	if len(r.entries) >= maxRoll {
+		r.dropFirst((*entry).gone)
+	}
+	r.entries = append(r.entries, next)
+	return r.save()
+}
+
+// end notes that a consumer has ended. Its client may not know that, unless it never had an assignment. A client
+// that is started again at once joins before its old membership ends.
+func (r *roll) end(c *Consumer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := func(e *entry) bool { return e.consumer == c }
+	if !slices.ContainsFunc(r.entries, own) {
+		return
+	}
+	if heard := c.confirmed.Load(); heard != nil {
+		i := slices.IndexFunc(r.entries, func(e *entry) bool {
+			return !e.successor && !e.gone() && e.consumer.Caller == c.Caller && e.Group == c.Group && e.consumer.joined.After(*heard)
+		})
+		if i < 0 {
+			return
+		}
+		r.entries[i].successor = true
+	}
+	r.dropFirst(own)
+	_ = r.save() // one entry too many only makes readers wait
+}
+
+// Farewell notes that a client says that it leaves a group, whether or not it is still a member.
+func (r *Registry) Farewell(group, id string) {
+	r.roll.mu.Lock()
+	defer r.roll.mu.Unlock()
+	i := slices.IndexFunc(r.roll.entries, func(e *entry) bool { return e.Group == group && e.ID == id && !e.done })
+	if i < 0 {
+		return
+	}
+	if e := r.roll.entries[i]; e.gone() {
+		e.done = true
+	} else {
+		r.roll.entries = slices.Delete(r.roll.entries, i, i+1)
+	}
+	_ = r.roll.save() // as in end
+}
+
+// unheard returns a client of some groups, with a caller's digest, that has not shown since some time that it knows
+// which lanes it has. It prefers one that is gone, and returns nil if there is none.
+func (r *roll) unheard(caller string, groups []string, since time.Time) (found *entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, e := range r.entries {
+		if e.Caller != caller || e.done || !slices.Contains(groups, e.Group) {
+			continue
+		}
+		if e.gone() {
+			return e
+		}
+		if heard := e.consumer.confirmed.Load(); e.consumer.joining.Load() || heard == nil || heard.Before(since) {
+			found = e
+		}
+	}
+	return found
+}
