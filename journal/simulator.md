@@ -284,6 +284,8 @@ Then 93 were caught, all but four within two minutes on three threads of a crowd
 
 Seeds caught the first two before marked brokers waited for every whole one. I think that this wait now hides them, since a disaster's survivors are all sound and heard, but I did not test that.
 
+Later, the first 3,000 seeds missed a follower that never complains while liars deny that they vote. Only 47 of them have that lie, and the next to catch the bug was 7,408. Its entry now names the simulation that is aimed at it, which fails every time.
+
 All three are in the list again. Seed 609 caught the votes in old terms. With every inherited lock forgotten, 341 seeds with liars and a disaster passed. So that bug, and the one of the checkpoints, name the tests that must fail with them.
 
 That search also found a fault of the simulator. In seed 507 a liar went on saying that it was marked, so the admins made a plan every second or two beside a slow disk, and no round ended. They now make none during that ordeal.
