@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 
 	"github.com/tallyway/tallylog"
 )
@@ -22,7 +21,8 @@ func (r *consumption) work(ctx context.Context, topic string) error {
 	}
 	working, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	config := tallylog.WorkerConfig{Group: r.group, Topic: topic, Name: "consume", LeaveTimeout: min(r.app.timeout, r.handoffDeadline)}
+	// Batches wait in the worker, not in calls, since only it knows whether a call may still start.
+	config := tallylog.WorkerConfig{Group: r.group, Topic: topic, Name: "consume", MaxCalls: 1, LeaveTimeout: min(r.app.timeout, r.handoffDeadline)}
 	if r.untilEnd {
 		for _, l := range r.ranges {
 			config.Until = append(config.Until, l.End)
@@ -49,13 +49,9 @@ func (r *consumption) work(ctx context.Context, topic string) error {
 	return r.ended(ctx, context.Cause(working))
 }
 
-// handler prints one batch at a time. Behind a slow reader every lane has a batch waiting,
-// and those must not be printed once the lane is another's, or hold up the worker's leaving.
+// handler passes a batch on, and stops the worker if that fails.
 func (r *consumption) handler(working context.Context, stop context.CancelCauseFunc) tallylog.Handler {
-	var turn sync.Mutex
 	return func(owning context.Context, b tallylog.Batch) error {
-		turn.Lock()
-		defer turn.Unlock()
 		if r.command != "" {
 			r.executing.Lock()
 			defer r.executing.Unlock()
