@@ -15,8 +15,10 @@ import (
 
 // kill is crash, and the gateway gets no chance to change its files either.
 func (r *rig) kill() {
-	state := filepath.Join(r.TempDir(), "state")
-	must(0, os.CopyFS(state, os.DirFS(r.config.State)))(r)
+	state := r.TempDir()
+	for _, file := range must(filepath.Glob(filepath.Join(r.config.State, "kafka.*")))(r) { // and none that is half written
+		must(0, os.Link(file, filepath.Join(state, filepath.Base(file))))(r)
+	}
 	r.config.State = state
 	r.crash()
 }
