@@ -10,7 +10,9 @@
 
 **Cost.** The gateway remembers up to 65,536 pairs of connection and topic, and forgets the least recent.
 
-**What is left.** Such a batch names no producer. Once a connection has closed, the next with its host and client id gets the error, and that may be another program's. Refusing all of them until a restart would stop every later program that has a library's default id. The producer that had the loss is then told nothing, though the gateway logs it. `TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID` is marked as a known bug.
+**Another told in its place.** Such a batch names no producer, so at first the next connection with its host and client id got the error, and the producer that had the loss got none. Now [every such connection is told](bug-kafka-idle-idempotent-producer.md), but for those that were open beside the one with the loss when that was told. `TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID` shows it.
+
+**What is left.** Another program with that host and client id thus has the first batch of each connection refused, until the gateway restarts. Its request is the very one of the producer with the loss, so no gateway can refuse only one of them. `TestAPlainProducerThatLostNothingIsNotToldOfTheLossOfAnotherWithItsClientID` is marked as a known bug. From reading, a producer whose old connection the gateway has yet to see end is told only once it has. One that loses the refusal, and goes on over another connection that it had open, is told when it next opens one.
 
 A gateway that starts after the loss [refuses the topic](bug-kafka-untold-loss.md#a-gateway-that-started-after-the-loss).
 

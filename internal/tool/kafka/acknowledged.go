@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -28,12 +29,26 @@ type writer struct {
 	topic      string
 }
 
+// anywhere returns the writer whatever its connection.
+func (w writer) anywhere() writer {
+	w.connection = 0
+	return w
+}
+
 // who is for a message.
 func (w writer) who() string {
 	if w.producer >= 0 {
 		return fmt.Sprintf("producer id %d", w.producer)
 	}
 	return fmt.Sprintf("client id %.64q", w.ClientID)
+}
+
+// remedy says what ends the reports of a writer's loss.
+func (w writer) remedy() string {
+	if w.producer >= 0 {
+		return "start a new producer"
+	}
+	return "give it another client id or restart the gateway"
 }
 
 // tally is what a writer was told is stored, between two recoveries.
@@ -47,13 +62,14 @@ type tally struct {
 // Sessions cannot tell, since some are shared and idle ones close. It is safe for concurrent use.
 type acknowledged struct {
 	catalog *catalog
+	lost    *losses
 	mu      sync.Mutex
 	open    map[uint64]map[writer]bool // by connection
 	told    *simplelru.LRU[writer, []*tally]
 }
 
 func newAcknowledged(c *catalog) *acknowledged {
-	a := &acknowledged{catalog: c, open: map[uint64]map[writer]bool{}}
+	a := &acknowledged{catalog: c, lost: newLosses(), open: map[uint64]map[writer]bool{}}
 	a.told, _ = simplelru.NewLRU(maxAcknowledged, func(w writer, _ []*tally) { delete(a.open[w.connection], w) }) // it fails only for no size
 	return a
 }
@@ -119,41 +135,52 @@ func (a *acknowledged) note(ctx context.Context, w writer, t *topic, lane int32,
 	return nil
 }
 
-// check returns ErrHistoryLost, once, if a recovery gave up what a writer may have been told is stored.
-func (a *acknowledged) check(ctx context.Context, w writer, now *topic) error {
-	for _, w := range []writer{w, {w.producer, w.Caller, 0, w.topic}} {
-		for s := a.takeOlder(w, now.recovery); s != nil; s = a.takeOlder(w, now.recovery) {
+// checkLoss returns a [lossReport] if a recovery gave up what a writer may have been told is stored, and this connection has yet to hear of it.
+func (c *conn) checkLoss(ctx context.Context, w writer, now *topic) error {
+	a := c.acknowledged
+	for _, w := range []writer{w, w.anywhere()} {
+		for s := a.older(w, now.recovery); s != nil; s = a.older(w, now.recovery) {
 			how, err := a.catalog.lostOf(ctx, s.reach, s.topic, s.term, now)
-			if how != "" {
-				lost := fmt.Errorf("%w: a producer of topic %q with %s %s. Compare what it sent last with the log",
-					tallylog.ErrHistoryLost, w.topic, w.who(), how)
-				a.catalog.log.Error("acknowledged records are lost", "from", w.Origin, "error", lost)
-				return lost
-			}
-			if err == nil {
-				s.term = now.recovery
-			}
-			a.mu.Lock()
-			a.add(w, s)
-			a.mu.Unlock()
 			if err != nil {
 				return err
 			}
+			if how != "" {
+				lost := fmt.Errorf("%w: a producer of topic %q with %s %s. Compare what it sent last with the log, and then %s",
+					tallylog.ErrHistoryLost, w.topic, w.who(), how, w.remedy())
+				a.catalog.log.Error("acknowledged records are lost", "from", w.Origin, "error", lost)
+				a.lost.add(w, c.accepted.Load(), now.recovery, lost)
+			}
+			a.settle(w, s, now.recovery, how == "")
+		}
+	}
+	return a.lost.due(w, c.number, &c.reported)
+}
+
+// older returns a copy of one of a writer's tallies from before a recovery, or nil. The tally stays, so that no other connection passes meanwhile.
+func (a *acknowledged) older(w writer, term uint64) *tally {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	tallies, _ := a.told.Peek(w)
+	for _, s := range tallies {
+		if s.term < term {
+			return &tally{s.clone(), s.topic, s.term}
 		}
 	}
 	return nil
 }
 
-// takeOlder removes one of a writer's tallies from before a recovery, or returns nil.
-func (a *acknowledged) takeOlder(w writer, term uint64) *tally {
+// settle removes a tally that has been checked, unless it has grown since. One that was kept goes on in a later term.
+func (a *acknowledged) settle(w writer, checked *tally, term uint64, kept bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	tallies, _ := a.told.Peek(w)
-	for i, s := range tallies {
-		if s.term < term {
-			a.told.Add(w, slices.Delete(tallies, i, i+1))
-			return s
-		}
+	tallies, ok := a.told.Peek(w)
+	if !ok {
+		return
 	}
-	return nil
+	a.told.Add(w, slices.DeleteFunc(tallies, func(s *tally) bool {
+		return s.topic == checked.topic && s.term == checked.term && maps.Equal(s.ends, checked.ends)
+	}))
+	if checked.term = term; kept {
+		a.add(w, checked)
+	}
 }

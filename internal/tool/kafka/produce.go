@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -226,7 +227,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if batch.ProducerID < 0 {
 		w = writer{-1, c.caller, c.number, t.name}
 	}
-	if err := c.acknowledged.check(ctx, w, t); err != nil {
+	if err := c.checkLoss(ctx, w, t); err != nil {
 		return appender.Receipt{}, err
 	}
 	came := time.Now()
@@ -270,6 +271,9 @@ func (b *appending) wait(ctx context.Context) {
 func (c call) conclude(b appending) {
 	if err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err); err != nil {
 		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, err), new(err.Error())
+		if report, ok := errors.AsType[lossReport](err); ok {
+			c.reported.note(report)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -82,7 +81,6 @@ func TestOnlyTheIdempotentProducersThatLostRecordsAreToldThoughTheyHungUp(t *tes
 }
 
 func TestAProducerIsToldOfItsLossThoughTheFirstRefusalNeverArrives(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	backup := recoverytest.BackUp(t, r.cluster)
@@ -95,4 +93,38 @@ func TestAProducerIsToldOfItsLossThoughTheFirstRefusalNeverArrives(t *testing.T)
 	if r.dial("bereft").settle("untold").ErrorCode != kerr.TopicAuthorizationFailed.Code {
 		t.Error("the producer whose record was given up is not told")
 	}
+}
+
+func TestAnIdempotentProducerIsToldOfItsLossOnEachConnection(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	wantOffset(t, r.dial("p").insist(inEpoch(0, 0, 0, "lost")), 0)
+
+	backup.Recover()
+	for range 2 {
+		wantCode(t, r.dial("p").insist(inEpoch(1, 0, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
+	}
+	wantOffset(t, r.dial("p").insist(produceRequest(99, 0, 0, "a new producer's")), 0)
+}
+
+// franz-go ignores the answers to the batches behind one that it must send again.
+func TestAProducerIsNotToldOfItsLossBehindABatchThatItMustRetry(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	w := r.dial("p")
+	wantOffset(t, w.insist(inEpoch(0, 0, 0, "lost")), 0)
+	r.duringOutage(func() {
+		hasty := inEpoch(0, 0, 1, "retried")
+		hasty.TimeoutMillis = 1
+		wantCode(t, w.append(hasty).ErrorCode, kerr.RequestTimedOut)
+	})
+
+	backup.Recover()
+	ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 9})
+	eventually(t, "the batch behind it is refused", func() bool {
+		return w.append(inEpoch(0, 0, 2, "behind")).ErrorCode != kerr.RequestTimedOut.Code
+	})
+	wantCode(t, w.insist(inEpoch(0, 0, 1, "retried")).ErrorCode, kerr.TopicAuthorizationFailed)
 }

@@ -42,10 +42,10 @@ func TestOnlyThePlainProducersThatLostRecordsAreToldOfARecovery(t *testing.T) {
 		wantCode(t, w.settle("untold").ErrorCode, kerr.TopicAuthorizationFailed)
 		wantOffset(t, w.settle("told"), int64(3+i))
 	}
+	wantOffset(t, kept.settle("kept"), 6)
 }
 
 func TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	backup := recoverytest.BackUp(t, r.cluster)
@@ -59,6 +59,20 @@ func TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID(
 	if r.dial("default").settle("untold").ErrorCode != kerr.TopicAuthorizationFailed.Code {
 		t.Errorf("the producer whose record was given up is not told, and one that lost nothing got %v", kerr.ErrorForCode(other.ErrorCode))
 	}
+}
+
+// Its first batch is the very one that the producer with the loss would send on a new connection.
+func TestAPlainProducerThatLostNothingIsNotToldOfTheLossOfAnotherWithItsClientID(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	bereft := r.dial("default")
+	wantOffset(t, bereft.settle("lost"), 0)
+
+	backup.Recover()
+	wantCode(t, bereft.settle("untold").ErrorCode, kerr.TopicAuthorizationFailed)
+	wantOffset(t, r.dial("default").settle("new"), 0)
 }
 
 func TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning(t *testing.T) {

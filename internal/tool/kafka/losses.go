@@ -1,0 +1,75 @@
+package kafka
+
+import (
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// losses has the writers whose acknowledged records a recovery gave up. Kafka has no receipt for an answer, but
+// a connection's answers come in order. So each connection of such a writer is refused before it is served.
+// It is safe for concurrent use.
+type losses struct {
+	mu sync.Mutex
+	of *simplelru.LRU[writer, *loss] // by a writer with no connection
+}
+
+type loss struct {
+	err  error
+	term uint64 // of the recovery after which it was found
+	// The producer may be on these connections, and on any from this number on.
+	on   map[uint64]bool
+	from uint64
+}
+
+// lossReport is the refusal that tells of a loss.
+type lossReport struct {
+	error
+	writer writer
+	term   uint64
+}
+
+func (r lossReport) Unwrap() error { return r.error }
+
+// reported has the term of the last loss of each writer that a connection was told of. It is safe for concurrent use.
+type reported struct{ terms sync.Map }
+
+func (r *reported) note(report lossReport) { r.terms.Store(report.writer, report.term) }
+
+func (r *reported) has(w writer, term uint64) bool {
+	told, _ := r.terms.Load(w)
+	return told == term
+}
+
+func newLosses() *losses {
+	of, _ := simplelru.NewLRU[writer, *loss](maxAcknowledged, nil) // it fails only for no size
+	return &losses{of: of}
+}
+
+// add notes a loss. One of an open connection spares the others that have been accepted so far, since they are no successors of it.
+func (ls *losses) add(w writer, accepted, term uint64, err error) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l, ok := ls.of.Get(w.anywhere())
+	if !ok {
+		l = &loss{on: map[uint64]bool{}, from: math.MaxUint64}
+		ls.of.Add(w.anywhere(), l)
+	}
+	if l.err, l.term = err, term; w.connection == 0 {
+		l.from = 0
+	} else {
+		l.on[w.connection], l.from = true, min(l.from, accepted+1)
+	}
+}
+
+// due returns the report that a connection must get before a writer is served on it, or nil.
+func (ls *losses) due(w writer, connection uint64, told *reported) error {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	w = w.anywhere()
+	if l, ok := ls.of.Get(w); ok && (l.on[connection] || connection >= l.from) && !told.has(w, l.term) {
+		return lossReport{l.err, w, l.term}
+	}
+	return nil
+}
