@@ -14,7 +14,7 @@
 - The look covers the producer's last ten batches of an epoch, whatever their dates. That is twice a client's window, so it has had the answers to all before them. A batch is stored in one block, so the blocks' times count them. A gateway that may not read goes by the batches that it has sent on itself.
 - A later epoch on the same connection shows that the client has dropped a refused batch. Its records then no longer count among those that may come again, so the refusals end. The same librdkafka producer had 3 payments refused, as many as it had stored, and the other 9 were stored.
 
-**What is left.** A new payment that equals one of those last batches' records in key, value, headers and millisecond is still refused with its batch, since the gateway gets the same bytes as for a copy. A gateway that may not read, and has restarted, may refuse as many records as the producer has stored in the lane, unless they are dated later. The marked test `TestGatewayThatMayNotReadRefusesOnlyWhatMayBeUnansweredAfterARestart` shows that. No gateway can do better with the released cursor, which is full: one batch of 15 records leaves the same cursor as 15 batches of one, and all 15 may come again. [A later check](bug-limits-of-the-look.md) found other limits.
+**What is left.** A new payment that equals one of those last batches' records in key, value, headers and millisecond is still refused with its batch, since the gateway gets the same bytes as for a copy. `TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection` is marked for that. A gateway that may not read, and has restarted, may refuse as many records as the producer has stored in the lane, unless they are dated later. The marked test `TestGatewayThatMayNotReadRefusesOnlyWhatMayBeUnansweredAfterARestart` shows that. No gateway can do better with the released cursor, which is full: one batch of 15 records leaves the same cursor as 15 batches of one, and all 15 may come again. [A later check](bug-limits-of-the-look.md) found other limits.
 
 **An option that lost, on paper.** The look could ask that the whole batch follows the stored events, and not only its first record. But a client leaves out a refused batch from what it repeats, so that would store copies.
 

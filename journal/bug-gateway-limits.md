@@ -2,7 +2,9 @@
 
 ## `UNKNOWN_SERVER_ERROR` once names have been reused
 
-It is true, and `TestWhatMayBeTheRetryOfAForgottenProducerIsRefused` shows it. The answer goes only to a batch that may be the retry of a producer whose cursor is gone: its name went to another, and the gateway has since restarted or retired 65,536 more. Nothing is stored twice or falsely acknowledged. Any bounded memory must forget some producer, and [the gateway's journal](kafka.md#running-out-of-names) has the options that were weighed. It stays open, as the marked test `TestRetryLearnsItsOffsetAfterItsNameWasReusedAndTheGatewayRestarted`. Looking for equal records cannot settle it, since the lost cursor was all that said which sessions were the producer's.
+It is true, and `TestWhatMayBeTheRetryOfAForgottenProducerIsRefused` shows it. The answer goes only to a batch that may be the retry of a producer whose cursor is gone: its name went to another, and the gateway has since restarted or retired 65,536 more. Nothing is falsely acknowledged. Any bounded memory must forget some producer, and [the gateway's journal](kafka.md#running-out-of-names) has the options that were weighed. It stays open, as the marked test `TestRetryLearnsItsOffsetAfterItsNameWasReusedAndTheGatewayRestarted`. Looking for equal records cannot settle it, since the lost cursor was all that said which sessions were the producer's.
+
+One copy is possible. KafkaJS dates a retry anew unless the program gave a timestamp, which takes it past the horizon. If it is the producer's first batch in its lane, it is stored again. An older producer's real first batch there is the same request, so refusing it would shut every long-lived producer out of new lanes. `TestRetryThatWasDatedAnewIsNotStoredAgainAfterItsNameWasReusedAndTheGatewayRestarted` is marked for it.
 
 ## A program with the owner's client id can be taken for the owner
 

@@ -8,6 +8,6 @@
 
 **Test.** `TestOrderlyStopAnswersEveryBatchThatItHasSentOn`.
 
-**Cost.** A stop takes up to a block and 1 s longer. During an outage it waits for up to `--timeout`, and what is unanswered then is as after a kill.
+**Cost.** A stop takes up to a block and 1 s longer. During an outage it waits for up to `--timeout`, and what is unanswered then is as after a kill. `TestRetryLearnsItsOffsetThroughAGatewayThatMayNotReadAfterAStopInAnOutage` is marked for that.
 
 **Found by** a tester, a model that did not write the code, on real processes.

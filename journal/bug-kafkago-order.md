@@ -26,6 +26,6 @@
 | KafkaJS | Match a retry by its contents, across lanes | On paper: KafkaJS dates a record anew at each try, so the retry has the bytes of a second, equal payment after an answer that did arrive. One of the two would be lost |
 | sarama | Give it an answer that makes it wait | It fails while nothing listens, so no answer of the gateway has a part in it |
 
-Refusing is no way out either. A client with `acks=0` hears no refusal, so its records would be lost in place of reordered. KafkaJS's retry cannot be told from any other keyless record, so all of those would have to go. sarama's failed sends are reported to its program, and only a process that keeps the port open through a restart could spare it them.
+Refusing is no way out either. A client with `acks=0` hears no refusal, so its records would be lost in place of reordered. KafkaJS's retry is what it sends for an equal record after a connection has broken between two sends. A gateway could refuse both only by reading the producer's last records in every lane at each new connection, which was not built. One that may not read would have to refuse every keyless record after a restart. Reading less of a connection helps neither client, since kafka-go has already written to the next, and KafkaJS has one request on its way. sarama's failed sends are reported to its program, and only a process that keeps the port open through a restart could spare it them.
 
 **Found by** the models that reviewed the third release.

@@ -19,6 +19,30 @@ func TestRetryLearnsItsOffsetThroughAGatewayThatMayNotRead(t *testing.T) {
 	wantOffset(t, r.dial("p").produce(7, 0, 0, "a"), 0)
 }
 
+func TestRetryLearnsItsOffsetThroughAGatewayThatMayNotReadAfterAStopInAnOutage(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t, writeOnly(1), quietly)
+	w := r.dial("p")
+	wantOffset(t, w.produce(7, 0, 0, "a"), 0)
+	r.duringOutage(func() {
+		hasty := produceRequest(7, 0, 1, "b")
+		hasty.TimeoutMillis = 1
+		wantCode(t, w.append(hasty).ErrorCode, kerr.RequestTimedOut)
+		r.stop()
+	})
+	r.start()
+	eventually(t, "it is stored", func() bool { return len(r.stored()) == 2 })
+	wantOffset(t, r.dial("p").insist(produceRequest(7, 0, 1, "b")), 1)
+}
+
+// The client had the first answer, and sends what it would if it had not.
+func TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	wantOffset(t, r.dial("p").append(inEpoch(0, 0, 0, "pay 10")), 0)
+	wantOffset(t, r.dial("p").append(inEpoch(1, 0, 0, "pay 10")), 1)
+}
+
 // A client that takes a new id in place of a new epoch looks like another producer, which has an equal record.
 func TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID(t *testing.T) {
 	known.Bug(t)
