@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -40,12 +41,16 @@ func Stamp(group string, epoch uint64) tallylog.Header {
 func Append(b []byte, events []tallylog.Record, stamps []tallylog.Header, limit int) (_ []byte, count int) {
 	start := len(b)
 	b = append(b, make([]byte, headBytes)...)
-	first := events[0].Timestamp.UnixMilli()
-	latest := first
+	base := events[0].Timestamp.UnixMilli()
+	latest := base
+	// sarama misreads a base before 1970, and an event over 292 years from it. None is so far from 1970.
+	if slices.ContainsFunc(events, func(e tallylog.Record) bool { return e.Timestamp.Unix() < 0 }) {
+		base = 0
+	}
 	for ; count < len(events); count++ {
 		e, before := &events[count], len(b)
 		millis := e.Timestamp.UnixMilli()
-		if b = appendRecord(b, e, int32(count), millis-first, stamps); count > 0 && len(b)-start > limit {
+		if b = appendRecord(b, e, int32(count), millis-base, stamps); count > 0 && len(b)-start > limit {
 			b = b[:before]
 			break
 		}
@@ -53,7 +58,7 @@ func Append(b []byte, events []tallylog.Record, stamps []tallylog.Header, limit 
 	}
 	head := kmsg.RecordBatch{
 		FirstOffset: int64(events[0].Offset), Length: int32(len(b) - start - lengthEnd), PartitionLeaderEpoch: -1, Magic: magic,
-		LastOffsetDelta: int32(count - 1), FirstTimestamp: first, MaxTimestamp: latest,
+		LastOffsetDelta: int32(count - 1), FirstTimestamp: base, MaxTimestamp: latest,
 		ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1, NumRecords: int32(count),
 	}
 	head.AppendTo(b[:start])
