@@ -210,7 +210,7 @@ ordered request to the cluster.
 
 I first planned to share an answer among the requests that had queued up behind it. sarama's source shows that none do: it holds a lock for each round trip, also for a fetch that
 waits 500 ms. Serving any recent answer would be wrong, since an end must cover what was acknowledged before the question, and sarama treats a committed offset beyond the end as out of
-range. So an answer is shared only by questions that are all different and come within 2 ms of the last answer, which leaves a client no time to append in between. Meanwhile its
+range. So an answer is shared only by questions that are all different and come within 2 ms of the last answer, and an end [only for a consumer's new lanes](bug-shared-lane-end.md). Meanwhile its
 fetches do not wait. Committed offsets come from the consumer's own worker. The start now takes 0.27 s.
 
 ### Consumers commit every 5 s

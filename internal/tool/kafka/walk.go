@@ -11,13 +11,13 @@ const (
 )
 
 // walk spots a client that asks for lanes' starts or ends in one request each, as sarama
-// does. It is answered as if it had asked for all at once, and not by the cluster each time.
+// does. It may be answered as if it had asked for all at once, and not by the cluster each time.
 type walk struct {
 	asked    map[question]bool
 	since    time.Time // the answers hold as of then or later
 	answered time.Time // when the connection's last answer of any kind was sent
-	paused   bool      // since the last question
-	last     time.Time // of the last question
+	asking   bool      // its last request was a question
+	last     time.Time // when the last question was answered
 }
 
 type question struct {
@@ -27,21 +27,24 @@ type question struct {
 }
 
 // resume notes that the connection's next request is taken up.
-func (w *walk) resume() { w.paused = w.paused || time.Since(w.answered) > walkPause }
+func (w *walk) resume() {
+	if w.asking {
+		w.asking, w.last = false, w.answered
+	}
+}
 
 // end is for a request whose answer a later question must not contradict.
 func (w *walk) end() { w.asked = nil }
 
 // oldest returns how old the answer to a question may be.
 func (w *walk) oldest(q question) time.Time {
-	w.last = time.Now()
+	w.asking = true
 	if w.asked == nil || w.asked[q] || time.Since(w.since) > walkMaxAge {
 		w.asked = map[question]bool{}
 	}
-	if w.asked[q] = true; len(w.asked) <= walkAfter || w.paused {
-		w.since = w.last
+	if w.asked[q] = true; len(w.asked) <= walkAfter || time.Since(w.last) > walkPause {
+		w.since = time.Now()
 	}
-	w.paused = false
 	return w.since
 }
 

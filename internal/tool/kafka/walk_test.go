@@ -32,3 +32,24 @@ func TestOnlyAWalkSharesAnAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeInAFetchIsAPauseInAWalk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w walk
+		request := func(handle func()) {
+			time.Sleep(time.Microsecond)
+			w.resume()
+			handle()
+			w.answered = time.Now()
+		}
+		for lane := range int32(2 * walkAfter) {
+			request(func() { w.oldest(question{lane: lane}) })
+		}
+		request(func() { time.Sleep(2 * walkPause) })
+		request(func() {
+			if !w.oldest(question{lane: 99}).Equal(time.Now()) {
+				t.Error("an answer was used again after a fetch that left time for an append")
+			}
+		})
+	})
+}
