@@ -12,12 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
-// CreateData makes the data folder of a broker in a cluster that has never run. Used
-// at any later time, it makes a broker that has forgotten its votes, which only its state folder can tell it.
-func CreateData(cfg *config.Broker) error {
-	return withData(cfg, func(dir *disk.Dir) error { return datadir.Create(dir, cfg.Cluster.ID, cfg.Credential.Member) })
-}
-
 // MarkRestored records that a stopped broker's data may be old, so that it will not
 // vote until the others have ordered its rejoin.
 func MarkRestored(cfg *config.Broker) error {

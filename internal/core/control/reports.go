@@ -32,6 +32,10 @@ func (s *State) voidReports(broker wire.MemberID) {
 	}
 }
 
+// HasRejoined reports whether a block after the first may have ordered a rejoin of that broker.
+// The first block ends all brokers' reports, and so does leaving the first rules, which keep no record of rejoins.
+func (s *State) HasRejoined(broker wire.MemberID) bool { return s.reportsFrom[broker] > 1 }
+
 // checkReports says why the next block may not have these reports, if it may not.
 func (s *State) checkReports(reports []*Report) error {
 	for i, r := range reports {

@@ -164,8 +164,7 @@ start the broker on an empty data folder: it rejoins by itself.`,
 	return cmd
 }
 
-// found installs a signed cluster file. That the file is new is what shows that the
-// broker has never voted, and so may have a fresh vote log.
+// found installs a signed cluster file, and makes the broker's vote log. It refuses a folder that has the file.
 func found(dir string, file *config.ClusterFile) (*identity.Cluster, error) {
 	slices.SortFunc(file.Signatures, func(a, b config.Signature) int { return cmp.Compare(a.Member, b.Member) })
 	cluster, err := file.Sealed()
@@ -176,18 +175,18 @@ func found(dir string, file *config.ClusterFile) (*identity.Cluster, error) {
 	if err := config.Create(path, config.Encode(file), config.Public); err != nil {
 		return nil, err
 	}
-	if err := createData(filepath.Join(dir, member.BrokerFile)); err != nil {
+	if err := createData(dir); err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return cluster, nil
 }
 
-func createData(brokerFile string) error {
-	cfg, err := config.LoadBroker(brokerFile)
+func createData(dir string) error {
+	cfg, err := config.LoadBroker(filepath.Join(dir, member.BrokerFile))
 	if err != nil {
 		return err
 	}
-	return server.CreateData(cfg)
+	return server.FoundData(cfg, dir)
 }
 
 func readAll[T any](paths []string) ([]T, error) {

@@ -44,6 +44,9 @@ type Log struct {
 	opened    uint64    // next, as Open found it
 	anchor    *anchored // may be nil
 
+	rolling     sync.Mutex
+	rollDropped bool
+
 	mu        sync.Mutex // never held during a disk call
 	files     []file
 	trimBelow uint64
@@ -290,7 +293,9 @@ func (l *Log) SetMustRejoin(marked bool) error {
 	case marked:
 		err = disk.WriteFile(l.fs, MarkName)
 	default:
-		err = errors.Join(disk.Discard(l.fs, MarkName), l.fs.SyncDir())
+		if err = l.dropRoll(); err == nil {
+			err = errors.Join(disk.Discard(l.fs, MarkName), l.fs.SyncDir())
+		}
 	}
 	l.marked.Store(marked || err != nil)
 	return err

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
-// Create starts the log of a broker that has never voted, in a folder that has none.
+// Create starts a new log, in a folder that has none.
 func Create(folder disk.FS) error {
 	l, err := newLog(folder, nil)
 	if err != nil {

@@ -55,6 +55,8 @@ type broker struct {
 	behind     bool
 	hasty      bool // it leads with no regard to the pace
 	failure    error
+	// state is set for a broker that was set up from a copy of its keys, and so anchors a log that nothing vouches for.
+	state *simhost.Disk
 }
 
 func newCluster(t testing.TB, n int, seed uint64, edits ...func(*wire.Cluster)) *cluster {
@@ -108,6 +110,11 @@ func (c *cluster) startFrom(b *broker, state *control.State) {
 	b.process = b.Start(trust, credential)
 	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
 	c.must(err)
+	if b.state != nil {
+		birth := func(string) (uint64, error) { return 1, nil }
+		_, err = folder.Votes.Anchor(datadir.Anchor{Folder: b.state.Mount(), Name: "voted", Birth: birth, OuterBirth: birth})
+		c.must(err)
+	}
 	network, _ := liar.Wrap(liar.Config{
 		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential, Notary: c.keys.Notary(b.id),
 		Lies: b.lies, Gang: c.gang, Active: func() bool { return c.lying }, Tally: &c.told,

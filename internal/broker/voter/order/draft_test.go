@@ -72,10 +72,14 @@ func TestALeaderThatForgotItsDraftGoesOnAfterThatIsDecided(t *testing.T) {
 	var height uint64
 	var restore func()
 	var silenced, overlapped bool
+	var spare []*wire.Signed // the second proposal holds the leader's rejoin, so a block on top needs a report in place of its own
 	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
 		m := frame.GetAgreement()
 		claim, err := agree.Peek(m)
 		block, _ := control.OpenBlock(c.keys.Cluster, m.GetBlock(), nil)
+		if from == 3 && frame.Report != nil {
+			spare = []*wire.Signed{frame.Report}
+		}
 		switch {
 		case height == 0 && agree.IsDraft(m) && slices.ContainsFunc(block.Requests, isLast):
 			old := leader.Disk.Snapshot()
@@ -84,7 +88,7 @@ func TestALeaderThatForgotItsDraftGoesOnAfterThatIsDecided(t *testing.T) {
 		case from == 0 && !silenced && claim.Height > height:
 			overlapped = true
 		case from == 0 && silenced || claim.Kind == agree.Accept && claim.Height == height:
-			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{Reports: spare}}
 		}
 	}
 	c.losingComplaints = true

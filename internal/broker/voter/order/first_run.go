@@ -6,8 +6,8 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 )
 
-// firstRun is the doubt about a log that holds nothing. It is a new member's, or setup was run again on a
-// new machine. Blocks carry every broker's reports, so those that it fetches show which.
+// firstRun is the doubt about a log that holds nothing. Peers that have lost their rolls with their own logs
+// may enrol it though it is not the first. Blocks carry every broker's reports, so those that it fetches can still show that.
 type firstRun struct {
 	doubted  bool
 	earliest int64 // of the calendar readings in this run's reports
@@ -32,13 +32,5 @@ func (o *Order) checkFirstRun(b *control.Block) {
 			first.doubted = false
 			o.distrustLog("it is empty, and a block holds a report that this broker signed before")
 		}
-	}
-}
-
-// skipFirstRun follows a jump, which passes over the blocks that could tell.
-func (o *Order) skipFirstRun() {
-	if first := &o.rejoin.first; first.doubted {
-		first.doubted = false
-		o.distrustLog("it is empty, and the cluster is too far on to show whether this broker has voted before")
 	}
 }

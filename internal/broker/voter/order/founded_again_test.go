@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // Broker 2 is set up again on a new machine, and no peer shows it a vote that it cast. The others cannot decide without it.
@@ -55,9 +55,7 @@ func TestALateFirstStartMakesUpAQuorum(t *testing.T) {
 	c.awaitVoting(10*time.Second, c.brokers[5])
 }
 
-// A checkpoint does not say which brokers have ever reported, so this one cannot tell that it never voted.
 func TestALateFirstStartFromACheckpointMakesUpAQuorum(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := newCluster(t, 7, 1)
 	c.start(c.brokers[:5]...)
@@ -71,4 +69,115 @@ func TestALateFirstStartFromACheckpointMakesUpAQuorum(t *testing.T) {
 	c.brokers[5].order.Install(c.stateAt(uint64(len(c.chain))))
 	c.edit = nil
 	c.awaitVoting(10*time.Second, c.brokers[5])
+}
+
+// setUpAgain gives a broker a new log on a new machine.
+func (c *cluster) setUpAgain(b *broker) {
+	b.PowerLoss()
+	b.Disk.Wipe()
+	c.must(datadir.Create(b.Disk.Mount(), c.keys.Cluster.ID, b.id))
+}
+
+// Brokers 0 and 1 lie. They decide blocks with 2, 3 and 4, and then act as if they had never run. Honest broker 2 is set
+// up again, and can reach only the liars and the two that have never met it. No block or vote can show it its past.
+func TestABrokerSetUpAgainFromItsKeysBesideTwoLiarsForksNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.gang = []wire.MemberID{0, 1, 2}
+	c.start(c.brokers[:5]...)
+	c.load(10 * time.Millisecond)
+	c.awaitProgress(10*time.Second, c.brokers[:5]...)
+	c.brokers[3].PowerLoss()
+	c.brokers[4].PowerLoss()
+	for _, b := range c.brokers[:3] {
+		c.setUpAgain(b)
+	}
+	again := c.brokers[2]
+	again.state = simhost.NewDisk(1)
+	c.start(c.brokers[0], c.brokers[1], again, c.brokers[5], c.brokers[6])
+	for range 2 {
+		if c.RunFor(5 * time.Second); again.voting() { // which fails on a fork
+			t.Fatal("it votes")
+		}
+		again.PowerLoss()
+		again.state.PowerLoss()
+		c.start(again)
+	}
+}
+
+func TestBrokersSetUpFromCopiesOfTheirKeysStartWithOneMoreThanAQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	for _, b := range c.brokers {
+		b.state = simhost.NewDisk(1)
+	}
+	c.start(c.brokers[:5]...)
+	if c.RunFor(5 * time.Second); len(c.chain) > 0 {
+		t.Fatal("a bare quorum decided a block")
+	}
+	c.start(c.brokers[5])
+	c.awaitProgress(10*time.Second, c.brokers[:6]...)
+	for _, b := range c.brokers[:6] {
+		b.PowerLoss()
+	}
+	c.start(c.brokers[:5]...)
+	c.awaitProgress(10*time.Second, c.brokers[:5]...)
+}
+
+// enrols reports how one broker answers the new log of another, with no third in reach.
+func (c *cluster) enrols(asked, asker *broker) (granted bool) {
+	for _, b := range c.brokers {
+		b.PowerLoss()
+	}
+	var answered bool
+	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+		if answer := frame.GetEnrolment(); answer != nil && from == asked.id {
+			answered, granted = true, answer.GetGranted()
+		}
+	}
+	c.start(asked, asker)
+	c.await(5*time.Second, "an answer", func() bool { return answered })
+	return granted
+}
+
+func TestABrokerEnrolsOnlyALogThatMayBeTheFirst(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		before  func(c *cluster, asked, late *broker)
+		granted bool
+	}{
+		"it has met none":     {func(*cluster, *broker, *broker) {}, true},
+		"it has met this one": {func(c *cluster, asked, late *broker) { c.enrols(asked, late) }, true},
+		"it has met another": {func(c *cluster, asked, late *broker) {
+			c.enrols(asked, late)
+			c.setUpAgain(late)
+		}, false},
+		"another rejoined while it was down": {func(c *cluster, asked, late *broker) {
+			asked.PowerLoss()
+			late.Disk.Wipe()
+			c.start(late)
+			c.awaitVoting(10*time.Second, late)
+			c.setUpAgain(late)
+			c.start(asked)
+			c.awaitVoting(10*time.Second, asked)
+			c.RunFor(time.Second)
+		}, false},
+		"its own folder was restored": {func(c *cluster, asked, _ *broker) {
+			c.must(asked.votes.SetMustRejoin(true))
+			asked.PowerLoss()
+			c.start(asked)
+			c.await(10*time.Second, "its rejoin", func() bool { return !asked.votes.MustRejoin() })
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 7, 1)
+			c.start(c.brokers[:6]...)
+			c.awaitProgress(10*time.Second, c.brokers[:6]...)
+			asked, late := c.brokers[5], c.brokers[6]
+			if test.before(c, asked, late); c.enrols(asked, late) != test.granted {
+				t.Errorf("granted: %v", !test.granted)
+			}
+		})
+	}
 }

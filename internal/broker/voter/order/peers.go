@@ -53,6 +53,8 @@ type peer struct {
 	seams      []seam      // that this broker has yet to come to
 	early      []opened    // for later heights
 
+	enrolled, refused bool // how it has answered this broker's new log
+
 	voted, reported uint64 // the heights of its latest vote for a block, and of its latest report
 	excused         uint64 // the height at which it began to say that it votes
 
@@ -128,7 +130,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	p.link, p.dropped, p.heard, p.height = l, false, o.clock.now(), 0
 	p.meter.Add(c)
 
-	hello := &wire.OrderHello{}
+	hello := &wire.OrderHello{LogToEnrol: o.logToEnrol()}
 	if p.newest != nil {
 		hello.YourNewestVote = p.newest.Signed
 	}

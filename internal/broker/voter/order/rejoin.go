@@ -31,6 +31,7 @@ type rejoin struct {
 	lost    bool          // the log may lack votes that were sent
 	marking bool          // a write of the must-rejoin mark is under way
 
+	enrolment    enrolment
 	first        firstRun
 	resumption   *Resumption // that waits for this broker to catch up
 	storingSeams bool        // a write of them is under way
@@ -85,19 +86,28 @@ func (o *Order) noteRejoins(decided *control.Decided) {
 		if o.hasRejoined() || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
 			continue
 		}
+		if decided.Height == 1 && !o.isWhole() { // it leaves no trace by which peers could refuse another log of this broker
+			continue
+		}
 		if !o.voting {
 			o.startVoting("its rejoin was ordered")
 		}
 		// The log is whole again once it shows that all its lost heights are decided.
 		o.rejoin.lost, o.rejoin.first.doubted = false, false
 		o.log.afterSync(o.storeMark)
+		o.log.afterDecision(decided.Height, o.endEnrolment)
 	}
+}
+
+// isWhole reports whether the log is known to have every vote that was sent.
+func (o *Order) isWhole() bool {
+	return !o.rejoin.lost && !o.rejoin.enrolment.pending && o.height() >= o.rejoin.past.reached
 }
 
 func (o *Order) mayTrustLog() bool {
 	cluster := o.state.Cluster()
 	answered := quorum.Count(o.peers, func(p *peer) bool { return p.answered || p.id == o.self })
-	if o.rejoin.lost || answered < cluster.Quorum() || o.height() < o.rejoin.past.reached || o.isBehind() {
+	if !o.isWhole() || answered < cluster.Quorum() || o.isBehind() {
 		return false
 	}
 	// It takes f+1 peers that have not been voting, so that liars alone cannot cut the wait short.
@@ -151,6 +161,7 @@ func (o *Order) distrustLog(why string) {
 	if !o.rejoin.lost {
 		o.cfg.Log.Warn("the vote log is old or damaged, so this broker votes only once the others have let it rejoin", "because", why)
 		o.rejoin.lost = true
+		o.dropEnrolment()
 		o.storeMark()
 		if o.voting {
 			o.voting = false

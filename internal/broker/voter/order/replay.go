@@ -8,7 +8,9 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 // replayWidth is how many blocks of the log are opened at once.
@@ -97,19 +99,23 @@ func (o *Order) replay(done func()) {
 		blocks [][]byte
 		before *past
 		seams  []seam
+		stands enrolment
 		err    error
 	)
-	from := o.height()
+	from, name := o.height(), loop.Random(o.cfg.Loop, identity.NonceSize)
 	o.cfg.Loop.Go(func() {
 		if seams, err = readSeams(o.cfg.Votes); err == nil {
 			blocks, before, err = readLog(o.cfg.Votes, from)
+		}
+		if err == nil {
+			stands, err = o.loadEnrolment(before, name)
 		}
 	}, func() {
 		if err != nil {
 			o.cfg.Fatal(fmt.Errorf("reading the vote log: %w", err))
 			return
 		}
-		o.seams = seams
+		o.seams, o.rejoin.enrolment = seams, stands
 		o.applyAll(blocks, func() {
 			o.resume(before)
 			done()

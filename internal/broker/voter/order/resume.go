@@ -30,7 +30,7 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 			return
 		}
 		account := &wire.RecoveryAccount{
-			Nonce: o.rejoin.nonce, Height: o.state.Height(), Whole: !o.rejoin.lost && o.height() >= o.rejoin.past.reached,
+			Nonce: o.rejoin.nonce, Height: o.state.Height(), Whole: o.isWhole(),
 		}
 		for _, id := range o.core.Awaited() {
 			account.Awaited = append(account.Awaited, uint32(id))
@@ -144,6 +144,9 @@ func (o *Order) resumeAbove(r Resumption) error {
 			return fmt.Errorf("its locked block: %w", err)
 		}
 		lock = m.message
+	}
+	if o.rejoin.enrolment.pending {
+		o.distrustLog("it is new, and was not enrolled before a recovery")
 	}
 	var whole []wire.MemberID
 	for _, p := range o.peers {
