@@ -44,6 +44,8 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries co
 	p, e, err := dispute.Decode(file)
 	if err == nil && p != nil {
 		err = dispute.Stands(p, recoveries)
+	} else if err == nil {
+		err = evidence.Stands(e, recoveries)
 	}
 	if err != nil {
 		return Finding{}, err

@@ -11,6 +11,8 @@ type Recovery struct {
 	Height uint64 `toml:"height"`
 	Term   uint64 `toml:"term"`
 	Steady int64  `toml:"steady"`
+	// KeptUntil is the latest time of a block that it kept.
+	KeptUntil int64 `toml:"kept_until"`
 }
 
 // After returns the file with these recoveries, unless it knows of a later one.
@@ -18,7 +20,7 @@ func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
 	if recoveries.Term() > f.Recovered().Term() {
 		f.Recoveries = nil
 		for _, r := range recoveries {
-			f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady()})
+			f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady(), r.GetKeptUntil()})
 		}
 	}
 	return f
@@ -27,7 +29,7 @@ func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
 // Recovered returns the recoveries in the file.
 func (f ClusterFile) Recovered() (recoveries control.Recoveries) {
 	for _, r := range f.Recoveries {
-		recoveries = append(recoveries, &wire.Recovery{Height: r.Height, Term: r.Term, Steady: r.Steady})
+		recoveries = append(recoveries, &wire.Recovery{Height: r.Height, Term: r.Term, Steady: r.Steady, KeptUntil: r.KeptUntil})
 	}
 	return recoveries
 }

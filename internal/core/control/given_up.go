@@ -31,6 +31,20 @@ func (rs Recoveries) GaveUp(term, height uint64) bool {
 	return next != nil && (!descends || next.GetHeight() <= height)
 }
 
+// redecided is how many blocks a recovery may decide again from old locks, ahead of its own first.
+// They name the old history, which may have decided others in their place.
+const redecided = 2
+
+// MayHaveReplaced is GaveUp, and is true also of the heights just below a recovery.
+func (rs Recoveries) MayHaveReplaced(term, height uint64) bool {
+	return rs.GaveUp(term, height+redecided)
+}
+
+// Forgets reports whether a history may have ended at a recovery that is no longer listed.
+func (rs Recoveries) Forgets(term uint64) bool {
+	return len(rs) == keptRecoveries && term < rs[0].GetTerm()
+}
+
 // GaveUpVersion reports whether a configuration from the history that a term names may be lost.
 // Only the fourth rules record which was kept.
 func (rs Recoveries) GaveUpVersion(term, version uint64) bool {

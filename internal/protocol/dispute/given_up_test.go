@@ -2,7 +2,9 @@ package dispute_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -26,6 +28,31 @@ func TestAProofStandsOnlyIfItsBlocksWereKept(t *testing.T) {
 			Event:   &wire.Attested{Answer: &wire.QueryAnswer{Recovery: c.recovery, Event: &wire.EventFacts{Height: c.event}}},
 			Records: []*wire.Attested{{Answer: &wire.QueryAnswer{Recovery: c.recovery, Records: []*wire.GroupRecord{{Height: c.commit}}}}},
 		}
+		if err := dispute.Stands(p, recoveries); (err == nil) != c.stands {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAProofOfALostBlockIsToldByItsDateWhereItsHeightCannotTell(t *testing.T) {
+	const second, third, fourth = int64(time.Second), 200 * agree.RecoveryGap, 400 * agree.RecoveryGap
+	recoveries := control.Recoveries{{Height: 20, Term: third, KeptUntil: 100 * second}, {Height: 50, Term: fourth, KeptUntil: 300 * second, Steady: 1}}
+	for name, c := range map[string]struct {
+		recovery, height uint64
+		time             int64
+		stands           bool
+	}{
+		"kept under the third rules":              {0, 19, 100, true},
+		"lost under the third rules":              {0, 25, 150, false},
+		"made after that, and before the vote":    {0, 25, 201, true},
+		"proved after the vote, with clocks back": {third, 25, 150, true},
+		"the last that was kept":                  {third, 49, 300, true},
+		"replaced by an old lock":                 {third, 49, 301, false},
+		"that, proved before the vote":            {0, 48, 301, false},
+		"lost under the fourth rules":             {third, 50, 299, false},
+	} {
+		facts := &wire.EventFacts{Height: c.height, Time: c.time * second}
+		p := &wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Recovery: c.recovery, Event: facts}}}
 		if err := dispute.Stands(p, recoveries); (err == nil) != c.stands {
 			t.Errorf("%s: %v", name, err)
 		}

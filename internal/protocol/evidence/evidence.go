@@ -4,8 +4,10 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -23,6 +25,9 @@ import (
 const MaxSize = 768 << 10
 
 const linkSize = delivery.OriginSize + proof.Size
+
+// anyHeight is above that of every block.
+const anyHeight = math.MaxInt64
 
 var errOtherSigner = errors.New("the false statement is not the accused broker's")
 
@@ -74,10 +79,18 @@ func roots(e *wire.Evidence) (all []*wire.Signed) {
 	return all
 }
 
-// ofUnnamedHistory reports whether evidence has roots that may be from both sides of a recovery under the third rules.
-func ofUnnamedHistory(e *wire.Evidence, recoveries control.Recoveries) bool {
-	unnamed := slices.ContainsFunc(recoveries, func(r *wire.Recovery) bool { return r.GetSteady() == 0 })
-	return unnamed && len(roots(e)) > 0 && delivery.RecoveryOf(roots(e)[0]) == 0
+// Stands says if a recovery may lie between the roots of evidence. Verify wants them to name one history, but
+// so do those from both sides of a recovery before the fourth rules, and those of a block that any recovery replaced.
+func Stands(e *wire.Evidence, recoveries control.Recoveries) error {
+	for _, signed := range roots(e) {
+		var root wire.Root
+		_ = wire.Decode(signed.GetBody(), &root) // a malformed one fails Verify
+		height := cmp.Or(root.Height, anyHeight) // heads that were signed on demand name none
+		if recoveries.MayHaveReplaced(root.Recovery, height) || recoveries.Forgets(root.Recovery) {
+			return errors.New("a recovery may lie between the statements, so each may have been true in its time")
+		}
+	}
+	return nil
 }
 
 // signers lists the accused and its witnesses.

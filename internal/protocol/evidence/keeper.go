@@ -91,14 +91,18 @@ func (k *Keeper) keep(cluster *identity.Cluster, e *wire.Evidence) {
 	k.kept[e.Broker].Store(&piece{e, cluster})
 }
 
-// Against returns the evidence against a broker that holds under the present keys, or nil.
+// Against returns the evidence against a broker that holds under the present keys and recoveries, or nil.
 func (k *Keeper) Against(broker wire.MemberID) *wire.Evidence {
 	if cluster := k.cfg.Trust.Cluster(); cluster.Member(broker) != nil {
-		if p := k.kept[broker].Load(); p != nil && p.holds(cluster) {
+		if p := k.kept[broker].Load(); p != nil && p.holds(cluster) && k.stands(p.evidence) {
 			return p.evidence
 		}
 	}
 	return nil
+}
+
+func (k *Keeper) stands(e *wire.Evidence) bool {
+	return k.cfg.Recoveries == nil || Stands(e, k.cfg.Recoveries()) == nil
 }
 
 // Liars lists the brokers that there is evidence against.
@@ -143,7 +147,7 @@ func (k *Keeper) checkNext() {
 func (k *Keeper) check(e *wire.Evidence) {
 	cluster, broker := k.cfg.Trust.Cluster(), wire.MemberID(e.Broker)
 	lie, err := Verify(cluster, e)
-	if err != nil || k.cfg.Recoveries != nil && ofUnnamedHistory(e, k.cfg.Recoveries()) {
+	if err != nil || !k.stands(e) {
 		return
 	}
 	k.cfg.Log.Error("a broker was caught lying", "peer", broker, "member", cluster.Member(broker).GetName(), "lie", lie)
