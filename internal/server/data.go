@@ -68,9 +68,13 @@ func withAnchor(cfg *config.Broker, use folderUse) error {
 		if err != nil {
 			return err
 		}
+		rewritten, err := datadir.Rewritten(dir)
+		if err != nil {
+			return err
+		}
 		return use(dir, datadir.Anchor{
 			Folder: state, Name: fmt.Sprintf("voted-%x-%d", cfg.Cluster.ID[:8], cfg.Credential.Member),
-			Birth: dir.Birth, OuterBirth: state.Birth, Overwritten: overwritten, Date: order.DateOf,
+			Birth: dir.Birth, OuterBirth: state.Birth, Overwritten: overwritten, Rewritten: rewritten, Date: order.DateOf,
 		})
 	})
 }

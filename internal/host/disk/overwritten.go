@@ -1,33 +1,49 @@
 package disk
 
 import (
-	"math"
+	"errors"
+	"io/fs"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Overwritten lists the files whose times were put back while another was left alone, as a restore in place does.
-// A change of the whole folder's owner or mode leaves none alone. Nothing else may be changing the folder.
+// apart is more than the times that one write gives a file can differ by.
+const apart = int64(time.Second)
+
+// Overwritten lists the files that were changed after the time of their contents. A restore in place that keeps
+// times does that, and so does a new owner, mode or name. Nothing else may be changing the folder.
 func (d *Dir) Overwritten() (found []string, err error) {
 	names, err := d.List()
 	if err != nil {
 		return nil, err
 	}
-	stats, oldestChange := make([]unix.Stat_t, len(names)), int64(math.MaxInt64)
-	for i, name := range names {
-		if err := unix.Lstat(d.join(name), &stats[i]); err != nil {
-			return nil, &os.PathError{Op: "stat", Path: d.join(name), Err: err}
+	for _, name := range names {
+		stat, err := d.lstat(name)
+		if err != nil {
+			return nil, err
 		}
-		if stats[i].Mode&unix.S_IFMT == unix.S_IFREG {
-			oldestChange = min(oldestChange, stats[i].Ctim.Nano())
-		}
-	}
-	for i, name := range names {
-		if written := stats[i].Mtim.Nano(); oldestChange <= written && stats[i].Ctim.Nano() > written+int64(time.Second) {
+		if stat.Ctim.Nano() > stat.Mtim.Nano()+apart {
 			found = append(found, name)
 		}
 	}
 	return found, nil
+}
+
+// Rewritten reports whether a file is known to have been written well after it was made.
+func (d *Dir) Rewritten(name string) (bool, error) {
+	stat, err := d.lstat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	birth, birthErr := d.Birth(name)
+	return birth&(BirthByInode|BirthUnknown) == 0 && stat.Mtim.Nano() > int64(birth)+apart, errors.Join(err, birthErr)
+}
+
+func (d *Dir) lstat(name string) (stat unix.Stat_t, _ error) {
+	if err := unix.Lstat(d.join(name), &stat); err != nil {
+		return stat, &os.PathError{Op: "stat", Path: d.join(name), Err: err}
+	}
+	return stat, nil
 }

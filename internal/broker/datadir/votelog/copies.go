@@ -36,7 +36,8 @@ func (l *Log) examine(a Anchor) (t traces, err error) {
 	if !t.inner.found || t.outer.found && l.opened > t.outer.next+1 {
 		var birth, date int64
 		birth, date, errs[5] = l.dateLastFile(a)
-		overwritten := slices.ContainsFunc(l.files, func(f file) bool { return slices.Contains(a.Overwritten, f.Name()) })
+		tail, _, _ := l.survey()
+		overwritten := a.Rewritten || slices.Contains(a.Overwritten, tail.Name()) // a change of owner looks the same, and costs a rejoin
 		t.copied, t.judged = t.copied || overwritten || birth > date, t.judged || birth > 0
 	}
 	return t, errors.Join(errs[:]...)

@@ -23,7 +23,7 @@ func newMachine(t *testing.T) onMachine {
 	data, err := disk.OpenDir(m.root + "/member/data")
 	must(t, err)
 	defer func() { must(t, data.Close()) }()
-	must(t, disk.WriteFile(data, "label"))
+	must(t, disk.WriteFile(data, "label", []byte("label")))
 	must(t, Create(data))
 	if birth, err := data.Birth("."); err != nil || birth&(disk.BirthUnknown|disk.BirthByInode) != 0 {
 		t.Skip("the file system tells no times of birth")
@@ -39,8 +39,10 @@ func (m onMachine) open(use func(*disk.Dir, Anchor)) {
 	defer func() { must(m.t, data.Close()); must(m.t, state.Close()) }()
 	overwritten, err := data.Overwritten()
 	must(m.t, err)
+	rewritten, err := data.Rewritten("label")
+	must(m.t, err)
 	use(data, Anchor{
-		Folder: state, Name: "voted", Birth: data.Birth, OuterBirth: state.Birth, Overwritten: overwritten,
+		Folder: state, Name: "voted", Birth: data.Birth, OuterBirth: state.Birth, Overwritten: overwritten, Rewritten: rewritten,
 		Date: func(r Record) int64 { return int64(le.Uint64(r.Data)) },
 	})
 }
@@ -121,12 +123,13 @@ func TestARestoreAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
 		restore   string
 		marked    bool
 	}{
-		"gone back, and no restore":       {true, true, false, "true", false},
-		"gone back, and a change of mode": {true, true, false, "sleep 1.1; chmod -R g+r member", false},
-		"gone back, files replaced":       {true, true, false, replaceVotes, true},
-		"gone back, files overwritten":    {true, true, false, overwriteVotes, true},
-		"gone back after the backup":      {true, false, false, replaceVotes, true},
-		"upgraded after the backup":       {false, true, true, overwriteVotes + "; rm member/voted* member/data/anchor member/data/born*", true},
+		"gone back, and no restore":                 {true, true, false, "true", false},
+		"a change of mode, and no earlier release":  {true, false, true, "sleep 1.1; chmod -R g+r member", false},
+		"gone back, all overwritten, no times kept": {true, true, false, "sleep 1.1; cp -R backup/. member", true},
+		"gone back, files replaced":                 {true, true, false, replaceVotes, true},
+		"gone back, files overwritten":              {true, true, false, overwriteVotes, true},
+		"gone back after the backup":                {true, false, false, replaceVotes, true},
+		"upgraded after the backup":                 {false, true, true, overwriteVotes + "; rm member/voted* member/data/anchor member/data/born*", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -151,9 +154,21 @@ func TestARestoreAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
 
 // Every file keeps its birth and has its times set, which is all that a change of the folder's owner leaves too.
 func TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	m := newMachine(t)
 	m.run(false)
+	m.sh("cp -Rp member backup")
+	m.run(false)
+	if m.sh("sleep 1.1; cp -Rp backup/. member"); !m.run(true) {
+		t.Error("not marked")
+	}
+}
+
+// The anchors and the log agree, and only the files' times of change are new, as at each start of a container that sets their owner.
+func TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked(t *testing.T) {
+	known.Bug(t)
+	m := newMachine(t)
+	m.run(true)
 	m.sh("cp -Rp member backup")
 	m.run(false)
 	if m.sh("sleep 1.1; cp -Rp backup/. member"); !m.run(true) {
