@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/liar/liartest"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -102,13 +103,16 @@ func setUp(env *testscript.Env) error {
 	return nil
 }
 
-// cluster
+// cluster [RULES]
 //
 // runs four brokers, broker-0 to broker-3, in the folder c. It has a topic of four
 // lanes, and settings for one relay on $PORT9.
-func cluster(ts *testscript.TestScript, _ bool, _ []string) {
+func cluster(ts *testscript.TestScript, _ bool, args []string) {
 	port := number(ts, ts.Getenv("PORT0"))
 	spec := devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(port, 4), Relays: devnet.Loopback(port+9, 1)}
+	if len(args) > 0 {
+		spec.Rules = identity.Rules(number(ts, args[0]))
+	}
 	dir := lay(ts, spec)
 	for m := range spec.Brokers {
 		start(ts, false, []string{fmt.Sprint("broker-", m), "tallylog", "broker", "--config", dir.Broker(m), "--until-stdin-closes"})

@@ -112,6 +112,8 @@ type Known struct {
 	Genesis, Cluster *identity.Cluster
 	// Earlier has the versions before Cluster that the file proves, newest first.
 	Earlier []*identity.Cluster
+	// Changes has the proofs that lead from Genesis to Cluster.
+	Changes []*wire.MembersChange
 
 	path string
 	// filed is the cluster file itself, if the rest is from the copy that clients keep beside it.
@@ -144,7 +146,7 @@ func parseCluster(path string, text []byte) (Known, error) {
 		if err := wire.Decode(change.Proof, proof); err != nil {
 			return k, in(path, err)
 		}
-		k.Earlier = slices.Insert(k.Earlier, 0, k.Cluster)
+		k.Earlier, k.Changes = slices.Insert(k.Earlier, 0, k.Cluster), append(k.Changes, proof)
 		if k.Cluster, err = control.Follow(k.Cluster, proof); err != nil {
 			return k, in(path, err)
 		}

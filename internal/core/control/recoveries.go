@@ -91,7 +91,7 @@ func (p *Pool) opening(s *State, term uint64) *Block {
 	if _, ok := s.clockAfter(reports); !ok {
 		return nil
 	}
-	return NewBlock(s.cluster, s.height+1, term, reports, nil)
+	return fillBlock(&wire.Block{Height: s.height + 1, Term: term, ClusterVersion: s.cluster.Version(), Reinstated: p.dueAgain(s)}, reports, nil)
 }
 
 // leaveOldTime ends a recovery's first block.

@@ -153,6 +153,7 @@ type RecoveryAccount struct {
 	Backing        []*Agreement           `protobuf:"bytes,12,rep,name=backing,proto3" json:"backing,omitempty"`                                      // decisions whose blocks hold reports of those checkpoints
 	MembersVersion uint64                 `protobuf:"varint,13,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"` // of the configuration that last changed keys or addresses, which the plan must prove
 	Awaited        []uint32               `protobuf:"varint,14,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                              // whole brokers of an earlier plan that have yet to show this one their locks
+	CanReinstate   bool                   `protobuf:"varint,15,opt,name=can_reinstate,json=canReinstate,proto3" json:"can_reinstate,omitempty"`       // the rules in force let a recovery's first block do so
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -285,10 +286,18 @@ func (x *RecoveryAccount) GetAwaited() []uint32 {
 	return nil
 }
 
+func (x *RecoveryAccount) GetCanReinstate() bool {
+	if x != nil {
+		return x.CanReinstate
+	}
+	return false
+}
+
 // RecoveryPlan is the answers that a statement follows from.
 type RecoveryPlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*RecoveryAnswer      `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	Reinstated    []*MembersChange       `protobuf:"bytes,2,rep,name=reinstated,proto3" json:"reinstated,omitempty"` // from the author's cluster file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +339,13 @@ func (x *RecoveryPlan) GetAnswers() []*RecoveryAnswer {
 	return nil
 }
 
+func (x *RecoveryPlan) GetReinstated() []*MembersChange {
+	if x != nil {
+		return x.Reinstated
+	}
+	return nil
+}
+
 // RecoveryStatement lets the runs of brokers that it names vote above a block.
 type RecoveryStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -340,6 +356,7 @@ type RecoveryStatement struct {
 	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
 	Nonces        [][]byte               `protobuf:"bytes,6,rep,name=nonces,proto3" json:"nonces,omitempty"`           // by broker; empty for one that was not heard
 	Whole         []bool                 `protobuf:"varint,7,rep,packed,name=whole,proto3" json:"whole,omitempty"`     // by broker: the marked ones vote only once these have shown their locks
+	Reinstated    []*MembersChange       `protobuf:"bytes,8,rep,name=reinstated,proto3" json:"reinstated,omitempty"`   // lost changes of CA, without which too few members could go on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +436,13 @@ func (x *RecoveryStatement) GetNonces() [][]byte {
 func (x *RecoveryStatement) GetWhole() []bool {
 	if x != nil {
 		return x.Whole
+	}
+	return nil
+}
+
+func (x *RecoveryStatement) GetReinstated() []*MembersChange {
+	if x != nil {
+		return x.Reinstated
 	}
 	return nil
 }
@@ -546,7 +570,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryAnswer\x12*\n" +
 	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x80\x04\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xa5\x04\n" +
 	"\x0fRecoveryAccount\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
@@ -562,9 +586,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\x12-\n" +
 	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\x12'\n" +
 	"\x0fmembers_version\x18\r \x01(\x04R\x0emembersVersion\x12\x18\n" +
-	"\aawaited\x18\x0e \x03(\rR\aawaited\"B\n" +
+	"\aawaited\x18\x0e \x03(\rR\aawaited\x12#\n" +
+	"\rcan_reinstate\x18\x0f \x01(\bR\fcanReinstate\"{\n" +
 	"\fRecoveryPlan\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\x86\x02\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\x127\n" +
+	"\n" +
+	"reinstated\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\n" +
+	"reinstated\"\xbf\x02\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bdecision\x18\x02 \x01(\v2\x13.tallylog.AgreementR\bdecision\x12\x12\n" +
@@ -572,7 +600,10 @@ const file_recovery_proto_rawDesc = "" +
 	"\x04lock\x18\x04 \x01(\v2\x13.tallylog.AgreementR\x04lock\x12=\n" +
 	"\vcheckpoints\x18\x05 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x16\n" +
 	"\x06nonces\x18\x06 \x03(\fR\x06nonces\x12\x14\n" +
-	"\x05whole\x18\a \x03(\bR\x05whole\"k\n" +
+	"\x05whole\x18\a \x03(\bR\x05whole\x127\n" +
+	"\n" +
+	"reinstated\x18\b \x03(\v2\x17.tallylog.MembersChangeR\n" +
+	"reinstated\"k\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
@@ -619,15 +650,17 @@ var file_recovery_proto_depIdxs = []int32{
 	10, // 6: tallylog.RecoveryAccount.checkpoints:type_name -> tallylog.OfferedCheckpoint
 	9,  // 7: tallylog.RecoveryAccount.backing:type_name -> tallylog.Agreement
 	1,  // 8: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
-	9,  // 9: tallylog.RecoveryStatement.decision:type_name -> tallylog.Agreement
-	9,  // 10: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
-	10, // 11: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	5,  // 12: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 9: tallylog.RecoveryPlan.reinstated:type_name -> tallylog.MembersChange
+	9,  // 10: tallylog.RecoveryStatement.decision:type_name -> tallylog.Agreement
+	9,  // 11: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
+	10, // 12: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	8,  // 13: tallylog.RecoveryStatement.reinstated:type_name -> tallylog.MembersChange
+	5,  // 14: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -52,6 +52,9 @@ func ParseFile(known *identity.Cluster, file []byte) (*Plan, error) {
 		return nil, fmt.Errorf("it is for cluster %.64s, not for %s", of, known.ID)
 	}
 	p, err := NewPlan(known, source.GetAnswers())
+	if err == nil && len(source.GetReinstated()) > 0 {
+		err = p.reinstate(source.GetReinstated())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -20,12 +22,46 @@ var ErrLostCA = errors.New("the plan gives up the change to this certificate's C
 // It returns nil too if the answers do not show which that is.
 func (p *Plan) keptKeys() *identity.Cluster {
 	_, kept := FollowChanges(p.Cluster.First(), p.source.GetAnswers())
+	if reinstated, err := control.Follow(kept, p.Statement.GetReinstated()...); err == nil {
+		kept = reinstated
+	}
 	unproven := func(a *wire.RecoveryAccount) bool { return a.GetMembersVersion() > kept.Version() }
 	decision := p.Statement.GetDecision()
 	if kept.Version() >= p.Cluster.Version() || slices.ContainsFunc(p.Accounts, unproven) || decision != nil && !p.predatesChange(decision) {
 		return nil
 	}
 	return kept
+}
+
+// MendKeys is CheckKeys, but first has a plan that it would refuse reinstate the lost changes among those of a cluster file, if it can.
+func (p *Plan) MendKeys(filed []*wire.MembersChange) error {
+	refusal := p.CheckKeys()
+	if refusal == nil {
+		return nil
+	}
+	kept := p.keptKeys().Version()
+	lost := slices.DeleteFunc(slices.Clone(filed), func(c *wire.MembersChange) bool { return c.GetVersion() <= kept })
+	if err := p.reinstate(lost); err != nil {
+		return fmt.Errorf("%w; the plan cannot make those changes again, since %w", refusal, err)
+	}
+	return p.CheckKeys()
+}
+
+// reinstate has the recovery's first block put lost changes in force again, and so counts the signatures of their CAs.
+func (p *Plan) reinstate(lost []*wire.MembersChange) error {
+	if quorum.Count(p.Accounts, (*wire.RecoveryAccount).GetCanReinstate) < p.Cluster.Witnesses() {
+		return errors.New("the blocks that are left are not under version 4 of the rules")
+	}
+	_, kept := FollowChanges(p.Cluster.First(), p.source.GetAnswers())
+	latest, err := control.Recoveries(nil).Reinstating(kept, lost)
+	if err != nil {
+		return err
+	}
+	if latest.Version() > p.Cluster.Version() {
+		p.Cluster = latest
+	}
+	p.source.Reinstated, p.Statement.Reinstated = lost, lost
+	return nil
 }
 
 // CheckKeys refuses a plan that goes back to keys under which too few of the brokers that were heard are sure to count.

@@ -55,7 +55,7 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	case !g.plan.Needed():
 		return nil, unheard, errors.New("no broker that answered must rejoin, so there is nothing to recover from")
 	}
-	if err := g.plan.CheckKeys(); err != nil {
+	if err := g.plan.MendKeys(c.Profile.Filed().Changes); err != nil {
 		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
 	}
 	return g.plan.File(), unheard, nil

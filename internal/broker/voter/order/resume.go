@@ -31,6 +31,7 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 		}
 		account := &wire.RecoveryAccount{
 			Nonce: o.rejoin.nonce, Height: o.state.Height(), Whole: o.isWhole(),
+			CanReinstate: o.state.Cluster().Rules() >= identity.FourthRules,
 		}
 		for _, id := range o.core.Awaited() {
 			account.Awaited = append(account.Awaited, uint32(id))
@@ -134,7 +135,14 @@ func (o *Order) tendResumption() {
 // resumeAbove leaves the must-rejoin mark in place. The rejoin that the broker goes on asking for clears it.
 func (o *Order) resumeAbove(r Resumption) error {
 	// Only now is the configuration known with all its revocations.
-	if err := r.Authorised(o.state.Cluster()); err != nil {
+	signers, err := o.state.Recoveries().Reinstating(o.state.Cluster(), r.GetReinstated())
+	if err != nil {
+		return fmt.Errorf("the changes that it reinstates: %w", err)
+	}
+	if len(r.GetReinstated()) > 0 && o.state.Cluster().Rules() < identity.FourthRules {
+		return errors.New("it reinstates changes, which takes version 4 of the rules")
+	}
+	if err := r.Authorised(signers); err != nil {
 		return err
 	}
 	var lock *agree.Message
@@ -155,6 +163,7 @@ func (o *Order) resumeAbove(r Resumption) error {
 		}
 	}
 	o.cfg.Log.Warn("the members' admins have let the cluster go on", "above", r.GetHeight(), "term", r.GetTerm(), "awaited", whole)
+	o.pool.Reinstate(r.GetReinstated())
 	o.core.Resume(r.GetTerm(), lock, whole)
 	if !o.voting {
 		o.startVoting("a recovery plan lets it")
