@@ -10,7 +10,7 @@ Roots, heads and attested answers named a height or an offset, and not their his
 
 ## The fix
 
-After a recovery under version 4 of the rules, each of them carries that recovery's term. Evidence holds only if all its statements name one term, and a producer takes no result from before the latest recovery that it knows of. A broker that has been through a recovery under version 3 keeps no evidence whose roots name none.
+After a recovery under version 4 of the rules, each of them carries that recovery's term. Evidence holds only if all its statements name one term, and a producer takes no result from before the latest recovery that it knows of.
 
 No signature can show that its block was given up later. So an exported cluster file lists the recoveries, and `verify` refuses a proof whose event or records they gave up. A client also goes by the recoveries that it has heard of. The list is not signed, since it can only make a check stricter.
 
@@ -20,10 +20,21 @@ No signature can show that its block was given up later. So an exported cluster 
 
 ## Cost
 
-A root grows by nine bytes after a recovery. A liar that names a false term leaves no evidence, though it is still not believed. A verifier whose cluster file predates a recovery cannot know of it, and nor can any verifier of a recovery under version 3.
+A root grows by nine bytes after a recovery. A liar that names a false term leaves no evidence, though it is still not believed. A recovery ends true evidence of false histories too, since heads name no height. A verifier whose cluster file predates a recovery cannot know of it, and no file lists one before the vote for version 4, since earlier releases could not read it.
 
-## A second try at breaking it
+## Statements that name one history and are of two
 
-A fresh reading of the judging of evidence and proofs across one recovery and two found no fault. The test of the bug also asserts that some height has roots of both histories.
+A later reading found two such cases, and each was reproduced.
 
-**Found by** the models that reviewed the third release.
+- **A recovery under version 3 is named by nothing.** Brokers declined such evidence, but `verify` accepted it, and so did `status` from one hostile holder. Proofs of the lost events verified.
+- **A recovery can replace the two blocks below its first.** One broker alone locks a block, the others decide another at that height, and their disks are lost. The recovery decides the locked one, which names the old history just as the lost one did. So honest roots contradict each other under version 4 too. Execution cannot mark that block, since brokers may have decided it in different terms.
+
+Evidence is now judged against the list of recoveries wherever it is used: by `verify`, by a client that fetches it, and by a broker each time that it shows it. It falls if a root names a history that a recovery ended, unless its height is more than two below that recovery.
+
+A proof of an event is judged by its date where its height cannot tell. Just below a recovery, a block that is dated after all that was kept is lost. Under version 3, so is one that is dated between that and the plan, whose term holds its date. To refuse all proofs at those heights would refuse sound ones, and under version 3 every later proof. Once version 4 is in force, brokers name an earlier recovery in their answers too, so an event that is refused wrongly because clocks were put back can be proved again.
+
+The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery` and `TestAProofOfALostBlockIsToldByItsDateWhereItsHeightCannotTell`.
+
+**What is open.** A lost event's proof still verifies if its date does not give it away: if a hostile leader dated its block no later than the lock that replaced it, or if the clocks were put back before a plan under version 3. Such a proof holds nothing that a sound one lacks, since it does not name its block's hash. `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` is an expected failure.
+
+**Found by** the models that reviewed the third release, and by the model that was fixing old disks and recovery.

@@ -12,6 +12,12 @@
 
 **Cost.** Members put files back by hand. A plan is refused even if those members have renewed nothing yet, and then only the cluster files need cutting. A hostile broker can hide the cause, by showing the lost proofs as its own.
 
-**What is left.** If more than f members have neither the old certificates nor the old CA's key, the plan is refused and only `recover export` remains. The script `recover-lost-ca-no-former` is marked for that. Letting brokers take the plan under the newer CAs would not do. Execution would still refuse those members' requests, so their brokers could not rejoin, and 2f+1 admins could never approve the changes again. The lost approvals cannot be replayed either, since requests expire and name their history. A recovery's first block would have to enact the proofs in the cluster file. That changes what a block holds, so it cannot help under released rules, and it was not built.
+**With neither the old certificates nor the old key.** More than f such members still had their plan refused. To let brokers take the plan under the newer CAs would not do. Execution would still refuse those members' requests, so 2f+1 admins could never approve the changes again, and the lost approvals cannot be replayed, since requests expire and name their history.
+
+So under version 4 of the rules, a plan that would be refused carries the lost changes' proofs from its author's cluster file, and the recovery's first block puts them in force. Each has the approval of 2f+1 members and the confirmation of f+1 brokers, and none may be one that an earlier recovery gave up. Brokers count the plan's signatures under the CAs that the proofs lead to. They vote only for a first block that has just the plan's changes, so no leader can add one or leave one out. The script `recover-lost-ca-no-former`, `TestARecoverysFirstBlockReinstatesLostChangesOfCA` and `TestNoBlockReinstatesAChangeThatItMayNot` show it, and `recover-lost-ca` now runs under version 3.
+
+A proof holds the whole configuration, so every change that was approved before it comes back too, and the plan says so. To take only the CAs would give one version two contents. Lost revocations do not come back.
+
+**What is left.** The way back by hand is still needed under released rules, whose blocks cannot change, and if a lost change replaced a broker's key, since the first block is decided under the old keys. If more than f members then have nothing of their old CAs, only `recover export` remains.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -20,7 +20,8 @@ The broker marks its own folder on any of this evidence. None of it needs the vo
 | An empty file in the state folder, which is renamed with each vote, has another birth than it had or a later name than the log | Any restore of both folders file by file | `TestBothFoldersRestoredOverTheOldFilesAreMarked` |
 | The log's last file has another birth than the outer file says | A backup of this release, restored after an earlier one has run | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` |
 | An earlier release wrote last, and the file with the last block was born after that block's time | A copy of such a folder | The same, and `TestAFolderOfAnEarlierReleaseIsMarkedOnlyIfItIsACopy` |
-| An earlier release wrote last, and a file of the log had its times put back while another file was left alone | `rsync --inplace` | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` |
+| An earlier release wrote last, and the log's last file was changed after the time of its contents | `rsync --inplace`, and `cp -a` over the old files | `TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked` |
+| An earlier release wrote last, and the label was written after its birth | `cp -R` over the old files | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` |
 | A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach | `TestALatePeerShowsAVotingBrokerAVoteThatItForgot` |
 
 The outer file must never fall behind. So it is written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`), and a broker that cannot write it stops (`TestNoVoteIsSentWhileTheStateFolderIsOutOfReach`).
@@ -43,11 +44,19 @@ The tests of released folders unpack copies, and so adopt them as `dev` does. Re
 - An empty file that never changed was left alone by `rsync`. To rename it with each vote closed that, but live copies of the data folder then failed (`TestAVoteRenamesNothingInTheDataFolder`). So the renamed file is in the state folder. To rename it less often would leave the votes in between unguarded.
 - To compare only births of one kind spared a broker whose kernel changed, but passed a copy to another file system (`TestABirthOfAnotherKindMarksTheLogOnce`). Inodes count as births only on ext4, XFS and Btrfs.
 - To mark every unanchored log would stop a cluster that upgrades all at once, as one of the first release must.
-- A file's time of change alone would mark every broker in a container that sets its volumes' owner at each start.
+- A file's time of change at every start would mark every broker in a container that sets its volumes' owner each time. So it counts only when an earlier release wrote last. It at first counted only beside a file that was left alone, which spared such containers and missed `cp -a`.
 
 ## What is open beside an earlier release
 
-An earlier release keeps no outer file. If only it cast the lost votes, or its backup comes back and the outer file is lost, only the log's own files can tell. They do not if they keep their births and all have their times set, as after `cp -a` over them, which looks like a change of owner. Nor do they in a snapshot, or with no births. A backup of this release that is restored in place after an earlier one has run is missed too. `TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked` is an expected failure.
+An earlier release keeps no outer file. If only it cast the lost votes, or its backup comes back and the outer file is lost, only the log's own files can tell. These restores leave them just as a harmless event does:
+
+| The restore | Leaves the same as | So to mark it would mark |
+|---|---|---|
+| A snapshot, or a copy on a file system with no births | An earlier release that stopped at that moment | Every broker at an upgrade, which from the first release all make at once |
+| The files of votes alone, written in place with new times | An earlier release that was started again without a quorum | Every broker of a cluster that is upgraded in an outage |
+| This release's backup, written in place after going back | A change of owner under this release | Every such container at every start, so that a restart of all would take a recovery |
+
+In each, the broker's disks are the same in both runs, so the proof below applies with the harmless event as its second run. `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` is an expected failure.
 
 ## What cannot be closed
 
@@ -73,18 +82,26 @@ From U to V, B and r have the same disks, keys, clocks and messages in the third
 | Progress after a restart | r waits for a word from A. Then f silent brokers stop any cluster in which another restarts |
 | Progress in the first run | A block needs more than 2f+1 brokers. Then f silent ones stop any cluster |
 | n = 3f+1 | 3f+3 brokers, for f liars and one old disk |
-| r's acts depend only on what a snapshot restores | A counter in hardware, or a trusted service outside the cluster |
+| r's acts depend only on what a snapshot restores | A counter in hardware, or a trusted service outside the cluster. A member's stores could be that only if its voter never voted while they were out of reach, and many members have none |
 | Delays have no bound | A broker that is cut off for too long counts as a fault, which is no better |
 
 So the rolled-back broker is one of the f faults unless its operator marks it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` plays the second and third runs, and stays as an expected failure.
 
 ## Setup run again on a new machine
 
-With only the keys, `setup finish` makes an empty log with no evidence beside it. Such a log is marked if a block that it fetches holds a report which the broker signed before this run, by its calendar, and after the first block. To count reports from before that block marked four brokers after a power loss at the founding, in simulator seed 46. To mark it as soon as any block is known would let liars decide one block with the first honest brokers, fall silent, and stop a new cluster.
+With only the keys, `setup finish` makes an empty log with no evidence beside it. The first fix looked for the broker's earlier reports in the blocks that it fetched. That missed it beside two liars and two brokers that had no such block, and it marked a sound broker that first started late and took a checkpoint.
 
-It is still missed if no block that it is shown has its report, if the new machine's calendar is behind that report, or if it is killed between storing its first blocks and its mark. The first is the proof above, with T at the founding. The tests are `TestALogThatIsFoundedAgainIsNotTrusted` and `TestALateFirstStartMakesUpAQuorum`.
+**The fix.** A new log draws a name at its first start, and is not trusted until peers have *enrolled* it. Each broker keeps a roll of the first log that it meets of each peer, syncs that before it answers, and enrols no other. It enrols none of a peer whose rejoin it has decided or locked, and none at all once its own folder has been marked. A log needs 2f+1 of the 3f others. It needs only 2f if it is the *sole* one: the first that `setup finish` made for this cluster in the very folder that `setup init` made, and not moved since. Births show both. A log that f+1 refuse is marked. None of this needs the vote.
 
-It is marked too if it jumps to a checkpoint before a block has shown it a report of this run. That also strikes a sound broker that first starts a few minutes late under load, which is open: `TestALateFirstStartFromACheckpointMakesUpAQuorum` is an expected failure. To fetch blocks for longer would gain little, since peers keep only about 2,048 below a stable checkpoint, and a checkpoint does not say who has reported. In a cluster that is founded under the fourth rules, it could list the brokers of which no block has held a report above height 0. That would be as safe as reading the blocks, and is not built.
+**Why it is safe.** A broker has at most one sole log. So of two logs, one needed 2f+1 others and the other at least 2f, which share f+1, and one of those is honest and refuses the second. A rejoin is locked by 2f+1 others, so the same count holds if the first log came to vote that way. A rejoin in the first block leaves no trace in the state, so such a log asks for another.
+
+That counts on the honest peer's roll. One that was itself set up again has lost it, so the look at the blocks stays as a second guard. A machine that is rolled back to before its first start has a sole log twice, which is the case above.
+
+**What cannot be closed.** A log that is not known to be sole cannot make up a quorum at its first start. Take the three runs of the proof with r not yet started at T, and with r set up again where it was rolled back. If L, B and r go on in the second run, they fork in the third. A list of the brokers that have never reported, kept in checkpoints, would not help: B's lacks r in both runs.
+
+**Tests.** `TestABrokerSetUpAgainFromItsKeysBesideTwoLiarsForksNothing` forks if 2f are enough for any log. `TestALateFirstStartFromACheckpointMakesUpAQuorum`, `TestABrokerEnrolsOnlyALogThatMayBeTheFirst` and the script `set-up-again` have the rest.
+
+**Cost.** Brokers that are set up from copies of their keys, as the packages' are, start a cluster only once 2f+2 are up, so f absent members can delay a founding. One of them that first starts while f others are down waits, however little it is late. A peer that was marked, or whose log an earlier release began, enrols nobody.
 
 ## One lost disk beside f silent members
 
@@ -92,6 +109,6 @@ That stops the cluster, and the same runs show that it must. Let r start on an e
 
 ## Cost
 
-Each sync of the vote log is followed by one small write, its sync and a rename. It was timed only [together with the other fixes](../docs/performance.md#what-this-releases-fixes-cost). A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly. So is one whose files of an earlier release were copied in two passes, or had their modes changed one by one, and one that moves after going back. A tester showed each on real processes. The rule that does it also catches restores by `rsync --inplace`, and was kept, since a needless mark loses nothing.
+Each sync of the vote log is followed by one small write, its sync and a rename. It was timed only [together with the other fixes](../docs/performance.md#what-this-releases-fixes-cost). A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly. So is one whose files of an earlier release were copied in two passes, or given an owner or mode after it stopped, and one that moves after going back. More than f of those that upgrade at once take a recovery. The rule that does it also catches restores in place, and was kept, since a needless mark loses nothing.
 
 **Found by** the models that reviewed the third release, and by testers, models that did not write the code, on real processes.

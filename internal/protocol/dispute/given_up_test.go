@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 )
 
@@ -56,5 +57,15 @@ func TestAProofOfALostBlockIsToldByItsDateWhereItsHeightCannotTell(t *testing.T)
 		if err := dispute.Stands(p, recoveries); (err == nil) != c.stands {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// A hostile leader built the lost block 49 from the reports of the locked one that the recovery put in its place.
+func TestAProofOfAReplacedBlockIsRefusedWhateverItsDate(t *testing.T) {
+	known.Bug(t)
+	recoveries := control.Recoveries{{Height: 50, Term: 400 * agree.RecoveryGap, KeptUntil: 300, Steady: 1}}
+	facts := &wire.EventFacts{Height: 49, Time: 300}
+	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, recoveries) == nil {
+		t.Error("it stands")
 	}
 }
