@@ -90,3 +90,10 @@ func TestLostEventsAreDatedPastAllThatWasKeptThoughTheClocksStandStill(t *testin
 		t.Errorf("%d lost bundles are dated %d, and the recovery kept blocks until %d", len(lost.Bundles), lost.Time, kept)
 	}
 }
+
+func TestAnswersNameARecoveryUnderTheThirdRulesOnlyAfterTheVote(t *testing.T) {
+	recoveries := control.Recoveries{{Height: 20, Term: 5}}
+	if before, after := recoveries.Attested(identity.ThirdRules), recoveries.Attested(identity.FourthRules); before != 0 || after != 5 {
+		t.Errorf("they name term %d before it, and %d after", before, after)
+	}
+}

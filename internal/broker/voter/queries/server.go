@@ -157,7 +157,7 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
 	if q.GetAttest() {
 		if s.cfg.Recoveries != nil {
-			answer.Recovery = s.cfg.Recoveries().Signed()
+			answer.Recovery = s.cfg.Recoveries().Attested(s.cfg.Trust.Cluster().Rules())
 		}
 		reply.Attestation = s.cfg.Notary.Sign(evidence.DomainAttestation, evidence.Attestation(q, answer))
 	}
