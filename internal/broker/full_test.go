@@ -89,6 +89,11 @@ func afterBurst(t *testing.T, capacity int64) *loaded {
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetCapacity(capacity)
 	}
+	l.burst()
+	return l
+}
+
+func (l *loaded) burst() {
 	var producers []*producer.Producer
 	for member := range wire.MemberID(4) {
 		core, _ := l.Client(member, identity.Producer)
@@ -100,11 +105,21 @@ func afterBurst(t *testing.T, capacity int64) *loaded {
 	}
 	for _, p := range slices.Repeat(producers, 4) {
 		if _, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 900_000)}}); err != nil {
-			t.Fatal(err)
+			l.t.Fatal(err)
 		}
 	}
 	l.RunFor(10 * time.Second)
-	return l
+}
+
+// outlastsBursts reports whether appends go on after this burst and three more. By chance, one may fall into steps that fit.
+func (l *loaded) outlastsBursts(limit time.Duration) bool {
+	for range 3 {
+		if !l.append(100, limit) {
+			return false
+		}
+		l.burst()
+	}
+	return l.append(100, limit)
 }
 
 func (l *loaded) expectSizeKept() {
@@ -137,9 +152,10 @@ func TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem(t *testing.T) {
 	} {
 		l := afterBurst(t, 12<<20)
 		l.expectSizeKept()
-		if l.append(100, 10*time.Second) {
+		if l.outlastsBursts(10 * time.Second) {
 			t.Fatal("the disks are not full")
 		}
+		l.expectSizeKept()
 		next := control.Unchanged(l.Keys.Cluster)
 		shorten(next.Settings)
 		l.Carry(next, 0, 1, 2)
@@ -178,7 +194,7 @@ func TestAFullBrokersCheckpointLetsNobodySkipItsChapter(t *testing.T) {
 // They have the size, a quarter more and twice checkpoint_bytes, with 5 MiB to spare.
 func TestSmallDisksWithNoRoomForABurstGoOnTakingAppends(t *testing.T) {
 	known.Bug(t)
-	if l := afterBurst(t, 12<<20); !l.append(100, 2*time.Minute) {
+	if l := afterBurst(t, 12<<20); !l.outlastsBursts(2 * time.Minute) {
 		t.Errorf("appends still wait: %v", l.status(0))
 	}
 }
