@@ -124,6 +124,19 @@ func TestBrokersSetUpFromCopiesOfTheirKeysStartWithOneMoreThanAQuorum(t *testing
 	c.awaitProgress(10*time.Second, c.brokers[:5]...)
 }
 
+func TestARecoveryStartsABareQuorumThatCannotBeEnrolled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	for _, b := range c.brokers {
+		b.state = simhost.NewDisk(1)
+	}
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+	c.recover(c.brokers[:3]...)
+	c.awaitProgress(10*time.Second, c.brokers[:3]...)
+	c.await(10*time.Second, "the marks to clear", func() bool { return !c.brokers[0].votes.MustRejoin() })
+}
+
 // enrols reports how one broker answers the new log of another, with no third in reach.
 func (c *cluster) enrols(asked, asker *broker) (granted bool) {
 	for _, b := range c.brokers {
