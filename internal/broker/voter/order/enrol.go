@@ -114,15 +114,18 @@ func (o *Order) saveRoll() {
 	encoded := wire.Encode(&wire.OrderRoll{Logs: e.roll})
 	var err error
 	o.cfg.Loop.Go(func() { err = o.cfg.Votes.SetRoll(encoded) }, func() {
-		switch e.saves = false; {
+		ended := func() {
+			e.saves = false
+			o.answerEnrolments()
+		}
+		switch {
 		case disk.IsFull(err):
 			e.unsaved = true
-			o.cfg.Loop.After(fullRetry, o.answerEnrolments)
+			o.cfg.Loop.After(fullRetry, ended)
 		case err != nil:
-			e.saves = true // so that nothing is answered
 			o.cfg.Fatal(fmt.Errorf("writing the roll of the brokers' first logs: %w", err))
 		default:
-			o.answerEnrolments()
+			ended()
 		}
 	})
 }
