@@ -126,7 +126,7 @@ func layDev(dir devnet.Dir, spec devnet.Spec) error {
 		return err
 	}
 	for m := range spec.Brokers {
-		if err := createData(dir.Broker(m)); err != nil {
+		if err := createData(dir.Member(m)); err != nil {
 			return err
 		}
 	}
