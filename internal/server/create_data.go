@@ -8,16 +8,11 @@ import (
 
 // CreateData makes the data folder of a broker whose keys the caller has just made.
 func CreateData(cfg *config.Broker) error {
-	return createData(cfg, func() (bool, error) { return true, nil })
+	return FoundData(cfg, func() (bool, error) { return true, nil })
 }
 
-// FoundData makes the data folder of a broker that may have had one. It passes for the sole one
-// only in the member's folder that made the keys, and only once in each cluster.
-func FoundData(cfg *config.Broker, memberFolder string) error {
-	return createData(cfg, func() (bool, error) { return config.SpendOrigin(memberFolder, cfg.Cluster.ID) })
-}
-
-func createData(cfg *config.Broker, isSole func() (bool, error)) error {
+// FoundData makes that of a broker which may have had one. Once it is made, isSole says whether it is known to be the first.
+func FoundData(cfg *config.Broker, isSole func() (bool, error)) error {
 	return withData(cfg, func(dir *disk.Dir) error {
 		if err := datadir.Create(dir, cfg.Cluster.ID, cfg.Credential.Member); err != nil {
 			return err

@@ -186,7 +186,7 @@ func createData(dir string) error {
 	if err != nil {
 		return err
 	}
-	return server.FoundData(cfg, dir)
+	return server.FoundData(cfg, func() (bool, error) { return member.SpendOrigin(dir, cfg.Cluster.ID) })
 }
 
 func readAll[T any](paths []string) ([]T, error) {

@@ -1,4 +1,4 @@
-package config
+package member
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 // It lists the clusters for which that folder has made a vote log.
 const originFile = "origin"
 
-// CreateOrigin is for a folder whose broker's key has just been made.
-func CreateOrigin(folder string) error {
+// createOrigin is for a folder whose broker's key has just been made.
+func createOrigin(folder string) error {
 	dir, err := disk.ShareDir(folder)
 	if err != nil {
 		return err
@@ -21,7 +21,7 @@ func CreateOrigin(folder string) error {
 	return cmp.Or(disk.CreateStamped(dir, dir.Birth, originFile), dir.Close())
 }
 
-// SpendOrigin returns true at most once for a cluster, and only in the folder that was given to CreateOrigin.
+// SpendOrigin returns true at most once for a cluster, and only in the very folder that Create made.
 func SpendOrigin(folder string, cluster proof.Hash) (bool, error) {
 	dir, err := disk.ShareDir(folder)
 	if err != nil {
