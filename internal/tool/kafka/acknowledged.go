@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,9 +109,7 @@ func (a *acknowledged) add(w writer, s *tally) {
 		a.told.Add(w, append(tallies, s))
 		return
 	}
-	for lane, end := range s.ends {
-		tallies[i].raise(lane, end, func() *moment { return s.by })
-	}
+	tallies[i].cover(s.reach)
 }
 
 // note takes the outcome of a writer's batch that ends at an offset, and returns the error to answer it with.
@@ -183,4 +182,45 @@ func (a *acknowledged) settle(w writer, checked *tally, term uint64, kept bool) 
 	if checked.term = term; kept {
 		a.add(w, checked)
 	}
+}
+
+// survey finds the topics in which the recoveries up to a term cost any writer a record, without waiting for
+// its next batch. The operator thus hears of it, and so does the next process if this one is killed.
+func (a *acknowledged) survey(ctx context.Context, now map[string]*topic, term uint64) error {
+	for of, r := range a.before(term) {
+		how, err := a.catalog.lostOf(ctx, *r, of.number, of.term, now[of.name])
+		if err != nil {
+			return err
+		}
+		if how != "" {
+			a.catalog.log.Error("acknowledged records are lost", "error", fmt.Errorf(
+				"%w: producers of topic %q %s. Compare what they sent last with the log before you restart the gateway", tallylog.ErrHistoryLost, of.name, how))
+			a.catalog.usage.noteLoss(of.name)
+		}
+	}
+	return nil
+}
+
+// era is a topic between two recoveries.
+type era struct {
+	name   string
+	number uint32
+	term   uint64
+}
+
+// before merges all writers' tallies from before a recovery.
+func (a *acknowledged) before(term uint64) map[era]*reach {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	merged := map[era]*reach{}
+	for _, w := range a.told.Keys() {
+		tallies, _ := a.told.Peek(w)
+		for _, s := range tallies {
+			if of := (era{w.topic, s.topic, s.term}); s.term < term {
+				merged[of] = cmp.Or(merged[of], &reach{})
+				merged[of].cover(s.reach)
+			}
+		}
+	}
+	return merged
 }

@@ -94,6 +94,7 @@ func New(config Config) (*Gateway, error) {
 		g.appender.Recovered()
 	})
 	g.acknowledged = newAcknowledged(g.catalog)
+	g.catalog.survey = g.acknowledged.survey
 	g.metrics = newMetrics(g.consumers.Count)
 	if config.Advertise != "" {
 		var err error

@@ -42,6 +42,13 @@ func (r *reach) raise(lane uint32, offset uint64, by func() *moment) {
 	}
 }
 
+// cover raises r to another.
+func (r *reach) cover(other reach) {
+	for lane, end := range other.ends {
+		r.raise(lane, end, func() *moment { return other.by })
+	}
+}
+
 func (r *reach) clone() reach { return reach{maps.Clone(r.ends), r.by} }
 
 // soon returns a moment that has yet to come.

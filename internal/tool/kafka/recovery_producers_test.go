@@ -129,3 +129,18 @@ func TestIdleGatewayRefusesNothingOnceRetentionHasPassedARecoveryThatLostNothing
 		return len(records) == 1
 	})
 }
+
+func TestAProducerIsToldOfItsLossThoughTheGatewayIsKilledBeforeItsNextBatch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	wantOffset(t, r.dial("bereft").settle("lost"), 0)
+
+	backup.Recover()
+	wantOffset(t, r.dial("other").settle("new"), 0)
+	r.kill()
+	wantCode(t, r.dial("bereft").settle("untold").ErrorCode, kerr.TopicAuthorizationFailed)
+	r.stop()
+	r.start()
+	wantOffset(t, r.dial("bereft").settle("told"), 1)
+}

@@ -22,12 +22,13 @@ type usage struct {
 	inherited []string // the topics of earlier processes
 	began     *moment
 	refused   map[string]error
+	bereft    map[string]bool // the topics in which this process's producers have lost records
 }
 
 // recall reads what earlier processes have noted.
 func (c *catalog) recall(path string) error {
 	file, terms, err := kept.Open[map[string]uint64](path)
-	c.usage = &usage{file: file, terms: terms, inherited: slices.Collect(maps.Keys(terms)), refused: map[string]error{}}
+	c.usage = &usage{file: file, terms: terms, inherited: slices.Collect(maps.Keys(terms)), refused: map[string]error{}, bereft: map[string]bool{}}
 	if len(terms) > 0 {
 		c.usage.began = c.soon()
 	}
@@ -81,13 +82,20 @@ func (c *catalog) settleUsage(term uint64) {
 			u.refused[name] = fmt.Errorf("%w: a recovery may have given up events of topic %q that clients had before this gateway started. "+
 				"Stop its consumers and producers, compare what they handled and sent last with the log, and then restart the gateway", tallylog.ErrHistoryLost, name)
 			c.log.Error("refusing a topic to consumers and producers", "error", u.refused[name])
-		case !c.last(name).lostToConsumers():
+		case !c.last(name).lostToConsumers() && !u.bereft[name]:
 			unharmed = append(unharmed, name)
 		}
 	}
 	if err := u.advance(unharmed, term); err != nil {
 		c.log.Warn("cannot note that a recovery lost nothing, so a restart may refuse topics", "error", err)
 	}
+}
+
+// noteLoss keeps settleUsage from taking a topic for unharmed.
+func (u *usage) noteLoss(name string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.bereft[name] = true
 }
 
 // behind lists the topics that a term is new to. It needs the lock.
