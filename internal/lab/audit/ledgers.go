@@ -80,9 +80,10 @@ func (r *run) deleteGroup(ctx context.Context, name string) error {
 	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return !hasGroup(c, name) }, "group", "delete", name)
 }
 
-// final reports whether an error is the cluster's answer, and not the want of one.
+// final reports whether an error is the cluster's answer, and not the want of one. A conflict
+// is not, since it says only that another proposal came first.
 func final(err error) bool {
-	return slices.ContainsFunc([]error{tallylog.ErrTrimmed, tallylog.ErrNotFound, tallylog.ErrInvalid, tallylog.ErrConflict}, func(cause error) bool { return errors.Is(err, cause) })
+	return slices.ContainsFunc([]error{tallylog.ErrTrimmed, tallylog.ErrNotFound, tallylog.ErrInvalid}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // beginAt proposes a group that starts at an offset, and notes where it begins, if it does.
