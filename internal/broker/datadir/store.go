@@ -126,10 +126,6 @@ func readRestart(folder disk.FS) (*wire.StoredRestart, error) {
 func (s *Store) openLog(names []string, manifest *wire.BundleManifest, top uint64) (err error) {
 	top = max(top, s.places.known.top())
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.reserve.FS, Names: names, Manifest: manifest, Height: top, Fits: s.reserve.spares})
-	if err == nil {
-		// A chapter that was filed since the manifest may have taken in any loose bundle.
-		s.log.File(s.log.Loose(), top)
-	}
 	return err
 }
 
