@@ -14,4 +14,16 @@ A recovery that is only written in the cluster file does not unseat the copy, si
 
 **Cost.** An export that finds the brokers behind the copy makes an ordered read, and so needs a quorum. A client learns of a recovery only from brokers whose keys it trusts, so if a recovery gave up the keys of all but f, its copy must be deleted by hand. Speed was not measured.
 
+## A client that can keep nothing
+
+A client that could write in neither place, or came from `DialWith`, trusted replaced keys again at each start. One liar and one leaked key made it take an event that the cluster never had.
+
+Such a client now believes nothing until 2f+1 brokers have said, under the keys that it has by then, that they know of no later change (`client/confirm_keys.go`). It follows any change that one of them shows, and asks again. `Dial` decides by whether either folder may be written to. This needs no vote, and works with brokers of earlier releases.
+
+The tests are `TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys`, `TestAClientThatCanKeepNoFileFollowsAChangeOfKeysAndGoesOn` and `TestAClientKnowsWhetherItCanKeepAChangeOfKeys`.
+
+The cost is one more connection to each broker at the start. Such a client cannot begin to read while fewer than 2f+1 brokers are up, though it goes on with f+1 once it has begun.
+
+Whoever has 2f+1 of the keys in its file can still mislead it, and [no client can help that](bug-leaked-replaced-key.md), since to it each start is the first. Refusing to start at all would stop every program on a read-only disk. A client whose folder is writable but full, or is thrown away with its container, cannot know at its start that it has forgotten, and counts as one that never saw the change.
+
 **Found by** a model that tried to break an earlier fix.

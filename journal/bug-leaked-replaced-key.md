@@ -20,7 +20,7 @@ None of this needs a vote.
 
 **What no fix can change.** A client that has never seen the change cannot know of it. Take two runs. In the first no key was replaced, f+1 brokers are up, and a new client must read from them, as is promised. In the second some of those f+1 keys were replaced and have leaked, the rest are liars', and their holder cuts the client off from the other brokers. It has all the keys that spoke in the first run, so it can send the same bytes at the same times. A client acts only on its files, its clock and those bytes, so it trusts the keys in both runs or in neither. Asking k brokers only moves the argument to k leaked keys, and for k above f+1 gives up the promise. An expiry of the cluster file would bound the time, and stop the first run too. `TestAClientThatNeverSawAChangeOfKeysTakesNoEventFromTheOldOnes` shows this, and is marked as a known bug.
 
-A client with nowhere to write, and one from `DialWith`, which touches no file, is a new client at each start, so the same argument holds for it. The first logs a warning. The second's program can keep what `ClusterFile` returns.
+A client with nowhere to write, and one from `DialWith`, which touches no file, is a new client at each start, so it [asks 2f+1 brokers first](bug-kept-keys.md#a-client-that-can-keep-nothing).
 
 **What is left.** Certificates that an earlier release or another tool first issued must be revoked by file to end the whole key.
 

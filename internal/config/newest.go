@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -25,6 +27,25 @@ func (k Known) spareCopy() (path string, exists bool, err error) {
 	_, err = os.Stat(path)
 	return path, err == nil, nil
 }
+
+// CanRemember reports whether there is a place for that copy. It writes nothing.
+func (k Known) CanRemember() bool {
+	if writable(filepath.Dir(k.path)) {
+		return true
+	}
+	spare, _, err := k.spareCopy()
+	if err != nil {
+		return false
+	}
+	for folder := filepath.Dir(spare); ; folder = filepath.Dir(folder) { // those that are missing would be made
+		if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
+			return writable(folder)
+		}
+	}
+}
+
+// writable reports whether files can be made in a folder.
+func writable(folder string) bool { return unix.Access(folder+"/.", unix.W_OK|unix.X_OK) == nil }
 
 // Newest returns the copy that proves most, if it is of the same cluster and proves more. It is checked like any cluster file.
 // The file's recoveries cannot unseat it, since nothing proves them.

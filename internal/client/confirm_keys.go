@@ -1,0 +1,57 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// A client that can keep nothing may have seen a change of keys before it started, and f liars with one
+// replaced key would pass for f+1 brokers. So it sends no request, and opens no link but for
+// requests, until 2f+1 brokers have said that they know of no later change.
+
+const confirmDeadline = 10 * time.Second
+
+var errUnconfirmed = errors.New("this client can keep no file of changed keys, so 2f+1 brokers must confirm its keys at each start")
+
+// Unconfirmed returns why the client believes no broker yet, if it does not.
+func (c *Client) Unconfirmed() error {
+	if c.Forgetful {
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// confirmKeys asks again after each change that it is shown, since only then do the brokers answer under the new keys.
+func (c *Client) confirmKeys() {
+	if c.closed {
+		return
+	}
+	known := c.Trust.Cluster()
+	c.stopConfirming = c.Export(known, confirmDeadline, func(_ Changes, err error) {
+		if err != nil || c.Trust.Cluster().Version() != known.Version() {
+			c.Loop.After(exportPause, c.confirmKeys)
+			return
+		}
+		c.Forgetful = false
+		for _, k := range c.calls {
+			c.send(k)
+		}
+	})
+}
+
+// confirmedNetwork dials only once the client's keys are confirmed.
+type confirmedNetwork struct {
+	transport.Network
+	client *Client
+}
+
+func (n confirmedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	if err := n.client.Unconfirmed(); err != nil {
+		l.Post(func() { failed(err) })
+		return
+	}
+	n.Network.Dial(l, ch, to, open, failed)
+}
