@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -44,7 +46,7 @@ func (c *Client) describeBegunGroup(ctx context.Context, name string) (*wire.Res
 			return nil, err
 		}
 		if c.conn.Cluster().Version() == known.Version() {
-			return described, c.checkStart(ctx, known.Group(name), info)
+			return described, c.checkStart(ctx, known.Group(name), described)
 		}
 	}
 }
@@ -57,30 +59,26 @@ func showsWork(info *wire.GroupInfo) bool {
 	})
 }
 
-func (c *Client) checkStart(ctx context.Context, g *wire.Group, info *wire.GroupInfo) error {
+func (c *Client) checkStart(ctx context.Context, g *wire.Group, described *wire.Result) error {
+	info := described.GetGroup().GetInfo()
 	for lane, start := range g.GetStart() {
 		l := info.Lanes[lane]
 		if l.Committed == start {
 			continue
 		}
-		if l.Epoch > 0 {
-			if worked, err := c.mayHaveWorked(ctx, g.Name, info.GetIdentity().GetId()); worked || err != nil {
-				return err
-			}
+		moved := client.RefusalError(group.StartMoved(g.Name, lane, start, l.Committed))
+		if l.Epoch == 0 {
+			return moved
 		}
-		return fmt.Errorf("%w: the start of group %q was %w: it was to begin at offset %d of lane %d, and would at %d: delete it, and create it with another",
-			ErrRefused, g.Name, ErrNotFound, start, lane, l.Committed)
+		// Its epochs may be inherited. Brokers know, unless they are of an earlier release.
+		_, err := c.conn.Ask(ctx, &wire.Query{Height: described.Height, Question: &wire.Query_StartOf{StartOf: g.Name}})
+		if !errors.Is(err, ErrInvalid) {
+			return err
+		}
+		for _, err := range c.Moves(ctx, HistoryFilter{Group: g.Name, GroupID: new(info.GetIdentity().GetId())}) {
+			return err
+		}
+		return fmt.Errorf("%w; if it has had a worker, no record of that is kept, so upgrade the brokers, which can then tell", moved)
 	}
 	return nil
-}
-
-// mayHaveWorked is false only if the group's whole history can be seen, and has no move.
-func (c *Client) mayHaveWorked(ctx context.Context, name string, id uint64) (bool, error) {
-	for _, err := range c.Moves(ctx, HistoryFilter{Group: name, GroupID: &id, FromHeight: id + 1}) {
-		if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrDenied) {
-			return true, nil
-		}
-		return true, err
-	}
-	return false, nil
 }

@@ -1,6 +1,7 @@
 package tallylog_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -106,6 +106,53 @@ func TestNoWorkerJoinsAGroupWhoseStartRetentionHadPassed(t *testing.T) {
 	}
 }
 
+// passRetention returns once retention has removed all that came before the call, ledgers too.
+func passRetention(t *testing.T, c *tallylog.Client) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	describe := func() *wire.Result {
+		result, err := sdk.Of(c).Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: 1}}})
+		must(t, err)
+		return result
+	}
+	height := describe().Height
+	_, err := c.Admin().Propose(ctx, "",
+		tallylog.UpdateTopic(tallytest.Topic, func(topic *tallylog.TopicConfig) { topic.RetentionAge.Duration = time.Second }),
+		tallylog.CreateGroup(tallylog.GroupConfig{Name: "other", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{3, 3}))
+	must(t, err)
+	// The floor rises only as far as there is something to remove, such as another group's moves.
+	other, err := c.Hold(ctx, tallylog.HolderConfig{Group: "other", OnChange: func() {}, OnEvents: func() {}})
+	must(t, err)
+	must(t, other.Close(ctx))
+	for describe().Floor < height {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// The group inherits epochs, and no ledger is left to show whether it has had a worker.
+func TestNoWorkerJoinsAMovedGroupOfAUsedNameWhoseLedgerIsGone(t *testing.T) {
+	t.Parallel()
+	c := foundedWith(t, identity.ThirdRules)
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3)
+	remakeAt(t, c, 8)
+	passRetention(t, c)
+	if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("joining gave %v", err)
+	}
+}
+
+func TestAGroupOfAUsedNameThatHasWorkedCanBeJoinedThoughItsLedgerIsGone(t *testing.T) {
+	t.Parallel()
+	c := foundedWith(t, identity.ThirdRules)
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3)
+	remakeAt(t, c, 0)
+	settle(t, c, 3)
+	passRetention(t, c)
+	must(t, joinAndLeave(t, c))
+}
+
 func TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain(t *testing.T) {
 	t.Parallel()
 	c := foundedWith(t, identity.ThirdRules)
@@ -118,11 +165,16 @@ func TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain(t *testing.T) {
 
 // A worker of an earlier release joins without looking, and the offsets then look like its progress.
 func TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	c := foundedWith(t, identity.ThirdRules)
 	remakeAt(t, c, 8)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // it gets no answer
+	defer cancel()
 	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: tallytest.Group}}}
-	if _, err := sdk.Of(c).Submit(t.Context(), &wire.Request{Op: &wire.Request_Group{Group: join}}); err == nil {
+	if _, err := sdk.Of(c).Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: join}}); err == nil {
 		t.Error("it has joined")
+	}
+	if info, err := c.DescribeGroup(t.Context(), tallytest.Group); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("the group has begun: %+v, %v", info, err)
 	}
 }

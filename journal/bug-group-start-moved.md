@@ -34,16 +34,26 @@ Under the third rules, a last approver that could not see the topic enacted the 
 
 A start can still move if an earlier build approves last, if two approve at once, or if retention passes it just after the check. The third rules must execute as recorded, so clients now find that out. Until a group has had a worker, its offsets are where it began. So a worker looks before it joins, and refuses a group whose offsets are not its start, with both in the error. It does not join, so the evidence stays, also past the vote. `DescribeGroup` gives the same error, and with it the commands and the Kafka gateway.
 
-A group of a new name has had no worker while its epochs are 0. One that follows another inherits epochs, so there the client looks for a move in its ledger.
+A group of a new name has had no worker while its epochs are 0. One that follows another inherits epochs, so there the client asks the brokers, as the next section tells.
 
 The tests are `TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll`, `TestNoWorkerJoinsAGroupWhoseStartWasMoved`, `TestNoWorkerJoinsAGroupWhoseStartRetentionHadPassed` and `TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain`.
 
-The cost is one more ordered read as a worker starts, unless it knows that the fourth rules are in force, and a description of the group if that has a start. Describing a group with no workers can take another read and a search of its ledger.
+The cost is one more ordered read as a worker starts, unless it knows that the fourth rules are in force, and a description of the group if that has a start. Describing a group with no workers can take another read and a query.
+
+## Names that were used before, and earlier workers
+
+At first the client looked for a move in the group's ledger, and took the group for begun once retention had removed the start of that. A moved group of a used name could then be joined, which `TestNoWorkerJoinsAMovedGroupOfAUsedNameWhoseLedgerIsGone` shows. To refuse every such group would have stopped those that had worked and then been idle (`TestAGroupOfAUsedNameThatHasWorkedCanBeJoinedThoughItsLedgerIsGone`).
+
+The state always knew, since a lane's first grant starts a clock, but the third rules' descriptions cannot show that. So each block's outcome now lists the groups whose start was moved and which have granted no lane (`core/group/moved_start.go`), and it is used in three places:
+
+- Brokers answer the query `start_of` from it. If f+1 of an earlier release say that they do not know that query, the client needs a kept move, and otherwise refuses the group and says to upgrade the brokers.
+- Before the vote, a broker passes on no join of such a group, whatever the worker's release (`TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved`). That also covers a group that is made again between a worker's look and its join. Only execution can sign a refusal, so the worker waits, and `tallylog group describe` gives the cause.
+- The fourth rules refuse its joins and descriptions (`TestAfterTheVoteAGroupWhoseStartWasMovedIsRefusedUnlessItHasWorked`).
+
+The cost is that before the vote, a join of a group with a start waits up to a second if it comes just after a broker's start or a change of the configuration. Beside earlier brokers, a group of a used name that has a start, and has been idle for longer than its retention, is refused until they are upgraded.
 
 ## What is left
 
-A worker of an earlier release joins without looking. The third rules must accept that join, and any broker of that release or any liar can have it ordered, so this build's brokers cannot keep it out. The group then counts as begun, since stopping it would also stop every group that an earlier release started at a lane's end on purpose. `TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved` is marked as a known bug.
-
-Two narrow cases pass for the same reason, that nothing shows them. A group that follows another of its name counts as begun once retention has removed the start of its ledger. And a group can be deleted and made again between a worker's look and its first join.
+One broker is enough to have a join ordered, and the third rules must accept it. So an earlier release's worker still begins a moved group if some broker lies, is of that release, or has yet to learn of the group. So does a worker of this release, if the group is also deleted and made again between its look and its join. Voters cannot refuse the block, since agreement runs ahead of the lanes and earlier brokers would accept it. The group then counts as begun, since stopping it would also stop every group that an earlier release started at a lane's end on purpose. `TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` is marked as a known bug.
 
 **Found by** the models that reviewed the third release.

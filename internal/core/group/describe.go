@@ -16,7 +16,7 @@ const (
 )
 
 func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGroup) (*wire.GroupResult, *wire.Refusal) {
-	g, unknown := gs.begun(request.GetGroup())
+	g, unknown := gs.begun(env, request.GetGroup())
 	if g == nil {
 		return nil, unknown
 	}

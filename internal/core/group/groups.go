@@ -52,6 +52,7 @@ type Lanes interface {
 type Changes struct {
 	Records []*wire.GroupRecord
 	Workers Workers
+	Moved   MovedStarts
 }
 
 // Groups is the state of all groups.
@@ -163,7 +164,7 @@ func (gs *Groups) EndBlock(env Env) Changes {
 		}
 	}
 	gs.publish()
-	changes := Changes{Records: gs.records, Workers: gs.view}
+	changes := Changes{Records: gs.records, Workers: gs.view, Moved: gs.movedStarts(env)}
 	gs.records = nil
 	return changes
 }

@@ -52,7 +52,7 @@ func (g *group) sessions() []*session {
 }
 
 func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.GroupResult, *wire.Refusal) {
-	g, unknown := gs.begun(join.GetGroup())
+	g, unknown := gs.begun(env, join.GetGroup())
 	settings := env.Cluster.Config.Settings
 	switch {
 	case g == nil:

@@ -93,7 +93,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	env.Cluster = d.Cluster
 	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
 	changes := m.groups.EndBlock(env)
-	out.Workers, out.Records = changes.Workers, changes.Records
+	out.Workers, out.Records, out.MovedStarts = changes.Workers, changes.Records, changes.Moved
 	m.retention.count(d.Block, out)
 	if cluster.Rules() == identity.FirstRules {
 		m.retainByFirstRules(env, d.Block, out)

@@ -88,6 +88,7 @@ type Query struct {
 	//	*Query_Ends
 	//	*Query_Outline
 	//	*Query_Readership
+	//	*Query_StartOf
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -207,6 +208,15 @@ func (x *Query) GetReadership() *ReadershipQuery {
 	return nil
 }
 
+func (x *Query) GetStartOf() string {
+	if x != nil {
+		if x, ok := x.Question.(*Query_StartOf); ok {
+			return x.StartOf
+		}
+	}
+	return ""
+}
+
 type isQuery_Question interface {
 	isQuery_Question()
 }
@@ -239,6 +249,10 @@ type Query_Readership struct {
 	Readership *ReadershipQuery `protobuf:"bytes,21,opt,name=readership,proto3,oneof"`
 }
 
+type Query_StartOf struct {
+	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group, which is refused if its start was moved, as of the last executed block
+}
+
 func (*Query_Offsets) isQuery_Question() {}
 
 func (*Query_Records) isQuery_Question() {}
@@ -252,6 +266,8 @@ func (*Query_Ends) isQuery_Question() {}
 func (*Query_Outline) isQuery_Question() {}
 
 func (*Query_Readership) isQuery_Question() {}
+
+func (*Query_StartOf) isQuery_Question() {}
 
 // ReadershipQuery asks about the version of the configuration that an encrypted event names.
 type ReadershipQuery struct {
@@ -1042,7 +1058,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x8d\x03\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xaa\x03\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
@@ -1054,7 +1070,8 @@ const file_query_proto_rawDesc = "" +
 	"\aoutline\x18\x0f \x01(\tH\x00R\aoutline\x12;\n" +
 	"\n" +
 	"readership\x18\x15 \x01(\v2\x19.tallylog.ReadershipQueryH\x00R\n" +
-	"readershipB\n" +
+	"readership\x12\x1b\n" +
+	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
 	"\n" +
 	"\bquestion\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
@@ -1214,6 +1231,7 @@ func file_query_proto_init() {
 		(*Query_Ends)(nil),
 		(*Query_Outline)(nil),
 		(*Query_Readership)(nil),
+		(*Query_StartOf)(nil),
 	}
 	file_query_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

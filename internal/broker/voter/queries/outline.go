@@ -3,24 +3,26 @@ package queries
 import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// lastBlock is what an outline and a readership need of the last executed block. It holds on to no payloads.
+// lastBlock is what some questions need of the last executed block. It holds on to no payloads.
 type lastBlock struct {
 	height   uint64
 	cluster  *identity.Cluster
 	lanes    *state.LaneView
 	versions control.Versions
 	recovery uint64
+	moved    group.MovedStarts
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Recoveries.Term()})
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Recoveries.Term(), o.MovedStarts})
 }
 
 // outline describes a topic as of the last executed block, so that a read can start without a quorum.

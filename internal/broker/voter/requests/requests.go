@@ -65,6 +65,7 @@ type Server struct {
 	revoked uint64 // revocations in it, as relays were last told
 
 	recoveries control.Recoveries // as of the last executed block
+	starts     starts
 }
 
 type member struct {
@@ -99,7 +100,9 @@ func New(config Config) *Server {
 func (s *Server) Executed(e *state.Executed) {
 	// Copied out, so that the queued step does not keep the block's payloads.
 	answers, signed, steady, recoveries := e.Answers, e.Signed, e.Steady, e.Recoveries
+	starts := starts{e.Cluster, e.MovedStarts}
 	s.config.Loop.Post(func() {
+		s.starts = starts
 		recovered := recoveries.Term() != s.recoveries.Term()
 		if s.steady, s.recoveries = steady, recoveries; recovered {
 			s.tell(identity.Anyone)
@@ -202,6 +205,9 @@ func (s *Server) submit(c transport.Conn, r *identity.Request) {
 	m := s.members[r.Peer.Member]
 	if result := m.recent.results[r.ID]; result != nil {
 		s.reply(c, &wire.FrontReply{Result: result})
+		return
+	}
+	if s.starts.bar(r, s.config.Trust.Cluster()) {
 		return
 	}
 	_, again := m.waiting[r.ID]
