@@ -22,7 +22,7 @@ import (
 
 func TestAClientThatNeverSawAChangeOfKeysTakesNoEventFromTheOldOnes(t *testing.T) {
 	known.Bug(t)
-	wantNoEvent(t, dialAll(t, serveWithReplacedKey(t)), 10*time.Second)
+	_ = wantNoEvent(t, dialAll(t, serveWithReplacedKey(t)), 10*time.Second)
 }
 
 // Such a client may have seen the change before, and cannot know.
