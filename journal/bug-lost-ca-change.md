@@ -18,6 +18,8 @@ So under version 4 of the rules, a plan that would be refused carries the lost c
 
 A proof holds the whole configuration, so every change that was approved before it comes back too, and the plan says so. To take only the CAs would give one version two contents. Lost revocations do not come back.
 
+**Lost changes of address** did the same, and a tester found that on real processes too. Brokers went back to dialling the old addresses, so no two that had moved could connect, and the cluster stopped just after `apply` had said that it ran. A plan now reinstates the changes if two or more have moved. Where it cannot, all but one of them count as out, and it is refused if that leaves no quorum. The tests are the script `recover-lost-moves` and `TestAPlanThatCannotReinstateLostMovesIsRefusedIfTheyLeaveNoQuorum`.
+
 **What is left.** The way back by hand is still needed under released rules, whose blocks cannot change, and if a lost change replaced a broker's key, since the first block is decided under the old keys. If more than f members then have nothing of their old CAs, only `recover export` remains.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Brokers go on under the keys of the plan's last block, and a cluster file may prove later ones.
+// Brokers go on under the keys and addresses of the plan's last block, and a cluster file may prove later ones.
 
 // ErrLostCA is why an admin whose certificate is otherwise sound cannot sign.
 var ErrLostCA = errors.New("the plan gives up the change to this certificate's CA")
@@ -33,15 +33,15 @@ func (p *Plan) keptKeys() *identity.Cluster {
 	return kept
 }
 
-// MendKeys is CheckKeys, but first has a plan that it would refuse reinstate the lost changes among those of a cluster file, if it can.
+// MendKeys is CheckKeys. But if that would refuse the plan, or brokers would be cut off from each other,
+// it first has the plan reinstate the lost changes among those of a cluster file, if it can.
 func (p *Plan) MendKeys(filed []*wire.MembersChange) error {
-	refusal := p.CheckKeys()
-	if refusal == nil {
+	refusal, kept := p.CheckKeys(), p.keptKeys()
+	if refusal == nil && len(p.moved(kept)) < 2 {
 		return nil
 	}
-	kept := p.keptKeys().Version()
-	lost := slices.DeleteFunc(slices.Clone(filed), func(c *wire.MembersChange) bool { return c.GetVersion() <= kept })
-	if err := p.reinstate(lost); err != nil {
+	lost := slices.DeleteFunc(slices.Clone(filed), func(c *wire.MembersChange) bool { return c.GetVersion() <= kept.Version() })
+	if err := p.reinstate(lost); err != nil && refusal != nil {
 		return fmt.Errorf("%w; the plan cannot make those changes again, since %w", refusal, err)
 	}
 	return p.CheckKeys()
@@ -64,7 +64,15 @@ func (p *Plan) reinstate(lost []*wire.MembersChange) error {
 	return nil
 }
 
-// CheckKeys refuses a plan that goes back to keys under which too few of the brokers that were heard are sure to count.
+// moved lists the brokers that were heard at other addresses than the kept ones, which may be nil.
+// Each can still dial those that stayed, but no two of them can connect.
+func (p *Plan) moved(kept *identity.Cluster) []wire.MemberID {
+	return slices.DeleteFunc(p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil }), func(id wire.MemberID) bool {
+		return kept == nil || kept.Member(id).GetAddress() == p.Cluster.Member(id).GetAddress()
+	})
+}
+
+// CheckKeys refuses a plan that goes back to keys or addresses under which too few of the brokers that were heard are sure to count.
 func (p *Plan) CheckKeys() error {
 	kept := p.keptKeys()
 	if kept == nil {
@@ -82,7 +90,12 @@ func (p *Plan) CheckKeys() error {
 	}
 	left := kept.Size() - len(strangers)
 	if left-len(absent) >= kept.Quorum() {
-		return nil
+		moved := slices.DeleteFunc(p.moved(kept), func(id wire.MemberID) bool { return slices.Contains(strangers, id) })
+		if left-len(absent)-max(len(moved)-1, 0) >= kept.Quorum() {
+			return nil
+		}
+		return fmt.Errorf("no broker that was heard has the changes that gave %s their present addresses, so too few could reach each other: "+
+			"run them at their former addresses, and %s", strings.Join(p.Names(moved), ", "), p.cutBack(kept))
 	}
 	remedy := p.wayBack(kept, strangers...)
 	if left >= kept.Quorum() {
@@ -105,17 +118,20 @@ func (p *Plan) checkIssuer(s *wire.RecoverySignature) error {
 // FormerSuffix ends the name under which a certificate of a CA is kept once another CA has renewed it.
 func FormerSuffix(ca identity.PublicKey) string { return fmt.Sprintf(".former-%x", ca[:4]) }
 
-func (p *Plan) wayBack(kept *identity.Cluster, members ...wire.MemberID) string {
+func (p *Plan) cutBack(kept *identity.Cluster) string {
 	changes := 0
 	for _, answer := range p.source.GetAnswers() {
 		if i := slices.IndexFunc(answer.GetChanges(), func(c *wire.MembersChange) bool { return c.GetVersion() == kept.Version() }); i >= 0 {
 			changes = i + 1
 		}
 	}
+	return fmt.Sprintf("keep only the first %d [[change]] entries of the cluster file (see \"If changes of keys were lost\" in docs/recovery.md)", changes)
+}
+
+func (p *Plan) wayBack(kept *identity.Cluster, members ...wire.MemberID) string {
 	var files []string
 	for _, id := range members {
 		files = append(files, fmt.Sprintf("%s as *.crt%s", kept.Member(id).GetName(), FormerSuffix(kept.Issuer(id))))
 	}
-	return fmt.Sprintf("put back the certificates and keys of version %d (cert renew kept those of %s), and keep only the first %d [[change]] entries of the cluster file "+
-		"(see \"If changes of keys were lost\" in docs/recovery.md)", kept.Version(), strings.Join(files, ", "), changes)
+	return fmt.Sprintf("put back the certificates and keys of version %d (cert renew kept those of %s), and %s", kept.Version(), strings.Join(files, ", "), p.cutBack(kept))
 }

@@ -84,3 +84,20 @@ func TestAPlanIsRefusedIfLostChangesOfCALeaveNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+// The accounts are of brokers under the third rules.
+func TestAPlanThatCannotReinstateLostMovesIsRefusedIfTheyLeaveNoQuorum(t *testing.T) {
+	keys := identitytest.New(4, 1)
+	chain := controltest.New(keys)
+	for id, refused := range []bool{false, false, true} {
+		chain.Decide(nil, chain.Change(func(c *wire.Cluster) { c.Members[id].Address = "moved-" + c.Members[id].Address })...)
+		changes := chain.Decide(nil).MembersChanges
+		exported, err := control.Follow(keys.Cluster, changes...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := planKeeping(t, keys, exported, 4, nil).MendKeys(changes); (err != nil) != refused || refused && !strings.Contains(err.Error(), "former addresses") {
+			t.Errorf("with %d moved: %v", id+1, err)
+		}
+	}
+}

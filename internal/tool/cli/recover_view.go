@@ -81,7 +81,7 @@ func planRisks(p *recovery.Plan) []string {
 		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
 	if lost := p.Statement.GetReinstated(); len(lost) > 0 {
-		add("Changes of CA were lost, without which too few members could go on. So the plan puts version %d of the configuration in force again, "+
+		add("Changes of CAs or addresses were lost, which the members need in order to go on. So the plan puts version %d of the configuration in force again, "+
 			"with every change of topics, groups and settings that came before it.", lost[len(lost)-1].GetVersion())
 	}
 	if len(p.Outvoted) > 0 {
