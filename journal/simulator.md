@@ -284,7 +284,7 @@ Then 93 were caught, all but four within two minutes on three threads of a crowd
 
 Seeds caught the first two before marked brokers waited for every whole one. I think that this wait now hides them, since a disaster's survivors are all sound and heard, but I did not test that.
 
-Later, the first 3,000 seeds missed a follower that never complains while liars deny that they vote. Only 47 of them have that lie, and the next to catch the bug was 7,408. Its entry now names the simulation that is aimed at it, which fails every time. They also missed a restart that frees adopted bundles. That was because a later fix had come to keep those segments in a second place. The first is removed, and the bug is planted in the second.
+Later, the first 3,000 seeds missed a follower that never complains while liars deny that they vote. Only 47 of them have that lie, and the next to catch the bug was 7,408. Its entry now names the simulation that is aimed at it, which fails every time. They also missed a restart that frees adopted bundles. That was because a later fix had come to keep those segments in a second place. The first is removed, and the bug is planted in the second. And 677 seeds with a disaster missed the votes in old terms, which seed 609 had once caught, so that bug too names its test. The seeds' reach is thin for both.
 
 All three are in the list again. Seed 609 caught the votes in old terms. With every inherited lock forgotten, 341 seeds with liars and a disaster passed. So that bug, and the one of the checkpoints, name the tests that must fail with them.
 
