@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -94,16 +96,28 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 		return err
 	}
 	var failures []error
-	from := map[int]uint64{} // each lane's first offset whose commit this round has resolved
+	var heights []uint64
+	from := map[int]uint64{} // each lane's first offset whose commit is at one of those heights or later
 	for _, o := range lanes {
 		if first, seen := from[o.Lane]; seen && first <= o.Offset || o.Lane < len(info.Lanes) && o.Offset >= info.Lanes[o.Lane].Committed {
 			continue
 		}
-		if err := resolveFrom(ctx, client, db, info.ID, o.Lane, o.Offset, from); err != nil {
+		height, err := findCommit(ctx, client, info.ID, o.Lane, o.Offset, from)
+		if err != nil {
 			failures = append(failures, fmt.Errorf("lane %d has payments staged from offset %d: %w", o.Lane, o.Offset, err))
 		}
+		if err != nil && !isMissing(err) {
+			return errors.Join(failures...)
+		}
+		heights = append(heights, height)
 	}
-	return errors.Join(failures...)
+	if len(heights) == 0 {
+		return nil
+	}
+	// One pass from the earliest commit keeps each lane's payments in order.
+	return errors.Join(append(failures, eachCommit(ctx, client, info.ID, slices.Min(heights), func(commit tallylog.LedgerEntry) error {
+		return resolve(ctx, db, commit)
+	}))...)
 }
 
 // noteGroup describes the group, and keeps the ids of all groups of its name that may credit what is staged.
@@ -180,28 +194,39 @@ func resolveDeleted(ctx context.Context, client *tallylog.Client, db *pgxpool.Po
 	return gone
 }
 
-// resolveFrom resolves the commit of one offset, and all commits of any lane that came after it.
-// If the ledger lacks that one, it resolves all that are kept.
-func resolveFrom(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, id uint64, lane int, offset uint64, from map[int]uint64) error {
+// findCommit returns the height of an offset's commit, and notes where each lane's commits
+// begin from there on. If the ledger lacks that one, the height is 0, which stands for all that are kept.
+func findCommit(ctx context.Context, client *tallylog.Client, id uint64, lane int, offset uint64, from map[int]uint64) (uint64, error) {
 	height, missing := uint64(0), errStartedPast
 	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, Lane: &lane, Offset: &offset}) {
 		height, missing = entry.Height, err
 	}
-	if missing != nil && !errors.Is(missing, tallylog.ErrTrimmed) && !errors.Is(missing, errStartedPast) {
-		return missing
+	if missing != nil && !isMissing(missing) {
+		return 0, missing
 	}
+	return height, cmp.Or(eachCommit(ctx, client, id, height, func(commit tallylog.LedgerEntry) error {
+		if first, seen := from[commit.Lane]; !seen || commit.From < first {
+			from[commit.Lane] = commit.From
+		}
+		return nil
+	}), missing)
+}
+
+func isMissing(err error) bool {
+	return errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, errStartedPast)
+}
+
+// eachCommit visits a group's commits from a height on, in the ledger's order.
+func eachCommit(ctx context.Context, client *tallylog.Client, id, height uint64, visit func(tallylog.LedgerEntry) error) error {
 	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, FromHeight: height}) {
 		if err == nil {
-			err = resolve(ctx, db, entry)
+			err = visit(entry)
 		}
 		if err != nil {
 			return err
 		}
-		if first, seen := from[entry.Lane]; !seen || entry.From < first {
-			from[entry.Lane] = entry.From
-		}
 	}
-	return missing
+	return nil
 }
 
 // resolve applies what was staged in a commit's own epoch, and drops the earlier copies of its
