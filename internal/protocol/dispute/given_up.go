@@ -23,6 +23,9 @@ type block interface {
 func Stands(p *wire.EventProof, recoveries control.Recoveries) error {
 	for _, page := range slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords()) {
 		answer := page.GetAnswer()
+		if recoveries.Forgets(answer.GetRecovery()) {
+			return fmt.Errorf("it is older than the last %d recoveries, and the cluster file cannot tell whether an earlier one gave it up: prove the event again", len(recoveries))
+		}
 		blocks := []block{answer.GetEvent()}
 		for _, r := range answer.GetRecords() {
 			blocks = append(blocks, r)

@@ -1,6 +1,7 @@
 package dispute_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +68,24 @@ func TestAProofOfAReplacedBlockIsRefusedWhateverItsDate(t *testing.T) {
 	facts := &wire.EventFacts{Height: 49, Time: 300}
 	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, recoveries) == nil {
 		t.Error("it stands")
+	}
+}
+
+// The first of nine recoveries gave up block 10, and is no longer listed.
+func TestAProofFromBeforeTheListedRecoveriesIsNotJudgedByThem(t *testing.T) {
+	var recoveries control.Recoveries
+	for term := uint64(2); term <= 9; term++ {
+		recoveries = append(recoveries, &wire.Recovery{Height: 10 * term, Term: term, Steady: 1})
+	}
+	stands := func(term uint64) error {
+		return dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Recovery: term, Event: &wire.EventFacts{Height: 10}}}}, recoveries)
+	}
+	for term := range uint64(2) {
+		if err := stands(term); err == nil || !strings.Contains(err.Error(), "prove the event again") {
+			t.Errorf("in the history of term %d: %v", term, err)
+		}
+	}
+	if err := stands(2); err != nil {
+		t.Error(err)
 	}
 }
