@@ -37,11 +37,24 @@ func ReadText(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = f.Close() }()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFile+1))
+	text, err := io.ReadAll(io.LimitReader(asText(f), maxFile+1))
 	if len(text) > maxFile {
 		return nil, fmt.Errorf("%s is larger than %s", path, Size(maxFile))
 	}
 	return text, err
+}
+
+// ReadLongText is ReadText for a file of any size.
+func ReadLongText(path string) ([]byte, error) {
+	saved, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(asText(bytes.NewReader(saved)))
+}
+
+func asText(saved io.Reader) io.Reader {
+	return transform.NewReader(saved, unicode.BOMOverride(transform.Nop))
 }
 
 // Read decodes a TOML file into a struct.

@@ -137,9 +137,12 @@ func (a *app) certList() *cobra.Command {
 		Args:    arguments(0),
 	}
 	return a.inFolder(cmd, func(f *member.Folder, _ []string) error {
-		peers, err := f.Certificates()
+		peers, foreign, err := f.Certificates()
 		if err != nil {
 			return err
+		}
+		for _, path := range foreign {
+			note("%s is not from the member's CA, and is left out", path)
 		}
 		revoked, err := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
 		if err != nil {

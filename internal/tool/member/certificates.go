@@ -103,19 +103,24 @@ func (f *Folder) keepFormer(path string, peer identity.Peer) error {
 	return config.Replace(path+recovery.FormerSuffix(peer.Issuer), text, config.Public)
 }
 
-// Certificates reads those in the folder, in order of file name.
-func (f *Folder) Certificates() ([]identity.Peer, error) {
+// Certificates reads those in the folder, in order of file name. It gives only
+// the paths of those from another CA, such as one that was retired.
+func (f *Folder) Certificates() (peers []identity.Peer, foreign []string, _ error) {
 	names, err := fs.Glob(os.DirFS(f.Dir), "*.crt")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	peers := make([]identity.Peer, len(names))
-	for i, name := range names {
-		if peers[i], err = f.read(f.Path(name)); err != nil {
-			return nil, err
+	for _, name := range names {
+		switch peer, err := f.read(f.Path(name)); {
+		case errors.Is(err, identity.ErrOtherCA):
+			foreign = append(foreign, f.Path(name))
+		case err != nil:
+			return nil, nil, err
+		default:
+			peers = append(peers, peer)
 		}
 	}
-	return peers, nil
+	return peers, foreign, nil
 }
 
 func (f *Folder) read(path string) (identity.Peer, error) {

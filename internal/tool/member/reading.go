@@ -15,7 +15,7 @@ const readingRoles = identity.Reader | identity.Worker
 // NewReadingKey puts a new reading key on the card, and adds it to the key files of the readers and
 // workers in the folder, but for those that spare names. It returns the paths of those files.
 func (f *Folder) NewReadingKey(spare func(identity.Peer) bool) (updated []string, err error) {
-	holders, err := f.Certificates()
+	holders, _, err := f.Certificates()
 	if err != nil {
 		return nil, err
 	}
