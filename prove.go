@@ -28,7 +28,7 @@ type Finding struct {
 
 // ProvenEvent is an event, its place, and what groups had done with it when the proof was made.
 type ProvenEvent struct {
-	// Topic is a name. It is a number only if neither the proof nor the cluster file has the name.
+	// Topic is the name that brokers signed. If they signed none, it is that in the cluster file, or else a number.
 	Topic string
 	Record
 	// DisclosedBy names the member that signed for the key of an encrypted event. Record has the contents
@@ -186,7 +186,7 @@ func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
 
 func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	p := &ProvenEvent{
-		Topic:  cmp.Or(cluster.Topic(e.Lane.Topic).GetName(), e.Facts.TopicName, fmt.Sprint(e.Lane.Topic)),
+		Topic:  cmp.Or(e.Facts.TopicName, cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: e.Discloser,
 	}

@@ -25,7 +25,7 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster, known.Earlier, known.ClusterFile.Recovered(), proof)
+	finding, err := verify(known.Cluster.WithoutBans(), known.Earlier, known.ClusterFile.Recovered(), proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
@@ -81,12 +81,12 @@ func certified(c *identity.Cluster, d *wire.Disclosure) bool {
 	return err == nil
 }
 
-// withBrokersOf returns an earlier configuration with the latest one's broker keys.
+// withBrokersOf returns an earlier configuration with the latest one's broker keys and bans.
 func withBrokersOf(latest, then *identity.Cluster) (*identity.Cluster, error) {
 	mixed := proto.CloneOf(then.Config)
 	mixed.Version++
 	for id, m := range latest.Config.GetMembers() {
-		mixed.Members[id].BrokerKey = m.BrokerKey
+		mixed.Members[id].BrokerKey, mixed.Members[id].Banned = m.BrokerKey, m.Banned
 	}
 	return then.Next(mixed)
 }

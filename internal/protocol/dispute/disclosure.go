@@ -53,10 +53,11 @@ func (e *Event) open(c *identity.Cluster, p *wire.EventProof) error {
 		return fmt.Errorf("the disclosure of its key: %w", err)
 	}
 	e.Discloser = c.Member(signer.Member).GetName()
-	// A cluster file knows only the topics of its time.
+	// A cluster file knows only the topics of its time, and a recovery may have given their ids to others.
 	topic := c.Topic(e.Lane.Topic)
-	reads := topic == nil || c.MayRead(signer.Member, e.Lane.Topic)
-	entitled := signer.Roles.Has(identity.Reader) && signer.Denial(identity.KindTopic, cmp.Or(topic.GetName(), e.Facts.GetTopicName())) == nil
+	name := cmp.Or(e.Facts.GetTopicName(), topic.GetName())
+	reads := topic == nil || topic.GetName() != name || c.MayRead(signer.Member, e.Lane.Topic)
+	entitled := signer.Roles.Has(identity.Reader) && signer.Denial(identity.KindTopic, name) == nil
 	if reads && entitled && signer.Member != e.Origin.Member && !c.Revoked(signer) {
 		e.Plain, e.Claimed = e.Claimed, nil
 	}

@@ -50,4 +50,17 @@ func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
 			t.Errorf("on the word of %s, shown is %t and claimed is %t: %v", name, e.Plain != nil, e.Claimed != nil, err)
 		}
 	}
+
+	// The file's topic of that id is another, which a recovery gave up.
+	lost := identitytest.New(4, 1, func(c *wire.Cluster) { c.Topics[0].Readers, c.Groups = []uint32{2}, nil })
+	for name, counts := range map[string]bool{"kept": true, lost.Cluster.Topic(1).Name: false} {
+		p, e := &wire.EventProof{}, event
+		e.Facts = &wire.EventFacts{TopicName: name}
+		if err := Disclose(lost.Cluster, lost.Limited(0, identity.Reader, identity.Limits("topic:"+name)), p, &e, key); err != nil {
+			t.Fatal(err)
+		}
+		if err := e.open(lost.Cluster, p); err != nil || (e.Plain != nil) != counts {
+			t.Errorf("in topic %s, shown is %t: %v", name, e.Plain != nil, err)
+		}
+	}
 }

@@ -70,5 +70,6 @@ func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySigna
 	case !c.Verify(peer.Key, domainStatement, statement, s.GetSignature()):
 		return identity.ErrSignature
 	}
-	return c.Admits(peer, now.UnixNano())
+	// No stopped cluster could lift a ban, or show that it was lifted. The 2f+1 signers include f+1 honest ones anyway.
+	return c.WithoutBans().Admits(peer, now.UnixNano())
 }
