@@ -21,6 +21,8 @@ const (
 	// while the broker is delayed. Moving its lanes would only add work. A hostile worker gains
 	// nothing, since it could keep its session anyway.
 	slowTimeouts = 4
+	// An outage leaves a backlog, which is taken to last as long again, up to longestBacklog.
+	longestBacklog = 10 * time.Second
 	// lookEvery spaces out the passes over all workers.
 	lookEvery = 25 * time.Millisecond
 	// restateEvery is how often a statement is renewed while the silence lasts.
@@ -39,12 +41,15 @@ type silence struct {
 	listedAt      time.Time // the unheard, which are all listed at once so that overload draws few statements
 	steady        int64
 	delayedFor    time.Duration // in all
-	watches       map[wire.WorkerID]*watch
+	// The latest outage ended at resumedAt, and its backlog ends at settledAt.
+	resumedAt, settledAt time.Time
+	watches              map[wire.WorkerID]*watch
 }
 
 type watch struct {
 	caller       *caller // that was last heard
 	heardAt      time.Time
+	beatAt       time.Time     // likewise, but no outage moves it
 	slow         bool          // as it said then
 	delayedFor   time.Duration // the broker's total then
 	grants       []*wire.Grant
@@ -59,6 +64,9 @@ func (s *silence) tick(now time.Time, steady int64, delayed bool) {
 	if gap := now.Sub(s.now); gap > outage {
 		for _, w := range s.watches {
 			s.excuse(w, gap)
+		}
+		if !s.now.IsZero() {
+			s.resumedAt, s.settledAt = now, now.Add(min(max(s.settledAt.Sub(s.now), 0)+gap, longestBacklog))
 		}
 	} else if delayed {
 		s.delayedFor += gap
@@ -111,7 +119,7 @@ func (w *watch) noteGrants(grants []*wire.Grant, now time.Time) {
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
 	w.caller, w.heardAt, w.hungUpAt, w.grantedAt = c, now, time.Time{}, time.Time{}
-	w.slow, w.delayedFor, w.spared = c.unanswered.Slow, s.delayedFor, false
+	w.beatAt, w.slow, w.delayedFor, w.spared = now, c.unanswered.Slow, s.delayedFor, false
 	return s.steady >= w.accusedUntil
 }
 
@@ -130,6 +138,11 @@ func (s *silence) allowed(w *watch, timeout time.Duration) time.Duration {
 	if !w.grantedAt.IsZero() {
 		// A lane that has just lost one owner must not wait as long again for the next.
 		allowed = min(allowed, max(w.grantedAt.Sub(w.heardAt), 0)+timeout)
+	}
+	// The backlog reaches every machine at once, with the lanes of all who left meanwhile, and before
+	// a worker can say that it is slow. One that was there to the end of the outage has time for that.
+	if w.caller != nil && s.resumedAt.Sub(w.beatAt) < timeout {
+		allowed = max(allowed, min(max(s.settledAt.Sub(w.heardAt), 0)+timeout, slowTimeouts*timeout))
 	}
 	return allowed
 }
