@@ -20,3 +20,15 @@ func TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds(t *testing.T
 		}
 	})
 }
+
+// An idle caller expects nothing, so it finds out only when it next asks for a sign.
+func TestAnIdleCallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds(t *testing.T) {
+	known.Bug(t)
+	throughMiddlebox(t, true, func(t *testing.T, m *middlebox, caller, _ livingEnd) {
+		time.Sleep(time.Minute)
+		m.stuck.Store(true)
+		if time.Sleep(DeadAfter + reviewEvery); !errors.Is(caller.err(), ErrSilent) {
+			t.Error("the caller has not noticed")
+		}
+	})
+}
