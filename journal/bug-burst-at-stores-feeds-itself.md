@@ -30,8 +30,16 @@ Eight seeds of the power loss were played. Six lost lanes, and seed 8 lost 95 an
 
 A link between stores now counts as heard while its frames are slow to arrive (`TestSiblingsOutwaitALinkWhoseBytesAreArriving`). So a store that freezes on a crowded link is noticed up to a second later. All of twelve seeds then caught up within 30 s, and eleven lost no lane.
 
-Seed 9 still lost two lanes as stalled. `TestAPowerLossOnSlowLinksCostsNoLane` is marked for that. Pushing nothing while the link is 250 ms behind left a smaller backlog in four of five seeds, but seed 9 still lost a lane, so it was not kept.
+Seed 9 still lost two lanes as stalled. Pushing nothing while the link is 250 ms behind left a smaller backlog in four of five seeds, but seed 9 still lost a lane, so it was not kept.
 
 On a later build, seeds 1, 4 and 7 lost lanes, and 6 and 8 to 12 did not. Every lane that was asked back had had next to no work, which shared trouble does not excuse. In seed 7, its reads had waited 6 and 9 s for their turn at two stores, where each read took 0.1 to 1.7 s over the full links. Two attempts failed. With smaller reads for a lane that had waited long, one seed of eight still lost a lane. With 32 reads at once as well, in place of 8, another seed of eight lost two. In both, the longest waits were still about 5 s or more. Excusing such a lane would let a hostile owner stop its lanes whenever the others are behind.
+
+## The lanes had less time than in a calm
+
+Both attempts tried to shorten the wait. The verdict was at fault too. A member with at most one late lane in 64 has eight stall ages for them, since a hostile one gains little by so few. But the count took in the lanes that shared trouble excused. In each failing seed, a member had about 50 late lanes, of which one to three had had no work, and those got one stall age.
+
+Under the fourth rules, only the lanes that shared trouble does not excuse are counted while it lasts. `TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing` failed before, and also shows that more lanes, or a longer stop, still move. Seeds 1, 2 and 4 of `TestAPowerLossOnSlowLinksCostsNoLane` lost lanes just before the change, and none of seeds 1 to 10 did after it.
+
+A hostile member can now stop one lane in 64 for eight stall ages while the others are behind, as it could at any other time. The waits at the stores are as long as they were, so a member with more such lanes, or one that is held back, can still lose them.
 
 **Found by** the models that reviewed the third release.

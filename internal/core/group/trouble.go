@@ -24,6 +24,7 @@ type trouble struct {
 	// shared says that lateness is nobody's fault, up to the age of excusedUntil.
 	shared       bool
 	excusedUntil int64
+	unexcused    []int // each member's late lanes that it does not cover, while it is shared
 }
 
 func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
@@ -69,6 +70,12 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 	if t.shared = behind > faulty && keepingUp <= faulty || keepingUp+spare == 0 && len(ages) > 0; t.shared {
 		slices.Sort(ages)
 		t.excusedUntil = 2*ages[max(0, len(ages)-1-faulty)] + t.stallAge
+		t.unexcused = make([]int, n)
+		for _, l := range g.Lanes {
+			if l.Owner != 0 && !onTime(env, l, t.stallAge) && (age(env, l) > t.excusedUntil || t.neglected(l)) {
+				t.unexcused[l.Member]++
+			}
+		}
 	}
 	return t
 }

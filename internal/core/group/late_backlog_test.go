@@ -1,0 +1,44 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Full links keep every worker behind, and bring some lanes of one member nothing at all.
+func TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		starved int
+		lasts   time.Duration
+		taken   bool
+	}{
+		"a few, for a while": {4, 20 * time.Second, false},
+		"a few, for good":    {4, 50 * time.Second, true},
+		"more than a few":    {5, 20 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := newFleet(t, 256, 3, 3, 3, 3, 3, 3, 3)
+			fleet.setHabit(stuck())
+			fleet.run(10 * time.Second)
+			starved := map[uint32]bool{}
+			for number, l := range fleet.lanes() {
+				if l.Member == 0 && len(starved) < c.starved {
+					starved[uint32(number)] = true
+				}
+			}
+			fleet.setHabit(func(lane uint32, committed, end uint64) (uint64, bool) {
+				if starved[lane] {
+					return committed, true
+				}
+				return atMost(usualRate)(lane, committed, end)
+			})
+			fleet.records = nil
+			if fleet.run(c.lasts); fleet.moves(wire.Cause_CAUSE_STALL) > 0 != c.taken {
+				t.Errorf("%d lanes were taken", fleet.moves(wire.Cause_CAUSE_STALL))
+			}
+		})
+	}
+}
