@@ -34,12 +34,18 @@ Seed 9 still lost two lanes as stalled. Pushing nothing while the link is 250 ms
 
 On a later build, seeds 1, 4 and 7 lost lanes, and 6 and 8 to 12 did not. Every lane that was asked back had had next to no work, which shared trouble does not excuse. In seed 7, its reads had waited 6 and 9 s for their turn at two stores, where each read took 0.1 to 1.7 s over the full links. Two attempts failed. With smaller reads for a lane that had waited long, one seed of eight still lost a lane. With 32 reads at once as well, in place of 8, another seed of eight lost two. In both, the longest waits were still about 5 s or more. Excusing such a lane would let a hostile owner stop its lanes whenever the others are behind.
 
-## The lanes had less time than in a calm
+## Why those lanes waited, and why they were taken
 
-Both attempts tried to shorten the wait. The verdict was at fault too. A member with at most one late lane in 64 has eight stall ages for them, since a hostile one gains little by so few. But the count took in the lanes that shared trouble excused. In each failing seed, a member had about 50 late lanes, of which one to three had had no work, and those got one stall age.
+A trace of the reads and the verdicts showed three causes. Seeds 1, 2 and 4 lost lanes before any was removed.
 
-Under the fourth rules, only the lanes that shared trouble does not excuse are counted while it lasts. `TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing` failed before, and also shows that more lanes, or a longer stop, still move. Seeds 1, 2 and 4 of `TestAPowerLossOnSlowLinksCostsNoLane` lost lanes just before the change, and none of seeds 1 to 10 did after it.
+| Cause | Fix | Seeds that still lost lanes |
+|---|---|---|
+| A member with at most one late lane in 64 has eight stall ages for them. The count took in the 50 lanes that shared trouble excused, so a starved lane had less time than in a calm | Only unexcused lanes count while trouble is shared | 10, 12 and 13, of 1 to 14 |
+| A store shared its recent reads among members by the bytes that each had room for. Each takes a trip whatever its size, so a member with ample credit got a sixteenth of the turns. One read waited 8.5 s behind 66 others, and another 0.5 s behind 103 | Members take turns read by read | 5, of ten that were played |
+| Events and vouchers also wait on the full links to workers. Most members then had five to eight lanes with no commit, where four were allowed | A member may have twice as many more as the member with f others above it, while they are not twice as late as that one's | None of 1, 4, 5, 8, 9, 11 and 14 |
 
-A hostile member can now stop one lane in 64 for eight stall ages while the others are behind, as it could at any other time. The waits at the stores are as long as they were, so a member with more such lanes, or one that is held back, can still lose them.
+The first and the last need the fourth rules. `TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing` and `TestOwnersTakeTurnsAtRecentReadsWhateverTheirCredit` failed before. The former also shows that more lanes, or a longer stop, still move.
+
+A hostile member can now stop that many lanes for eight stall ages while the others are behind. A member that alone gets nothing in many lanes, or that is held back, looks just like such a one and can still lose them. Speed was not measured.
 
 **Found by** the models that reviewed the third release.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -24,7 +25,9 @@ type trouble struct {
 	// shared says that lateness is nobody's fault, up to the age of excusedUntil.
 	shared       bool
 	excusedUntil int64
-	unexcused    []int // each member's late lanes that it does not cover, while it is shared
+	// Meanwhile, unexcused counts each member's late lanes that it does not cover. Some honest member has usualUnexcused.
+	unexcused      []int
+	usualUnexcused int
 }
 
 func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
@@ -76,6 +79,7 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 				t.unexcused[l.Member]++
 			}
 		}
+		t.usualUnexcused = quorum.Reached(faulty+1, t.unexcused)
 	}
 	return t
 }
@@ -167,4 +171,13 @@ func (t *trouble) excuse(env Env, l *wire.GroupLaneState) bool {
 		l.BaselineAt, l.BaselineAge = min(l.BaselineAt+reviewPeriod, env.Elapsed), l.BaselineAge+reviewPeriod
 	}
 	return !t.neglected(l)
+}
+
+// fewUnexcused reports whether a lane is one of few at its member that shared trouble does not excuse. A backlog reaches
+// some lanes long after the rest, so those may be twice as many more as an honest member has, if they are not twice as late.
+func (t *trouble) fewUnexcused(env Env, l *wire.GroupLaneState, few int) bool {
+	if age(env, l) <= t.excusedUntil {
+		few += 2 * t.usualUnexcused
+	}
+	return t.shared && t.unexcused[l.Member] <= few
 }
