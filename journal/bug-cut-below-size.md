@@ -13,6 +13,8 @@
 
 **Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size, nor a copy of its kept part, can stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12 MiB, which the known bug `TestSmallDisksWithNoRoomForABurstGoOnTakingAppends` shows. On real processes, bursts into 64 MiB do it on disks of 128 MiB. [Sizing](../docs/sizing.md#disk) asks for 39 and about 180 MiB. Speed was not measured.
 
+In that test, the stopped broker keeps four bundles of 880 KiB in 7 MiB of segments. Two segments of 2 MiB hold one each, and compaction takes most of their empty ends for ends that a copy would have too. Emptying those while a disk is low was not tried.
+
 **What did not work.**
 
 | Attempt | Result |
