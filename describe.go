@@ -106,7 +106,7 @@ func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]ui
 	return offsets, err
 }
 
-// ProducerInfo is an open session, or a name whose last session has ended.
+// ProducerInfo is an open session, or a name whose last session has ended or has been idle for 10 minutes.
 type ProducerInfo struct {
 	Member  string `json:"member"`
 	Session uint64 `json:"session"`
@@ -114,7 +114,7 @@ type ProducerInfo struct {
 	// Cursor is shown only to the producer's own member.
 	Cursor []byte `json:"cursor_base64,omitempty"`
 	Open   bool   `json:"open"`
-	// These are of an open session: its certificate's name, the batches that it has
+	// These are of a session that has not ended: its certificate's name, the batches that it has
 	// appended, and the time since the last.
 	Holder  string   `json:"holder"`
 	Batches uint64   `json:"batches"`
@@ -126,7 +126,7 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 	listed, err := c.conn.Producers(ctx, member, 0)
 	var producers []ProducerInfo
 	for _, p := range listed {
-		producers = append(producers, ProducerInfo{member, p.Session, p.Name, p.Cursor, p.Open, p.Holder, p.Batches, Duration{Duration: time.Duration(p.Idle)}})
+		producers = append(producers, ProducerInfo{member, p.Session, p.Name, p.Cursor, p.Open && !p.Away, p.Holder, p.Batches, Duration{Duration: time.Duration(p.Idle)}})
 	}
 	return producers, err
 }

@@ -41,6 +41,8 @@ var (
 	ErrClosed   = errors.New("closed")
 
 	ErrHistoryLost = errors.New("a recovery gave up history that this client had seen")
+	// ErrSessionIdled comes with ErrNotFound when it is the producer's session that is gone, and nothing that was sent is at fault.
+	ErrSessionIdled = errors.New("a new producer may send the same events")
 )
 
 var causes = map[wire.Refusal_Code]error{

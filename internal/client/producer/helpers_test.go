@@ -29,6 +29,7 @@ type sender struct {
 	cluster *brokertest.Cluster
 	core    *client.Client
 	machine *simhost.Machine
+	process *simhost.Process
 	lane    uint32
 	tickets []producer.Ticket
 	dials   int              // of relays
@@ -68,7 +69,7 @@ func open(t *testing.T, c *brokertest.Cluster, member wire.MemberID, name string
 	t.Helper()
 	s := &sender{t: t, cluster: c, lane: uint32(member)}
 	core, process := c.Client(member, identity.Producer)
-	s.core, s.machine = core, process.Machine
+	s.core, s.machine, s.process = core, process.Machine, process
 	s.core.Network = tappedNetwork{s.core.Network, s, edits}
 	resolved := func(*producer.Batch) { s.longest, s.last = max(s.longest, c.Elapsed()-s.last), c.Elapsed() }
 	producer.Open(producer.Config{Client: s.core, Name: name, Resolved: resolved}, 5*time.Second, func(p *producer.Producer, err error) {

@@ -15,7 +15,17 @@ func (p *Producer) refusalError(b *batch.Batch, refusal *wire.Refusal) error {
 	if refusal.GetReason() == "" {
 		refusal = &wire.Refusal{Code: refusal.GetCode(), Reason: p.cause(b, refusal.GetCode())}
 	}
-	return client.RefusalError(refusal)
+	err := client.RefusalError(refusal)
+	if refusal.Code == wire.Refusal_NOT_FOUND && p.ownRefusal(b).GetCode() != refusal.Code {
+		return fmt.Errorf("%w: %w", err, client.ErrSessionIdled)
+	}
+	return err
+}
+
+// ownRefusal is what is wrong with a batch's lanes, by the configuration that the client knows.
+func (p *Producer) ownRefusal(b *batch.Batch) *wire.Refusal {
+	c := p.cfg.Client
+	return batch.CheckLanes(c.Trust.Cluster(), new(c.Credential.Current().Peer), b)
 }
 
 func (p *Producer) cause(b *batch.Batch, code wire.Refusal_Code) string {
@@ -24,7 +34,7 @@ func (p *Producer) cause(b *batch.Batch, code wire.Refusal_Code) string {
 	if err := cluster.Admits(holder, p.loop.Wall().UnixNano()); err != nil && code == wire.Refusal_DENIED {
 		return err.Error()
 	}
-	if own := batch.CheckLanes(cluster, &holder, b); own != nil && own.Code == code {
+	if own := p.ownRefusal(b); own != nil && own.Code == code {
 		return own.Reason
 	}
 	switch code {

@@ -137,7 +137,7 @@ func (r *route) leave() {
 
 // send gives the relay the batches in flight that it lacks, as far as its grant allows.
 func (r *route) send() {
-	for ; r.conn != nil && r.sent < len(r.p.inFlight) && r.bytes < r.grant; r.sent++ {
+	for ; r.conn != nil && r.sent < len(r.p.inFlight) && r.bytes < r.grant && !r.p.awaitsRenewal(); r.sent++ {
 		b := r.p.inFlight[r.sent].sealed.Bytes
 		r.conn.Send(nil, b)
 		r.bytes, r.total = r.bytes+len(b), r.total+uint64(len(b))

@@ -13,6 +13,7 @@ import (
 const listPage = 1000
 
 // list returns a page of one member's open sessions, and of its names that have none.
+// One that is away is listed if it has a name, by which a Kafka gateway must be able to fence it.
 // Only those who could open them see their cursors.
 func (p *producers) list(env group.Env, asker identity.Peer, op *wire.ListProducers) (*wire.ProducerList, *wire.Refusal) {
 	member, after := wire.MemberID(op.GetMember()), wire.SessionID(op.GetAfter())
@@ -21,10 +22,10 @@ func (p *producers) list(env group.Env, asker identity.Peer, op *wire.ListProduc
 	}
 	var found []*wire.ProducerInfo
 	for id, s := range p.sessions {
-		if id > after && s.holder.Member == member && s.ended == nil {
+		if id > after && s.holder.Member == member && s.ended == nil && (!s.away || s.name != "") {
 			found = append(found, &wire.ProducerInfo{
 				Session: uint64(id), Name: s.name, Cursor: s.cursor,
-				Open: true, Holder: s.holder.Name, Batches: s.next, Idle: env.Elapsed - s.active,
+				Open: true, Away: s.away, Holder: s.holder.Name, Batches: s.next, Idle: env.Elapsed - s.active,
 			})
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// SessionIdle is the elapsed time without an append that ends a session.
+	// SessionIdle is the elapsed time without an append or a renewal after which a session is away.
 	SessionIdle = 10 * time.Minute
 
 	// endedWindowLife is how long an ended session still answers repeats.
@@ -46,6 +46,8 @@ type session struct {
 	suspended bool
 	// turnedBack says that its last batch was made for former readers.
 	turnedBack bool
+	// away is set after SessionIdle, until the holder renews it.
+	away bool
 }
 
 type nameKey struct {
@@ -64,6 +66,8 @@ type memberUse struct {
 	// ended sessions, oldest first, are kept so that their later batches get a refusal
 	// and not an unknown outcome.
 	ended []*session
+	// away has those of the open sessions that are, quietest first.
+	away []*session
 }
 
 func newProducers(members int) producers {
@@ -77,6 +81,11 @@ func (s *session) oldest() uint64 { return s.next - uint64(len(s.results)) }
 
 func byEnd(a, b *session) int {
 	return cmp.Or(cmp.Compare(a.active, b.active), cmp.Compare(a.id, b.id))
+}
+
+func insertByEnd(sorted []*session, s *session) []*session {
+	at, _ := slices.BinarySearchFunc(sorted, s, byEnd)
+	return slices.Insert(sorted, at, s)
 }
 
 func maxProducers(env group.Env) int { return int(env.Cluster.Config.GetSettings().GetMaxProducers()) }
@@ -105,11 +114,11 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 		}
 	}
 	if old := p.openSession(last.session); old != nil {
-		if op.GetUnlessOpen() {
+		if op.GetUnlessOpen() && !old.away {
 			return nil, wire.Refuse(wire.Refusal_CONFLICT, "producer %s is open: close it first, or wait %v after its process has died", key.name, SessionIdle)
 		}
 		p.end(env, old, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
-	} else if use.open >= maxProducers(env) {
+	} else if !p.makePlace(env, use) {
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))
 	}
 	p.last++
@@ -122,7 +131,7 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 			use.names++
 		}
 	}
-	return &wire.OpenedProducer{Session: uint64(s.id), Cursor: s.cursor, Turn: uint32(use.open)}, nil
+	return &wire.OpenedProducer{Session: uint64(s.id), Cursor: s.cursor, Turn: uint32(use.live())}, nil
 }
 
 // held returns a session if the peer has the key that opened it.
@@ -164,13 +173,14 @@ func (p *producers) suspend() {
 	}
 }
 
-// renew puts an open session under a newer certificate for the same key, and may end its suspension.
+// renew puts an open session under a newer certificate for the same key, brings it back if it is away, and may end its suspension.
 func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProducer) *wire.Refusal {
 	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked)
 	if refusal != nil {
 		return refusal
 	}
 	if s.ended == nil {
+		p.clearAway(s)
 		s.holder, s.active, s.suspended = &peer, env.Elapsed, s.suspended && op.Acked == nil
 	}
 	return s.ended
@@ -201,11 +211,11 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	if s.name != "" {
 		p.names[s.nameKey()] = name{s.id, s.cursor}
 	}
+	p.clearAway(s)
 	s.ended, s.active, s.cursor = why, env.Elapsed, nil
 	use := &p.members[s.holder.Member]
 	use.open--
-	at, _ := slices.BinarySearchFunc(use.ended, s, byEnd)
-	use.ended = slices.Insert(use.ended, at, s)
+	use.ended = insertByEnd(use.ended, s)
 	for len(use.ended) > maxProducers(env) {
 		oldest := use.ended[0]
 		p.forget(oldest, len(oldest.results))
@@ -223,13 +233,13 @@ func (p *producers) appended(env group.Env, s *session, b *batch.Batch, result [
 	p.remember(env, s, b, result)
 }
 
-// sweep ends idle sessions and frees old windows. The order of visits changes nothing.
+// sweep finds idle sessions and frees old windows. The order of visits changes nothing.
 func (p *producers) sweep(env group.Env) {
 	for _, s := range p.sessions {
 		quiet := time.Duration(env.Elapsed - s.active)
 		switch {
-		case s.ended == nil && quiet >= SessionIdle:
-			p.end(env, s, wire.Refuse(wire.Refusal_NOT_FOUND, "the producer's session ended after %v without an append", SessionIdle))
+		case s.ended == nil && !s.away && quiet >= SessionIdle:
+			p.idled(env, s)
 		case s.ended != nil && quiet >= endedWindowLife:
 			p.forget(s, len(s.results))
 		}

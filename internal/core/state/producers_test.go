@@ -50,7 +50,7 @@ func TestReopeningFencesTheOldSessionAndReturnsItsCursor(t *testing.T) {
 }
 
 func TestIdleSessionEndsButItsCursorStays(t *testing.T) {
-	l := newLog()
+	l := newLog(func(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) })
 	quiet, kept := l.OpenProducer(0, "outbox"), l.OpenProducer(0, "")
 	quiet.Cursor = []byte("row 1")
 	l.Send(quiet.Next(event(0, "a")))

@@ -34,10 +34,17 @@ func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result [
 }
 
 // fitWindows keeps a member within MemberWindowBytes, at the cost of the sessions that have
-// been quiet longest. Each one's last result goes last. It frees a quarter at once, so that
-// the search is rare.
+// been quiet longest. Those that are away lose all before any other loses one, and of the others,
+// each one's last result goes last. It frees a quarter at once, so that the search is rare.
 func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
-	if p.members[member].windowBytes <= MemberWindowBytes || env.Cluster.Rules() == identity.FirstRules {
+	use := &p.members[member]
+	if use.windowBytes <= MemberWindowBytes || env.Cluster.Rules() == identity.FirstRules {
+		return
+	}
+	for _, s := range use.away {
+		p.forget(s, p.surplus(s, MemberWindowBytes*3/4))
+	}
+	if use.windowBytes <= MemberWindowBytes {
 		return
 	}
 	var own []*session

@@ -66,7 +66,7 @@ func (s *Snapshot) producers() *wire.ProducersSnapshot {
 	for _, p := range s.sessions {
 		message.Sessions = append(message.Sessions, &wire.SessionSnapshot{
 			Id: uint64(p.id), Holder: p.holder.Wire(), Name: p.name, Next: p.next, Cursor: p.cursor,
-			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, Suspended: p.suspended, TurnedBack: p.turnedBack,
+			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, Suspended: p.suspended, TurnedBack: p.turnedBack, Away: p.away,
 		})
 	}
 	for key, n := range s.names {
@@ -146,10 +146,10 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 	p.last = wire.SessionID(saved.GetLastSession())
 	for _, w := range saved.GetSessions() {
 		holder := identity.PeerFromWire(w.GetHolder())
-		if c.Member(holder.Member) == nil || uint64(len(w.Results)) > w.Next {
+		if c.Member(holder.Member) == nil || uint64(len(w.Results)) > w.Next || w.Away && w.Ended != nil {
 			return p, errMalformed
 		}
-		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack}
+		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away}
 		p.sessions[s.id] = s
 		use := &p.members[holder.Member]
 		for _, result := range s.results {
@@ -160,9 +160,13 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 		} else {
 			use.ended = append(use.ended, s)
 		}
+		if s.away {
+			use.away = append(use.away, s)
+		}
 	}
 	for _, use := range p.members {
 		slices.SortFunc(use.ended, byEnd)
+		slices.SortFunc(use.away, byEnd)
 	}
 	for _, w := range saved.GetNames() {
 		member := wire.MemberID(w.Member)

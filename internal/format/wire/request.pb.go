@@ -2084,6 +2084,7 @@ type ProducerInfo struct {
 	Holder        string                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"` // the name in its certificate
 	Batches       uint64                 `protobuf:"varint,6,opt,name=batches,proto3" json:"batches,omitempty"`
 	Idle          int64                  `protobuf:"varint,7,opt,name=idle,proto3" json:"idle,omitempty"`
+	Away          bool                   `protobuf:"varint,8,opt,name=away,proto3" json:"away,omitempty"` // it is open, but has been idle and counts against no limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2165,6 +2166,13 @@ func (x *ProducerInfo) GetIdle() int64 {
 		return x.Idle
 	}
 	return 0
+}
+
+func (x *ProducerInfo) GetAway() bool {
+	if x != nil {
+		return x.Away
+	}
+	return false
 }
 
 type TopicInfo struct {
@@ -2475,7 +2483,7 @@ const file_request_proto_rawDesc = "" +
 	"rebased_to\x18\b \x01(\x04R\trebasedTo\"X\n" +
 	"\fProducerList\x124\n" +
 	"\tproducers\x18\x01 \x03(\v2\x16.tallylog.ProducerInfoR\tproducers\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xae\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xc2\x01\n" +
 	"\fProducerInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2483,7 +2491,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x16\n" +
 	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x18\n" +
 	"\abatches\x18\x06 \x01(\x04R\abatches\x12\x12\n" +
-	"\x04idle\x18\a \x01(\x03R\x04idle\"\x94\x01\n" +
+	"\x04idle\x18\a \x01(\x03R\x04idle\x12\x12\n" +
+	"\x04away\x18\b \x01(\bR\x04away\"\x94\x01\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +

@@ -52,6 +52,8 @@ func exitCode(err error) int {
 	switch {
 	case errors.Is(err, tallylog.ErrUnknown):
 		return exitUnknown
+	case errors.Is(err, client.ErrSessionIdled):
+		return exitRefused
 	case slices.ContainsFunc(inputErrors, func(target error) bool { return errors.Is(err, target) }):
 		return exitUsage
 	case errors.Is(err, tallylog.ErrRefused):

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/tool/kafka/consumer"
 )
 
@@ -33,7 +34,7 @@ func (t translation) of(err error) *kerr.Error {
 	switch {
 	case errors.Is(err, tallylog.ErrDenied):
 		return t.denied
-	case errors.Is(err, tallylog.ErrNotFound):
+	case errors.Is(err, tallylog.ErrNotFound) && !errors.Is(err, client.ErrSessionIdled):
 		return t.notFound
 	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrSkip), errors.Is(err, consumer.ErrAlike):
 		return unreadable

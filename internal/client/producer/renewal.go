@@ -1,0 +1,54 @@
+package producer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	keepAliveAfter = state.SessionIdle / 4
+	upkeepEvery    = 5 * time.Second
+)
+
+// renewal is what the cluster was last told of the session's holder.
+type renewal struct {
+	with *identity.Credential
+	at   time.Time
+	// away says that a batch was skipped since, because the session had been idle.
+	away bool
+}
+
+// upkeep keeps the session from going idle, or ending with its first certificate.
+func (p *Producer) upkeep() {
+	// A new certificate cannot wait: the batches may be stalled for want of it.
+	// While the cluster stalls, the time by which sessions go idle stands still too.
+	if p.renewal.away || p.cfg.Client.Credential.Current() != p.renewal.with ||
+		p.loop.Now().Sub(p.renewal.at) >= keepAliveAfter && !p.route.watch.stalled() {
+		p.renew()
+	}
+}
+
+// renew does not say how many batches were acknowledged, so it never lifts a recovery's suspension.
+func (p *Producer) renew() {
+	current := p.cfg.Client.Credential.Current()
+	request := &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: &wire.RenewProducer{Session: uint64(p.session)}}}
+	p.cfg.Client.Submit(request, upkeepEvery, func(_ *wire.Result, err error) {
+		// A request that could not even be sent counts as refused too, so only a session's end stops the tries.
+		if err == nil || errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrHistoryLost) {
+			p.renewal = renewal{with: current, at: p.loop.Now()}
+			p.route.send()
+			p.flow()
+		}
+	})
+}
+
+// awaitsRenewal reports whether the session's certificate has been replaced and has expired. A batch
+// that overtook the renewal would then end the session.
+func (p *Producer) awaitsRenewal() bool {
+	return p.cfg.Client.Credential.Current() != p.renewal.with && p.loop.Wall().UnixNano() > p.renewal.with.Peer.NotAfter
+}
