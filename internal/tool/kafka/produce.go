@@ -209,7 +209,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 			c.warn("a client sends keys with acks=0, and they have no order if it uses several connections: in kafka-go, set RequiredAcks",
 				"client", c.caller.ClientID, "from", c.origin)
 		}
-		return c.appender.AppendInParts(ctx, batch)
+		return c.appender.AppendInParts(ctx, batch, c.discard)
 	}
 	if batch.ProducerID >= 0 {
 		c.producer, batch.Connection = batch.ProducerID, c.number

@@ -102,7 +102,7 @@ func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error)
 	case a.fit(b.Events) < len(b.Events):
 		return Receipt{}, errTooLarge
 	case b.ProducerID < 0:
-		return a.AppendInParts(ctx, b)
+		return a.AppendInParts(ctx, b, nil)
 	}
 	for {
 		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) && !a.fencedAtOnce(ctx, r) {
@@ -148,8 +148,9 @@ func (a *Appender) unnamed(starts []Start) map[owner]records.Batch {
 }
 
 // AppendInParts is Append for any number of one topic's events that will not be retried. Other events
-// may fall between the parts, so the receipt's offset is the last part's.
-func (a *Appender) AppendInParts(ctx context.Context, b records.Batch) (r Receipt, err error) {
+// may fall between the parts, so the receipt's offset is the last part's. If skip is set,
+// it is told of each event that encryption makes too large, and the others are appended.
+func (a *Appender) AppendInParts(ctx context.Context, b records.Batch, skip func(error)) (r Receipt, err error) {
 	events := b.Events
 	if len(events) == 0 {
 		return Receipt{}, nil
@@ -169,12 +170,16 @@ func (a *Appender) AppendInParts(ctx context.Context, b records.Batch) (r Receip
 	}
 	err = s.session.checkLanes(ctx, b)
 	for len(events) > 0 && err == nil {
-		n := a.fit(events)
-		if n == 0 {
+		switch n := a.fit(events); {
+		case n > 0:
+			r, err = s.session.send(ctx, events[:n], 0, nil)
+			events = events[n:]
+		case skip != nil:
+			skip(fmt.Errorf("a record has %d bytes, and with what a private topic adds the most is %d: %w", events[0].Size(), tallylog.MaxEventSize, kerr.MessageTooLarge))
+			events = events[1:]
+		default:
 			return Receipt{}, errTooLarge
 		}
-		r, err = s.session.send(ctx, events[:n], 0, nil)
-		events = events[n:]
 	}
 	return r, err
 }

@@ -91,7 +91,7 @@ func TestRecordThatIsDatedOutOfOrderAndOutOfReachIsNotStoredAgainInANewEpoch(t *
 	a := newAppender(t, cluster, 8, 8)
 	wantTold(t, a, sentOn(1, 0, 0, 20), 0)
 	others := slices.Repeat([]tallylog.Event{{Topic: tallytest.Topic, Lane: new(0), Timestamp: time.UnixMilli(1)}}, maxSearched)
-	r, err := a.AppendInParts(t.Context(), records.Batch{Events: others})
+	r, err := a.AppendInParts(t.Context(), records.Batch{Events: others}, nil)
 	if err == nil {
 		_, err = r.Wait(t.Context())
 	}
