@@ -5,17 +5,27 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
+	"hash"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
-// addToSum adds a line to the sum. Blank ones are left out, since JSON input skips them.
-func (p *production) addToSum(line []byte) {
-	if p.sum != nil && len(bytes.TrimSpace(line)) > 0 {
-		p.sum.Write(line)
-		p.sum.Write([]byte{'\n'})
+func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
+
+// skips reports whether a line stands for no event.
+func (p *production) skips(line []byte) bool { return p.format == "json" && isBlank(line) }
+
+func (p *production) newSum() hash.Hash {
+	sum := sha256.New()
+	addLine(sum, []byte(p.topic.Name))
+	return sum
+}
+
+func addLine(sum hash.Hash, line []byte) {
+	if sum != nil {
+		sum.Write(line)
+		sum.Write([]byte{'\n'})
 	}
 }
 
@@ -25,14 +35,14 @@ func (p *production) cursor(line uint64) []byte {
 		return nil
 	}
 	p.masked = p.masked || p.client.Overhead(p.topic.Name) > 0
-	return p.cursorOf(line, p.masked)
+	return p.cursorOf(p.sum, line, p.masked)
 }
 
-func (p *production) cursorOf(line uint64, masked bool) []byte {
-	sum := p.sum
+func (p *production) cursorOf(sum hash.Hash, line uint64, masked bool) []byte {
 	if masked {
+		plain := sum.Sum(nil)
 		sum = hmac.New(sha256.New, p.cursorKey)
-		sum.Write(p.sum.Sum(nil))
+		sum.Write(plain)
 	}
 	return sum.Sum(binary.BigEndian.AppendUint64(nil, line))
 }
@@ -53,22 +63,31 @@ func (p *production) skipAppended() error {
 	if p.resume == "" {
 		return nil
 	}
-	p.sum = sha256.New()
-	fmt.Fprintln(p.sum, p.topic.Name)
+	p.sum = p.newSum()
 	cursor := p.producer.Cursor()
 	if len(cursor) == 0 {
 		return nil
 	}
+	// Earlier releases left blank lines of text out of the sum. No other input has both
+	// this sum and the count of lines of a run that took them in.
+	withoutBlanks := p.newSum()
 	for len(cursor) >= 8 && p.input.number < binary.BigEndian.Uint64(cursor) {
 		// The sum shows whether a line is the one that was appended, so no other doubt matters.
 		line, err := p.input.next()
 		if err != nil && line == nil {
 			break
 		}
-		p.addToSum(line)
+		if !p.skips(line) {
+			addLine(p.sum, line)
+		}
+		if !isBlank(line) {
+			addLine(withoutBlanks, line)
+		}
 	}
-	p.masked = !bytes.Equal(cursor, p.cursorOf(p.input.number, false))
-	if !bytes.Equal(cursor, p.cursorOf(p.input.number, p.masked)) {
+	matches := func(masked bool) bool {
+		return bytes.Equal(cursor, p.cursorOf(p.sum, p.input.number, masked)) || bytes.Equal(cursor, p.cursorOf(withoutBlanks, p.input.number, masked))
+	}
+	if p.masked = !matches(false); !matches(p.masked) {
 		return badInputf("producer %q has appended other input, or to another topic, or to a private topic with another profile's key: give --resume a new name", p.resume)
 	}
 	note("resuming after line %d", p.input.number)

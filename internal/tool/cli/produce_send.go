@@ -154,7 +154,7 @@ func (p *production) gather() (numbers []uint64, events []tallylog.Event, err er
 		if errors.Is(err, io.EOF) {
 			return numbers, events, err
 		}
-		if err == nil && p.format == "json" && len(bytes.TrimSpace(line)) == 0 {
+		if err == nil && p.skips(line) {
 			continue
 		}
 		event := tallylog.Event{Topic: p.topic.Name}
@@ -164,7 +164,7 @@ func (p *production) gather() (numbers []uint64, events []tallylog.Event, err er
 		if err != nil {
 			return numbers, events, badInputf("line %d: %w; it and later lines were not sent", p.input.number, err)
 		}
-		p.addToSum(line)
+		addLine(p.sum, line)
 		numbers, events, size = append(numbers, p.input.number), append(events, event), size+len(line)
 	}
 	return numbers, events, nil
