@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -25,21 +26,31 @@ func (c *Client) rememberKeys(ctx context.Context) {
 		if len(replacedSince(kept, c.conn.Cluster())) == 0 {
 			continue
 		}
-		changes, err := c.changesOfKeys(asking, patience)
+		known, changes, err := c.changesOfKeys(asking, patience)
 		// Brokers may be a step behind what this client has heard from others.
 		if err != nil || len(replacedSince(changes.Cluster, c.conn.Cluster())) > 0 {
 			continue
 		}
 		kept = changes.Cluster
-		if err := c.conn.Profile.Remember(changes.Proofs, changes.Cluster.Version(), c.conn.Core.KnownRecoveries()); err != nil {
+		if err := known.Remember(changes.Proofs, changes.Cluster.Version(), c.conn.Core.KnownRecoveries()); err != nil {
 			c.log.Warn("members have replaced keys that the cluster file names: give this client a file from tallylog cluster export", "error", err)
 		}
 	}
 }
 
-// changesOfKeys starts from the cluster file itself, since a recovery may have given up what was kept beside it.
-func (c *Client) changesOfKeys(ctx context.Context, patience time.Duration) (client.Changes, error) {
-	return blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
-		return c.conn.Core.Export(c.conn.Profile.Filed().Cluster, patience, done)
+// changesOfKeys returns what the profile knows, less any changes in its cluster file that a recovery gave up, and the
+// changes since. It starts from that file, since a recovery may have given up what was kept beside it.
+func (c *Client) changesOfKeys(ctx context.Context, patience time.Duration) (config.Known, client.Changes, error) {
+	known := c.conn.Profile.Known
+	found, err := blocking.Await(ctx, c.conn, func(done func(client.Comparison, error)) func() {
+		return c.conn.Core.Compare(known.Filed().Changes, patience/3, func(found client.Comparison) { done(found, nil) })
 	})
+	if err != nil {
+		return known, client.Changes{}, err
+	}
+	known = known.Keeping(found.Standing)
+	changes, err := blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
+		return c.conn.Core.Export(known.Filed().Cluster, min(patience, blocking.TimeLeft(ctx)), done)
+	})
+	return known, changes, err
 }

@@ -132,7 +132,8 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 }
 
 // ClusterFile returns the profile's cluster file with proof of every change of keys and
-// addresses since, and with its recoveries. Any member can check it, so it may travel by any route. A member
+// addresses since, with its recoveries, and without any change that they gave up.
+// Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers to show changes
 // that the client's own file lacks, and 2f+1 to say that there are none.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
@@ -140,8 +141,7 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	reading, cancel := context.WithTimeout(ctx, min(2*time.Second, blocking.TimeLeft(ctx)/3))
 	_, _ = c.conn.Describe(reading)
 	cancel()
-	known := c.conn.Profile.Known
-	changes, err := c.changesOfKeys(ctx, blocking.TimeLeft(ctx))
+	known, changes, err := c.changesOfKeys(ctx, blocking.TimeLeft(ctx))
 	if err != nil {
 		return nil, err
 	}

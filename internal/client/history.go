@@ -89,7 +89,9 @@ func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
 	version, before := info.GetCluster().GetVersion(), h.described.GetCluster().GetVersion()
 	lost := (recovered || asked.described == h.described) && contradicts(info, h.described) ||
 		recovered && version > before && recoveries.GaveUpVersion(h.recoveries.Term(), before)
-	if recoveries.Term() == 0 && !lost {
+	// The file is older than the read, so its version was given up, though no recovery may be named.
+	belowFile := len(c.Trust.Filed()) > 0 && version < asked.cluster.Version()
+	if recoveries.Term() == 0 && !lost && !belowFile {
 		c.Trust.Confirm(info)
 	} else if inForce, err := asked.cluster.Instead(info.GetCluster()); err == nil {
 		if h.doubted = !c.Trust.Replace(asked.cluster, inForce.WithBeacon(info.GetBeacon())); h.doubted {

@@ -47,7 +47,7 @@ func (k Known) CanRemember() bool {
 // writable reports whether files can be made in a folder.
 func writable(folder string) bool { return unix.Access(folder+"/.", unix.W_OK|unix.X_OK) == nil }
 
-// Newest returns the copy that proves most, if it is of the same cluster and proves more. It is checked like any cluster file.
+// Newest returns the latest copy, if it is of the same cluster and later than the file. It is checked like any cluster file.
 // The file's recoveries cannot unseat it, since nothing proves them.
 func (k Known) Newest() (Known, error) {
 	paths := []string{k.path + newestSuffix}
@@ -61,7 +61,7 @@ func (k Known) Newest() (Known, error) {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			return k, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
-		case kept.Cluster.ID == k.Cluster.ID && kept.Cluster.Version() > newest.Cluster.Version():
+		case kept.Cluster.ID == k.Cluster.ID && kept.supersedes(newest):
 			kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
 			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered())
 			newest = kept
@@ -91,7 +91,7 @@ func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoverie
 	if kept, err := filed.Newest(); err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && len(changes) == 0 {
 		return err
 	}
-	text := Encode(filed.ClusterFile.After(recoveries.Named()).With(changes))
+	text := Encode(filed.ClusterFile.After(recoveries).With(changes))
 	beside := Replace(k.path+newestSuffix, text, Public)
 	spare, exists, err := k.spareCopy()
 	if beside == nil && !exists { // one that exists must follow, or it could outlast a recovery

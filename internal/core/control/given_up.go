@@ -76,23 +76,29 @@ func (rs Recoveries) Named() Recoveries {
 }
 
 // Follow is the function Follow, but refuses a change that a recovery gave up, which still proves itself.
-// A version past those that a recovery kept takes an approval that names it or a later one.
 func (rs Recoveries) Follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster, error) {
 	next, err := Follow(c, change)
-	if err != nil || next == c {
-		return next, err
+	if err == nil && next != c && rs.gaveUpChange(change) {
+		return nil, errors.New("the change of members is of a history that a recovery gave up")
 	}
-	var approved uint64
+	return next, err
+}
+
+// gaveUpChange takes a proof that has been checked. A version past those that
+// a recovery kept takes an approval that names it or a later one.
+func (rs Recoveries) gaveUpChange(change *wire.MembersChange) bool {
+	return slices.ContainsFunc(rs.Named(), func(r *wire.Recovery) bool {
+		kept := change.GetVersion() <= r.GetVersion() || r.GetLocked() && change.GetVersion() == r.GetVersion()+1
+		return !kept && approvedAfter(change) < r.GetTerm()
+	})
+}
+
+// approvedAfter returns the term of the latest recovery that a change's approvals name.
+func approvedAfter(change *wire.MembersChange) (term uint64) {
 	for _, signed := range slices.Concat(change.GetApprovals(), []*wire.SignedRequest{change.GetProposal()}) {
 		var request wire.Request
 		_ = wire.Decode(signed.GetBody(), &request) // which Follow has checked
-		approved = max(approved, request.GetRecovery())
+		term = max(term, request.GetRecovery())
 	}
-	for _, r := range rs.Named() {
-		kept := change.GetVersion() <= r.GetVersion() || r.GetLocked() && change.GetVersion() == r.GetVersion()+1
-		if !kept && approved < r.GetTerm() {
-			return nil, errors.New("the change of members is of a history that a recovery gave up")
-		}
-	}
-	return next, nil
+	return term
 }

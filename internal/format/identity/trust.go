@@ -17,17 +17,45 @@ type Trust struct {
 
 	cluster atomic.Pointer[Cluster]
 	agreed  atomic.Pointer[Cluster] // nil except in a voter
+
+	start *wire.Cluster
+	filed []*wire.MembersChange
 }
 
-// NewTrust starts from c.
-func NewTrust(c *Cluster) *Trust {
-	t := &Trust{NewestRules: NewestRules}
+// NewTrust starts from c, to which a cluster file's changes lead.
+func NewTrust(c *Cluster, filed ...*wire.MembersChange) *Trust {
+	t := &Trust{NewestRules: NewestRules, start: c.Config, filed: filed}
 	t.cluster.Store(c)
 	return t
 }
 
 // Cluster returns the configuration held now.
 func (t *Trust) Cluster() *Cluster { return t.cluster.Load() }
+
+// Filed returns the cluster file's changes, for as long as the configuration held is the one that they lead to.
+func (t *Trust) Filed() []*wire.MembersChange {
+	if t.Cluster().Config != t.start {
+		return nil
+	}
+	return t.filed
+}
+
+// LeaveFile moves from the cluster file's configuration, which a recovery gave up, to one that has been
+// in force, or to that of the process's own agreement if it is later. It does nothing once Trust has moved on.
+func (t *Trust) LeaveFile(inForce *Cluster) {
+	if agreed := t.agreed.Load(); agreed != nil && !inForce.after(agreed) {
+		inForce = agreed
+	}
+	for old := t.Cluster(); old.Config == t.start && !t.Replace(old, inForce); {
+		old = t.Cluster()
+	}
+}
+
+// PastAgreement reports whether the process is a voter that holds a later version than its own agreement has reached.
+func (t *Trust) PastAgreement() bool {
+	agreed := t.agreed.Load()
+	return agreed != nil && agreed.Version() < t.Cluster().Version()
+}
 
 // Set moves to c if it is a later configuration of the same cluster.
 func (t *Trust) Set(c *Cluster) {

@@ -38,7 +38,7 @@ var (
 // Dial connects in the background. Both dial and lied may be nil. For forgetful, see client.Config.
 func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.MemberID), forgetful bool) *Conn {
 	c := &Conn{Profile: profile, Loop: on, done: make(chan struct{})}
-	trust := identity.NewTrust(profile.Cluster)
+	trust := identity.NewTrust(profile.Cluster, profile.Changes...)
 	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})
 	c.Core = client.New(client.Config{Loop: on, Network: c.Network, Trust: trust, Credential: profile.Credential, Lied: lied, Forgetful: forgetful})
 	c.queries = query.NewClient(c.Core)

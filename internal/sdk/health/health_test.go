@@ -224,3 +224,14 @@ func TestSafeToStopNeedsAQuorumAndWholeHistoryFromTheOthers(t *testing.T) {
 	want(false, 2, 0)
 	want(true, 1, 0)
 }
+
+// The client's cluster file is from after a vote that a recovery gave up.
+func TestTheRulesAreThoseThatBrokersFollow(t *testing.T) {
+	all := healthyAnswers()
+	for _, a := range all {
+		a.Rules, a.NewestRules = 3, uint32(seven.Rules())
+	}
+	if s := all.judged(); s.Rules != 3 || s.rulesAdvice() == "" {
+		t.Errorf("the rules are %d, and the advice is %q", s.Rules, s.rulesAdvice())
+	}
+}

@@ -21,13 +21,18 @@ func (s *Report) rulesOf(brokers int) int {
 	return max(s.Rules, quorum.Reached(brokers, newest))
 }
 
-// rulesInForce goes by f+1 brokers' word, since a client may not have heard of an upgrade.
+// rulesInForce goes by f+1 brokers' word, since a client may not have heard of an upgrade, or of a recovery
+// that gave one up. With fewer than 2f+1 answers, that word may be a liar's.
 func rulesInForce(cluster *identity.Cluster, answers []*wire.BrokerStatus) int {
 	var said []int
 	for _, a := range answers {
 		said = append(said, int(a.Rules))
 	}
-	return max(int(cluster.Rules()), quorum.Reached(cluster.Witnesses(), said))
+	rules := quorum.Reached(cluster.Witnesses(), said)
+	if quorum.Count(said, func(r int) bool { return r > 0 }) < cluster.Quorum() {
+		return max(rules, int(cluster.Rules()))
+	}
+	return rules
 }
 
 // rulesAdvice says what to upgrade, if anything. It is silent until 2f+1 brokers have
