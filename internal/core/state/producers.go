@@ -48,6 +48,8 @@ type session struct {
 	turnedBack bool
 	// away is set after SessionIdle, until the holder renews it.
 	away bool
+	// begun is the height at which its opening began.
+	begun uint64
 }
 
 type nameKey struct {
@@ -117,13 +119,17 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 		if op.GetUnlessOpen() && !old.away {
 			return nil, wire.Refuse(wire.Refusal_CONFLICT, "producer %s is open: close it first, or wait %v after its process has died", key.name, SessionIdle)
 		}
+		// Its caller may have given it up and tried again. One that still waits asks anew.
+		if begun(env, op) < old.begun {
+			return nil, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened by a later request", key.name)
+		}
 		p.end(env, old, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
 	} else if !p.makePlace(env, use) {
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))
 	}
 	p.last++
 	use.open++
-	s := &session{id: p.last, holder: &holder, name: key.name, cursor: p.names[key].cursor, active: env.Elapsed}
+	s := &session{id: p.last, holder: &holder, name: key.name, cursor: p.names[key].cursor, active: env.Elapsed, begun: begun(env, op)}
 	p.sessions[s.id] = s
 	if key.name != "" {
 		p.names[key] = name{s.id, s.cursor}
@@ -132,6 +138,14 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 		}
 	}
 	return &wire.OpenedProducer{Session: uint64(s.id), Cursor: s.cursor, Turn: uint32(use.live())}, nil
+}
+
+// begun returns the height at which an opening began, which is the present one unless it names an earlier.
+func begun(env group.Env, op *wire.OpenProducer) uint64 {
+	if env.Cluster.Rules() < identity.FourthRules {
+		return 0
+	}
+	return min(cmp.Or(op.GetBegun(), env.Height), env.Height)
 }
 
 // held returns a session if the peer has the key that opened it.

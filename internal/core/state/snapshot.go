@@ -66,7 +66,8 @@ func (s *Snapshot) producers() *wire.ProducersSnapshot {
 	for _, p := range s.sessions {
 		message.Sessions = append(message.Sessions, &wire.SessionSnapshot{
 			Id: uint64(p.id), Holder: p.holder.Wire(), Name: p.name, Next: p.next, Cursor: p.cursor,
-			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, Suspended: p.suspended, TurnedBack: p.turnedBack, Away: p.away,
+			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, Suspended: p.suspended, TurnedBack: p.turnedBack,
+			Away: p.away, Begun: p.begun,
 		})
 	}
 	for key, n := range s.names {
@@ -149,7 +150,7 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 		if c.Member(holder.Member) == nil || uint64(len(w.Results)) > w.Next || w.Away && w.Ended != nil {
 			return p, errMalformed
 		}
-		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away}
+		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away, w.Begun}
 		p.sessions[s.id] = s
 		use := &p.members[holder.Member]
 		for _, result := range s.results {

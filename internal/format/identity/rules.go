@@ -39,9 +39,10 @@ var thirdRulesFields = map[protoreflect.FullName]bool{
 var fourthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.DescribeGroup.workers_from": true,
 	"tallylog.RenewProducer.acked":        true, "tallylog.CloseProducer.acked": true,
-	"tallylog.Rejection.more":   true,
-	"tallylog.Request.recovery": true,
-	"tallylog.Join.topic":       true, "tallylog.Join.again": true, "tallylog.Join.group_id": true,
+	"tallylog.OpenProducer.begun": true,
+	"tallylog.Rejection.more":     true,
+	"tallylog.Request.recovery":   true,
+	"tallylog.Join.topic":         true, "tallylog.Join.again": true, "tallylog.Join.group_id": true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

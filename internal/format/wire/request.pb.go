@@ -639,9 +639,11 @@ func (*Ping) Descriptor() ([]byte, []int) {
 }
 
 type OpenProducer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                // empty for a producer that will not resume
-	UnlessOpen    bool                   `protobuf:"varint,2,opt,name=unless_open,json=unlessOpen,proto3" json:"unless_open,omitempty"` // be refused, rather than fence an open session of that name
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                // empty for a producer that will not resume
+	UnlessOpen bool                   `protobuf:"varint,2,opt,name=unless_open,json=unlessOpen,proto3" json:"unless_open,omitempty"` // be refused, rather than fence an open session of that name
+	// The height of a ClusterInfo that was asked for as this opening began. It fences no session whose opening began later.
+	Begun         uint64 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,13 @@ func (x *OpenProducer) GetUnlessOpen() bool {
 		return x.UnlessOpen
 	}
 	return false
+}
+
+func (x *OpenProducer) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
 }
 
 // RenewProducer puts a session under the certificate that signs this request, which
@@ -1737,6 +1746,7 @@ type ClusterInfo struct {
 	Beacon         []byte                 `protobuf:"bytes,11,opt,name=beacon,proto3" json:"beacon,omitempty"`                                      // of the cluster's version
 	Readership     *Readership            `protobuf:"bytes,12,opt,name=readership,proto3" json:"readership,omitempty"`                              // if asked for
 	Recoveries     []*Recovery            `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few, from the fourth rules on
+	Height         uint64                 `protobuf:"varint,21,opt,name=height,proto3" json:"height,omitempty"`                                     // of the block that answered, from the fourth rules on
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1825,6 +1835,13 @@ func (x *ClusterInfo) GetRecoveries() []*Recovery {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *ClusterInfo) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 // AppliedChange is a proposal that took force.
@@ -2359,11 +2376,12 @@ const file_request_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bembedded\x18\x03 \x01(\bR\bembedded\"\b\n" +
 	"\x06Rejoin\"\x06\n" +
-	"\x04Ping\"C\n" +
+	"\x04Ping\"Y\n" +
 	"\fOpenProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vunless_open\x18\x02 \x01(\bR\n" +
-	"unlessOpen\"N\n" +
+	"unlessOpen\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\"N\n" +
 	"\rRenewProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x19\n" +
 	"\x05acked\x18\x02 \x01(\x04H\x00R\x05acked\x88\x01\x01B\b\n" +
@@ -2448,7 +2466,7 @@ const file_request_proto_rawDesc = "" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\rR\x04turn\"\x97\x03\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xaf\x03\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
@@ -2462,7 +2480,8 @@ const file_request_proto_rawDesc = "" +
 	"readership\x122\n" +
 	"\n" +
 	"recoveries\x18\x14 \x03(\v2\x12.tallylog.RecoveryR\n" +
-	"recoveries\"\xef\x01\n" +
+	"recoveries\x12\x16\n" +
+	"\x06height\x18\x15 \x01(\x04R\x06height\"\xef\x01\n" +
 	"\rAppliedChange\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
