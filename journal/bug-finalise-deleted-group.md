@@ -36,4 +36,8 @@ The cost is one more query of the database in each round, and a read of the hist
 
 The first rules kept no history, and began each group's epochs at 1, so nothing can tell what a group that was deleted under them had committed. While no group has the name, `finalise` reports that.
 
+## After a recovery
+
+A tester, a model that did not write the code, then stranded 10 of 180 payments on real processes. An id is a height, and a recovery uses heights again, so a group that was given up could have a higher id than all later ones, and keep them out of `ledgers`. Now only an id that the cluster's history has counts as the highest. `TestPaymentsOfGroupsWithLowerIDsThanAGivenUpOneAreFinalised` shows that. It costs nothing more.
+
 **Found by** a model that tried to break an earlier fix.

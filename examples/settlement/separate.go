@@ -121,7 +121,7 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 }
 
 // noteGroup describes the group, and keeps the ids of all groups of its name that may credit what is staged.
-// The highest id is never forgotten, and shows how far that has got.
+// The highest id is never forgotten, and shows how far that has got, unless a recovery has given its group up.
 func noteGroup(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) (*tallylog.GroupInfo, error) {
 	if _, err := db.Exec(ctx, addLedgers); err != nil {
 		return nil, err
@@ -141,7 +141,8 @@ func noteGroup(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) (
 		ids = append(ids, *present)
 	}
 	if _, err := db.Exec(ctx, `
-		INSERT INTO ledgers SELECT id FROM unnest($1::bigint[]) AS id WHERE id > ALL (SELECT id FROM ledgers) ORDER BY id
+		INSERT INTO ledgers SELECT id FROM unnest($1::bigint[]) AS id
+		WHERE id > ALL (SELECT id FROM ledgers WHERE id = ANY ($1)) ORDER BY id
 		ON CONFLICT DO NOTHING`, ids); err != nil {
 		return nil, err
 	}

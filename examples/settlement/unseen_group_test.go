@@ -89,12 +89,23 @@ func TestAPaymentIsFinalisedThoughItsGroupWasDeletedBeforeItsIDWasKept(t *testin
 
 // The later groups' commits cover the same offset, and would drop the earlier copies unapplied.
 func TestPaymentsOfSeveralGroupsThatCameAndWentUnseenAreFinalised(t *testing.T) {
+	finaliseUnseenGroups(t, []uint64{})
+}
+
+// An id is a height, and a recovery uses the heights that it gave up again.
+func TestPaymentsOfGroupsWithLowerIDsThanAGivenUpOneAreFinalised(t *testing.T) {
+	finaliseUnseenGroups(t, []uint64{1_000_000})
+}
+
+// finaliseUnseenGroups begins with a database that has some ids.
+func finaliseUnseenGroups(t *testing.T, kept []uint64) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	client := must(tallylog.Dial(ctx, tallytest.New(t, tallytest.Config{Lanes: 1}).AdminProfile()))
 	defer func() { check(t, client.Close()) }()
 	db, producer := startPostgres(t).create("bank"), must(client.OpenProducer(ctx, ""))
 	must(must(producer.Send(ctx, nil, tallylog.Event{Topic: topic, Value: []byte(`{"id":"first","payer":"a","payee":"b","cents":1}`)})).Wait(ctx))
+	must(db.Exec(ctx, `INSERT INTO ledgers SELECT unnest($1::bigint[])`, kept))
 	const groups = 3
 	for i := range groups {
 		if i > 0 {
