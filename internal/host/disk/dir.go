@@ -78,7 +78,10 @@ func makeDir(path string) error {
 }
 
 // Close releases the folder's lock.
-func (d *Dir) Close() error { return d.folder.Close() }
+func (d *Dir) Close() error {
+	// Closing alone would leave the lock with any child that has been forked and has yet to exec.
+	return errors.Join(unix.Flock(int(d.folder.Fd()), unix.LOCK_UN), d.folder.Close())
+}
 
 // Create implements FS.
 func (d *Dir) Create(name string, mode Mode) (File, error) {
