@@ -36,8 +36,9 @@ func (l *Log) examine(a Anchor) (t traces, err error) {
 	if !t.inner.found || t.outer.found && l.opened > t.outer.next+1 {
 		var birth, date int64
 		birth, date, errs[5] = l.dateLastFile(a)
-		tail, _, _ := l.survey()
-		overwritten := a.Rewritten || slices.Contains(a.Overwritten, tail.Name()) // a change of owner looks the same, and costs a rejoin
+		// A change of owner looks the same, and costs a rejoin. An empty log is spared that, since peers must enrol it.
+		tail, _, top := l.survey()
+		overwritten := top > 0 && (a.Rewritten || slices.Contains(a.Overwritten, tail.Name()))
 		t.copied, t.judged = t.copied || overwritten || birth > date, t.judged || birth > 0
 	}
 	return t, errors.Join(errs[:]...)

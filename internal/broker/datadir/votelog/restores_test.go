@@ -208,3 +208,12 @@ func TestAnAdoptedCopyIsNotMarked(t *testing.T) {
 		}
 	}
 }
+
+// docs/install.md gives the folder to the service's user between the set-up and the first start.
+func TestANewLogIsNotMarkedForAChangeOfOwner(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	if m.sh("sleep 1.1; chmod -R g+r member"); m.run(true) {
+		t.Error("marked")
+	}
+}
