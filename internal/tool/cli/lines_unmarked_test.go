@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // docs/commands.md says that UTF-16 is refused. iconv -t UTF-16LE, for one, writes it with no mark.
@@ -15,6 +17,7 @@ func TestUTF16WithNoMarkIsRefusedInAnyAlphabet(t *testing.T) {
 			"Иванов:оплата 1\nПетров:оплата 2\n",
 			"上海分行:付款\n北京分行:付款\n", // 上 holds the byte of a newline
 			"Παπαδόπουλος:πληρωμή\n", "山田:お支払い\r\n", "शर्मा:भुगतान\n", "محمد:دفع\n", "김민준:지불\n",
+			"上海分行:付款", "પટેલ:ચુકવણી", "上" + strings.Repeat("海分行", 1000) + "\n",
 		} {
 			saved, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
 			if err != nil {
@@ -32,6 +35,15 @@ func TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16(t *testing.T) {
 		// So long that what is looked at ends inside a character.
 		if line, err := newLines(strings.NewReader(strings.Repeat(want+"\n", 1000))).next(); err != nil || string(line) != want {
 			t.Errorf("%q is read as %q, with error %v", want, line, err)
+		}
+	}
+}
+
+func TestUTF16ThatReadsAsOtherTextIsRefused(t *testing.T) {
+	known.Bug(t)
+	for _, saved := range []string{"\xd8\x4e\x3e\x6b", "B0D0:\x00D0H0\n\x00"} { // 付款 and あい:いえ
+		if line, err := newLines(strings.NewReader(saved)).next(); err == nil {
+			t.Errorf("%q would be appended", line)
 		}
 	}
 }
