@@ -60,6 +60,9 @@ func (p *pipes) Close() error {
 
 func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
 
+// plenty is the limit of the packaged units. Pipes take no descriptors, so the machine's does not matter.
+func plenty() transport.Descriptors { return 1 << 20 }
+
 // When a broker is back after an outage, all its callers dial at once. A worker keeps its lanes only if it
 // is heard within the session timeout, however many producers have the same address, as behind NAT or a proxy.
 func TestWorkersGetThroughACrowdOfProducersAfterAnOutage(t *testing.T) {
@@ -95,7 +98,7 @@ func TestWorkersGetThroughACrowdOfProducersAfterAnOutage(t *testing.T) {
 				call(workers, identity.Worker, channel, map[bool]string{true: "127.0.0.2", false: "127.0.0.1"}[ownAddress])
 				time.Sleep(2 * time.Second)
 
-				broker := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener})
+				broker := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener, Limit: plenty})
 				t.Cleanup(broker.Close)
 				for _, ch := range []transport.Channel{channel, ofProducers} {
 					broker.Serve(startLoop(t), ch, func(transport.Conn) transport.Handler { return transport.Handler{} })
@@ -122,7 +125,7 @@ func TestAMembersConnectionsAreCountedAcrossChannels(t *testing.T) {
 		keys, listener := identitytest.New(4, 1), &pipes{accepted: make(chan net.Conn), closed: make(chan struct{})}
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		listener.up.Store(true)
-		server := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener})
+		server := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener, Limit: plenty})
 		caller := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(1, identity.Broker).Current, Dial: listener.dialFrom("127.0.0.1")})
 		t.Cleanup(server.Close)
 		t.Cleanup(caller.Close)
@@ -184,7 +187,7 @@ func TestWorkersRequestsGetThroughACrowdOfProducers(t *testing.T) {
 		opened := call(workers, shared, channel)
 		time.Sleep(2 * time.Second)
 
-		broker := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener})
+		broker := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener, Limit: plenty})
 		t.Cleanup(broker.Close)
 		for _, ch := range []transport.Channel{channel, shared} {
 			broker.Serve(startLoop(t), ch, func(transport.Conn) transport.Handler { return transport.Handler{} })

@@ -72,13 +72,20 @@ type handshakeQueue struct {
 	rates           *simplelru.LRU[line, *rate.Limiter]
 	known           *simplelru.LRU[string, struct{}] // hosts
 	turns           turns
+	limit           func() Descriptors
 }
 
 func newHandshakeQueue() *handshakeQueue {
 	// These fail only for a size below 1.
 	rates, _ := simplelru.NewLRU[line, *rate.Limiter](rememberedHosts, nil)
 	known, _ := simplelru.NewLRU[string, struct{}](rememberedHosts, nil)
-	return &handshakeQueue{waiting: map[line][]arrival{}, rates: rates, known: known, turns: newTurns()}
+	return &handshakeQueue{waiting: map[line][]arrival{}, rates: rates, known: known, turns: newTurns(), limit: noLimit}
+}
+
+func handshakesWithin(limit func() Descriptors) *handshakeQueue {
+	l := newHandshakeQueue()
+	l.limit = limit
+	return l
 }
 
 func hostOf(s *socket) string {
@@ -115,8 +122,8 @@ func (l *handshakeQueue) enter(s *socket, e errand) (delay time.Duration, leave 
 		}
 		delay = limiter.Reserve().Delay()
 	}
-	if l.size == maxHandshakes {
-		l.evict()
+	for places := l.limit().handshakes(); l.size >= places; {
+		l.evict(places)
 	}
 	at.stranger = stranger
 	l.waiting[at] = append(l.waiting[at], arrival{s, time.Now()})
@@ -145,14 +152,14 @@ func (l *handshakeQueue) knows(s *socket) bool {
 // others out. Strangers and known hosts are each sure of half the places, so an outsider with many addresses cannot crowd
 // out the latter. Sockets with a hello and without share each half in the same way, so silent ones cannot crowd out a handshake.
 // It spares the oldest until that has stalled, or a busy host would finish none.
-func (l *handshakeQueue) evict() {
+func (l *handshakeQueue) evict(places int) {
 	type crowd struct {
 		sockets  int
 		heaviest line
 		weight   time.Duration
 	}
 	var silent, heard crowd
-	now, strangers := time.Now(), l.strangers > maxHandshakes/2
+	now, strangers := time.Now(), l.strangers > places/2
 	for at, sockets := range l.waiting {
 		if at.stranger != strangers {
 			continue

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"container/list"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -44,29 +45,81 @@ type reserve struct {
 
 // seat gives an admitted caller its account, unless its member has too many connections.
 func (t *TLS) seat(c *tlsConn, s *service) error {
-	party, own, key := s.channel.partyOf(c.peer), s.reserves[c.peer.Member], c.peer.Key
 	t.mu.Lock()
-	defer t.mu.Unlock()
+	ousted, err := t.place(c, s)
+	started := t.conns[ousted]
+	t.mu.Unlock()
+	if started {
+		ousted.abort(errNoDescriptors)
+	} else if ousted != nil {
+		ousted.socket.close()
+	}
+	return err
+}
+
+// place returns the connection that must be closed to make room, if any. The caller holds the lock.
+func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
+	party, own, key := s.channel.partyOf(c.peer), s.reserves[c.peer.Member], c.peer.Key
 	if party.Admins && !own.keys[key] && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
+		ousted, _ = t.makeRoom(0) // a reserve is small, so it can do without
 		c.account, own.keys[key], t.seats[c] = own.account, true, func() { delete(own.keys, key) }
-		return nil
+		return ousted, nil
 	}
 	c.account = s.accounts[party.Account]
 	open := int(c.account.conns.Load())
 	if party.Admins {
 		open += len(own.keys)
 	}
-	if err := cmp.Or(s.channel.CheckConns(open), party.checkConns(t.callers[party])); err != nil {
-		return err
+	fellows := t.callers[party]
+	if fellows == nil {
+		fellows = list.New()
+		t.callers[party] = fellows
 	}
-	t.callers[party]++
-	t.seats[c] = func() { t.callers[party]-- }
+	if err := cmp.Or(s.channel.CheckConns(open), party.checkConns(fellows.Len())); err != nil {
+		return nil, err
+	}
+	if ousted, err = t.makeRoom(fellows.Len() + 1); err == nil {
+		entry := fellows.PushBack(c)
+		t.seats[c] = func() { fellows.Remove(entry) }
+	}
+	return ousted, err
+}
+
+// makeRoom unseats a caller if descriptors are short: the newest of the party that has most, if that is over so many.
+func (t *TLS) makeRoom(over int) (ousted *tlsConn, _ error) {
+	if len(t.seats) < t.config.Limit().forCallers() {
+		return nil, nil
+	}
+	for _, conns := range t.callers {
+		if conns.Len() > over {
+			over, ousted = conns.Len(), conns.Back().Value.(*tlsConn)
+		}
+	}
+	if ousted == nil {
+		return nil, errNoDescriptors
+	}
+	t.giveUpSeat(ousted)
+	return ousted, nil
+}
+
+// seatDial counts a dial from before it has a socket, which it may hold for long without an answer.
+func (t *TLS) seatDial(c *tlsConn) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.seats) >= t.config.Limit().forDials() {
+		return errNoDescriptors
+	}
+	t.seats[c] = func() {}
 	return nil
 }
 
 func (t *TLS) unseat(c *tlsConn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.giveUpSeat(c)
+}
+
+func (t *TLS) giveUpSeat(c *tlsConn) {
 	if giveUp := t.seats[c]; giveUp != nil {
 		giveUp()
 		delete(t.seats, c)
