@@ -128,3 +128,26 @@ type ballastedFile struct {
 func (f ballastedFile) Allocate(size int64) error {
 	return f.ballast.spend(size, func() error { return f.File.Allocate(size) })
 }
+
+// overwriting also spends its ballast on writes within a file, which take room where the file system copies on write.
+type overwriting struct{ *ballast }
+
+func (o overwriting) Open(name string, mode disk.Mode) (disk.File, error) {
+	f, err := o.ballast.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return overwrittenFile{f, o.ballast}, nil
+}
+
+type overwrittenFile ballastedFile
+
+// WriteAt returns the most that any try wrote.
+func (f overwrittenFile) WriteAt(b []byte, offset int64) (written int, err error) {
+	err = f.ballast.spend(int64(len(b)), func() error {
+		n, err := f.File.WriteAt(b, offset)
+		written = max(written, n)
+		return err
+	})
+	return written, err
+}

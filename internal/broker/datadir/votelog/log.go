@@ -4,6 +4,7 @@
 package votelog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -43,6 +44,9 @@ type Log struct {
 	failed    error
 	opened    uint64    // next, as Open found it
 	anchor    *anchored // may be nil
+	// A file system that copies on write can refuse a write within a file for want of room.
+	begun    segment.Segment // a new file whose first frame was refused, and where the next must go
+	unproved []Record        // synced, but there was no room to prove that
 
 	rolling     sync.Mutex
 	rollDropped bool
@@ -88,21 +92,42 @@ func (f *file) note(sequence uint64, records []Record, end int64) {
 }
 
 // Append syncs the records, and then a witness of that. A crash keeps all of them or none.
+// After disk.ErrFull they may be kept, but to give them again, in the same order, stores each once.
 func (l *Log) Append(records []Record) error {
-	body := encodeRecords(records)
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	if l.failed != nil {
+		return l.failed
+	}
+	had := 0
+	for had < min(len(records), len(l.unproved)) && records[had].equal(l.unproved[had]) {
+		had++
+	}
+	body := encodeRecords(records[had:])
 	if len(body) > segment.MaxBody-headerSize {
 		return fmt.Errorf("vote log: %d bytes are too many for one append", len(body))
 	}
-	l.appending.Lock()
-	defer l.appending.Unlock()
-	if l.failed == nil {
-		if err := l.append(records, body); errors.Is(err, disk.ErrFull) {
-			return err
-		} else if err != nil {
-			l.failed = fmt.Errorf("vote log: %w", err)
-		}
+	if had < len(records) {
+		l.unproved = l.unproved[:had]
+	}
+	switch err := l.append(records[had:], body); {
+	case err == nil:
+		l.unproved = slices.Delete(l.unproved, 0, had)
+	case errors.Is(err, errUnproved):
+		l.unproved = append(l.unproved, records[had:]...)
+		return disk.ErrFull
+	case errors.Is(err, disk.ErrFull):
+		return err
+	default:
+		l.failed = fmt.Errorf("vote log: %w", err)
 	}
 	return l.failed
+}
+
+var errUnproved = errors.New("there is no room to prove that a frame was synced")
+
+func (r Record) equal(other Record) bool {
+	return r.Height == other.Height && bytes.Equal(r.Data, other.Data)
 }
 
 func (l *Log) append(records []Record, body []byte) error {
@@ -119,19 +144,24 @@ func (l *Log) append(records []Record, body []byte) error {
 		h.wholeFrom = max(h.wholeFrom, l.topFrom) // a vote may come before the decision below it
 	}
 	need := int64(2*sealSize + len(body))
-	fresh := tail.closed || tail.end+need > tail.Size
-	if fresh {
+	fresh := l.begun.Size > 0 || tail.closed || tail.end+need > tail.Size
+	if fresh && need > l.begun.Size {
 		seg, err := l.advance(need + votesRoom)
 		if err != nil {
 			return err
 		}
-		tail = file{Segment: seg}
+		l.begun = seg
+	}
+	if fresh {
+		tail = file{Segment: l.begun}
 	}
 	h.newestSegment = l.series.Newest()
 	frame := tail.AppendFrame(make([]byte, 0, sealSize+len(body)), h.encode(), body)
-	if err := l.write(tail, frame, h); err != nil {
+	unsealed, err := l.write(tail, frame, h)
+	if err != nil {
 		return err
 	}
+	l.begun = segment.Segment{}
 	tail.note(l.next, records, tail.end+int64(len(frame)))
 	if slices.ContainsFunc(records, func(r Record) bool { return r.Height > top }) {
 		l.topFrom = l.next
@@ -146,7 +176,10 @@ func (l *Log) append(records []Record, body []byte) error {
 	l.files[len(l.files)-1] = tail
 	l.mu.Unlock()
 	l.releaseExpired()
-	return l.raise()
+	if err = l.raise(); disk.IsFull(err) || err == nil && unsealed && l.anchor.lacksOuter() {
+		return errUnproved
+	}
+	return err
 }
 
 // advance removes released files for room, if none is large enough to be used again.
@@ -199,23 +232,31 @@ func (l *Log) releaseUnused() {
 	}
 }
 
-func (l *Log) write(tail file, frame []byte, h header) error {
-	return disk.With(l.fs, tail.Name(), disk.Cached, func(f disk.File) error {
+// write returns disk.ErrFull if the frame was refused, and reports whether only its seal was.
+func (l *Log) write(tail file, frame []byte, h header) (unsealed bool, err error) {
+	err = disk.With(l.fs, tail.Name(), disk.Cached, func(f disk.File) error {
 		// A write of part of a page would first read that page, so this one fills those of the frame and its seal.
 		pages := make([]byte, disk.RoundUp(tail.end+int64(len(frame))+sealSize)-tail.end)
 		copy(pages, frame)
-		if _, err := f.WriteAt(pages, tail.end); err != nil {
+		switch n, err := f.WriteAt(pages, tail.end); {
+		case err != nil && !disk.IsFull(err):
 			return err
+		case n < len(frame):
+			return disk.ErrFull
 		}
 		if err := f.Sync(); err != nil {
 			return err
 		}
 		h.sequence, h.seal = h.sequence+1, true
-		if _, err := f.WriteAt(tail.AppendFrame(nil, h.encode()), tail.end+int64(len(frame))); err != nil || !l.anchor.lacksOuter() {
+		_, err := f.WriteAt(tail.AppendFrame(nil, h.encode()), tail.end+int64(len(frame)))
+		if unsealed = disk.IsFull(err); unsealed {
+			return nil
+		} else if err != nil || !l.anchor.lacksOuter() {
 			return err
 		}
 		return f.Sync()
 	})
+	return unsealed, err
 }
 
 // Scan yields the records at or above a height, in the order of their appending.
