@@ -115,14 +115,15 @@ func (r *run) exportWith(m int, card string, proposal []string) step {
 	return func(ctx context.Context) error {
 		exported := filepath.Join(r.Dir, member.ClusterFile)
 		var own config.Card
-		err := errors.Join(config.Read(card, &own), await(ctx, "the cluster file to have new keys", func(context.Context) bool {
+		propose := r.proposer(proposal...)
+		err := errors.Join(config.Read(card, &own), await(ctx, "the cluster file to have new keys", func(ctx context.Context) bool {
 			if r.govern("cluster", "export", "--out", exported) == nil {
 				if known, err := config.LoadCluster(exported); err == nil && bytes.Equal(known.Cluster.Config.Members[m].Ca, own.CA) {
 					return true
 				}
 			}
 			if proposal != nil {
-				_ = r.govern(proposal...) // the file tells
+				_ = propose(ctx) // the file tells
 			}
 			return false
 		}))

@@ -110,15 +110,52 @@ func runCommand(args []string) {
 }
 
 // govern runs a command with the approvals of every member.
-func (r *run) govern(args ...string) error {
-	return r.tallylog(append(args, "--profile", clusterDir(r.Dir).Profile(), "--timeout", (2 * longestFault).String())...)
+func (r *run) govern(args ...string) error { return r.governWithin(commandTimeout, args...) }
+
+const commandTimeout = 2 * longestFault
+
+func (r *run) governWithin(timeout time.Duration, args ...string) error {
+	return r.tallylog(slices.Concat(args, []string{"--profile", clusterDir(r.Dir).Profile(), "--timeout", timeout.String()})...)
+}
+
+// proposer returns a function that tries a command which proposes. A try that runs out of time can leave
+// its proposal open, and a member may have only a few, so the next withdraws it. That one also has twice
+// as long, since on a busy machine the approvals take longer than any fault.
+func (r *run) proposer(args ...string) func(context.Context) error {
+	note, timeout, tried := fmt.Sprint("audit ", now()), commandTimeout, false
+	return func(ctx context.Context) error {
+		if tried {
+			r.withdraw(ctx, note)
+		}
+		tried = true
+		began := time.Now()
+		if deadline, ok := ctx.Deadline(); ok {
+			timeout = min(timeout, deadline.Sub(began))
+		}
+		err := r.governWithin(timeout, slices.Concat(args, []string{"--note", note})...)
+		if time.Since(began) >= timeout {
+			timeout *= 2
+		}
+		return err
+	}
+}
+
+// withdraw takes back the proposals with a note that lack approvals. What it misses is left for its next call.
+func (r *run) withdraw(ctx context.Context, note string) {
+	open, _ := r.client.Admin().Proposals(ctx)
+	for _, p := range open {
+		if p.Note == note && len(p.Approvers) < p.Needed {
+			_ = r.govern("proposal", "withdraw", p.ID)
+		}
+	}
 }
 
 // configure repeats a command until the configuration is as wanted, since a fault can leave its outcome unknown.
 func (r *run) configure(ctx context.Context, wanted func(*tallylog.ClusterInfo) bool, args ...string) error {
+	propose := r.proposer(args...)
 	return await(ctx, fmt.Sprint(args, " to take force"), func(ctx context.Context) bool {
 		info, err := r.client.DescribeCluster(ctx)
-		return err == nil && (wanted(info) || r.govern(args...) == nil)
+		return err == nil && (wanted(info) || propose(ctx) == nil)
 	})
 }
 

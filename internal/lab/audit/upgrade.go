@@ -19,10 +19,11 @@ func (r *run) upgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	propose := r.proposer(args...)
 	var applied []operator.AppliedChange // the first rules keep none, so the upgrade is the first
 	if err := await(ctx, "the upgrade to take force", func(ctx context.Context) bool {
 		if applied, _ = operator.ClusterHistory(ctx, r.client); len(applied) == 0 {
-			_ = r.govern(args...) // the history tells
+			_ = propose(ctx) // the history tells
 		}
 		return len(applied) > 0
 	}); err != nil {
