@@ -62,9 +62,12 @@ func (c *Client) pastLives(ctx context.Context, name string) (lives []pastLife, 
 			}
 		case before == nil && after != nil:
 			life.id = change.Height
-		case before != nil && after == nil:
+		case before != nil && after == nil || identity.Remade(before, after):
 			life.topic, life.deletedAt = wire.TopicID(before.Topic), change.Height
 			lives = append(lives, life)
+			if after != nil {
+				life.id = change.Height
+			}
 		}
 	}
 	return lives, nil

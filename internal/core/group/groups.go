@@ -24,7 +24,9 @@ import (
 // Env is what groups may know of the block in hand.
 type Env struct {
 	Cluster *identity.Cluster
-	Height  uint64
+	// Before is the configuration that the block began with. It may be nil if that is Cluster.
+	Before *identity.Cluster
+	Height uint64
 	// These are the clocks of control.Decided. Time may step, so it only dates records.
 	Time, Settled, Elapsed, Steady int64
 	Lanes                          Lanes

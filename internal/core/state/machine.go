@@ -90,7 +90,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	env.Reserve = m.reserve(env, d.Block.ReserveBytes(cluster))
 	out.Answers = m.executeRequests(env, d)
 
-	env.Cluster = d.Cluster
+	env.Before, env.Cluster = cluster, d.Cluster
 	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
 	changes := m.groups.EndBlock(env)
 	out.Workers, out.Records, out.MovedStarts = changes.Workers, changes.Records, changes.Moved

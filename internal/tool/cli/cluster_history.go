@@ -18,8 +18,13 @@ func (a *app) clusterHistory() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if len(history) > 0 && history[0].Version > 2 {
-				note("versions before %d were made under the first rules, which kept no history", history[0].Version)
+			if len(history) > 0 && history[0].Follows > 1 {
+				note("versions before %d were made under the first rules, which kept no history", history[0].Follows+1)
+			}
+			for _, change := range history {
+				if change.Version > change.Follows+1 {
+					note("a recovery put versions %d to %d in force again as one, so only the last one's proposer and approvers are known", change.Follows+1, change.Version)
+				}
 			}
 			return a.print(map[string]any{"changes": history}, func(t *table) {
 				t.row("VERSION", "APPLIED", "PROPOSER", "APPROVED BY", "SUBJECT", "SETTING", "CHANGE")

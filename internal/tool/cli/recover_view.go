@@ -82,7 +82,8 @@ func planRisks(p *recovery.Plan) []string {
 	}
 	if lost := p.Statement.GetReinstated(); len(lost) > 0 {
 		add("Changes of CAs or addresses were lost, which the members need in order to go on. So the plan puts version %d of the configuration in force again, "+
-			"with every change of topics, groups and settings that came before it.", lost[len(lost)-1].GetVersion())
+			"with every change of topics, groups and settings that came before it. "+
+			"But a group that was made again with the same topic and start goes on as the earlier one.", lost[len(lost)-1].GetVersion())
 	}
 	if len(p.Outvoted) > 0 {
 		add("Left out: %s. They locked a block under an earlier plan, and a quorum has since gone on from the blocks that it gave up.", names(p.Outvoted))

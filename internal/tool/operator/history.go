@@ -14,6 +14,8 @@ import (
 // AppliedChange is a proposal that took force.
 type AppliedChange struct {
 	tallylog.Proposal
+	// Follows is the version that it replaced. That is the one before its own, unless a recovery reinstated it.
+	Follows uint64 `json:"-"`
 	// Height and Time are those of the block that put it in force.
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
@@ -40,7 +42,7 @@ func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChan
 			Without:   config.MemberNames(current.Config, change.Proposal.GetWithout()),
 		}
 		p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
-		history = append(history, AppliedChange{p, change.Height, time.Unix(0, change.Time).UTC()})
+		history = append(history, AppliedChange{p, change.Before.GetVersion(), change.Height, time.Unix(0, change.Time).UTC()})
 	}
 	return history, nil
 }
