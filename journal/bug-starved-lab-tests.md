@@ -10,14 +10,12 @@ The product did not stall in either. In the audit, each description took 2 to 5 
 
 In the lab's run, a broker's threads waited for a core for 99% of their ready time, and each broker got at most a twentieth of one. The first acknowledgement came 3.7 s after the leader's death. The test failed for the deadlines of its timetable, and no promise was broken.
 
-## The fixes
+## The fix
 
-The audit withdraws what its last try left open, and doubles a timeout that ran out. It has the same 90 s in all.
+The audit withdraws what its last try left open. That was checked with forced timeouts, and has no test of its own.
 
-A run on two hosts is played once more, with a slower timetable and the same checks, only if it broke no promise, its only problems are of time, and its report shows that processes mostly waited for a core. Any other failure stands.
+## An attempt that was undone
 
-## Cost
-
-On a starved machine each of the two tests that play on two hosts can take about three minutes more. There, a rare stall of the product could pass for starvation, so progress beside liars is left to the simulator to judge exactly.
+The audit doubled a timeout that ran out, and a run on two hosts was played again on a slower timetable if its report showed starvation. Both passed on two cores beside 24 busy loops. But that changes a fault test's limits and reruns it, so a real stall could pass. These tests keep real time, and can still fail on two cores that other work has taken.
 
 **Found by** the model that ran the suite on two cores.

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/run"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
@@ -69,37 +68,9 @@ func playsInRealTime(t *testing.T) {
 	t.Parallel()
 }
 
-// unhurried is a timetable that can be kept with a small share of the processors.
-var unhurried = []string{"--rate=50", "--set=setup=30s", "--duration=30s", "--set=drain=80s", "--set=overtime=60s"}
-
-// expectOnTwoHosts plays a small demo, with some changes, and fails for whatever judge finds wrong. A timetable has
-// deadlines, so a run that broke no promise, and whose processes mostly waited for a core, gives way to a slower one.
-func expectOnTwoHosts(t *testing.T, judge func(report map[string]any, code int) error, changes ...string) {
+// playOnTwoHosts returns the report of a small demo, with some changes, and the judge's exit code.
+func playOnTwoHosts(t *testing.T, changes ...string) (report map[string]any, code int) {
 	playsInRealTime(t)
-	report, code := playOnTwoHosts(t, changes)
-	if judge(report, code) != nil && report["violations"] == 0.0 && starved(report) {
-		t.Logf("starved of processors: %v", report["problems"])
-		report, code = playOnTwoHosts(t, slices.Concat(changes, unhurried))
-	}
-	if err := judge(report, code); err != nil {
-		t.Errorf("%v\nexit code %d and %v", err, code, report)
-	}
-}
-
-// starved reports whether want of processors explains all of a run's problems.
-func starved(report map[string]any) bool {
-	late := regexp.MustCompile(`context canceled|deadline exceeded|in time|were late|by the end|never had the chance|should have struck`)
-	problems, _ := report["problems"].([]any)
-	resources, _ := report["resources"].([]any)
-	return !slices.ContainsFunc(problems, func(p any) bool { return !late.MatchString(fmt.Sprint(p)) }) &&
-		slices.ContainsFunc(resources, func(r any) bool {
-			resource, _ := r.(map[string]any)
-			return resource["resource"] == record.SharedProcessors && resource["full"] == true
-		})
-}
-
-// playOnTwoHosts returns the report and the judge's exit code.
-func playOnTwoHosts(t *testing.T, changes []string) (report map[string]any, code int) {
 	dir := t.TempDir()
 	plan, records := filepath.Join(dir, "plan"), filepath.Join(dir, "records")
 	local, ports, err := run.Local(&scenario.Scenario{})
@@ -129,30 +100,28 @@ func playOnTwoHosts(t *testing.T, changes []string) (report map[string]any, code
 }
 
 func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *testing.T) {
-	expectOnTwoHosts(t, func(report map[string]any, code int) (err error) {
-		if code != 0 || report["violations"] != 0.0 || report["events_matched"] != report["events_due"] {
-			err = errors.New("the run failed")
+	report, code := playOnTwoHosts(t, "--duration=8s",
+		`--set=liars=[{broker=6, lies=["forge", "report-unstored"]}]`, `--set=faults=[{at="4s", do="kill", targets=["leader"], for="1s"}]`)
+	if code != 0 || report["violations"] != 0.0 || report["events_matched"] != report["events_due"] {
+		t.Errorf("got %v", report)
+	}
+	for _, field := range []string{
+		"events_per_s", "p50_ms", "p99_ms", "worst_lane_p99_ms", "unmoved_stall_ms", "broker_cpu_us_per_event",
+		"broker_peak_rss_mb", "leader_changes", "lies_caught", "clock_error_max_ms",
+	} {
+		if n, _ := report[field].(float64); n <= 0 {
+			t.Errorf("%s is %v", field, report[field])
 		}
-		for _, field := range []string{
-			"events_per_s", "p50_ms", "p99_ms", "worst_lane_p99_ms", "unmoved_stall_ms", "broker_cpu_us_per_event",
-			"broker_peak_rss_mb", "leader_changes", "lies_caught", "clock_error_max_ms",
-		} {
-			if n, _ := report[field].(float64); n <= 0 {
-				err = errors.Join(err, fmt.Errorf("%s is %v", field, report[field]))
-			}
-		}
-		return err
-	}, "--duration=8s", `--set=liars=[{broker=6, lies=["forge", "report-unstored"]}]`, `--set=faults=[{at="4s", do="kill", targets=["leader"], for="1s"}]`)
+	}
 }
 
 func TestARunThatEndsWithABacklogFailsAsLateAndLosesNothing(t *testing.T) {
-	expectOnTwoHosts(t, func(report map[string]any, code int) error {
-		if late, _ := report["events_late"].(float64); code != exitFailed || report["violations"] != 0.0 || late == 0 ||
-			late != report["events_undelivered"] || report["events_matched"] != report["events_due"] {
-			return errors.New("the run did not fail as late, with all its events stored")
-		}
-		return nil
-	}, "--duration=3s", "--set=overtime=10s", "--set=liars=[]", "--set=faults=[]", `--set=groups=[{name="settlement", workers=4, handler_time="1m"}]`)
+	report, code := playOnTwoHosts(t, "--duration=3s", "--set=overtime=10s", "--set=liars=[]", "--set=faults=[]",
+		`--set=groups=[{name="settlement", workers=4, handler_time="1m"}]`)
+	if late, _ := report["events_late"].(float64); code != exitFailed || report["violations"] != 0.0 || late == 0 ||
+		late != report["events_undelivered"] || report["events_matched"] != report["events_due"] {
+		t.Errorf("exit code %d and %v", code, report)
+	}
 }
 
 func TestTheRunFailsWhenMoreBrokersForgeThanTheClusterCanBear(t *testing.T) {

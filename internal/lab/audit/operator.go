@@ -110,33 +110,20 @@ func runCommand(args []string) {
 }
 
 // govern runs a command with the approvals of every member.
-func (r *run) govern(args ...string) error { return r.governWithin(commandTimeout, args...) }
-
-const commandTimeout = 2 * longestFault
-
-func (r *run) governWithin(timeout time.Duration, args ...string) error {
-	return r.tallylog(slices.Concat(args, []string{"--profile", clusterDir(r.Dir).Profile(), "--timeout", timeout.String()})...)
+func (r *run) govern(args ...string) error {
+	return r.tallylog(append(args, "--profile", clusterDir(r.Dir).Profile(), "--timeout", (2 * longestFault).String())...)
 }
 
 // proposer returns a function that tries a command which proposes. A try that runs out of time can leave
-// its proposal open, and a member may have only a few, so the next withdraws it. That one also has twice
-// as long, since on a busy machine the approvals take longer than any fault.
+// its proposal open, and a member may have only a few, so the next withdraws it.
 func (r *run) proposer(args ...string) func(context.Context) error {
-	note, timeout, tried := fmt.Sprint("audit ", now()), commandTimeout, false
+	note, tried := fmt.Sprint("audit ", now()), false
 	return func(ctx context.Context) error {
 		if tried {
 			r.withdraw(ctx, note)
 		}
 		tried = true
-		began := time.Now()
-		if deadline, ok := ctx.Deadline(); ok {
-			timeout = min(timeout, deadline.Sub(began))
-		}
-		err := r.governWithin(timeout, slices.Concat(args, []string{"--note", note})...)
-		if time.Since(began) >= timeout {
-			timeout *= 2
-		}
-		return err
+		return r.govern(slices.Concat(args, []string{"--note", note})...)
 	}
 }
 
