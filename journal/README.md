@@ -23,7 +23,7 @@ Each file named `bug-NAME.md` tells of one bug: how it showed, who found it, its
 | [lanes](lanes.md) | Execution assigns lanes, under a ceiling for each member |
 | [proofs](proofs.md) | Commits need vouchers, and proofs are signed answers |
 | [settling](settling.md) | Outboxes go by position, and books are fenced by epoch |
-| [kafka](kafka.md) | The gateway keeps nothing on disk |
+| [kafka](kafka.md) | The gateway keeps no event or offset on disk |
 | **Disks** | |
 | [disk-layout](disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
 | [retention](retention.md) | Each topic has its own floor, and a full cluster can drain |
@@ -39,4 +39,4 @@ Each file named `bug-NAME.md` tells of one bug: how it showed, who found it, its
 | [simulator](simulator.md) | All code runs on loops, so that a seed replays exactly |
 | [lab](lab.md) | Two independent checkers judge real processes |
 | [measurement](measurement.md) | Comparisons give the other side its best configuration |
-| [promises](promises.md), [promise-check](promise-check.md) | Every promise is listed, and judged on real processes under faults |
+| [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |
