@@ -39,9 +39,10 @@ type Batch struct {
 	filled  time.Time // zero unless it has fullBytes
 	sentAt  time.Time
 
-	done    chan struct{}
-	offsets []uint64
-	err     error
+	done     chan struct{}
+	offsets  []uint64
+	recovery uint64
+	err      error
 }
 
 // creditWait is how long a sealed batch waited for anything but the pace, which holds back no full one.
@@ -75,6 +76,10 @@ func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
 	}
 	return t.Batch.lanes[t.start:t.end], t.Batch.offsets[t.start:t.end], nil
 }
+
+// Recovery returns the term of the one after which brokers signed for the offsets, or 0 if they
+// named none. Call it only once Outcome has returned those.
+func (t Ticket) Recovery() uint64 { return t.Batch.recovery }
 
 // buffer holds the batches that are not sealed yet. It has a lock, and not a loop,
 // so that adding an event wakes no goroutine.

@@ -15,30 +15,31 @@ var (
 	errGivenUp  = errors.New("the relay sent a result from before a recovery")
 )
 
-// openResults returns a message's results, oldest first. Brokers signed for the last,
+// openResults returns a message's results, oldest first, and the recovery that they name. Brokers signed for the last,
 // and each proves the one before it.
 // One from before the latest recovery may have been given up, so the batch must be answered again.
-func openResults(c *identity.Cluster, recovery uint64, m *wire.ToProducer) ([]*wire.BatchResult, error) {
+func openResults(c *identity.Cluster, recovery uint64, m *wire.ToProducer) ([]*wire.BatchResult, uint64, error) {
 	if m.Result == nil {
-		return nil, nil
+		return nil, 0, nil
 	}
 	later := new(wire.BatchResult)
-	if root, err := c.OpenProven(proof.KindBatchResult, m.Result, later); err != nil {
-		return nil, err
+	root, err := c.OpenProven(proof.KindBatchResult, m.Result, later)
+	if err != nil {
+		return nil, 0, err
 	} else if root.Recovery < recovery {
-		return nil, errGivenUp
+		return nil, 0, errGivenUp
 	}
 	results := []*wire.BatchResult{later}
 	for _, leaf := range slices.Backward(m.Earlier) {
 		if !batch.Follows(later, leaf) {
-			return nil, errUnlinked
+			return nil, 0, errUnlinked
 		}
 		later = new(wire.BatchResult)
 		if err := wire.Decode(leaf, later); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		results = append(results, later)
 	}
 	slices.Reverse(results)
-	return results, nil
+	return results, root.Recovery, nil
 }

@@ -10,6 +10,9 @@ import (
 
 var errRecovered = fmt.Errorf("%w: the cluster went through a recovery meanwhile", client.ErrUnknown)
 
+// RecoveryOf returns the term that brokers named with the offsets of a tallylog.Pending which has succeeded, or 0. The public package sets it.
+var RecoveryOf func(pending any) uint64
+
 // pinnedTerm is the context's key for the recovery that InOneHistory began after.
 type pinnedTerm struct{}
 

@@ -112,26 +112,44 @@ func (a *acknowledged) add(w writer, s *tally) {
 	tallies[i].cover(s.reach)
 }
 
-// note takes the outcome of a writer's batch that ends at an offset, and returns the error to answer it with.
-func (a *acknowledged) note(ctx context.Context, w writer, t *topic, lane int32, end int64, err error) error {
+// excuse returns the error to answer a batch with, given that of its session.
+func (a *acknowledged) excuse(ctx context.Context, err error) error {
 	if errors.Is(err, tallylog.ErrHistoryLost) {
 		// The loss may be another producer's. The retry is checked, once the catalog has followed the recovery.
 		if _, unasked := a.catalog.info.since(ctx, time.Now()); unasked != nil || a.catalog.recovery.Load() > 0 {
 			return errSessionLost
 		}
 	}
-	if err != nil {
-		return err
-	}
-	s := &tally{topic: t.number, term: a.catalog.clients.Recovery()}
-	if w.producer >= 0 && s.term != t.recovery {
-		return errSessionLost // the offset may be of either history, and the retry will show which
-	}
+	return err
+}
+
+// tell must succeed just before a writer is told that its batch ends at an offset, which it got after the recovery with some term.
+// It fails unless every later recovery that the gateway has heard of kept the batch.
+func (a *acknowledged) tell(ctx context.Context, w writer, t *topic, term uint64, lane int32, end int64) error {
+	s := &tally{topic: t.number, term: term}
 	s.raise(uint32(lane), uint64(end), a.catalog.soon)
+	for !a.addIfCurrent(w, s) {
+		now, err := a.catalog.lane(ctx, t.name, lane)
+		if err != nil || end == 0 { // which is the end of a batch with no offsets
+			return errSessionLost
+		}
+		if how, err := a.catalog.lostOf(ctx, s.reach, s.topic, s.term, now); how != "" || err != nil {
+			return errSessionLost
+		}
+		s.term = now.recovery
+	}
+	return nil
+}
+
+// addIfCurrent adds a tally unless a recovery has come since, whose survey may be over.
+func (a *acknowledged) addIfCurrent(w writer, s *tally) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.add(w, s)
-	return nil
+	current := s.term >= a.catalog.clients.Recovery()
+	if current {
+		a.add(w, s)
+	}
+	return current
 }
 
 // checkLoss returns a [lossReport] if a recovery gave up what a writer may have been told is stored, and this connection has yet to hear of it.

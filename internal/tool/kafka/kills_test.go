@@ -22,6 +22,14 @@ type mutable struct {
 	net.Listener
 	muted atomic.Bool
 	lost  atomic.Int64
+	hold  atomic.Pointer[chan struct{}]
+}
+
+// holdNext keeps back the next answer, and so all that follow on its connection.
+func (l *mutable) holdNext() (release func()) {
+	released := make(chan struct{})
+	l.hold.Store(&released)
+	return sync.OnceFunc(func() { close(released) })
 }
 
 type mutableConn struct {
@@ -36,6 +44,10 @@ func (l *mutable) Accept() (net.Conn, error) {
 }
 
 func (c mutableConn) Write(b []byte) (int, error) {
+	if released := c.listener.hold.Swap(nil); released != nil {
+		<-*released
+		_ = c.SetWriteDeadline(time.Now().Add(patience))
+	}
 	if c.listener.muted.Load() {
 		c.listener.lost.Add(1)
 		return len(b), nil

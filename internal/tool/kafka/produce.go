@@ -45,8 +45,10 @@ type appending struct {
 	answer    *kmsg.ProduceResponseTopicPartition
 	receipt   appender.Receipt
 	err       error
-	// note is given the outcome unless it is nil, and may change the error.
-	note func(ctx context.Context, first int64, err error) error
+	// review is given the outcome unless it is nil, and may change the error.
+	review func(ctx context.Context, err error) error
+	// tell must succeed before the client is told the offset.
+	tell func(ctx context.Context, first int64) error
 }
 
 // produce starts a request's appends, and returns the function that waits for them.
@@ -82,8 +84,14 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 			batches[i].receipt.Untold()
 		}
 	})
-	return func(context.Context) kmsg.Response {
+	return func(ctx context.Context) kmsg.Response {
 		c.spacing.end(<-took)
+		// A recovery may have come while a batch waited for the others, or for earlier answers.
+		for i := range batches {
+			if b := &batches[i]; b.err == nil {
+				b.err = b.tell(ctx, b.answer.BaseOffset)
+			}
+		}
 		c.walk.end()
 		listening := answering() && !c.hungUp()
 		for _, b := range batches {
@@ -232,11 +240,14 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	}
 	came := time.Now()
 	receipt, err := c.appender.Append(ctx, batch)
-	b.note = func(ctx context.Context, first int64, err error) error {
+	b.review = func(ctx context.Context, err error) error {
 		if err == nil && receipt.Recalled() {
 			_, err = c.catalog.info.since(ctx, came) // an idle gateway has heard of no recovery
 		}
-		return c.acknowledged.note(ctx, w, t, p.Partition, first+count, err)
+		return c.acknowledged.excuse(ctx, err)
+	}
+	b.tell = func(ctx context.Context, first int64) error {
+		return c.acknowledged.tell(ctx, w, t, max(t.recovery, receipt.Recovery()), p.Partition, first+count)
 	}
 	return receipt, err
 }
@@ -259,18 +270,15 @@ func (b *appending) wait(ctx context.Context) {
 	if b.err == nil {
 		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
 	}
-	if b.note == nil {
-		return
-	}
-	if b.err = b.note(ctx, b.answer.BaseOffset, b.err); b.err != nil {
-		b.answer.BaseOffset = -1
+	if b.review != nil {
+		b.err = b.review(ctx, b.err)
 	}
 }
 
 // conclude puts a batch's error, if it has one, in the answer.
 func (c call) conclude(b appending) {
 	if err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err); err != nil {
-		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, err), new(err.Error())
+		b.answer.BaseOffset, b.answer.ErrorCode, b.answer.ErrorMessage = -1, c.code(ofAppends, err), new(err.Error())
 		if report, ok := errors.AsType[lossReport](err); ok {
 			c.reported.note(report)
 		}

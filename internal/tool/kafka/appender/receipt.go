@@ -84,6 +84,14 @@ func (r Receipt) Wait(ctx context.Context) (int64, error) {
 	return int64(first), nil
 }
 
+// Recovery returns the term of one that the offset is known to come after, or 0. Wait must have succeeded.
+func (r Receipt) Recovery() uint64 {
+	if r.rest == nil || r.earlier != nil {
+		return 0
+	}
+	return blocking.RecoveryOf(*r.rest)
+}
+
 // isStored reports whether a search's outcome says that its records are in the log.
 func isStored(err error) bool { return err == nil || errors.Is(err, errNoOffsets) }
 
