@@ -94,8 +94,9 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		}
 		c.walk.end()
 		listening := answering() && !c.hungUp()
+		c.conclude(batches)
 		for _, b := range batches {
-			if c.conclude(b); listening && b.err == nil {
+			if listening && b.err == nil {
 				b.receipt.Told()
 			} else {
 				b.receipt.Untold()
@@ -275,11 +276,19 @@ func (b *appending) wait(ctx context.Context) {
 	}
 }
 
-// conclude puts a batch's error, if it has one, in the answer.
-func (c call) conclude(b appending) {
-	if err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err); err != nil {
+// conclude puts the batches' errors in the answer.
+func (c call) conclude(batches []appending) {
+	// KafkaJS shows only an answer's first error, so a loss that is reported behind another must be reported again.
+	hidden := false
+	for _, b := range batches {
+		err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err)
+		if err == nil {
+			continue
+		}
 		b.answer.BaseOffset, b.answer.ErrorCode, b.answer.ErrorMessage = -1, c.code(ofAppends, err), new(err.Error())
-		if report, ok := errors.AsType[lossReport](err); ok {
+		if report, ok := errors.AsType[lossReport](err); !ok {
+			hidden = true
+		} else if !hidden {
 			c.reported.note(report)
 		}
 	}

@@ -128,3 +128,22 @@ func TestAProducerIsNotToldOfItsLossBehindABatchThatItMustRetry(t *testing.T) {
 	})
 	wantCode(t, w.insist(inEpoch(0, 0, 1, "retried")).ErrorCode, kerr.TopicAuthorizationFailed)
 }
+
+// KafkaJS shows only an answer's first error, and sends the whole request again if that one is retriable.
+func TestAProducerIsToldOfItsLossAgainIfAnotherErrorCameFirstInTheAnswer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	w := r.dial("p")
+	wantOffset(t, w.insist(inEpoch(0, 0, 0, "lost")), 0)
+
+	backup.Recover()
+	both := inEpoch(0, 1, 0, "in no lane")
+	both.Topics = append(both.Topics, inEpoch(1, 0, 0, "untold").Topics...)
+	wantOffset(t, r.dial("other").settle("new"), 0)
+	answer := ask[*kmsg.ProduceResponse](w, both)
+	wantCode(t, answer.Topics[0].Partitions[0].ErrorCode, kerr.UnknownTopicOrPartition)
+	wantCode(t, answer.Topics[1].Partitions[0].ErrorCode, kerr.TopicAuthorizationFailed)
+	wantCode(t, w.insist(inEpoch(1, 0, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantOffset(t, w.insist(inEpoch(1, 0, 0, "told")), 1)
+}
