@@ -4,7 +4,7 @@
 
 **Cause.** Questions that came with no pause [shared one answer](kafka.md#sarama-asks-about-one-lane-at-a-time) of the cluster's. The time that a fetch waited on the same connection did not count as a pause. Nor does the lack of a pause prove much, since another thread may have appended.
 
-**Fix.** Each question about an end is put to the cluster. The exception is a group's consumer that asks, on the connection of its heartbeats, about a lane that it has been assigned and has yet to fetch. For those, a pause now runs from the answer to the last question.
+**Fix.** Each question about an end is put to the cluster. The exception is a group's consumer that asks, on the connection of its heartbeats, about a lane that it has been assigned and has yet to fetch. Those [share an answer for up to a second](bug-sarama-never-starts.md). For questions about starts, a pause now runs from the answer to the last question.
 
 **Why that exception stays.** sarama asks so about each new lane in turn. At one block for each, 512 lanes took 27 s, which is far beyond the stall age. Such an end covers all that was acknowledged before the run of questions began, which is after the assignment.
 

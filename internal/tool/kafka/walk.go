@@ -36,13 +36,14 @@ func (w *walk) resume() {
 // end is for a request whose answer a later question must not contradict.
 func (w *walk) end() { w.asked = nil }
 
-// oldest returns how old the answer to a question may be.
-func (w *walk) oldest(q question) time.Time {
+// oldest returns how old the answer to a question may be. Pauses, which include the network's round trip,
+// do not count for a consumer that opens a new lane: one that took a block for each would lose them.
+func (w *walk) oldest(q question, opens bool) time.Time {
 	w.asking = true
 	if w.asked == nil || w.asked[q] || time.Since(w.since) > walkMaxAge {
 		w.asked = map[question]bool{}
 	}
-	if w.asked[q] = true; len(w.asked) <= walkAfter || time.Since(w.last) > walkPause {
+	if w.asked[q] = true; len(w.asked) <= walkAfter || !opens && time.Since(w.last) > walkPause {
 		w.since = time.Now()
 	}
 	return w.since

@@ -13,7 +13,7 @@ func TestOnlyAWalkSharesAnAnswer(t *testing.T) {
 			time.Sleep(pause)
 			w.resume()
 			defer func() { w.answered = time.Now() }()
-			return w.oldest(question{lane: lane}).Equal(time.Now())
+			return w.oldest(question{lane: lane}, false).Equal(time.Now())
 		}
 		asked := 0
 		for lane := range int32(512) {
@@ -43,13 +43,35 @@ func TestTimeInAFetchIsAPauseInAWalk(t *testing.T) {
 			w.answered = time.Now()
 		}
 		for lane := range int32(2 * walkAfter) {
-			request(func() { w.oldest(question{lane: lane}) })
+			request(func() { w.oldest(question{lane: lane}, false) })
 		}
 		request(func() { time.Sleep(2 * walkPause) })
 		request(func() {
-			if !w.oldest(question{lane: 99}).Equal(time.Now()) {
+			if !w.oldest(question{lane: 99}, false).Equal(time.Now()) {
 				t.Error("an answer was used again after a fetch that left time for an append")
 			}
 		})
+	})
+}
+
+func TestConsumerFarFromTheGatewaySharesAnswersAboutItsNewLanes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lanes = 512
+		var w walk
+		asked := 0
+		for lane := range int32(lanes) {
+			time.Sleep(5 * walkPause)
+			w.resume()
+			switch age := time.Since(w.oldest(question{lane: lane}, true)); {
+			case age == 0:
+				asked++
+			case age > walkMaxAge:
+				t.Fatalf("an answer was %v old", age)
+			}
+			w.answered = time.Now()
+		}
+		if asked > lanes/10 {
+			t.Errorf("the cluster was asked %d times", asked)
+		}
 	})
 }
