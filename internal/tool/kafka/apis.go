@@ -52,6 +52,7 @@ func (c call) begin(ctx context.Context, request kmsg.Request, body []byte) (fun
 	c.metrics.requests.WithLabelValues(key.Name()).Inc()
 	switch {
 	case key == kmsg.ApiVersions:
+		c.noteLibrary(request.(*kmsg.ApiVersionsRequest), body)
 		return func(context.Context) kmsg.Response { return apiVersions(version) }, nil
 	case version < 0 || version > request.MaxVersion():
 		return nil, fmt.Errorf("%w: %s has no version %d", errProtocol, key.Name(), version)
@@ -67,7 +68,7 @@ func (c call) begin(ctx context.Context, request kmsg.Request, body []byte) (fun
 	}, nil
 }
 
-func (c call) decode(request kmsg.Request, body []byte) error {
+func (c *conn) decode(request kmsg.Request, body []byte) error {
 	if err := c.decoding.Acquire(c.link, 1); err != nil {
 		return err
 	}

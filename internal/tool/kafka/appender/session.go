@@ -132,6 +132,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		s.lanes[lane] = &history{}
 	}
 	h, this := s.lanes[lane], attempt{sequence: b.Sequence, likeness: likenessOf(b.Events)}
+	this.likeness.anyDates = b.Redated && b.ProducerEpoch == 0
 	var earlier *search
 	if stored > 0 {
 		switch known := h.find(b.Sequence); {
@@ -143,7 +144,9 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		case known.likeness.contents != this.likeness.contents && known.receipt.earlier.gaveUp():
 			return r, errOtherRecords
 		}
-		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
+		earlier = s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h)
+		earlier.likeness.anyDates = this.likeness.anyDates
+		earlier = f.start(earlier)
 	}
 	if stored == 0 {
 		repeats := c.match(b.ProducerEpoch, marks)
@@ -152,8 +155,11 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		}
 		fresh := b.Events[earlier.found():]
 		if len(fresh) > 0 {
-			last := c.repeatable(b, marks[0])
-			back, err := farthestCopy(ctx, f.clients.Next(), &fresh[0], c, last, &s.cursor, ended)
+			last, sought := c.repeatable(b, marks[0]), fresh[0]
+			if b.Redated {
+				sought.Timestamp = time.Time{} // which equals any
+			}
+			back, err := farthestCopy(ctx, f.clients.Next(), &sought, c, last, &s.cursor, ended)
 			if back == 0 && err == nil && c.isNew() {
 				back, err = c.lane.farthestCopy(ctx, b.ProducerID, marks[earlier.found()], last)
 			}
