@@ -42,7 +42,7 @@ The Java example commits only what it has settled.
 
 **Tests.** Those of `unheard_consumer_test.go` and `consumer/roll_test.go`. Four older tests had a reader served beside a consumer with its client id that never sent a heartbeat, which is this bug. That consumer now sends one.
 
-**Cost.** A join and a leave each cost a sync. After a consumer is killed, a new reader with its client id and host gets no uncommitted events of that topic until the consumer is started again. `kcat -C` after a killed `kcat -G` fails after about 51 s, unless it has `-X client.id`.
+**Cost.** A join and a leave each cost a sync. After a consumer is killed, a new reader with its client id and host gets no uncommitted events of that topic until the consumer is started again. A librdkafka consumer [holds readers back only for its session timeout](bug-static-member.md).
 
 ## What no fix can change
 

@@ -18,7 +18,9 @@ type entry struct {
 	Caller    string // its digest
 	Group, ID string
 	Timeout   time.Duration
+	Lapses    bool
 
+	ended    time.Time // is after its last heartbeat was answered, or zero
 	consumer *Consumer // nil if an earlier process let it in
 	// successor says that it has taken another's place, as it can only once.
 	successor bool
@@ -28,7 +30,12 @@ type entry struct {
 
 func (e *entry) gone() bool { return e.consumer == nil || e.consumer.left.Load() }
 
-// roll lists a client from its join until it says that it leaves, or another with its Caller joins in its place. It
+// lapsed reports whether its client, if it still runs, has let go of its lanes.
+func (e *entry) lapsed() bool {
+	return e.Lapses && !e.ended.IsZero() && time.Since(e.ended) > e.Timeout
+}
+
+// roll lists a client from its join until it says that it leaves, it lapses, or another with its Caller joins in its place. It
 // outlasts the gateway, since a fetch does not show that its client has yet to hear of a restart. It is safe for concurrent use.
 type roll struct {
 	mu      sync.Mutex
@@ -44,6 +51,9 @@ func (c Caller) digest() string {
 func (r *Registry) Recall(path string) (err error) {
 	r.roll.file, r.roll.entries, err = kept.Open[[]*entry](path)
 	r.roll.entries = slices.DeleteFunc(r.roll.entries, func(e *entry) bool { return e == nil })
+	for _, e := range r.roll.entries {
+		e.ended = time.Now()
+	}
 	return err
 }
 
@@ -63,7 +73,7 @@ func (r *roll) dropFirst(match func(*entry) bool) bool {
 
 // enter must succeed before a consumer's client is told that it has joined.
 func (r *roll) enter(c *Consumer) error {
-	next := &entry{Caller: c.digest(), Group: c.Group, ID: c.ID, Timeout: c.Timeout, consumer: c}
+	next := &entry{Caller: c.digest(), Group: c.Group, ID: c.ID, Timeout: c.Timeout, Lapses: c.Lapses, consumer: c}
 	alike := func(e *entry) bool { return e.Caller == next.Caller && e.Group == next.Group && e.gone() }
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -82,9 +92,11 @@ func (r *roll) end(c *Consumer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own := func(e *entry) bool { return e.consumer == c }
-	if !slices.ContainsFunc(r.entries, own) {
+	at := slices.IndexFunc(r.entries, own)
+	if at < 0 {
 		return
 	}
+	r.entries[at].ended = time.Now()
 	if heard := c.confirmed.Load(); heard != nil {
 		i := slices.IndexFunc(r.entries, func(e *entry) bool {
 			return !e.successor && !e.gone() && e.consumer.Caller == c.Caller && e.Group == c.Group && e.consumer.joined.After(*heard)
@@ -121,6 +133,11 @@ func (r *roll) unheard(caller string, groups []string, since time.Time) (found *
 	defer r.mu.Unlock()
 	for _, e := range r.entries {
 		if e.Caller != caller || e.done || !slices.Contains(groups, e.Group) {
+			continue
+		}
+		if e.lapsed() {
+			e.done = true
+			_ = r.save() // as in end
 			continue
 		}
 		if e.gone() {

@@ -8,7 +8,11 @@ import (
 	"time"
 )
 
-const timeout = 45 * time.Second
+const (
+	timeout = 45 * time.Second
+	// lapsing is the id of a consumer that lets go of its lanes by itself.
+	lapsing = "lapsing"
+)
 
 // gateway is a registry that can be started again, and whose consumers have no workers.
 type gateway struct {
@@ -25,7 +29,7 @@ func (g *gateway) restart() {
 
 func (g *gateway) join(caller Caller, group, id string) *Consumer {
 	time.Sleep(time.Millisecond)
-	c := &Consumer{Spec: Spec{Caller: caller, Group: group, ID: id, Timeout: timeout}, joined: time.Now()}
+	c := &Consumer{Spec: Spec{Caller: caller, Group: group, ID: id, Timeout: timeout, Lapses: id == lapsing}, joined: time.Now()}
 	if err := g.roll.enter(c); err != nil {
 		g.t.Fatal(err)
 	}
@@ -58,13 +62,15 @@ func TestReaderIsServedOnlyOnceEveryConsumerLikeItIsAccountedFor(t *testing.T) {
 		before func(*gateway) []*Consumer
 		served bool
 	}{
-		"it is heard":           {func(g *gateway) []*Consumer { return []*Consumer{g.settle("a")} }, true},
-		"it is silent":          {func(g *gateway) []*Consumer { g.settle("a"); return nil }, false},
-		"it expired":            {func(g *gateway) []*Consumer { g.expire(g.settle("a")); return nil }, false},
-		"the gateway restarted": {func(g *gateway) []*Consumer { g.settle("a"); g.restart(); g.restart(); return nil }, false},
-		"it left":               {func(g *gateway) []*Consumer { g.settle("a"); g.Farewell("g", "a"); g.restart(); return nil }, true},
-		"it never had a lane":   {func(g *gateway) []*Consumer { g.expire(g.join(alikeCaller, "g", "a")); return nil }, true},
-		"it is of another id":   {func(g *gateway) []*Consumer { g.join(Caller{ClientID: "own"}, "g", "a"); return nil }, true},
+		"it is heard":               {func(g *gateway) []*Consumer { return []*Consumer{g.settle("a")} }, true},
+		"it is silent":              {func(g *gateway) []*Consumer { g.settle("a"); return nil }, false},
+		"it expired":                {func(g *gateway) []*Consumer { g.expire(g.settle("a")); return nil }, false},
+		"the gateway restarted":     {func(g *gateway) []*Consumer { g.settle("a"); g.restart(); g.restart(); return nil }, false},
+		"it lapsed":                 {func(g *gateway) []*Consumer { g.expire(g.settle(lapsing)); return nil }, true},
+		"it lapsed after a restart": {func(g *gateway) []*Consumer { g.settle(lapsing); g.restart(); return nil }, true},
+		"it left":                   {func(g *gateway) []*Consumer { g.settle("a"); g.Farewell("g", "a"); g.restart(); return nil }, true},
+		"it never had a lane":       {func(g *gateway) []*Consumer { g.expire(g.join(alikeCaller, "g", "a")); return nil }, true},
+		"it is of another id":       {func(g *gateway) []*Consumer { g.join(Caller{ClientID: "own"}, "g", "a"); return nil }, true},
 		"it is of another topic": {func(g *gateway) []*Consumer {
 			g.join(alikeCaller, "other", "a")
 			return nil
@@ -125,5 +131,17 @@ func TestReaderLikeAConsumerThatIsGoneFailsOnlyOnceOneEventHasWaitedForItsSessio
 		}
 		time.Sleep(time.Hour) // it is paused
 		wantProbation(t, timeout-longestLook-fetchWait, func() bool { return !errors.Is(fetch(199), ErrAlike) })
+	})
+}
+
+func TestConsumerLapsesOnlyAfterItsSessionTimeout(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.expire(g.settle(lapsing))
+		l := g.NewLink(t.Context())
+		for began := time.Now(); time.Since(began) < timeout-fetchWait; {
+			if !waits(l, 5) {
+				t.Fatalf("a reader was served after %v", time.Since(began))
+			}
+		}
 	})
 }
