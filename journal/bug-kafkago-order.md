@@ -26,6 +26,19 @@
 | KafkaJS | Match a retry by its contents, across lanes | On paper: KafkaJS dates a record anew at each try, so the retry has the bytes of a second, equal payment after an answer that did arrive. One of the two would be lost |
 | sarama | Give it an answer that makes it wait | It fails while nothing listens, so no answer of the gateway has a part in it |
 
-Refusing is no way out either. A client with `acks=0` hears no refusal, so its records would be lost in place of reordered. KafkaJS's retry is what it sends for an equal record after a connection has broken between two sends. A gateway could refuse both only by reading the producer's last records in every lane at each new connection, which was not built. One that may not read would have to refuse every keyless record after a restart. Reading less of a connection helps neither client, since kafka-go has already written to the next, and KafkaJS has one request on its way. sarama's failed sends are reported to its program, and only a process that keeps the port open through a restart could spare it them.
+Refusing is no way out either. A client with `acks=0` hears no refusal, so its records would be lost in place of reordered. KafkaJS's retry is what it sends for an equal record after a connection has broken between two sends. Reading less of a connection helps neither client, since kafka-go has already written to the next, and KafkaJS has one request on its way. sarama's failed sends are reported to its program, and only a process that keeps the port open through a restart could spare it them.
+
+## Refusing KafkaJS's moved retry
+
+This was built and taken out again. The gateway refused an idempotent producer's keyless record if that producer had sent its equal, timestamp included, to another lane on an earlier connection. It went by its memory, so a gateway that also read the lanes after a restart would refuse at least as much.
+
+Two KafkaJS programs ran on real processes while their connections were cut ten times. One named no partition. The other was set as the manual says, and sent one marker, with one timestamp, to each of 8 partitions in turn.
+
+| Program | Without the refusal | With it |
+|---|---|---|
+| No partition | 4 records stored twice, and 52 of 200 sends failed | None stored twice, and 19 of 136 failed |
+| As the manual says | None of 248 sends failed | **15 of 168 failed** |
+
+A request does not say whether the program or the client chose its partition. So the second program's next marker is, byte for byte, the first one's retry, and any rule that stops the one fails the other. A gateway that may not read would also have to refuse every keyless record after a restart.
 
 **Found by** the models that reviewed the third release.
