@@ -6,8 +6,10 @@
 
 **Fix.** An offset is now dated by the recovery that brokers named when they signed for it, or by the last one before the batch came, if that is later. Just before the answer is written, the gateway checks the offset against any recovery since. A batch that was given up gets `REQUEST_TIMED_OUT`, and its retry stores it. The check and the note of what was acknowledged are made under one lock, so the survey after a recovery misses nothing. Idempotent producers go by the same rule.
 
+An idempotent batch that succeeded across a recovery used to get that error even if it was kept. librdkafka took the next batch's success for an acknowledgement of it, with no offset. Such a batch now gets its offset.
+
 **Tests.** Those of `late_answer_test.go`.
 
-**Cost.** Before version 4 of the rules, brokers name no recovery in a result. A batch that waited through a recovery and was stored after it then looks like one that was given up. It gets the same error, so a producer that is not idempotent stores it twice, as after any timeout.
+**Cost.** Before version 4 of the rules, brokers name no recovery in a result. A batch that waited through a recovery and was stored after it then looks like one that was given up. It gets the same error, so a producer that is not idempotent stores it twice, as after any timeout, and librdkafka may report it with no offset.
 
 **Found by** a tester, a model that did not write the code, on real processes.

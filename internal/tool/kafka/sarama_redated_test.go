@@ -20,17 +20,21 @@ func (r *rig) dialWith(software, version string) *wire {
 func TestRetryThatSaramaDatesAnewGetsItsOffsetUntilASendHasFailed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	wantOffset(t, r.dialWith("sarama", "dev").append(dated(10, inEpoch(0, 0, 0, "pay 10"))), 0)
-	wantOffset(t, r.dialWith("sarama", "dev").append(dated(11, inEpoch(0, 0, 0, "pay 10"))), 0)
-	r.crash()
-	wantOffset(t, r.dial("sarama").insist(dated(12, inEpoch(0, 0, 0, "pay 10"))), 0)
-	wantCode(t, r.dial("p").append(dated(13, inEpoch(0, 0, 0, "pay 10"))).ErrorCode, kerr.UnknownServerError)
-
 	w := r.dialWith("sarama", "dev")
-	wantCode(t, w.append(dated(13, inEpoch(0, 0, 0, "pay 20"))).ErrorCode, kerr.OutOfOrderSequenceNumber)
-	wantOffset(t, w.append(dated(14, inEpoch(1, 0, 0, "pay 30"))), 1)
-	wantCode(t, w.append(dated(15, inEpoch(1, 0, 0, "pay 30"))).ErrorCode, kerr.UnknownServerError)
-	r.wantStored("pay 10", "pay 30")
+	wantOffset(t, w.append(dated(8, inEpoch(0, 0, 0, "first"))), 0)
+	wantCode(t, w.append(dated(9, inEpoch(0, 0, 0, "first"))).ErrorCode, kerr.UnknownServerError)
+	wantOffset(t, w.append(dated(10, inEpoch(0, 0, 1, "pay 10"))), 1)
+	wantOffset(t, r.dialWith("sarama", "dev").append(dated(11, inEpoch(0, 0, 1, "pay 10"))), 1)
+	r.crash()
+	wantOffset(t, r.dial("sarama").insist(dated(12, inEpoch(0, 0, 1, "pay 10"))), 1)
+	wantCode(t, r.dial("p").append(dated(13, inEpoch(0, 0, 1, "pay 10"))).ErrorCode, kerr.UnknownServerError)
+
+	w = r.dialWith("sarama", "dev")
+	wantCode(t, w.append(dated(13, inEpoch(0, 0, 1, "pay 20"))).ErrorCode, kerr.OutOfOrderSequenceNumber)
+	wantOffset(t, w.append(dated(14, inEpoch(1, 0, 0, "pay 30"))), 2)
+	wantOffset(t, w.append(dated(15, inEpoch(1, 0, 1, "pay 40"))), 3)
+	wantCode(t, w.append(dated(16, inEpoch(1, 0, 1, "pay 40"))).ErrorCode, kerr.UnknownServerError)
+	r.wantStored("first", "pay 10", "pay 30", "pay 40")
 }
 
 func TestRetryThatSaramaDatesAnewInANewEpochIsNotStoredAgain(t *testing.T) {

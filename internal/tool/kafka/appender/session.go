@@ -132,7 +132,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		s.lanes[lane] = &history{}
 	}
 	h, this := s.lanes[lane], attempt{sequence: b.Sequence, likeness: likenessOf(b.Events)}
-	this.likeness.anyDates = b.Redated && b.ProducerEpoch == 0
+	this.likeness.anyDates = b.Redated && b.ProducerEpoch == 0 && b.Sequence != 0 // sarama 1.45 can leave a new record with sequence 0
 	var earlier *search
 	if stored > 0 {
 		switch known := h.find(b.Sequence); {
