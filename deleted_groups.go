@@ -39,7 +39,7 @@ type pastLife struct {
 }
 
 // pastLives goes by the changes of the configuration, since a group's id is the height of the one that made it.
-func (c *Client) pastLives(ctx context.Context, name string) (lives []pastLife, err error) {
+func (c *Client) pastLives(ctx context.Context, name string) ([]pastLife, error) {
 	changes, current, err := c.conn.AppliedChanges(ctx)
 	if err == nil && current.GetVersion() > c.conn.Cluster().Version() {
 		_, err = c.conn.Describe(ctx) // a topic may be new to this client
@@ -47,28 +47,51 @@ func (c *Client) pastLives(ctx context.Context, name string) (lives []pastLife, 
 	if err != nil {
 		return nil, err
 	}
+	return livesIn(changes, name), nil
+}
+
+func livesIn(changes []*wire.AppliedChange, name string) (lives []pastLife) {
+	var life pastLife
+	for _, change := range changes {
+		if identity.RulesOf(change.Before) == identity.FirstRules && change.Before.GetVersion() > 1 {
+			life.follows = change.Height
+		}
+	}
+	for _, step := range stepsOfGroup(changes, name) {
+		remade := identity.Remade(step.before, step.after)
+		if step.before != nil && step.after == nil || remade {
+			life.topic, life.deletedAt = wire.TopicID(step.before.Topic), step.height
+			lives = append(lives, life)
+		}
+		if step.before == nil && step.after != nil || remade {
+			life.id = step.height
+		}
+	}
+	return lives
+}
+
+// groupStep is what one block did to a name. Nil is no group.
+type groupStep struct {
+	height        uint64
+	before, after *wire.Group
+}
+
+// stepsOfGroup joins the changes of one block, as a recovery's first may have, since execution sees only where they lead.
+func stepsOfGroup(changes []*wire.AppliedChange, name string) (steps []groupStep) {
 	named := func(part *wire.Cluster) *wire.Group {
 		if i := slices.IndexFunc(part.GetGroups(), func(g *wire.Group) bool { return g.Name == name }); i >= 0 {
 			return part.Groups[i]
 		}
 		return nil
 	}
-	var life pastLife
 	for _, change := range changes {
 		switch before, after := named(change.Before), named(change.After); {
-		case identity.RulesOf(change.Before) == identity.FirstRules:
-			if change.Before.GetVersion() > 1 {
-				life.follows = change.Height
-			}
-		case before == nil && after != nil:
-			life.id = change.Height
-		case before != nil && after == nil || identity.Remade(before, after):
-			life.topic, life.deletedAt = wire.TopicID(before.Topic), change.Height
-			lives = append(lives, life)
-			if after != nil {
-				life.id = change.Height
-			}
+		case before == nil && after == nil, identity.RulesOf(change.Before) == identity.FirstRules:
+		case len(steps) > 0 && steps[len(steps)-1].height == change.Height:
+			steps[len(steps)-1].after = after
+		default:
+			steps = append(steps, groupStep{change.Height, before, after})
 		}
 	}
-	return lives, nil
+	return steps
 }

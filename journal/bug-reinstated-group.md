@@ -6,9 +6,11 @@
 
 **Fix.** Under the fourth rules, a block that changes a group's start deletes it and makes another, and `DeletedGroups` lists the first. `cluster history` says which versions came back as one.
 
-**What is given up.** A group that was made again with the same topic and start leaves no trace in the configuration. The recovery gives that change up, as it does any other that it cannot prove, and the plan and the manual say so.
+**What is given up.** A group that was made again with the same topic and start leaves the configuration as it was. The recovery gives that change up, as it does any other, and the plan and the manual say so.
 
-**Test.** `recover-lost-moves.txtar`.
+**A second try,** by another tester, found that two reinstated changes made the client list groups that execution never had, so that a real one's ledger read as empty. The client now joins the changes of one block, as execution does.
+
+**Tests.** `recover-lost-moves.txtar` and `TestChangesThatOneBlockReinstatesMakeNoGroupThatNeverWas`.
 
 **Cost.** None. No attempt failed.
 
