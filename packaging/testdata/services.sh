@@ -27,13 +27,18 @@ tallylog setup store --config "$broker/broker.toml" --address 127.0.0.1:$((PORT 
 cp store-0/* "$store"
 sed -i "s#^data = .*#data = \"$ROOT/var/lib/tallylog-store/data\"#" "$store/store.toml"
 
-# With bank-3 left down, nothing is appended unless the units' broker votes and their store keeps it.
 start tallylog-store.service &
 start tallylog-broker.service &
 start tallylog-relay.service &
-for n in 1 2; do tallylog broker --config bank-$n/broker.toml & done
+for n in 1 2 3; do tallylog broker --config bank-$n/broker.toml & done
 tallylog cert issue ops --dir bank-0 --roles producer,reader
 export TALLYLOG_PROFILE=bank-0/ops.toml
+
+# A broker that is set up from a copy of its keys first needs 2f+1 others. Once bank-3 is down
+# again, nothing is appended unless the units' broker votes and their store keeps it.
+until [ "$(tallylog status | grep -c ' voting ')" = 4 ]; do sleep 0.2; done
+kill $!
+wait $!
 until tallylog relay describe 127.0.0.1:$((PORT + 4)); do sleep 0.2; done
 echo 'pay 10' | tallylog produce payments
 test "$(tallylog consume payments --until-end)" = 'pay 10'
