@@ -15,8 +15,10 @@
 **A second try** found that UTF-16 with no mark was still appended if its first line was blank or had one character, and so was UTF-32 with a big-endian mark. A short first line is now judged
 together with the bytes that have arrived after it, and that mark is refused. `TestLinesAsPeopleSaveThem` has the cases.
 
-**A third fix.** UTF-16 with no mark still passed if it began with few ASCII letters, as Russian or Chinese text does. A search for its two-byte newline missed a file of one line, and long lines, as a tester showed on real processes. Input is now refused if its first line and the next 64 KiB have a NUL, unless they also read as UTF-8 text with NULs in it, which a program may really write. So binary lines with NULs need `--format json`. `TestUTF16WithNoMarkIsRefusedInAnyAlphabet` shows the fix, and `TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16` its limit.
+**A third fix.** UTF-16 with no mark still passed if it began with few ASCII letters, as Russian or Chinese text does. The first line and the next 64 KiB are now searched for a two-byte newline. Input that has one is refused, unless it is padded with NULs or also reads as UTF-8 text. `TestUTF16WithNoMarkIsRefusedInAnyAlphabet` shows the fix, and `TestTextWithNULsIsNotTakenForUTF16` its limit.
 
-**What bytes cannot tell.** UTF-16 that has no ASCII character or newline at all looks like text in an old code page, and some, such as plain hiragana, is also valid UTF-8. Those are appended as the bytes that they are, and `TestUTF16ThatReadsAsOtherTextIsRefused` is marked as a known bug.
+**What is open.** A tester showed on real processes that a file of one line with no ending still passes, and so does UTF-16 that is also valid UTF-8, as plain hiragana is. `TestUTF16ThatReadsAsOtherTextIsRefused` is marked as a known bug.
+
+**Attempts that failed.** To refuse a NUL beside any byte that is not text caught the single lines. But another tester showed that it refused Latin-1 and FIX files which the last release took, so it was undone. To ask that a quarter of the bytes be such missed Hindi and Chinese.
 
 **Found by** the models that reviewed the third release.

@@ -21,7 +21,7 @@ const byteOrderMark = "\ufeff"
 
 var errEventSize = fmt.Errorf("an event's key, value and headers may have %d bytes (1 MiB) in all", tallylog.MaxEventSize)
 
-var errWide = errors.New("the input is UTF-16 or UTF-32: save it as UTF-8, or give bytes that are not text with --format json")
+var errWide = errors.New("the input looks like UTF-16 or UTF-32: save it as UTF-8, or give bytes that are not text with --format json")
 
 // lines reads numbered lines that end in LF, CRLF or the end of the input.
 type lines struct {
@@ -50,7 +50,7 @@ func (l *lines) next() ([]byte, error) {
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
 	}
-	wide := l.number == 1 && isWide(slices.Concat(line, l.arrived(64<<10)))
+	wide := l.number == 1 && hasWideLineEnd(slices.Concat(line, l.arrived(64<<10)))
 	line, ended := bytes.CutSuffix(line, []byte("\n"))
 	line = bytes.Clone(bytes.TrimSuffix(line, []byte("\r")))
 	if wide {
@@ -95,19 +95,16 @@ func hasWideLetters(line []byte) bool {
 	return nuls > 1 && 3*nuls >= len(line) && !bytes.Contains(line, []byte{0, 0})
 }
 
-// isWide tells UTF-16 of any alphabet by the NUL of a space, a digit or a newline. Text may
-// have NULs between its fields, so it lets pass whatever else reads as UTF-8 text.
-func isWide(start []byte) bool {
-	if !bytes.Contains(start, []byte{0}) {
-		return false
-	}
-	rest := bytes.TrimSuffix(bytes.ReplaceAll(start, []byte("\r\n"), nil), []byte("\r"))
-	for utf8.FullRune(rest) {
-		r, size := utf8.DecodeRune(rest)
-		if r == utf8.RuneError && size == 1 || unicode.IsControl(r) && !strings.ContainsRune("\x00\t\n", r) {
-			return true
+// hasWideLineEnd tells UTF-16 of any alphabet by its newlines. Lines that end in NULs may have
+// those two bytes as well, so it lets pass padding, and whatever else reads as UTF-8 text.
+func hasWideLineEnd(start []byte) bool {
+	for unit := range slices.Chunk(start, 2) {
+		if string(unit) == "\n\x00" || string(unit) == "\x00\n" {
+			whole := bytes.ReplaceAll(start[:bytes.LastIndexByte(start, '\n')+1], []byte("\r\n"), nil)
+			return !bytes.Contains(start, []byte{0, 0, 0}) && bytes.ContainsFunc(whole, func(r rune) bool {
+				return r == utf8.RuneError || unicode.IsControl(r) && !strings.ContainsRune("\x00\t\n", r)
+			})
 		}
-		rest = rest[size:]
 	}
 	return false
 }

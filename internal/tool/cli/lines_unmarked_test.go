@@ -17,7 +17,7 @@ func TestUTF16WithNoMarkIsRefusedInAnyAlphabet(t *testing.T) {
 			"Иванов:оплата 1\nПетров:оплата 2\n",
 			"上海分行:付款\n北京分行:付款\n", // 上 holds the byte of a newline
 			"Παπαδόπουλος:πληρωμή\n", "山田:お支払い\r\n", "शर्मा:भुगतान\n", "محمد:دفع\n", "김민준:지불\n",
-			"上海分行:付款", "પટેલ:ચુકવણી", "上" + strings.Repeat("海分行", 1000) + "\n",
+			"પટેલ:ચુકવણી\n", "上" + strings.Repeat("海分行", 1000) + "\n",
 		} {
 			saved, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
 			if err != nil {
@@ -30,8 +30,11 @@ func TestUTF16WithNoMarkIsRefusedInAnyAlphabet(t *testing.T) {
 	}
 }
 
-func TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16(t *testing.T) {
-	for _, want := range []string{"key\x00value1\x00", "\x00key\tvalue", "Иванов\x00оплата 1\x00"} {
+func TestTextWithNULsIsNotTakenForUTF16(t *testing.T) {
+	for _, want := range []string{
+		"key\x00value1\x00", "\x00key\tvalue", "Иванов\x00оплата 1\x00",
+		"M\xfcller\x00\x00\x00pay 1\x00", "8=FIX.4.4\x0135=D\x0154=1\x0158=\x00\x01", "\x1b[1mpaid\x1b[0m\x00 in full",
+	} {
 		// So long that what is looked at ends inside a character.
 		if line, err := newLines(strings.NewReader(strings.Repeat(want+"\n", 1000))).next(); err != nil || string(line) != want {
 			t.Errorf("%q is read as %q, with error %v", want, line, err)
@@ -41,7 +44,11 @@ func TestUTF8WithNULsAtTheEndsOfItsLinesIsNotTakenForUTF16(t *testing.T) {
 
 func TestUTF16ThatReadsAsOtherTextIsRefused(t *testing.T) {
 	known.Bug(t)
-	for _, saved := range []string{"\xd8\x4e\x3e\x6b", "B0D0:\x00D0H0\n\x00"} { // 付款 and あい:いえ
+	for _, text := range []string{"付款", "上海分行:付款", "પટેલ:ચુકવણી", "あい:いえ\n"} {
+		saved, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(text)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if line, err := newLines(strings.NewReader(saved)).next(); err == nil {
 			t.Errorf("%q would be appended", line)
 		}
