@@ -125,12 +125,12 @@ func (a *acknowledged) excuse(ctx context.Context, err error) error {
 
 // tell must succeed just before a writer is told that its batch ends at an offset, which it got after the recovery with some term.
 // It fails unless every later recovery that the gateway has heard of kept the batch.
-func (a *acknowledged) tell(ctx context.Context, w writer, t *topic, term uint64, lane int32, end int64) error {
+func (a *acknowledged) tell(ctx context.Context, w writer, t *topic, term uint64, lane int32, end uint64) error {
 	s := &tally{topic: t.number, term: term}
-	s.raise(uint32(lane), uint64(end), a.catalog.soon)
+	s.raise(uint32(lane), end, a.catalog.soon)
 	for !a.addIfCurrent(w, s) {
 		now, err := a.catalog.lane(ctx, t.name, lane)
-		if err != nil || end == 0 { // which is the end of a batch with no offsets
+		if err != nil {
 			return errSessionLost
 		}
 		if how, err := a.catalog.lostOf(ctx, s.reach, s.topic, s.term, now); how != "" || err != nil {

@@ -48,7 +48,7 @@ type appending struct {
 	// review is given the outcome unless it is nil, and may change the error.
 	review func(ctx context.Context, err error) error
 	// tell must succeed before the client is told the offset.
-	tell func(ctx context.Context, first int64) error
+	tell func(context.Context) error
 }
 
 // produce starts a request's appends, and returns the function that waits for them.
@@ -89,7 +89,7 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		// A recovery may have come while a batch waited for the others, or for earlier answers.
 		for i := range batches {
 			if b := &batches[i]; b.err == nil {
-				b.err = b.tell(ctx, b.answer.BaseOffset)
+				b.err = b.tell(ctx)
 			}
 		}
 		c.walk.end()
@@ -232,7 +232,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if !c.AnyLane {
 		batch.KeyedFor = t.lanes
 	}
-	w, count := writer{producer: batch.ProducerID, topic: t.name}, int64(len(batch.Events))
+	w := writer{producer: batch.ProducerID, topic: t.name}
 	if batch.ProducerID < 0 {
 		w = writer{-1, c.caller, c.number, t.name}
 	}
@@ -247,8 +247,8 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 		}
 		return c.acknowledged.excuse(ctx, err)
 	}
-	b.tell = func(ctx context.Context, first int64) error {
-		return c.acknowledged.tell(ctx, w, t, max(t.recovery, receipt.Recovery()), p.Partition, first+count)
+	b.tell = func(ctx context.Context) error {
+		return c.acknowledged.tell(ctx, w, t, max(t.recovery, receipt.Recovery()), p.Partition, receipt.End())
 	}
 	return receipt, err
 }

@@ -80,6 +80,23 @@ type repeat struct {
 	from, to int
 }
 
+// next is the numbering of the record that follows the repeated ones.
+func (r repeat) next() records.Numbering { return advanced(r.batch.Numbering, r.to) }
+
+func advanced(n records.Numbering, count int) records.Numbering {
+	n.Sequence = (n.Sequence + int32(count)) & sequenceMask
+	return n
+}
+
+// rest returns the index of its first record that is still listed, and not before a sequence of its
+// epoch. Batches can overlap, since a client may split or join them as it retries.
+func (u *unanswered) rest(next records.Numbering) int {
+	if !u.Precedes(next) {
+		return u.from
+	}
+	return max(u.from, min(int((next.Sequence-u.Sequence)&sequenceMask), len(u.marks)))
+}
+
 // marksOf tells records apart by all that a client repeats of them.
 func marksOf(events []tallylog.Event) []digest {
 	marks := make([]digest, len(events))
@@ -201,6 +218,8 @@ func (c *course) match(epoch int16, marks []digest) (repeats []repeat) {
 				continue
 			}
 			from += skipped
+		} else {
+			from = u.rest(repeats[len(repeats)-1].next())
 		}
 		to := from
 		for ; to < len(u.marks) && len(marks) > 0 && u.marks[to] == marks[0]; to++ {
@@ -240,7 +259,11 @@ func (s *session) locate(ctx context.Context, e *tallylog.Event, repeats []repea
 		if first < 0 || offset != found.offset+uint64(found.count) {
 			found.err = errNoOffsets
 		}
-		found.count += r.to - r.from
+		if found.count += r.to - r.from; first < 0 {
+			found.end = max(found.end, r.batch.receipt.End())
+		} else {
+			found.end = max(found.end, uint64(first)+uint64(r.to))
+		}
 	}
 	if found.count == 0 {
 		return nil, nil
@@ -260,7 +283,9 @@ func (c *course) strike(epoch int16, repeats []repeat) {
 	var last repeat
 	if len(repeats) > 0 {
 		last = repeats[len(repeats)-1]
-		last.batch.from = last.to
+		for _, u := range c.unanswered {
+			u.from = u.rest(last.next())
+		}
 	}
 	reached := false
 	c.unanswered = slices.DeleteFunc(c.unanswered, func(u *unanswered) bool {
@@ -294,11 +319,15 @@ func (c *course) await(u *unanswered) {
 	}
 }
 
-// answered notes that the client knows a batch to be stored, and so all before it.
-func (c *course) answered(n records.Numbering) {
+// answered notes that the client knows a batch of so many records to be stored, and so all before it.
+func (c *course) answered(n records.Numbering, count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if n.ProducerEpoch == c.epoch {
-		c.unanswered = slices.DeleteFunc(c.unanswered, func(u *unanswered) bool { return u.Numbering == n || u.Precedes(n) })
+		c.unanswered = slices.DeleteFunc(c.unanswered, func(u *unanswered) bool {
+			next := advanced(n, count)
+			u.from = u.rest(next)
+			return u.Precedes(next) && (u.from == len(u.marks) || u.receipt.earlier.refuted())
+		})
 	}
 }

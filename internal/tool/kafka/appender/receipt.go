@@ -33,7 +33,7 @@ func (r Receipt) sentNow() bool { return r.rest != nil && !r.again }
 // Told notes that the client is being sent the batch's offset.
 func (r Receipt) Told() {
 	if r.course != nil {
-		r.course.answered(r.numbering)
+		r.course.answered(r.numbering, r.count)
 	}
 }
 
@@ -82,6 +82,20 @@ func (r Receipt) Wait(ctx context.Context) (int64, error) {
 		return -int64(r.count), nil
 	}
 	return int64(first), nil
+}
+
+// End returns an offset past all the batch's records, even if they have no offsets. Wait must have succeeded.
+func (r Receipt) End() (end uint64) {
+	if r.earlier != nil {
+		end = r.earlier.end
+	}
+	if r.rest != nil {
+		var room [16]tallylog.Position
+		if positions, _ := r.rest.AppendTo(context.Background(), room[:0]); len(positions) > 0 {
+			end = max(end, positions[len(positions)-1].Offset+1)
+		}
+	}
+	return end
 }
 
 // Recovery returns the term of one that the offset is known to come after, or 0. Wait must have succeeded.

@@ -45,6 +45,7 @@ type search struct {
 	round    []sighted // the sessions' events in the present read
 	later    []sighted // and in those before it
 	offset   uint64
+	end      uint64 // is past the last record, even if they are apart
 	err      error
 	done     chan struct{}
 }
@@ -154,7 +155,7 @@ func (s *search) judge(found []sighted) error {
 	if err := stored.checkRetry(s.likeness); err != nil {
 		return err
 	}
-	if s.offset = found[0].offset; found[s.count-1].offset != s.offset+uint64(s.count-1) {
+	if s.offset, s.end = found[0].offset, found[s.count-1].offset+1; s.end != s.offset+uint64(s.count) {
 		return errNoOffsets
 	}
 	return nil
