@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -98,21 +99,22 @@ func (h *Holder) Err() error {
 
 // Close releases every lane and leaves the group. It returns nil only if all the lanes that it
 // still held were handed over with their commits. If the group takes one first, the error matches
-// ErrFenced. If ctx ends first, it stops as a kill would, and the error matches ErrUnknown.
+// ErrFenced. If ctx ends before the handover is known, it stops as a kill would, and the error matches ErrUnknown.
 func (h *Holder) Close(ctx context.Context) error {
 	h.client.conn.Loop.Post(func() {
 		h.closing = true
 		h.core.Leave()
 	})
+	defer context.AfterFunc(ctx, func() { h.client.conn.Loop.Post(func() { h.core.StopWaiting(ErrClosed) }) })()
 	select {
 	case <-h.stopped:
-		return h.err
 	case <-h.client.conn.Done():
 		return ErrClosed
-	case <-ctx.Done():
-		h.client.conn.Loop.Post(func() { h.core.Stop(ErrClosed) })
+	}
+	if errors.Is(h.err, ErrClosed) && ctx.Err() != nil {
 		return fmt.Errorf("%w: lanes were not handed over: %w", ErrUnknown, ctx.Err())
 	}
+	return h.err
 }
 
 func (h *Holder) committing() bool {

@@ -111,13 +111,17 @@ func (h *History) Check(c *client.Client, done func(error)) (cancel func()) {
 
 // LastCheck is Check for a consumer that will make no more Fetchers, and so must not leave a doubt open.
 func (h *History) LastCheck(c *client.Client, done func(error)) (cancel func()) {
-	first, _ := c.Recoveries().After(h.term)
-	return h.Check(c, func(err error) {
-		if err == nil && len(h.doubted(first)) > 0 {
-			err = historyLost(fmt.Sprintf("the cluster went on from block %d, and the brokers did not say whether its last events were kept", first.GetHeight()-1))
-		}
-		done(cmp.Or(h.err, err))
-	})
+	return h.Check(c, func(err error) { done(cmp.Or(h.err, err, h.Verdict(c))) })
+}
+
+// Verdict is LastCheck with no time to ask the brokers, so that whatever is in doubt counts as lost.
+func (h *History) Verdict(c *client.Client) error {
+	later := c.Recoveries()
+	how := h.lostBy(later)
+	if first, _ := later.After(h.term); how == "" && len(h.doubted(first)) > 0 {
+		how = fmt.Sprintf("the cluster went on from block %d, and the brokers did not say whether its last events were kept", first.GetHeight()-1)
+	}
+	return cmp.Or(h.err, historyLost(how))
 }
 
 // historyLost returns nil if nothing was lost.

@@ -77,8 +77,9 @@ type member struct {
 
 func instant(worker.Call) (time.Duration, error) { return 0, nil }
 
-func (c *cluster) work(of wire.MemberID) *member {
-	core, process := c.Client(of, identity.Worker)
+func (c *cluster) work(of wire.MemberID) *member { return c.workOn(c.Client(of, identity.Worker)) }
+
+func (c *cluster) workOn(core *client.Client, process *simhost.Process) *member {
 	m := &member{process: process, handle: instant, held: map[uint32]*worker.Lane{}}
 	observer := worker.Observer{
 		Joined:  func(id wire.WorkerID) { m.sessions = append(m.sessions, id) },

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -71,14 +72,17 @@ type Holder struct {
 	links   *links
 	history fetch.History
 	unwatch func()
+	// forgetful says that the user never asks how far a lost lane was committed.
+	forgetful bool
 
 	session          *session // nil between sessions
 	everJoined       bool
 	groupID          uint64 // of the group that it first joined
 	leaving, stopped bool
-	seizedLeaving    bool   // a lane was taken at the deadline after Leave
+	left             bool   // the session has ended by its leave, so no result can change the outcome
+	seized           error  // errSeized if a lane was taken at the deadline after Leave
 	cancelJoin       func() // set while a join, or a check of the history, is on its way
-	commitsOnTheWay  int
+	commitsOnTheWay  []*commit
 }
 
 // Hold joins a group.
@@ -128,14 +132,33 @@ func (h *Holder) Stop(err error) {
 	}
 }
 
-func (h *Holder) stopIfLeft() {
-	if h.leaving && !h.stopped && h.session == nil && h.cancelJoin == nil && h.commitsOnTheWay == 0 {
-		var err error
-		if h.seizedLeaving {
-			err = errSeized
-		}
-		h.finish(err)
+// StopWaiting is Stop for a leave whose time is up. If the group has already ended the session by
+// that leave, the reason is how the leave went, and not err.
+func (h *Holder) StopWaiting(err error) {
+	if h.left {
+		err = cmp.Or(h.history.Verdict(h.Client), h.seized)
 	}
+	h.Stop(err)
+}
+
+func (h *Holder) stopIfLeft() {
+	if h.leaving && !h.stopped && h.session == nil && h.cancelJoin == nil && !h.awaitsResults() {
+		h.finish(h.seized)
+	}
+}
+
+func (h *Holder) awaitsResults() bool {
+	return slices.ContainsFunc(h.commitsOnTheWay, func(c *commit) bool { return !h.left || c.mayBringNews() })
+}
+
+// finishLeave checks the history while the last results are on their way, so that it is settled if time runs out.
+func (h *Holder) finishLeave() {
+	h.left = true
+	h.cancelJoin = h.history.LastCheck(h.Client, func(lost error) {
+		if h.cancelJoin = nil; lost != nil || !h.awaitsResults() {
+			h.Stop(cmp.Or(lost, h.seized))
+		}
+	})
 }
 
 // finish stops with err, unless a recovery gave up what the worker has seen. That comes first, since
@@ -207,15 +230,16 @@ func (h *Holder) ended(cause wire.Cause) {
 }
 
 func (h *Holder) goOnAfter(cause wire.Cause) {
-	if h.leaving && cause != wire.Cause_CAUSE_LEAVE {
+	switch {
+	case h.leaving && cause == wire.Cause_CAUSE_LEAVE:
+		h.finishLeave()
+	case h.leaving:
 		h.finish(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
-		return
-	}
-	if !h.leaving {
+	default:
 		why := "its session ended: " + strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
 		h.Client.Loop.Measures().Changed(h.Client.Loop.Now(), measure.Rejoined, why, "group", h.Group, "worker", h.Name)
+		h.joinLater()
 	}
-	h.joinLater()
 }
 
 func (h *Holder) submit(request *wire.GroupRequest, done func(*wire.GroupResult, error)) (cancel func()) {

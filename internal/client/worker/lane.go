@@ -26,6 +26,7 @@ type Lane struct {
 
 	taken, done, committed uint64
 	reached                uint64      // the most that was taken before a Rewind
+	reported               uint64      // events that the observer has been told are committed
 	rejections             []Rejection // at or above committed
 	trouble, troubleKnown  string
 	uncommitted            measure.Cohort // the events from committed up to done
