@@ -13,7 +13,16 @@
 
 **Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size, nor a copy of its kept part, can stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12 MiB, which the known bug `TestSmallDisksWithNoRoomForABurstGoOnTakingAppends` shows. On real processes, bursts into 64 MiB do it on disks of 128 MiB. [Sizing](../docs/sizing.md#disk) asks for 39 and about 180 MiB. Speed was not measured.
 
-In that test, the stopped broker keeps four bundles of 880 KiB in 7 MiB of segments. Two segments of 2 MiB hold one each, and compaction takes most of their empty ends for ends that a copy would have too. Emptying those while a disk is low was not tried.
+In that test, a stopped broker keeps five bundles of 880 KiB in 8 MiB of segments. A group of writes that runs out of room is refused as a whole, so the part that was written is dead, and compaction passes over the oldest segment and over half-empty ones. Mending both was tried, on disks of 12, 13, 14 and 16 MiB with five seeds each:
+
+| Attempt | Runs of 20 in which appends went on |
+|---|---|
+| None | 6 |
+| A group of writes is no larger than the room for new bundles | 9 |
+| That, and a low disk compacts its oldest segment too | 10 |
+| Those, and it empties segments that are at most half full | 13 |
+
+The change to groups passes the marked test, but only by its seed, so none of these was kept. Compaction alone fails it, since the dead part has taken the room for the copy. Where appends still stopped and the segments were looked at, brokers either had no room for that copy, or kept seven or eight live bundles, where the size needs five.
 
 **What did not work.**
 
