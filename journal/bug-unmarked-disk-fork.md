@@ -24,7 +24,7 @@ The broker marks its own folder on any of this evidence. None of it needs the vo
 | An earlier release wrote last, and the label was written after its birth | `cp -R` over the old files | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` |
 | A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach | `TestALatePeerShowsAVotingBrokerAVoteThatItForgot` |
 
-The outer file must never fall behind. So it is written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`), and a broker that cannot write it stops (`TestNoVoteIsSentWhileTheStateFolderIsOutOfReach`).
+The outer file must never fall behind. So it is written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`), and no vote is sent until it is written. A broker waits if even that is refused for want of room, and stops on any other failure (`TestNoVoteIsSentWhileTheStateFolderIsOutOfReach`).
 
 ## False alarms
 
@@ -103,12 +103,14 @@ That counts on the honest peer's roll. One that was itself set up again has lost
 
 **Cost.** Brokers that are set up from copies of their keys, as the packages' are, start a cluster only once 2f+2 are up, so f absent members can delay a founding. One of them that first starts while f others are down waits, however little it is late. A peer that was marked, or whose log an earlier release began, enrols nobody.
 
+**A founding beside an earlier release.** A tester found that a new cluster with brokers of both releases may never start, and that nothing said why. It cannot safely be made to. A peer of an earlier release keeps no roll, and says the same hello to two logs of one broker. If that counted, or if fewer enrolments did beside it, it could be the one honest peer that both logs share, and both would vote in one round. So the log and `status` name the cause and the remedy, which is to found the cluster on the earlier release and upgrade then. To upgrade the others instead is no remedy, since their peers have met those logs without a name. The test is `TestANewLogSaysThatPeersOfAnEarlierReleaseCannotEnrolIt`.
+
 ## One lost disk beside f silent members
 
 That stops the cluster, and the same runs show that it must. Let r start on an empty disk in the second and third runs. If L, B and r go on in the second, where A is silent, they go on in the third, and fork. That r knows of its loss does not help it, since it cannot tell the two apart. So it waits until 2f+1 others order its rejoin, or the members sign a recovery.
 
 ## Cost
 
-Each sync of the vote log is followed by one small write, its sync and a rename. It was timed only [together with the other fixes](../docs/performance.md#what-this-releases-fixes-cost). A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly. So is one whose files of an earlier release were copied in two passes, or given an owner or mode after it stopped, and one that moves after going back. More than f of those that upgrade at once take a recovery. The rule that does it also catches restores in place, and was kept, since a needless mark loses nothing.
+Each sync of the vote log is followed by one small write, its sync and a rename. It was timed only [together with the other fixes](../docs/performance.md#what-this-releases-fixes-cost). A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly. So is one whose files of an earlier release were copied in two passes, or given an owner, a mode or a hard link after it stopped, and one that moves after going back. So is one that was ever restored over its files under an earlier release, though it has rejoined since. Only the dates of its blocks could tell that from a fresh restore, and a cluster whose time is ahead would then let a fresh one pass. More than f of those that upgrade at once take a recovery. The rule that does it also catches restores in place, and was kept, since a needless mark loses nothing.
 
 **Found by** the models that reviewed the third release, and by testers, models that did not write the code, on real processes.

@@ -63,6 +63,8 @@ func (b *Broker) unready(status *wire.BrokerStatus, health *order.Health, voting
 		return fmt.Sprintf("catching up, at height %d of %d", status.Executed, status.Target)
 	case health.MustRejoin:
 		return fmt.Sprintf("its disk is new or restored, so %d other brokers must order its return", cluster.Quorum())
+	case health.Unenrolled != nil:
+		return health.Unenrolled.String()
 	}
 	return "rejoining"
 }

@@ -42,7 +42,7 @@ func (s *Report) rulesAdvice() string {
 		return identity.NewestRules.Cover(identity.Rules(s.Rules)).Error()
 	}
 	offered := s.rulesOf(s.Quorum)
-	if offered == s.Rules {
+	if offered == s.Rules || quorum.Count(s.Brokers, Broker.votes) < s.Quorum { // no vote could be held
 		return ""
 	}
 	var lacking []string

@@ -18,6 +18,8 @@ type Health struct {
 	Target uint64
 	// MustRejoin says that it cannot vote until 2f+1 others order its return.
 	MustRejoin bool
+	// Unenrolled is set while it waits for peers to enrol its new log.
+	Unenrolled *Unenrolled
 }
 
 // Health is at most a beat old. It is nil until the vote log has been replayed.
@@ -52,7 +54,7 @@ func (o *Order) publishHealth() {
 	if m, now := o.milestones, o.clock.now(); now-m.at >= maxDelay {
 		o.milestones = milestones{m.newer, o.height(), now}
 	}
-	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost}
+	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
 	for _, p := range o.peers {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{

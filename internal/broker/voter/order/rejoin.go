@@ -51,6 +51,7 @@ func (o *Order) hasRejoined() bool { return o.voting && !o.rejoin.lost }
 func (o *Order) tendRejoin() {
 	o.tendResumption()
 	o.tendVoiding()
+	o.tendEnrolment()
 	switch {
 	case o.hasRejoined():
 	case o.mayTrustLog():
@@ -115,6 +116,10 @@ func (o *Order) mayTrustLog() bool {
 	if answered == cluster.Size() && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
 		return true
 	}
+	return o.hasStalled()
+}
+
+func (o *Order) hasStalled() bool {
 	// Terms that fail for want of this broker earn patience as fast as time passes, so that must not count.
 	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.measuredTimeout()
 }
