@@ -8,6 +8,8 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 const (
@@ -45,6 +47,7 @@ func ReadKey(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
+	text = pemtext.Tidy(text) // reading keys may have been appended
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 // A member's reading keys follow the holder's own key in its key file, as further PEM blocks.
@@ -19,7 +21,7 @@ func ReadReadingKeys(path string) ([]*ecdh.PrivateKey, error) {
 }
 
 func readingKeysIn(text []byte) (keys []*ecdh.PrivateKey) {
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(pemtext.Tidy(text)); block != nil; block, rest = pem.Decode(rest) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(*ecdh.PrivateKey); ok {
 			keys = append(keys, key)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -31,9 +32,7 @@ func (p *Plan) File() []byte {
 func ParseFile(known *identity.Cluster, file []byte) (*Plan, error) {
 	var plan *pem.Block
 	var signatures []*wire.RecoverySignature
-	// A copy that was joined may have lost its last newline, or begin with a byte-order mark.
-	file = bytes.ReplaceAll(bytes.ReplaceAll(file, []byte("\ufeff"), nil), []byte("-----BEGIN "), []byte("\n-----BEGIN "))
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(pemtext.Tidy(file)); block != nil; block, rest = pem.Decode(rest) {
 		signature := new(wire.RecoverySignature)
 		switch {
 		case block.Type == signatureBlock && wire.Decode(block.Bytes, signature) == nil:
