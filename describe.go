@@ -152,12 +152,12 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 		}
 	}
 	recoveries := c.conn.Core.KnownRecoveries()
-	toFile := recoveries
+	toFile, unlisted := recoveries, c.conn.Core.UnlistedRecovery()
 	if c.conn.Core.Trust.Cluster().Rules() < identity.FourthRules {
-		toFile = nil // earlier releases may have to read the file, and refuse one that has recoveries
+		toFile, unlisted = nil, 0 // earlier releases may have to read the file, and refuse one that has recoveries
 	}
 	if known.Outranks(changes.Cluster.Version(), recoveries) {
-		return config.Encode(known.ClusterFile.After(toFile)), nil
+		return config.Encode(known.ClusterFile.After(toFile).AfterUnlisted(unlisted)), nil
 	}
-	return config.Encode(known.Filed().ClusterFile.After(toFile).With(changes.Proofs)), nil
+	return config.Encode(known.Filed().ClusterFile.After(toFile).AfterUnlisted(unlisted).With(changes.Proofs)), nil
 }

@@ -25,7 +25,7 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster.WithoutBans(), known.Earlier, known.ClusterFile.Recovered(), proof)
+	finding, err := verify(known.Cluster.WithoutBans(), known.Earlier, known.ClusterFile.Doubts(), proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
@@ -34,7 +34,7 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 
 // Verify is like the function Verify, but starts from the keys that the client trusts, and the recoveries that it has heard of.
 func (c *Client) Verify(proof []byte) (Finding, error) {
-	recoveries := c.conn.Profile.ClusterFile.After(c.conn.Core.KnownRecoveries()).Recovered()
+	recoveries := c.conn.Profile.ClusterFile.After(c.conn.Core.KnownRecoveries()).AfterUnlisted(c.conn.Core.UnlistedRecovery()).Doubts()
 	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), recoveries, proof)
 }
 

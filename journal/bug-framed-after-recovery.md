@@ -35,6 +35,16 @@ A proof of an event is judged by its date where its height cannot tell. Just bel
 
 The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery` and `TestAProofOfALostBlockIsToldByItsDateWhereItsHeightCannotTell`.
 
-**What is open.** A lost event's proof still verifies if its date does not give it away: if a hostile leader dated its block no later than the lock that replaced it, or if the clocks were put back before a plan under version 3. Such a proof holds nothing that a sound one lacks, since it does not name its block's hash. `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` is an expected failure.
+## A recovery under version 2
+
+Those rules list no recovery, so a tester had a lost payment's proof verified even after the vote for version 4. Honest roots from both sides proved a lie too.
+
+All that such a recovery leaves is a jump in the term. A first fix took the term for its date, but the second release does not date its terms. So the date of the vote that ended version 2 stands in. Under version 4 the cluster tells that date, an exported file has it as `unlisted_recovery`, and brokers name it in their answers. A proof that does not name it is refused if its block is older, since nothing shows what was kept. It is no entry of the list, where every running client would take it for a new loss. The first recovery under version 4 records it. One under version 3 wipes out the jump, so there is then taken to have been one. The test is `TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven`.
+
+The cost is that sound proofs of those blocks must be made again, which works only while retention keeps the event. False roots and histories prove no lie until a recovery under version 4. Before the vote, brokers decline such evidence, but no cluster file or client knows of the recovery.
+
+## What is open
+
+A lost event's proof still verifies if its date does not give it away: if a hostile leader dated its block no later than the lock that replaced it, or if the clocks were put back before a plan under version 3. Such a proof holds nothing that a sound one lacks, since it does not name its block's hash. `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` is an expected failure.
 
 **Found by** the models that reviewed the third release, and by the model that was fixing old disks and recovery.

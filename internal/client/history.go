@@ -22,6 +22,7 @@ type history struct {
 	watchers []*func(error)
 	known    atomic.Pointer[control.Recoveries]
 	followed atomic.Uint64
+	unlisted atomic.Uint64
 }
 
 // reading is what a client knew when it asked for the configuration.
@@ -50,6 +51,9 @@ func (c *Client) KnownRecoveries() control.Recoveries {
 	}
 	return nil
 }
+
+// UnlistedRecovery returns the latest such term that an ordered read has shown, or 0. It is safe from any goroutine.
+func (c *Client) UnlistedRecovery() uint64 { return c.history.unlisted.Load() }
 
 // FollowedRecovery returns the term of the last one after which Trust took an ordered read. It is safe from any goroutine.
 func (c *Client) FollowedRecovery() uint64 { return c.history.followed.Load() }
@@ -85,6 +89,7 @@ func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
 	if recoveries.Term() < h.recoveries.Term() {
 		return
 	}
+	h.unlisted.Store(max(h.unlisted.Load(), info.GetUnlisted()))
 	recovered := recoveries.Term() > h.recoveries.Term()
 	version, before := info.GetCluster().GetVersion(), h.described.GetCluster().GetVersion()
 	lost := (recovered || asked.described == h.described) && contradicts(info, h.described) ||

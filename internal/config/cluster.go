@@ -27,6 +27,8 @@ type ClusterFile struct {
 	Rules identity.Rules `toml:"rules,omitempty"`
 	// Nonce tells this founding from others with the same terms and cards. Files of earlier releases have none.
 	Nonce Base64 `toml:"nonce,omitempty"`
+	// Unlisted is a term dated after any recovery that Recoveries may lack. It is no part of the fingerprint.
+	Unlisted uint64 `toml:"unlisted_recovery,omitempty"`
 	Terms
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`

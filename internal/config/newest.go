@@ -63,7 +63,7 @@ func (k Known) Newest() (Known, error) {
 			return k, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
 		case kept.Cluster.ID == k.Cluster.ID && kept.supersedes(newest):
 			kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
-			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered())
+			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered()).AfterUnlisted(k.ClusterFile.Unlisted)
 			newest = kept
 		}
 	}

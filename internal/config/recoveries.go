@@ -26,6 +26,15 @@ func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
 	return f
 }
 
+// AfterUnlisted returns the file with the term of an unlisted recovery, unless it knows of a later one.
+func (f ClusterFile) AfterUnlisted(term uint64) ClusterFile {
+	f.Unlisted = max(f.Unlisted, term)
+	return f
+}
+
+// Doubts returns the recoveries that proofs are judged by.
+func (f ClusterFile) Doubts() control.Recoveries { return f.Recovered().WithUnlisted(f.Unlisted) }
+
 // Recovered returns the recoveries in the file.
 func (f ClusterFile) Recovered() (recoveries control.Recoveries) {
 	for _, r := range f.Recoveries {

@@ -111,6 +111,9 @@ func (s *State) noteRecovery(b *Block) {
 	}
 	if s.opensRecovery(b.Term) {
 		recovery.Steady, recovery.Version, recovery.Locked = s.steadyAfterRecovery(b.Term), s.cluster.Version(), s.locked != nil
+		if len(s.recoveries) == 0 {
+			recovery.Unlisted = s.unlisted()
+		}
 	}
 	kept := s.recoveries[max(len(s.recoveries)+1-keptRecoveries, 0):]
 	s.recoveries = append(slices.Clip(kept), recovery)

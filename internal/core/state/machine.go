@@ -83,7 +83,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	}
 	out := &Outcome{
 		Height: d.Height, Time: d.Time, Steady: d.Steady,
-		Cluster: d.Cluster, Recoveries: d.Recoveries, Versions: m.control.Versions(), Bundles: bundles,
+		Cluster: d.Cluster, Recoveries: d.Recoveries, Doubts: m.control.Doubts(), Versions: m.control.Versions(), Bundles: bundles,
 	}
 	m.heldBack = m.retention.holdBack(env, m.groups, d.Block.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)

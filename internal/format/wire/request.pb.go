@@ -1747,8 +1747,10 @@ type ClusterInfo struct {
 	Readership     *Readership            `protobuf:"bytes,12,opt,name=readership,proto3" json:"readership,omitempty"`                              // if asked for
 	Recoveries     []*Recovery            `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few, from the fourth rules on
 	Height         uint64                 `protobuf:"varint,21,opt,name=height,proto3" json:"height,omitempty"`                                     // of the block that answered, from the fourth rules on
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A term that dates the end of the second rules if they may have left a recovery unlisted, from the fourth rules on.
+	Unlisted      uint64 `protobuf:"varint,22,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -1840,6 +1842,13 @@ func (x *ClusterInfo) GetRecoveries() []*Recovery {
 func (x *ClusterInfo) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
 	}
 	return 0
 }
@@ -2466,7 +2475,7 @@ const file_request_proto_rawDesc = "" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xaf\x03\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xcb\x03\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
@@ -2481,7 +2490,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18\x14 \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\x12\x16\n" +
-	"\x06height\x18\x15 \x01(\x04R\x06height\"\xef\x01\n" +
+	"\x06height\x18\x15 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bunlisted\x18\x16 \x01(\x04R\bunlisted\"\xef\x01\n" +
 	"\rAppliedChange\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +

@@ -31,6 +31,10 @@ func Stands(p *wire.EventProof, recoveries control.Recoveries) error {
 			blocks = append(blocks, r)
 		}
 		for _, b := range blocks {
+			if len(recoveries) > 0 && recoveries[0].GetHeight() == 0 && isLost(b, answer.GetRecovery(), recoveries[:1]) {
+				return fmt.Errorf("it is of block %d, which a recovery under version 2 of the rules may have given up, and those rules "+
+					"kept no record of what they gave up: prove the event again", b.GetHeight())
+			}
 			if isLost(b, answer.GetRecovery(), recoveries) {
 				return fmt.Errorf("it is of block %d, in a history that a recovery gave up", b.GetHeight())
 			}

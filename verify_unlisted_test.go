@@ -1,0 +1,68 @@
+package tallylog
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+// Each step is a vote for that version of the rules, or r for a recovery, or u for one whose term is no date, as the second release made.
+// The cluster is founded under the second.
+func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing.T) {
+	for steps, stands := range map[string]bool{"r4": false, "u4": false, "ru4r": false, "rr34": false, "r3r4": false, "r4r": false, "r4rr": false, "4": true, "34r": true} {
+		t.Run(steps, func(t *testing.T) {
+			keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SecondRules) })
+			chain := controltest.New(keys)
+			chain.Decide(nil)
+			old := chain.Decide(nil)
+			proof := func(block *control.Decided, term uint64) *wire.EventProof {
+				facts := &wire.EventFacts{Height: block.Height, Time: block.Time}
+				return &wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Recovery: term, Event: facts}}}
+			}
+			var again []*wire.EventProof
+			for _, step := range steps {
+				chain.Advance(time.Minute)
+				chain.Decide(nil)
+				terms := map[rune]uint64{'r': agree.TermAt(time.Unix(0, chain.Now)), 'u': chain.State.Term() + agree.RecoveryGap}
+				if term, recovers := terms[step]; recovers {
+					chain.State.Apply(control.NewBlock(chain.State.Cluster(), chain.State.Height()+1, term, chain.Reports(), nil))
+				} else {
+					chain.Decide(nil, chain.Change(func(c *wire.Cluster) { c.Rules = uint32(step - '0') })...)
+					chain.Decide(nil)
+				}
+				if term := chain.State.Doubts().Attested(chain.State.Cluster().Rules()); term != 0 {
+					again = append(again, proof(old, term))
+				}
+			}
+			describe := &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}}
+			info := chain.Decide(nil, chain.Sign(keys.Credential(0, identity.Admin), describe)).Results[0].GetCluster()
+			doubts := config.ClusterFile{}.After(info.GetRecoveries()).AfterUnlisted(info.GetUnlisted()).Doubts()
+
+			if err := dispute.Stands(proof(old, 0), doubts); (err == nil) != stands || err != nil && !strings.Contains(err.Error(), "version 2") {
+				t.Errorf("the old proof: %v", err)
+			}
+			for _, p := range again {
+				if err := dispute.Stands(p, doubts); err != nil {
+					t.Errorf("one that was made under the fourth rules: %v", err)
+				}
+			}
+			var roots []*wire.Signed
+			for broker, tree := range []string{"lost", "new", "new"} {
+				roots = append(roots, keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, &wire.Root{Height: old.Height, Tree: []byte(tree)}))
+			}
+			if err := evidence.Stands(evidence.FalseRoots(keys.Cluster, roots)[0], doubts); (err == nil) != stands {
+				t.Errorf("the evidence: %v", err)
+			}
+		})
+	}
+}
