@@ -25,9 +25,8 @@ func (p *Plan) keptKeys() *identity.Cluster {
 	if reinstated, err := control.Follow(kept, p.Statement.GetReinstated()...); err == nil {
 		kept = reinstated
 	}
-	unproven := func(a *wire.RecoveryAccount) bool { return a.GetMembersVersion() > kept.Version() }
 	decision := p.Statement.GetDecision()
-	if kept.Version() >= p.Cluster.Version() || slices.ContainsFunc(p.Accounts, unproven) || decision != nil && !p.predatesChange(decision) {
+	if kept.Version() >= p.Cluster.Version() || p.knowsPast(kept) || decision != nil && !p.predatesChange(decision) {
 		return nil
 	}
 	return kept

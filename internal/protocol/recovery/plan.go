@@ -40,7 +40,8 @@ type Plan struct {
 	Outvoted []wire.MemberID
 
 	source     *wire.RecoveryPlan
-	former     *identity.Cluster // before the last change of members, which the last block may have made
+	former     *identity.Cluster   // before the last change of members, which the last block may have made
+	behind     []*identity.Cluster // the last two that the answers prove, if the cluster file has later keys
 	signatures []*wire.RecoverySignature
 }
 
@@ -49,11 +50,15 @@ func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, er
 	p := &Plan{source: &wire.RecoveryPlan{Answers: answers}, Accounts: make([]*wire.RecoveryAccount, known.Size())}
 	p.former, p.Cluster = FollowChanges(known, answers)
 	// An exported cluster file starts after the last change, and the last block's votes may be from before it.
-	if former, latest := FollowChanges(known.First(), answers); p.Cluster == known && sameBrokers(latest, known) {
+	former, latest := FollowChanges(known.First(), answers)
+	if p.Cluster == known && sameBrokers(latest, known) {
 		p.former = former
 	}
 	if err := p.openAccounts(); err != nil {
 		return nil, err
+	}
+	if !sameBrokers(latest, p.Cluster) && latest.Version() < p.Cluster.Version() && !p.knowsPast(latest) {
+		p.behind = []*identity.Cluster{latest, former}
 	}
 	p.Statement = &wire.RecoveryStatement{Term: agree.RecoveryGap}
 	outvoted := p.leaveOutLoneLocks()
@@ -81,6 +86,11 @@ func FollowChanges(known *identity.Cluster, answers []*wire.RecoveryAnswer) (for
 		}
 	}
 	return former, latest
+}
+
+// knowsPast reports whether a broker says that it has a later change of members.
+func (p *Plan) knowsPast(c *identity.Cluster) bool {
+	return slices.ContainsFunc(p.Accounts, func(a *wire.RecoveryAccount) bool { return a.GetMembersVersion() > c.Version() })
 }
 
 func sameBrokers(a, b *identity.Cluster) bool {
@@ -137,8 +147,10 @@ func (p *Plan) proof(kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
 	}
 	w = &wire.Agreement{Block: w.GetBlock(), Certificate: w.GetCertificate()}
 	m, err := agree.Open(p.Cluster, w, hashBlock)
-	if err != nil && p.predatesChange(w) {
-		m, err = agree.Open(p.former, w, hashBlock)
+	for _, earlier := range append([]*identity.Cluster{p.former}, p.behind...) {
+		if err != nil && p.predatesChange(w) {
+			m, err = agree.Open(earlier, w, hashBlock)
+		}
 	}
 	if err != nil || m.Certificate.Kind != kind || kind != agree.Complaint && (m.Block == nil || m.Block.Hash != m.Certificate.Block) {
 		return nil
