@@ -126,6 +126,7 @@ func TestARestoreAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
 		"gone back, and no restore":                 {true, true, false, "true", false},
 		"a change of mode, and no earlier release":  {true, false, true, "sleep 1.1; chmod -R g+r member", false},
 		"gone back, all overwritten, no times kept": {true, true, false, "sleep 1.1; cp -R backup/. member", true},
+		"gone back, and a change of mode":           {true, true, false, "sleep 1.1; chmod -R g+r member", true},
 		"gone back, files replaced":                 {true, true, false, replaceVotes, true},
 		"gone back, files overwritten":              {true, true, false, overwriteVotes, true},
 		"gone back after the backup":                {true, false, false, replaceVotes, true},
