@@ -1,10 +1,6 @@
 package config
 
-import (
-	"slices"
-
-	"github.com/tallyway/tallylog/internal/core/control"
-)
+import "github.com/tallyway/tallylog/internal/core/control"
 
 // Keeping returns k as if the cluster file itself had only its first n changes, a recovery having given up the rest.
 func (k Known) Keeping(n int) Known {
@@ -17,10 +13,17 @@ func (k Known) Keeping(n int) Known {
 	return k
 }
 
-// supersedes reports whether a kept copy is later than a file: by its version, or
-// because it was written after a later recovery, and has a change that the file lacks.
+// supersedes reports whether a kept copy is later than a file. If they have different changes in one place, a recovery
+// gave one up, and the later is that whose approvals, or else whose list, name the later recovery. Otherwise versions tell.
 func (k Known) supersedes(file Known) bool {
-	shared := min(len(k.Changes), len(file.Changes))
-	forked := !slices.EqualFunc(k.Changes[:shared], file.Changes[:shared], control.SameChange)
-	return k.Cluster.Version() > file.Cluster.Version() || forked && k.ClusterFile.Recovered().Term() > file.ClusterFile.Recovered().Term()
+	for i := range min(len(k.Changes), len(file.Changes)) {
+		switch kept, filed := k.Changes[i], file.Changes[i]; {
+		case control.SameChange(kept, filed):
+		case control.Postdates(filed, kept):
+			return false
+		case control.Postdates(kept, filed), k.ClusterFile.Recovered().Term() > file.ClusterFile.Recovered().Term():
+			return true
+		}
+	}
+	return k.Cluster.Version() > file.Cluster.Version()
 }

@@ -1,0 +1,11 @@
+# A kept copy with a given-up change outranked every later export
+
+**How it showed.** A client kept a change of keys in `cluster.toml.newest`, and a recovery gave it up. The members then replaced other keys under lower version numbers. With the newest export beside it the copy still won, so `verify` counted replaced keys, and the client was locked out.
+
+**Cause.** The copy won whenever its version was higher.
+
+**Fix.** Where the two have different changes in one place, the one whose approvals name the later recovery wins. The test is `TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne`.
+
+**What is open.** Approvals name no recovery before version 4 of the rules, and a file with no later change proves nothing against the copy. The manual says to delete the copy after any lost replacement.
+
+**Found by** a tester, a model that did not write the code, on real processes.
