@@ -4,6 +4,7 @@ package blocking
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
@@ -25,6 +26,8 @@ type Conn struct {
 
 	queries *query.Client
 	done    chan struct{}
+
+	fileChecked atomic.Bool // a poll has checked the cluster file's changes by an ordered read
 }
 
 // The public package sets these, so that this module's tools can make calls which its users are not offered.
