@@ -36,13 +36,13 @@ The Java example commits only what it has settled.
 
 **The cause.** The probation took the passing of time for proof that a connection is no consumer's.
 
-**The fix.** It now waits for the proof. The gateway syncs a file that lists each consumer before it answers the join. A consumer stays listed until it says that it leaves, or another with its client id and host joins its group in its place. A probation ends only once every listed consumer with that client id and host has sent a heartbeat, or got its assignment, since the probation began. One that is no member any more cannot, so the connection gets only committed events. When one event has been kept from it for that consumer's session timeout, it gets an error, and the log names the cause.
+**The fix.** It now waits for the proof. The gateway syncs a file that lists each consumer before it answers the join. A consumer stays listed until it says that it leaves, or another with its client id and host joins its group in its place. A probation ends only once every listed consumer with that client id and host has sent a heartbeat, or got its assignment, since the probation began. One that is no member any more cannot, so the connection gets only committed events. When one event has been kept from it for long, it gets an error, and the log names the cause.
 
 **An option that lost, on paper.** Serving the connection after the session timeout would spare readers, but Java's client need not drop its lanes then.
 
 **Tests.** Those of `unheard_consumer_test.go` and `consumer/roll_test.go`. Four older tests had a reader served beside a consumer with its client id that never sent a heartbeat, which is this bug. That consumer now sends one.
 
-**Cost.** A join and a leave each cost a sync. After a consumer is killed, a new reader with its client id and host gets no uncommitted events of that topic until the consumer is started again. A librdkafka consumer [holds readers back only for its session timeout](bug-static-member.md).
+**Cost.** A join and a leave each cost a sync. A consumer that ends without leaving can hold back readers with its client id and host, [though seldom for long](bug-static-member.md).
 
 ## What no fix can change
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/tool/kafka/appender"
 	"github.com/tallyway/tallylog/internal/tool/kafka/consumer"
@@ -60,6 +61,7 @@ type Config struct {
 type Gateway struct {
 	Config
 	advertised   address
+	lock         *disk.Dir // on its state
 	catalog      *catalog
 	acknowledged *acknowledged
 	appender     *appender.Appender
@@ -129,6 +131,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	g.consumers.Close()
 	upkeep.Wait()
 	g.catalog.liftRefusals()
+	_ = g.lock.Close() // the process is about to let go of it anyway
 }
 
 func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {

@@ -73,7 +73,8 @@ func TestRecoveryThatKeepsAllFromBeforeAGatewaysStartCostsItNoTopic(t *testing.T
 func TestGatewayDoesNotStartWithoutItsState(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
-	files := must(filepath.Glob(filepath.Join(r.config.State, "*")))(t)
+	r.stop()
+	files := must(filepath.Glob(filepath.Join(r.config.State, "kafka.*")))(t)
 	must(0, os.WriteFile(files[0], []byte("{"), 0o600))(t)
 	for state, want := range map[string]string{r.config.State: "is damaged", files[0]: "not a directory"} {
 		config := r.config

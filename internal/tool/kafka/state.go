@@ -1,10 +1,12 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -12,15 +14,36 @@ import (
 func (g *Gateway) recall() error {
 	client := g.Clients.Any()
 	files := filepath.Join(g.State, fmt.Sprintf("kafka.%.4x.%s.%s", blocking.Of(client).Cluster().ID[:], client.Member(), g.Name))
-	err := os.MkdirAll(g.State, 0o700)
+	err := g.lockState(filepath.Join(g.State, "."+filepath.Base(files)+".lock"))
 	if err == nil {
 		err = g.catalog.recall(files + ".topics")
 	}
 	if err == nil {
 		err = g.consumers.Recall(files + ".members")
 	}
-	if err != nil {
-		return fmt.Errorf("the gateway cannot keep its state, for which --state names a folder: %w", err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if g.lock != nil {
+		_ = g.lock.Close()
+	}
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("another gateway named %q is still running, and each needs its own --name: %w", g.Name, err)
+	}
+	return fmt.Errorf("the gateway cannot keep its state, for which --state names a folder: %w", err)
+}
+
+// lockState waits for an earlier process that is still stopping, whose last notes would replace this one's.
+func (g *Gateway) lockState(folder string) (err error) {
+	const pause = 50 * time.Millisecond
+	began := time.Now()
+	for first := true; ; first = false {
+		if g.lock, err = disk.OpenDir(folder); !errors.Is(err, disk.ErrLocked) || time.Since(began) > g.Timeout {
+			return err
+		}
+		if first {
+			g.Log.Warn("waiting for another gateway of this name to stop", "name", g.Name)
+		}
+		time.Sleep(pause)
+	}
 }

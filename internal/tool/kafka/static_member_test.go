@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -12,9 +11,7 @@ func TestReaderIsServedOnceALibrdkafkaConsumerThatNeverLeftHasOutlivedItsSession
 	readAfterStaticMember(t, "confluent-kafka-python", "2.14.0-rdkafka-2.14.1")
 }
 
-// The gateway sees the same of a consumer whose connection broke, and which goes on fetching over another.
 func TestReaderIsServedAfterAnyStaticMemberHasClosed(t *testing.T) {
-	known.Bug(t)
 	readAfterStaticMember(t, "apache-kafka-java", "3.6.0")
 }
 

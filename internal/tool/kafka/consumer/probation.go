@@ -3,6 +3,7 @@ package consumer
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 )
 
@@ -31,7 +32,10 @@ type probation struct {
 	caller  string    // its digest
 	since   time.Time // when the first link began whose time it has taken over
 	awaited *entry    // for which alone it goes on, if any
+	resumes bool      // in the lane of the last look, it may have begun just where an unheard client was
 	held    map[int]holdUp
+	first   map[int]uint64  // the offset at which this link began in each lane
+	unlike  map[*entry]bool // the clients that it has shown not to be
 }
 
 // holdUp is how long a link has been kept from the event at an offset.
@@ -50,53 +54,84 @@ func (l *Link) OnProbation(topic string, groups []string, lane int, offset uint6
 	}
 	now := time.Now()
 	if p == nil {
-		p = &probation{began: now, looked: now, heeded: now, due: hearingTime, caller: l.caller.digest(), since: now, held: map[int]holdUp{}}
+		p = &probation{began: now, looked: now, heeded: now, due: hearingTime, caller: l.caller.digest(), since: now}
+		p.held, p.first, p.unlike = map[int]holdUp{}, map[int]uint64{}, map[*entry]bool{}
 		l.probations[topic] = p
+	}
+	if _, ok := p.first[lane]; !ok {
+		p.first[lane] = offset
 	}
 	p.last = position{place{*l.caller, topic, lane}, offset}
 	// A reader that dials anew for each fetch must get its turn too.
 	if earlier, ok := l.registry.probations.Peek(p.last); ok && earlier.served >= p.served {
 		l.registry.probations.Remove(p.last)
 		p.looked, p.heeded, p.served, p.due = earlier.looked, earlier.heeded, earlier.served, earlier.due
-		p.since = earlier.since
+		p.since, p.held = earlier.since, maps.Clone(earlier.held)
 	}
 	if ended := l.registry.unfenced.lastEnd(*l.caller, groups); ended.After(p.heeded) {
 		// It may have been this client's, and some go on fetching while they join again.
 		p.heeded, p.due = ended, min(p.served+hearingTime, longestProbation)
 	}
-	if p.awaited = nil; p.served < p.due {
-		p.served += min(now.Sub(p.looked), longestLook)
-	} else if p.awaited = l.registry.roll.unheard(p.caller, groups, p.since); p.awaited == nil {
+	due := p.served >= p.due
+	p.served += min(now.Sub(p.looked), longestLook)
+	if p.awaited = nil; due {
+		p.awaited = l.await(p, groups, lane)
 		// Only a new fetch shows that the client has not heard. kafka-go hands its program the answer to an old one.
-		p.over = l.asked.Load().After(p.looked)
+		p.over = p.awaited == nil && l.asked.Load().After(p.looked)
 	}
 	p.looked = now
 	return p.began, !p.over
 }
 
-// Withhold notes that OnProbation keeps the link from an event. If that is for a consumer which is gone, it fails after
-// that one's session timeout, in which a client that lives would have sent a heartbeat. So no reader waits for good.
+// await returns an unheard client whose link this may be, going by one more of its lanes. It prefers one that is gone.
+func (l *Link) await(p *probation, groups []string, lane int) (found *entry) {
+	p.resumes = false
+	for _, e := range l.registry.roll.unheard(p.caller, groups, p.since, p.served >= longestProbation) {
+		if c := e.consumer; c == nil || c == l.member || c == l.reader {
+			p.resumes = true
+		} else if was, first := c.track(lane), p.first[lane]; first < was.floor || c.fetchedElsewhere(lane, p.began.Add(usualBeat)) {
+			p.unlike[e] = true
+		} else if was.from <= first && first < was.to {
+			p.resumes = true
+		}
+		if !p.unlike[e] && (found == nil || e.gone()) {
+			found = e
+		}
+	}
+	return found
+}
+
+// Browse notes that the link has asked for lanes' offsets, as most readers do first, and few consumers when they dial again.
+func (l *Link) Browse() { l.browses = true }
+
+// Withhold notes that OnProbation keeps the link from an event. It fails once that has lasted for longestProbation, since
+// a reader may take more silence for the lane's end. A link that has done nothing but go on as a consumer would
+// gets the consumer's session timeout instead, in which a client that lives sends a heartbeat.
 func (l *Link) Withhold(topic string, lane int, offset uint64) error {
 	p := l.probations[topic]
-	if p.awaited == nil || !p.awaited.gone() {
-		return nil
-	}
 	h, ok := p.held[lane]
 	if !ok || h.offset != offset {
 		h = holdUp{offset: offset, looked: p.looked}
 	}
 	h.waited, h.looked = h.waited+min(p.looked.Sub(h.looked), longestLook), p.looked
-	if p.held[lane] = h; h.waited < p.awaited.Timeout {
+	p.held[lane] = h
+	e := p.awaited
+	if e == nil || !e.gone() && e.consumer.joining.Load() {
 		return nil
 	}
-	return fmt.Errorf("%w: one with this client id and host never left group %q, so it gets only committed events. Give the reader another client.id, or start that consumer again",
-		ErrAlike, p.awaited.Group)
+	reads := l.member == nil && (l.browses || !p.resumes || p.first[lane] < offset)
+	if h.waited < longestProbation || !reads && (!e.gone() || h.waited < hearingTime+e.Timeout) {
+		return nil
+	}
+	return fmt.Errorf("%w: one with this client id and host has neither left group %q nor sent a heartbeat, so it gets only committed events. "+
+		"Give the reader another client.id, or try again later", ErrAlike, e.Group)
 }
 
 // leaveProbations keeps those of a closed link that its client may go on with.
 func (l *Link) leaveProbations() {
 	for _, p := range l.probations {
 		if other, _ := l.registry.probations.Peek(p.last); !p.over && p.served >= other.served {
+			p.first, p.unlike = nil, nil // they hold only for this link
 			l.registry.probations.Add(p.last, *p)
 		}
 	}

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -18,10 +19,14 @@ type entry struct {
 	Caller    string // its digest
 	Group, ID string
 	Timeout   time.Duration
-	Lapses    bool
+	// Lapses says that once its timeout has passed, the client has let go of its lanes or is dialling to send a heartbeat.
+	Lapses bool
+	Prompt bool      // as in parting
+	Ended  time.Time `json:",omitzero"` // is no earlier than its last heartbeat
 
-	ended    time.Time // is after its last heartbeat was answered, or zero
 	consumer *Consumer // nil if an earlier process let it in
+	// displaced is the entry whose place it took. That counts only once it has had an assignment, since its client may never get the answer.
+	displaced *entry
 	// successor says that it has taken another's place, as it can only once.
 	successor bool
 	// done says that it has left, though it was no member by then. Such a client often joins next, and must not take another's place.
@@ -30,9 +35,9 @@ type entry struct {
 
 func (e *entry) gone() bool { return e.consumer == nil || e.consumer.left.Load() }
 
-// lapsed reports whether its client, if it still runs, has let go of its lanes.
+// lapsed reports whether its client, if it still runs, needs no more than any probation gives it.
 func (e *entry) lapsed() bool {
-	return e.Lapses && !e.ended.IsZero() && time.Since(e.ended) > e.Timeout
+	return e.Lapses && !e.Ended.IsZero() && time.Since(e.Ended) > e.Timeout
 }
 
 // roll lists a client from its join until it says that it leaves, it lapses, or another with its Caller joins in its place. It
@@ -52,7 +57,9 @@ func (r *Registry) Recall(path string) (err error) {
 	r.roll.file, r.roll.entries, err = kept.Open[[]*entry](path)
 	r.roll.entries = slices.DeleteFunc(r.roll.entries, func(e *entry) bool { return e == nil })
 	for _, e := range r.roll.entries {
-		e.ended = time.Now()
+		if e.Ended.IsZero() || e.Ended.After(time.Now()) {
+			e.Ended = time.Now()
+		}
 	}
 	return err
 }
@@ -63,12 +70,21 @@ func (r *roll) save() error {
 }
 
 // dropFirst needs the lock.
-func (r *roll) dropFirst(match func(*entry) bool) bool {
-	i := slices.IndexFunc(r.entries, match)
-	if i >= 0 {
+func (r *roll) dropFirst(match func(*entry) bool) (dropped *entry) {
+	if i := slices.IndexFunc(r.entries, match); i >= 0 {
+		dropped = r.entries[i]
 		r.entries = slices.Delete(r.entries, i, i+1)
 	}
-	return i >= 0
+	return dropped
+}
+
+// standsFor returns the entry of the client that may know of lanes, which is nil if there is none. It needs the roll's lock.
+func (e *entry) standsFor() *entry {
+	if e.consumer != nil && e.consumer.confirmed.Load() == nil {
+		return e.displaced
+	}
+	e.displaced = nil
+	return e
 }
 
 // enter must succeed before a consumer's client is told that it has joined.
@@ -77,8 +93,16 @@ func (r *roll) enter(c *Consumer) error {
 	alike := func(e *entry) bool { return e.Caller == next.Caller && e.Group == next.Group && e.gone() }
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	next.successor = r.dropFirst(func(e *entry) bool { return e.Group == next.Group && e.ID == next.ID }) ||
-		r.dropFirst(func(e *entry) bool { return alike(e) && e.done }) || r.dropFirst(alike)
+	for _, match := range []func(*entry) bool{
+		func(e *entry) bool { return e.Group == next.Group && e.ID == next.ID },
+		func(e *entry) bool { return alike(e) && e.done },
+		alike,
+	} {
+		if old := r.dropFirst(match); old != nil {
+			next.successor, next.displaced = true, old.standsFor()
+			break
+		}
+	}
 	if len(r.entries) >= maxRoll {
 		r.dropFirst((*entry).gone)
 	}
@@ -91,23 +115,28 @@ func (r *roll) enter(c *Consumer) error {
 func (r *roll) end(c *Consumer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	own := func(e *entry) bool { return e.consumer == c }
-	at := slices.IndexFunc(r.entries, own)
+	at := slices.IndexFunc(r.entries, func(e *entry) bool { return e.consumer == c })
 	if at < 0 {
 		return
 	}
-	r.entries[at].ended = time.Now()
-	if heard := c.confirmed.Load(); heard != nil {
-		i := slices.IndexFunc(r.entries, func(e *entry) bool {
-			return !e.successor && !e.gone() && e.consumer.Caller == c.Caller && e.Group == c.Group && e.consumer.joined.After(*heard)
-		})
-		if i < 0 {
-			return
-		}
-		r.entries[i].successor = true
+	own := r.entries[at]
+	own.Ended, own.Lapses, own.Prompt = cmp.Or(c.parted.heard, time.Now()), own.Lapses || c.parted.hungUp, c.parted.prompt
+	if r.entries[at] = own.standsFor(); r.entries[at] == nil || r.succeed(c) {
+		r.entries = slices.Delete(r.entries, at, at+1)
 	}
-	r.dropFirst(own)
 	_ = r.save() // one entry too many only makes readers wait
+}
+
+// succeed gives a consumer's place to one like it that has joined since it was last heard, if there is any. It needs the lock.
+func (r *roll) succeed(c *Consumer) bool {
+	heard := cmp.Or(c.confirmed.Load(), &c.joined)
+	for _, e := range r.entries {
+		if !e.successor && !e.gone() && e.consumer.Caller == c.Caller && e.Group == c.Group && e.consumer.joined.After(*heard) {
+			e.successor = true
+			return true
+		}
+	}
+	return false
 }
 
 // Farewell notes that a client says that it leaves a group, whether or not it is still a member.
@@ -126,13 +155,13 @@ func (r *Registry) Farewell(group, id string) {
 	_ = r.roll.save() // as in end
 }
 
-// unheard returns a client of some groups, with a caller's digest, that has not shown since some time that it knows
-// which lanes it has. It prefers one that is gone, and returns nil if there is none.
-func (r *roll) unheard(caller string, groups []string, since time.Time) (found *entry) {
+// unheard returns the clients of some groups, with a caller's digest, that have not shown since some time that they know
+// which lanes they have. If that was long enough ago, it leaves out those that would have, were they still running.
+func (r *roll) unheard(caller string, groups []string, since time.Time, long bool) (found []*entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, e := range r.entries {
-		if e.Caller != caller || e.done || !slices.Contains(groups, e.Group) {
+		if e.Caller != caller || e.done || e.Prompt && long || !slices.Contains(groups, e.Group) {
 			continue
 		}
 		if e.lapsed() {
@@ -141,10 +170,9 @@ func (r *roll) unheard(caller string, groups []string, since time.Time) (found *
 			continue
 		}
 		if e.gone() {
-			return e
-		}
-		if heard := e.consumer.confirmed.Load(); e.consumer.joining.Load() || heard == nil || heard.Before(since) {
-			found = e
+			found = append(found, e)
+		} else if heard := e.consumer.confirmed.Load(); e.consumer.joining.Load() || heard == nil || heard.Before(since) {
+			found = append(found, e)
 		}
 	}
 	return found

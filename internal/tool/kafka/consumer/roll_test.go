@@ -90,6 +90,27 @@ func TestReaderIsServedOnlyOnceEveryConsumerLikeItIsAccountedFor(t *testing.T) {
 			g.expire(g.settle("b"))
 			return []*Consumer{older}
 		}, false},
+		"one of two joined again, twice for want of an answer": {func(g *gateway) []*Consumer {
+			g.settle("a")
+			g.settle("b")
+			g.restart()
+			lost, next := g.join(alikeCaller, "g", "c"), g.settle("d")
+			g.expire(lost)
+			return []*Consumer{next}
+		}, false},
+		"it joined again, twice for want of an answer": {func(g *gateway) []*Consumer {
+			g.settle("a")
+			g.restart()
+			lost, next := g.join(alikeCaller, "g", "b"), g.settle("c")
+			g.expire(lost)
+			return []*Consumer{next}
+		}, true},
+		"its join failed": {func(g *gateway) []*Consumer {
+			g.settle("a")
+			g.restart()
+			g.expire(g.join(alikeCaller, "g", "b"))
+			return nil
+		}, false},
 		"one of two joined again": {func(g *gateway) []*Consumer {
 			g.settle("a")
 			g.settle("b")
@@ -116,22 +137,49 @@ func TestReaderIsServedOnlyOnceEveryConsumerLikeItIsAccountedFor(t *testing.T) {
 	}
 }
 
-func TestReaderLikeAConsumerThatIsGoneFailsOnlyOnceOneEventHasWaitedForItsSessionTimeout(t *testing.T) {
+func TestReaderThatTrailsAGroupFailsOnlyOnceOneEventHasWaitedForTheLongestProbation(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		g.expire(g.settle("a"))
 		l := g.NewLink(t.Context())
-		fetch := func(offset uint64) error {
-			waits(l, offset)
-			return l.Withhold("t", 0, offset)
-		}
 		for offset := range uint64(200) {
-			if err := fetch(offset); err != nil {
+			if err := withheld(l, offset); err != nil {
 				t.Fatalf("a reader that trails a working group got %v", err)
 			}
 		}
 		time.Sleep(time.Hour) // it is paused
-		wantProbation(t, timeout-longestLook-fetchWait, func() bool { return !errors.Is(fetch(199), ErrAlike) })
+		wantProbation(t, longestProbation-longestLook-fetchWait, func() bool { return !errors.Is(withheld(l, 199), ErrAlike) })
 	})
+}
+
+func withheld(l *Link, offset uint64) error {
+	waits(l, offset)
+	return l.Withhold("t", 0, offset)
+}
+
+func TestOnlyALinkThatActsAsAConsumerWaitsInSilenceForASessionTimeout(t *testing.T) {
+	for browses, want := range map[bool]time.Duration{true: longestProbation, false: hearingTime + timeout} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			g.settle("a")
+			g.restart()
+			l := g.NewLink(t.Context())
+			if browses {
+				l.Browse()
+			}
+			wantProbation(t, want-fetchWait, func() bool { return !errors.Is(withheld(l, 5), ErrAlike) })
+		})
+	}
+}
+
+func TestLinkThatBeginsElsewhereThanTheConsumerWasDoesNotWaitInSilence(t *testing.T) {
+	for offset, want := range map[uint64]time.Duration{3: longestProbation, 5: hearingTime + timeout, 9: longestProbation} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			c := g.settle("a")
+			c.parted.tracks = map[int]track{0: {floor: 3, from: 5, to: 9}}
+			g.expire(c)
+			l := g.NewLink(t.Context())
+			wantProbation(t, want-fetchWait, func() bool { return !errors.Is(withheld(l, offset), ErrAlike) })
+		})
+	}
 }
 
 func TestConsumerLapsesOnlyAfterItsSessionTimeout(t *testing.T) {
