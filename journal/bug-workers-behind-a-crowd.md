@@ -36,6 +36,8 @@ under way where 2 are allowed. A stranger's handshake now waits for one more tur
 | Even with 100 producers, the lanes of three workers counted as lost. They leave so early in the outage that their 10 s run out, and then stop by themselves. At full size, three workers have about the five lanes that an idle machine lost | The lab counts no lane that ends in that way. It already expected their error | `TestOnlyALeaveThatNeverHadAQuorumEndsLanesWithoutLosingThem` |
 | With 500, up to three workers that had been heard all through the outage were silent for 3.3 s in its backlog. They had said that they were slow, but got the lanes of those who had left, and a new lane cuts that time short | After an outage, a connected worker that was heard until its end has up to four timeouts, for as long again or 10 s at most | `TestTheBacklogOfAnOutageEndsNoSessionThatOutlastedIt` |
 
+A tester checked the first, which changes the lab's count. It found the old count wrong, and the new one as strict but for one gap: a lane that was seized unheard from such a worker, before it gave up, is no longer counted.
+
 The second needs no vote. A worker that freezes just after an outage now keeps its lanes for up to four timeouts. One that is killed loses them as soon as before.
 
 **The scenario has still not passed.** In four runs with 300 or 500 producers and 30 workers, no session of a healthy worker ended. But two workers' leaves run out 1.9 and 3.4 s after the brokers wake. The first missed that in all four runs, and the second in one, in which 18 lanes counted as lost. In the run that was traced, the first had handed its lanes over with 0.8 s to spare. It then waited 0.9 s for the answers to its commits, and so reported that it had not. The second's last check of the history took 0.7 s. Those five cores were full even at 100 events a second, so this says little of a large machine. The full size ran out of open files on them, and was not run elsewhere.
