@@ -46,6 +46,18 @@ Under the fourth rules, a broker that is down to its reserve reports how much of
 
 The cost is that commits no longer go on for as long as a byte is left. The ledger must keep each record and a disk is finite, so something has to be refused. If every member's workers use up their part before the stuck group commits, only a vote or more disk frees the cluster. One honest broker whose reserve is nearly gone can stop commits beside f liars, as it can stop appends.
 
+A tester, a model that did not write the code, then found five faults in this on real processes.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| Disks filled 55 MB after a checkpoint, and every session ended with the reserve whole. Execution took the bundles since then from what was left, though they were on the disks already | It takes only the index and the records | `TestEventsSinceTheLatestCheckpointTakeNothingFromTheReserve` |
+| The ballast for history stopped growing at half its size | It grows to within a sixteenth | `TestTheBallastGrowsToHalfOfThatForVotes` |
+| One member took 51 of 64 spare inodes, since its part was counted in bytes | A report says when inodes are what is short, and a chapter then counts for a sixteenth of what is spare | `TestOneMemberLeavesTheOthersPartOfTheLastInodes` |
+| With 30 small topics, a vote freed nothing. The oldest chapter needed an extract of each, and 16 inodes were kept | One more is kept for each topic | `TestTheInodesKeptForAVoteSufficeForAnExtractOfEachTopic` |
+| Extracts took the last inode, so no checkpoint could follow a second vote, and execution stopped | Extracts leave eight | `TestExtractsLeaveTheInodesThatAnotherVoteNeeds` |
+
+A member now gets about ten chapters out of the last inodes. If several chapters each hold many topics, their extracts take more inodes than the chapters give back. A vote then has to let those topics' events expire too, or the disks need more inodes.
+
 Fullness is still judged by the reports of each block. While one honest broker has room, a hostile leader can leave out enough of them to hide it.
 
 **Found by** the models that reviewed the third release.

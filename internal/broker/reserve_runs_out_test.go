@@ -135,3 +135,31 @@ func TestBrokersRestartAndRefillFromACheckpointThatEndsNoChapter(t *testing.T) {
 		})
 	}
 }
+
+// Their bundles are on the disks already, so the next chapter needs no room for them.
+func TestEventsSinceTheLatestCheckpointTakeNothingFromTheReserve(t *testing.T) {
+	for stores := range 2 {
+		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
+			t.Parallel()
+			l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+				c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 4 << 30, CheckpointBytes: 256 << 20}
+				c.Groups = []*wire.Group{{Name: "audit", Topic: 1, Members: c.Topics[0].Readers}}
+				identitytest.Stores(stores)(c)
+			})
+			for _, n := range l.Nodes {
+				n.Machine.Disk.SetCapacity(1 << 30)
+			}
+			l.appendMany(24, 500_000)
+			l.leaveOn(l.Nodes[2:], 4<<20)
+			l.leaveOn(l.Nodes[:1], 4<<20)
+			l.RunFor(time.Second)
+			core, _ := l.Client(0, identity.Worker)
+			if s := l.status(2); s.Checkpoint > 0 || !s.DiskLow {
+				t.Fatalf("the broker is %v", s)
+			}
+			if l.request(core, joinRequest(&wire.Join{Group: "audit"}), time.Second).GetGroup() == nil {
+				t.Error("a join is refused")
+			}
+		})
+	}
+}

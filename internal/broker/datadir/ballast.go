@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -20,12 +21,13 @@ type ballast struct {
 	size atomic.Int64 // as last seen
 
 	holdsInodes atomic.Bool
+	topics      atomic.Int64 // for each of which it holds one more
 	sparing     sync.Mutex
-	spare       [spareFiles]bool // which empty files exist
+	spare       [spareFiles + identity.MaxTopics]bool // which empty files exist
 }
 
-// hold brings the file toward a size, as far as there is space, unless it is within slack of it.
-func (b *ballast) hold(size, slack int64) error {
+// hold brings the file toward a size, as far as there is space, unless it is within so many bytes under or over it.
+func (b *ballast) hold(size, under, over int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	free, _, err := b.Space()
@@ -33,7 +35,7 @@ func (b *ballast) hold(size, slack int64) error {
 		return err
 	}
 	size = max(min(size, b.size.Load()+free), 0) &^ (disk.Align - 1)
-	if change := size - b.size.Load(); max(change, -change) <= slack {
+	if change := size - b.size.Load(); change <= under && -change <= over {
 		return nil
 	}
 	if err := b.resize(size); !disk.IsFull(err) {

@@ -14,7 +14,7 @@ type Condition struct {
 	LacksChapters bool
 	Room          wire.Room
 	BundleBytes   uint64 // that segments hold, with their padding
-	// RoomBytes is what new bundles can still take, or at ROOM_RESERVE what chapters and checkpoints can.
+	// RoomBytes is what new bundles can still take, or from ROOM_RESERVE on what chapters and checkpoints can.
 	// It is at least 1, or 0 until it is known.
 	RoomBytes uint64
 }
@@ -34,6 +34,9 @@ func (s *Dir) Condition() Condition {
 		c.Room = wire.Room_ROOM_LOW
 		if s.reserve.lastSeen().room() < 0 {
 			c.Room, c.RoomBytes = wire.Room_ROOM_RESERVE, uint64(s.reserve.left.Load())
+			if s.reserve.byInodes.Load() {
+				c.Room = wire.Room_ROOM_LAST_INODES
+			}
 		}
 	}
 	return c

@@ -304,7 +304,7 @@ func (s *Dir) makeRoom(size int64, freesChapter bool) error {
 			continue
 		}
 		bundles, _ := s.Bundles.log.Bytes()
-		if freesChapter && s.extracting.loan.take(size, s.reserve, bundles) {
+		if freesChapter && s.reserve.inodesLeft() > checkpointInodes && s.extracting.loan.take(size, s.reserve, bundles) {
 			return nil
 		}
 		return ErrFull

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -12,11 +13,14 @@ import (
 
 const (
 	// spareFiles is how many empty files each ballast keeps, where the file system has only so many inodes.
+	// That for history keeps one more for each topic, since a chapter goes only once each has its extract.
 	spareFiles = 64
 	// Bundles leave an eighth of the inodes free, up to this many.
 	maxInodeReserve = 256
-	// lastInodes are for the chapters, extracts and checkpoints of a vote that frees the disk.
+	// lastInodes, with those of the topics, are for the chapters, extracts and checkpoints of a vote that frees the disk.
 	lastInodes = spareFiles / 4
+	// Extracts leave so many, so that members can vote again if the first vote frees too little.
+	checkpointInodes = lastInodes / 2
 )
 
 // errNoInodes is a want of room for which no bytes are to be given up.
@@ -28,22 +32,29 @@ func (b *ballast) lacksInodes() bool {
 }
 
 // withinInodes returns a part of the bytes that the reserve has left, which falls to none as its inodes go.
-func (b *ballast) withinInodes(bytes int64) int64 {
+// It also reports whether they have begun to.
+func (b *ballast) withinInodes(bytes int64) (part int64, short bool) {
+	const span = spareFiles - lastInodes
+	beyondLast := b.inodesLeft() - lastInodes - b.topics.Load()
+	return bytes * min(max(beyondLast, 0), span) / span, beyondLast <= span
+}
+
+// inodesLeft counts the free ones and the spare files. It is the highest number there is if the disk has no limit.
+func (b *ballast) inodesLeft() int64 {
 	free, total, err := b.Inodes()
 	if err != nil || total == 0 {
-		return bytes
+		return math.MaxInt64
 	}
 	b.sparing.Lock()
 	defer b.sparing.Unlock()
-	inodes := free + int64(quorum.Count(b.spare[:], func(exists bool) bool { return exists }))
-	return bytes * (min(inodes, spareFiles) - min(inodes, lastInodes)) / (spareFiles - lastInodes)
+	return free + int64(quorum.Count(b.spare[:], func(exists bool) bool { return exists }))
 }
 
 func (b *ballast) spareName(n int) string { return fmt.Sprintf("%s.%02d", b.name, n) }
 
 // findSpares looks in a folder's sorted names for those that an earlier run left.
 func (b *ballast) findSpares(names []string) {
-	for n := range spareFiles {
+	for n := range b.spare {
 		_, b.spare[n] = slices.BinarySearch(names, b.spareName(n))
 	}
 }
@@ -52,7 +63,7 @@ func (b *ballast) findSpares(names []string) {
 func (b *ballast) holdInodes() error {
 	b.sparing.Lock()
 	defer b.sparing.Unlock()
-	for n := 0; n < spareFiles && b.holdsInodes.Load(); n++ {
+	for n := 0; n < spareFiles+int(b.topics.Load()) && b.holdsInodes.Load(); n++ {
 		if b.spare[n] {
 			continue
 		}
@@ -78,7 +89,7 @@ func (b *ballast) create(name string, mode disk.Mode) (disk.File, error) {
 	}
 	b.sparing.Lock()
 	defer b.sparing.Unlock()
-	for n := 0; n < spareFiles && disk.IsFull(err); n++ {
+	for n := 0; n < len(b.spare) && disk.IsFull(err); n++ {
 		if !b.spare[n] {
 			continue
 		}

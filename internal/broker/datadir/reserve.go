@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -30,10 +31,11 @@ const (
 // of it. The reserve is the FS for all but votes.
 type reserve struct {
 	*ballast
-	votes  *ballast
-	voting bool // a store's folder has no votes
-	seen   atomic.Pointer[space]
-	left   atomic.Int64 // what all but votes can still take, and at least 1; 0 before the first tend
+	votes    *ballast
+	voting   bool // a store's folder has no votes
+	seen     atomic.Pointer[space]
+	left     atomic.Int64 // what all but votes can still take, and at least 1; 0 before the first tend
+	byInodes atomic.Bool  // whether left falls with each file
 	// Only tend uses these. votesHad is the most that the vote log and its ballast have
 	// held, and grown is what they are to hold even while the disk has plenty of room.
 	votesHad, grown int64
@@ -121,13 +123,15 @@ func (r *reserve) tend(votes, bundles int64) error {
 	forRest = min(forRest, max(left/4, min(r.size.Load(), left-forVotes)))
 	r.holdsInodes.Store(s.countsInodes)
 	r.votes.holdsInodes.Store(s.countsInodes && r.voting)
-	err = errors.Join(r.votes.hold(forVotes-votes, forVotes/16), r.hold(forRest, forRest/2), r.votes.holdInodes(), r.holdInodes())
+	err = errors.Join(r.votes.hold(forVotes-votes, forVotes/16, forVotes/16), r.hold(forRest, forRest/16, forRest/2), r.votes.holdInodes(), r.holdInodes())
 	r.votesHad = max(r.votesHad, min(votes+r.votes.size.Load(), forVotes))
 	if err == nil {
 		s, err = r.measure()
 	}
 	if err == nil {
-		r.left.Store(max(r.withinInodes(s.free+s.held-max(forVotes-votes, r.votes.size.Load())), 1))
+		part, short := r.withinInodes(s.free + s.held - max(forVotes-votes, r.votes.size.Load()))
+		r.left.Store(max(part, 1))
+		r.byInodes.Store(short)
 	}
 	return err
 }
@@ -135,6 +139,7 @@ func (r *reserve) tend(votes, bundles int64) error {
 // Tend makes the next files ready, so that no append waits for one, and keeps the
 // reserve of space. Calls must not overlap. A broker must stop if one fails.
 func (s *Dir) Tend() error {
+	s.reserve.topics.Store(int64(min(len(s.latest().floors.GetTopics()), identity.MaxTopics)))
 	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.compact(), s.Bundles.log.Tend())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()

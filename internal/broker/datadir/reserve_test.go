@@ -98,3 +98,16 @@ func TestAFolderWithNoInodesIsFull(t *testing.T) {
 		}
 	})
 }
+
+func TestTheBallastGrowsToHalfOfThatForVotes(t *testing.T) {
+	d := simhost.NewDisk(1)
+	d.SetCapacity(256 << 20)
+	create(t, d.Mount())
+	folder := open(t, d.Mount())
+	for range 300 {
+		must(t, folder.Tend())
+	}
+	if held := ballastBytes(t, d.Mount()); held < (32+16)<<20*15/16-1<<20 {
+		t.Errorf("the ballast files hold %d KiB", held>>10)
+	}
+}

@@ -15,6 +15,10 @@ type Reserve struct {
 // lastChapters are kept for the end of all sessions, for a vote, and for what the reports do not show yet.
 const lastChapters = 4
 
+// Where inodes are short, a chapter counts for one in so many of what is spare. They suffice for 24, and
+// some chapters are no member's, such as one that holds only the end of a session.
+const inodeChapters = 16
+
 // spare returns the bytes that joins and commits may still take.
 func (gs *Groups) spare(r *Reserve) uint64 {
 	kept := lastChapters * r.Chapter
@@ -30,6 +34,9 @@ func (gs *Groups) spare(r *Reserve) uint64 {
 func (gs *Groups) chapterCost(env Env) uint64 {
 	if env.Reserve == nil || env.Reserve.Begun || len(gs.records) > 0 {
 		return 0
+	}
+	if env.Room >= wire.Room_ROOM_LAST_INODES {
+		return max(env.Reserve.Chapter, gs.spare(env.Reserve)/inodeChapters)
 	}
 	return env.Reserve.Chapter
 }

@@ -993,6 +993,7 @@ type RetentionSnapshot struct {
 	Disk            uint64                 `protobuf:"varint,7,opt,name=disk,proto3" json:"disk,omitempty"`                               // what all history since the first block has counted for
 	Topics          []*TopicHistory        `protobuf:"bytes,8,rep,name=topics,proto3" json:"topics,omitempty"`
 	FirstRulesMarks []*RetentionMark       `protobuf:"bytes,9,rep,name=first_rules_marks,json=firstRulesMarks,proto3" json:"first_rules_marks,omitempty"`
+	InSegments      uint64                 `protobuf:"varint,10,opt,name=in_segments,json=inSegments,proto3" json:"in_segments,omitempty"` // from the fourth rules, the part of disk since the latest checkpoint that is bundles
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1088,6 +1089,13 @@ func (x *RetentionSnapshot) GetFirstRulesMarks() []*RetentionMark {
 		return x.FirstRulesMarks
 	}
 	return nil
+}
+
+func (x *RetentionSnapshot) GetInSegments() uint64 {
+	if x != nil {
+		return x.InSegments
+	}
+	return 0
 }
 
 // RetentionMark is a checkpoint up to which history may one day be dropped.
@@ -1460,7 +1468,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xfc\x02\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x9d\x03\n" +
 	"\x11RetentionSnapshot\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12/\n" +
@@ -1471,7 +1479,10 @@ const file_snapshot_proto_rawDesc = "" +
 	"blockBytes\x12\x12\n" +
 	"\x04disk\x18\a \x01(\x04R\x04disk\x12.\n" +
 	"\x06topics\x18\b \x03(\v2\x16.tallylog.TopicHistoryR\x06topics\x12C\n" +
-	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xd1\x02\n" +
+	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\x12\x1f\n" +
+	"\vin_segments\x18\n" +
+	" \x01(\x04R\n" +
+	"inSegments\"\xd1\x02\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
