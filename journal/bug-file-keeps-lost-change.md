@@ -20,9 +20,6 @@ An export and the `.newest` copy start from the changes that stand. That copy ou
 
 **The operators' commands.** `status`, `doctor` and `safe-to-stop` made no ordered read, and so called a broker down whose move was given up. If the file has changes and a quorum votes, a client's first poll now makes one. The test is `TestStatusGoesByNoMoveThatARecoveryGaveUp`.
 
-**What is open.** These stop a second recovery and lose nothing. No fix has been tried, and they have no test yet.
-
-- `recover` takes the admin's file as it is. With a given-up change in it, the plan may miss running brokers, or reinstate that change, which brokers refuse. The export from after the first recovery should end both.
-- A plan may reinstate changes of a history that parted from the kept one before them. Brokers take it, refuse it later, and say why only in their logs.
+`recover` had [faults of its own](bug-plan-reinstates-refused-changes.md) with such a file.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -54,6 +54,19 @@ func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, do
 	})
 }
 
+// Standing asks the brokers which of a cluster file's changes stand, as Filed.Standing tells, and takes Trust off the rest.
+func Standing(c *client.Client, filed recovery.Filed, patience time.Duration, done func(standing recovery.Filed, doubt error)) {
+	if len(filed.Changes) == 0 {
+		done(filed, nil)
+		return
+	}
+	askAll(c, &wire.RecoveryAsk{}, patience, make([]error, filed.Cluster.Size()), func(answers []*wire.RecoveryAnswer) {
+		standing, doubt := filed.Standing(answers)
+		c.Trust.Replace(filed.Cluster, standing.Cluster)
+		done(standing, doubt)
+	})
+}
+
 // signedAccounts returns each broker's account, or nil. Where it adds a nil, it says why in unheard.
 func signedAccounts(keys *identity.Cluster, answers []*wire.RecoveryAnswer, unheard []error) []*wire.RecoveryAccount {
 	accounts := make([]*wire.RecoveryAccount, len(answers))

@@ -154,8 +154,11 @@ type RecoveryAccount struct {
 	MembersVersion uint64                 `protobuf:"varint,13,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"` // of the configuration that last changed keys or addresses, which the plan must prove
 	Awaited        []uint32               `protobuf:"varint,14,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                              // whole brokers of an earlier plan that have yet to show this one their locks
 	CanReinstate   bool                   `protobuf:"varint,15,opt,name=can_reinstate,json=canReinstate,proto3" json:"can_reinstate,omitempty"`       // the rules in force let a recovery's first block do so
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With can_reinstate, what the broker would check such changes against.
+	Recoveries    []*Recovery `protobuf:"bytes,16,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Configuration *Cluster    `protobuf:"bytes,17,opt,name=configuration,proto3" json:"configuration,omitempty"` // at that height, without revocations
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryAccount) Reset() {
@@ -291,6 +294,20 @@ func (x *RecoveryAccount) GetCanReinstate() bool {
 		return x.CanReinstate
 	}
 	return false
+}
+
+func (x *RecoveryAccount) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *RecoveryAccount) GetConfiguration() *Cluster {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
 }
 
 // RecoveryPlan is the answers that a statement follows from.
@@ -563,14 +580,14 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\btallylog\x1a\vagree.proto\x1a\frepair.proto\x1a\rrequest.proto\x1a\fsigned.proto\"a\n" +
+	"\x0erecovery.proto\x12\btallylog\x1a\vagree.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\frepair.proto\x1a\rrequest.proto\x1a\fsigned.proto\"a\n" +
 	"\vRecoveryAsk\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x124\n" +
 	"\brecovery\x18\x02 \x01(\v2\x18.tallylog.SignedRecoveryR\brecovery\"\x89\x01\n" +
 	"\x0eRecoveryAnswer\x12*\n" +
 	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xa5\x04\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x92\x05\n" +
 	"\x0fRecoveryAccount\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
@@ -587,7 +604,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\x12'\n" +
 	"\x0fmembers_version\x18\r \x01(\x04R\x0emembersVersion\x12\x18\n" +
 	"\aawaited\x18\x0e \x03(\rR\aawaited\x12#\n" +
-	"\rcan_reinstate\x18\x0f \x01(\bR\fcanReinstate\"{\n" +
+	"\rcan_reinstate\x18\x0f \x01(\bR\fcanReinstate\x122\n" +
+	"\n" +
+	"recoveries\x18\x10 \x03(\v2\x12.tallylog.RecoveryR\n" +
+	"recoveries\x127\n" +
+	"\rconfiguration\x18\x11 \x01(\v2\x11.tallylog.ClusterR\rconfiguration\"{\n" +
 	"\fRecoveryPlan\x122\n" +
 	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\x127\n" +
 	"\n" +
@@ -639,6 +660,8 @@ var file_recovery_proto_goTypes = []any{
 	(*MembersChange)(nil),     // 8: tallylog.MembersChange
 	(*Agreement)(nil),         // 9: tallylog.Agreement
 	(*OfferedCheckpoint)(nil), // 10: tallylog.OfferedCheckpoint
+	(*Recovery)(nil),          // 11: tallylog.Recovery
+	(*Cluster)(nil),           // 12: tallylog.Cluster
 }
 var file_recovery_proto_depIdxs = []int32{
 	6,  // 0: tallylog.RecoveryAsk.recovery:type_name -> tallylog.SignedRecovery
@@ -649,18 +672,20 @@ var file_recovery_proto_depIdxs = []int32{
 	9,  // 5: tallylog.RecoveryAccount.skip:type_name -> tallylog.Agreement
 	10, // 6: tallylog.RecoveryAccount.checkpoints:type_name -> tallylog.OfferedCheckpoint
 	9,  // 7: tallylog.RecoveryAccount.backing:type_name -> tallylog.Agreement
-	1,  // 8: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
-	8,  // 9: tallylog.RecoveryPlan.reinstated:type_name -> tallylog.MembersChange
-	9,  // 10: tallylog.RecoveryStatement.decision:type_name -> tallylog.Agreement
-	9,  // 11: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
-	10, // 12: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	8,  // 13: tallylog.RecoveryStatement.reinstated:type_name -> tallylog.MembersChange
-	5,  // 14: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 8: tallylog.RecoveryAccount.recoveries:type_name -> tallylog.Recovery
+	12, // 9: tallylog.RecoveryAccount.configuration:type_name -> tallylog.Cluster
+	1,  // 10: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
+	8,  // 11: tallylog.RecoveryPlan.reinstated:type_name -> tallylog.MembersChange
+	9,  // 12: tallylog.RecoveryStatement.decision:type_name -> tallylog.Agreement
+	9,  // 13: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
+	10, // 14: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	8,  // 15: tallylog.RecoveryStatement.reinstated:type_name -> tallylog.MembersChange
+	5,  // 16: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -669,6 +694,8 @@ func file_recovery_proto_init() {
 		return
 	}
 	file_agree_proto_init()
+	file_cluster_proto_init()
+	file_group_proto_init()
 	file_repair_proto_init()
 	file_request_proto_init()
 	file_signed_proto_init()

@@ -74,7 +74,7 @@ func (p *Plan) backedOffers(blocks []*agree.Message) []control.Offer {
 		}
 	}
 	for _, m := range blocks {
-		backers.AddReports(p.Cluster, m.Block.Bytes)
+		backers.AddReports(p.kept, m.Block.Bytes)
 	}
 	return slices.DeleteFunc(offers, func(o control.Offer) bool { return len(backers[o.Checkpoint]) < p.Cluster.Witnesses() })
 }

@@ -30,6 +30,14 @@ func (p *Plan) File() []byte {
 
 // ParseFile reads what File returned, and believes nothing in it but signatures.
 func ParseFile(known *identity.Cluster, file []byte) (*Plan, error) {
+	source, signatures, err := decodeFile(known, file)
+	if err != nil {
+		return nil, err
+	}
+	return planFrom(known, source, signatures)
+}
+
+func decodeFile(known *identity.Cluster, file []byte) (*wire.RecoveryPlan, []*wire.RecoverySignature, error) {
 	var plan *pem.Block
 	var signatures []*wire.RecoverySignature
 	for block, rest := pem.Decode(pemtext.Tidy(file)); block != nil; block, rest = pem.Decode(rest) {
@@ -38,20 +46,24 @@ func ParseFile(known *identity.Cluster, file []byte) (*Plan, error) {
 		case block.Type == signatureBlock && wire.Decode(block.Bytes, signature) == nil:
 			signatures = append(signatures, signature)
 		case block.Type != planBlock:
-			return nil, fmt.Errorf("it holds a block of type %.60q that is no part of a recovery plan", block.Type)
+			return nil, nil, fmt.Errorf("it holds a block of type %.60q that is no part of a recovery plan", block.Type)
 		case plan != nil && !bytes.Equal(plan.Bytes, block.Bytes):
-			return nil, errors.New("it holds two different plans")
+			return nil, nil, errors.New("it holds two different plans")
 		default:
 			plan = block
 		}
 	}
 	var source wire.RecoveryPlan
 	if plan == nil || wire.Decode(plan.Bytes, &source) != nil {
-		return nil, errors.New("it is not a whole recovery plan")
+		return nil, nil, errors.New("it is not a whole recovery plan")
 	}
 	if of := plan.Headers[clusterHeader]; of != known.ID.String() {
-		return nil, fmt.Errorf("it is for cluster %.64s, not for %s", of, known.ID)
+		return nil, nil, fmt.Errorf("it is for cluster %.64s, not for %s", of, known.ID)
 	}
+	return &source, signatures, nil
+}
+
+func planFrom(known *identity.Cluster, source *wire.RecoveryPlan, signatures []*wire.RecoverySignature) (*Plan, error) {
 	p, err := NewPlan(known, source.GetAnswers())
 	if err == nil && len(source.GetReinstated()) > 0 {
 		err = p.reinstate(source.GetReinstated())

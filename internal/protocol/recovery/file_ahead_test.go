@@ -29,7 +29,9 @@ func TestTheLastBlockCountsThoughTheReplacementOfAVotersKeyWasLost(t *testing.T)
 				Height: 10, Decision: certified(agree.Accept, 10, 2, 3), MembersVersion: membersVersion,
 			})})
 		}
-		if p, err := recovery.NewPlan(exported, answers); err != nil {
+		if p, err := recovery.NewPlan(exported, answers); height == 0 {
+			wantRefusal(t, err, "block 10", "without its proof")
+		} else if err != nil {
 			t.Fatal(err)
 		} else if p.Statement.GetHeight() != height {
 			t.Errorf("with brokers at version %d the plan names block %d, not %d", membersVersion, p.Statement.GetHeight(), height)

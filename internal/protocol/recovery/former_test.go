@@ -26,7 +26,7 @@ func TestAdminsWithOldAndNewKeysChooseOneDecision(t *testing.T) {
 		return &wire.RecoveryAccount{Decision: w}
 	}
 	fingerprint := func(former *identity.Cluster) string {
-		p := &Plan{Cluster: latest, former: former, Statement: &wire.RecoveryStatement{}}
+		p := &Plan{Cluster: latest, kept: latest, former: former, Statement: &wire.RecoveryStatement{}}
 		p.Accounts = []*wire.RecoveryAccount{account(0, 1, 3), account(0, 1, 2), account(1, 2, 3), nil}
 		p.chooseBlocks()
 		return p.Fingerprint()

@@ -25,8 +25,10 @@ func (p *Plan) keptKeys() *identity.Cluster {
 	if reinstated, err := control.Follow(kept, p.Statement.GetReinstated()...); err == nil {
 		kept = reinstated
 	}
+	// A later version may be of another history than the file's, but only accounts that describe theirs can show that.
 	decision := p.Statement.GetDecision()
-	if kept.Version() >= p.Cluster.Version() || p.knowsPast(kept) || decision != nil && !p.predatesChange(decision) {
+	past := decision != nil && !predates(decision, p.Cluster) && len(p.describers()) == 0
+	if kept.Version() >= p.Cluster.Version() || p.namesChangeAfter(kept) || past {
 		return nil
 	}
 	return kept
@@ -51,16 +53,45 @@ func (p *Plan) reinstate(lost []*wire.MembersChange) error {
 	if quorum.Count(p.Accounts, (*wire.RecoveryAccount).GetCanReinstate) < p.Cluster.Witnesses() {
 		return errors.New("the blocks that are left are not under version 4 of the rules")
 	}
+	if len(lost) == 0 {
+		return errors.New("the cluster file has none of them")
+	}
 	_, kept := FollowChanges(p.Cluster.First(), p.source.GetAnswers())
 	latest, err := control.Recoveries(nil).Reinstating(kept, lost)
 	if err != nil {
 		return err
+	}
+	for _, id := range p.describers() {
+		if err := p.wouldReinstate(p.Accounts[id], lost); err != nil {
+			return fmt.Errorf("the broker of %s would refuse them: %w", p.Cluster.Member(id).GetName(), err)
+		}
 	}
 	if latest.Version() > p.Cluster.Version() {
 		p.Cluster = latest
 	}
 	p.source.Reinstated, p.Statement.Reinstated = lost, lost
 	return nil
+}
+
+// describers lists the brokers that are at the plan's last block, and tell of the configuration there.
+func (p *Plan) describers() []wire.MemberID {
+	return p.brokers(func(a *wire.RecoveryAccount) bool {
+		other := a.GetDecision() != nil && p.Statement.GetDecision() != nil && !bytes.Equal(a.GetDecision().GetBlock(), p.Statement.GetDecision().GetBlock())
+		return a.GetConfiguration() != nil && a.GetHeight() == p.Statement.GetHeight() && !other
+	})
+}
+
+// wouldReinstate makes the check that a broker makes only after it has taken a plan.
+func (p *Plan) wouldReinstate(a *wire.RecoveryAccount, lost []*wire.MembersChange) error {
+	inForce, err := p.kept.Instead(a.GetConfiguration())
+	if err != nil {
+		return err
+	}
+	next, err := control.Recoveries(a.GetRecoveries()).Reinstating(inForce, lost)
+	if err == nil && next == inForce {
+		return fmt.Errorf("its history has another version %d", lost[len(lost)-1].GetVersion())
+	}
+	return err
 }
 
 // moved lists the brokers that were heard at other addresses than the kept ones, which may be nil.

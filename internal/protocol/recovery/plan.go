@@ -40,8 +40,8 @@ type Plan struct {
 	Outvoted []wire.MemberID
 
 	source     *wire.RecoveryPlan
-	former     *identity.Cluster   // before the last change of members, which the last block may have made
-	behind     []*identity.Cluster // the last two that the answers prove, if the cluster file has later keys
+	kept       *identity.Cluster // after the last change of members that the brokers have, which may be before the cluster file's
+	former     *identity.Cluster // before that change, which the last block may have made
 	signatures []*wire.RecoverySignature
 }
 
@@ -49,16 +49,13 @@ type Plan struct {
 func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, error) {
 	p := &Plan{source: &wire.RecoveryPlan{Answers: answers}, Accounts: make([]*wire.RecoveryAccount, known.Size())}
 	p.former, p.Cluster = FollowChanges(known, answers)
-	// An exported cluster file starts after the last change, and the last block's votes may be from before it.
-	former, latest := FollowChanges(known.First(), answers)
-	if p.Cluster == known && sameBrokers(latest, known) {
-		p.former = former
-	}
 	if err := p.openAccounts(); err != nil {
 		return nil, err
 	}
-	if !sameBrokers(latest, p.Cluster) && latest.Version() < p.Cluster.Version() && !p.knowsPast(latest) {
-		p.behind = []*identity.Cluster{latest, former}
+	// The votes were cast under the keys of the brokers' own history, whatever the cluster file has.
+	p.kept = p.Cluster
+	if former, kept := FollowChanges(known.First(), answers); !p.namesChangeAfter(kept) {
+		p.former, p.kept = former, kept
 	}
 	p.Statement = &wire.RecoveryStatement{Term: agree.RecoveryGap}
 	outvoted := p.leaveOutLoneLocks()
@@ -69,6 +66,9 @@ func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, er
 	p.chooseCheckpoints(p.chooseBlocks())
 	// An earlier recovery may have been lost with the disks, and then only the clocks are past it.
 	p.Statement.Term = max(p.Statement.Term, outvoted+agree.RecoveryGap, agree.TermAt(p.Made()))
+	if err := p.checkOtherKeys(); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
 
@@ -88,13 +88,8 @@ func FollowChanges(known *identity.Cluster, answers []*wire.RecoveryAnswer) (for
 	return former, latest
 }
 
-// knowsPast reports whether a broker says that it has a later change of members.
-func (p *Plan) knowsPast(c *identity.Cluster) bool {
+func (p *Plan) namesChangeAfter(c *identity.Cluster) bool {
 	return slices.ContainsFunc(p.Accounts, func(a *wire.RecoveryAccount) bool { return a.GetMembersVersion() > c.Version() })
-}
-
-func sameBrokers(a, b *identity.Cluster) bool {
-	return slices.EqualFunc(a.Config.GetMembers(), b.Config.GetMembers(), func(x, y *wire.Member) bool { return bytes.Equal(x.GetBrokerKey(), y.GetBrokerKey()) })
 }
 
 func (p *Plan) openAccounts() error {
@@ -142,15 +137,22 @@ func (p *Plan) proofs(kind wire.Vote_Kind, of func(*wire.RecoveryAccount) *wire.
 }
 
 func (p *Plan) proof(kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
+	m := openProof(p.former, p.kept, kind, w)
+	if m == nil && p.Cluster.Version() > p.kept.Version() { // the accounts of earlier releases do not show that a change is left out
+		return openProof(p.Cluster, p.Cluster, kind, w)
+	}
+	return m
+}
+
+// openProof returns nil unless a quorum has voted under the latest keys, or under the former if it may have.
+func openProof(former, latest *identity.Cluster, kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
 	if len(w.GetCertificate()) == 0 {
 		return nil
 	}
 	w = &wire.Agreement{Block: w.GetBlock(), Certificate: w.GetCertificate()}
-	m, err := agree.Open(p.Cluster, w, hashBlock)
-	for _, earlier := range append([]*identity.Cluster{p.former}, p.behind...) {
-		if err != nil && p.predatesChange(w) {
-			m, err = agree.Open(earlier, w, hashBlock)
-		}
+	m, err := agree.Open(latest, w, hashBlock)
+	if err != nil && predates(w, latest) {
+		m, err = agree.Open(former, w, hashBlock)
 	}
 	if err != nil || m.Certificate.Kind != kind || kind != agree.Complaint && (m.Block == nil || m.Block.Hash != m.Certificate.Block) {
 		return nil
@@ -158,11 +160,11 @@ func (p *Plan) proof(kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
 	return m
 }
 
-// predatesChange reports whether votes may have been cast under the former keys. A change is proved
+// predates reports whether votes may have been cast under the keys before c. A change is proved
 // before its block is decided, so they can be the latest votes of all. Complaints name no block.
-func (p *Plan) predatesChange(w *wire.Agreement) bool {
+func predates(w *wire.Agreement, c *identity.Cluster) bool {
 	var block wire.Block
-	return wire.Decode(w.GetBlock(), &block) == nil && block.GetClusterVersion() < p.Cluster.Version()
+	return wire.Decode(w.GetBlock(), &block) == nil && block.GetClusterVersion() < c.Version()
 }
 
 // chooseBlocks names the highest decided block and the latest lock above it. It returns the
@@ -205,7 +207,7 @@ func (p *Plan) chooseBlocks() []control.Offer {
 	for _, m := range blocks {
 		if m.Certificate.Height == s.Height && m.Certificate.Kind == agree.Accept {
 			// Votes that hold under the latest keys come first, since not every admin knows the former.
-			if _, err := agree.Open(p.Cluster, m.Wire(), hashBlock); err == nil || s.Decision == nil {
+			if _, err := agree.Open(p.kept, m.Wire(), hashBlock); err == nil || s.Decision == nil {
 				s.Decision = m.Wire()
 			}
 		}

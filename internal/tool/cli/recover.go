@@ -133,7 +133,8 @@ func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
 	if err != nil {
 		return nil, nil, badInput(err)
 	}
-	plan, err := recovery.ParseFile(profile.Filed().Cluster, file)
+	filed := profile.Filed()
+	plan, err := recovery.Filed{Cluster: filed.Cluster, Changes: filed.Changes}.ReadPlan(file)
 	if err != nil {
 		return nil, nil, badInputf("%s: %w", path, err)
 	}

@@ -85,6 +85,9 @@ func planRisks(p *recovery.Plan) []string {
 			"with every change of topics, groups and settings that came before it. "+
 			"But a group that was made again with the same topic and start goes on as the earlier one.", lost[len(lost)-1].GetVersion())
 	}
+	if warning := p.LostMoves(); warning != "" {
+		add("%s", warning)
+	}
 	if len(p.Outvoted) > 0 {
 		add("Left out: %s. They locked a block under an earlier plan, and a quorum has since gone on from the blocks that it gave up.", names(p.Outvoted))
 	}

@@ -30,7 +30,6 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	if err := mayRecover(c); err != nil {
 		return nil, nil, err
 	}
-	from := fromFile(c)
 	var leftOut []wire.MemberID
 	for _, name := range without {
 		id := slices.IndexFunc(c.Profile.Cluster.Config.GetMembers(), func(m *wire.Member) bool { return m.GetName() == name })
@@ -42,11 +41,15 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	type gathered struct {
 		plan    *recovery.Plan
 		unheard []error
+		filed   recovery.Filed
+		doubt   error
 	}
 	g, err := blocking.Await(ctx, c, func(done func(gathered, error)) func() {
-		survey.Gather(c.Core, from, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) {
-			done(gathered{plan, unheard}, err)
-		}, leftOut...)
+		survey.Standing(c.Core, fromFile(c), brokerPatience(ctx)/2, func(filed recovery.Filed, doubt error) {
+			survey.Gather(c.Core, filed.Cluster, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) {
+				done(gathered{plan, unheard, filed, doubt}, recovery.Doubting(err, doubt))
+			}, leftOut...)
+		})
 		return nil
 	})
 	switch unheard = byMember(c, g.unheard); {
@@ -55,8 +58,8 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	case !g.plan.Needed():
 		return nil, unheard, errors.New("no broker that answered must rejoin, so there is nothing to recover from")
 	}
-	if err := g.plan.MendKeys(c.Profile.Filed().Changes); err != nil {
-		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	if err := g.plan.MendKeys(g.filed.Changes); err != nil {
+		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, recovery.Doubting(err, g.doubt))
 	}
 	return g.plan.File(), unheard, nil
 }
@@ -64,7 +67,8 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 // ApplyRecovery hands a signed plan to every broker, and waits until the cluster executes requests again.
 func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (Unheard, error) {
 	c := blocking.Of(client)
-	plan, err := recovery.ParseFile(fromFile(c), file)
+	filed := fromFile(c)
+	plan, err := filed.ReadPlan(file)
 	if err != nil {
 		return nil, fmt.Errorf("%w plan: %w", tallylog.ErrInvalid, err)
 	}
@@ -76,6 +80,7 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (U
 		return nil, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
 	}
 	refusals, err := blocking.Await(ctx, c, func(done func([]error, error)) func() {
+		c.Core.Trust.Replace(filed.Cluster, plan.Cluster) // which is earlier if the file has a given-up change
 		survey.Deliver(c.Core, plan, brokerPatience(ctx), func(refusals []error) { done(refusals, nil) })
 		return nil
 	})
@@ -94,10 +99,10 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (U
 
 // fromFile goes back to the keys of the cluster file itself. No disk may have the later changes
 // that clients kept, and brokers show those that they do have.
-func fromFile(c *blocking.Conn) *identity.Cluster {
-	filed := c.Profile.Filed().Cluster
-	c.Core.Trust.Replace(c.Profile.Cluster, filed)
-	return filed
+func fromFile(c *blocking.Conn) recovery.Filed {
+	filed := c.Profile.Filed()
+	c.Core.Trust.Replace(c.Profile.Cluster, filed.Cluster)
+	return recovery.Filed{Cluster: filed.Cluster, Changes: filed.Changes}
 }
 
 func mayRecover(c *blocking.Conn) error {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -32,6 +34,12 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 		account := &wire.RecoveryAccount{
 			Nonce: o.rejoin.nonce, Height: o.state.Height(), Whole: o.isWhole(),
 			CanReinstate: o.state.Cluster().Rules() >= identity.FourthRules,
+		}
+		if account.CanReinstate {
+			account.Recoveries, account.Configuration = o.state.Recoveries(), proto.CloneOf(o.state.Cluster().Config)
+			for _, m := range account.Configuration.GetMembers() {
+				m.Revoked = nil
+			}
 		}
 		for _, id := range o.core.Awaited() {
 			account.Awaited = append(account.Awaited, uint32(id))
