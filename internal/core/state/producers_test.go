@@ -50,16 +50,19 @@ func TestReopeningFencesTheOldSessionAndReturnsItsCursor(t *testing.T) {
 }
 
 func TestIdleSessionEndsButItsCursorStays(t *testing.T) {
-	l := newLog(func(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) })
-	quiet, kept := l.OpenProducer(0, "outbox"), l.OpenProducer(0, "")
-	quiet.Cursor = []byte("row 1")
-	l.Send(quiet.Next(event(0, "a")))
-	idle(l, state.SessionIdle/2)
-	l.Send(kept.Next())
-	idle(l, state.SessionIdle/2)
-	wantStatuses(t, l.Send(quiet.Next(event(0, "b")), kept.Next()), refused, appended)
-	if cursor := l.OpenProducer(0, "outbox").Cursor; string(cursor) != "row 1" {
-		t.Errorf("cursor is %q", cursor)
+	// From the fourth rules on it only waits to be renewed.
+	for rules, late := range map[identity.Rules]wire.BatchResult_Status{identity.ThirdRules: refused, identity.FourthRules: skipped} {
+		l := newLog(func(c *wire.Cluster) { c.Rules = uint32(rules) })
+		quiet, kept := l.OpenProducer(0, "outbox"), l.OpenProducer(0, "")
+		quiet.Cursor = []byte("row 1")
+		l.Send(quiet.Next(event(0, "a")))
+		idle(l, state.SessionIdle/2)
+		l.Send(kept.Next())
+		idle(l, state.SessionIdle/2)
+		wantStatuses(t, l.Send(quiet.Next(event(0, "b")), kept.Next()), late, appended)
+		if cursor := l.OpenProducer(0, "outbox").Cursor; string(cursor) != "row 1" {
+			t.Errorf("rules %d: cursor is %q", rules, cursor)
+		}
 	}
 }
 
