@@ -6,6 +6,6 @@
 
 **Fix.** Where the two have different changes in one place, the one whose approvals name the later recovery wins. The test is `TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne`.
 
-**What is open.** Approvals name no recovery before version 4 of the rules, and a file with no later change proves nothing against the copy. The manual says to delete the copy after any lost replacement.
+**What is open.** Approvals name no recovery before version 4 of the rules, and a file with no later change proves nothing against the copy. The manual says to delete the copy after any lost replacement. `TestAKeptCopyWithAGivenUpChangeYieldsToAnExportWithNoLaterOne` and `TestAKeptCopyWithAGivenUpChangeYieldsToALaterOneUnderTheThirdRules` are expected failures. Nothing signs a file's list of recoveries, so to let that list unseat the copy would let an edited file bring replaced keys back.
 
 **Found by** a tester, a model that did not write the code, on real processes.

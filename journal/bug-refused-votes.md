@@ -16,7 +16,7 @@ The same tester saw servers stop at `EIO` from other calls than a sync. That is 
 
 ## Tests
 
-`TestVotesWhoseWritesAreRefusedForWantOfRoomAreStoredOnceWhenThereIsSome` and `TestAVoteThatAQuotaRefusesGetsItsRoomFromTheBallast`. A real broker outlasted the refusal of every tenth, every third and then every write, and voted again. No real quota or copying file system was tried.
+`TestVotesWhoseWritesAreRefusedForWantOfRoomAreStoredOnceWhenThereIsSome` and `TestAVoteThatAQuotaRefusesGetsItsRoomFromTheBallast`. A real broker outlasted the refusal of every tenth, every third and then every write, and voted again. No real quota was tried. On a real Btrfs with a snapshot, a full broker waits, but [cannot start again](bug-full-snapshot-start.md).
 
 ## Cost
 

@@ -19,4 +19,6 @@ A reader that is still held gets its error after 12 s, which is the longest wait
 
 **What is left.** A reader that begins at or above a consumer's commit can still get the error, for one session timeout after a consumer that ended within its first heartbeats. If the gateway saw no close, and the client is not librdkafka's, that lasts until another like it joins. Such a reader's requests are those of a consumer that has yet to hear, and serving that one could lose a record. A reader also waits in silence, as it always has, while a paused consumer with its client id still owns the lane.
 
+`TestReaderThatBeginsAtAKilledConsumersCommitIsServed` and `TestReaderThatBeginsAtAVanishedConsumersCommitIsServedLongAfterItsSessionTimeout` are expected failures. A reader that begins one event lower is served (`TestReaderThatBeginsBelowAKilledConsumersCommitIsServed`).
+
 **Found by** a tester, a model that did not write the code, on real processes.
