@@ -12,7 +12,7 @@
 
 **Another told in its place.** Such a batch names no producer, so at first the next connection with its host and client id got the error, and the producer that had the loss got none. Now [every such connection is told](bug-kafka-idle-idempotent-producer.md), but for those that were open beside the one with the loss when that was told. `TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID` shows it.
 
-**What is left.** Another program with that host and client id thus has the first batch of each connection refused, until the gateway restarts. Its request is the very one of the producer with the loss, so no gateway can refuse only one of them. `TestAPlainProducerThatLostNothingIsNotToldOfTheLossOfAnotherWithItsClientID` is marked as a known bug. From reading, a producer whose old connection the gateway has yet to see end is told only once it has. One that loses the refusal, and goes on over another connection that it had open, is told when it next opens one.
+**What is left.** Another program with that host and client id thus has [every batch](bug-kafka-ignored-report.md) of that topic refused on its later connections, until the gateway restarts. Its request is the very one of the producer with the loss, so no gateway can refuse only one of them. `TestAPlainProducerThatLostNothingIsNotToldOfTheLossOfAnotherWithItsClientID` is marked as a known bug. From reading, a producer whose old connection the gateway has yet to see end is told only once it has. One that loses the refusal, and goes on over another connection that it had open, is told when it next opens one.
 
 A gateway that starts after the loss [refuses the topic](bug-kafka-untold-loss.md#a-gateway-that-started-after-the-loss). So does the successor of one that ran through the loss and was killed. For that, a gateway checks all that it has acknowledged as soon as it hears of a recovery, and logs each topic with a loss. The test is `TestAProducerIsToldOfItsLossThoughTheGatewayIsKilledBeforeItsNextBatch`. An orderly restart after that line is taken for the operator's word, and the producer is then told nothing.
 

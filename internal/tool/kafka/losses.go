@@ -9,6 +9,8 @@ import (
 
 // losses has the writers whose acknowledged records a recovery gave up. Kafka has no receipt for an answer, but
 // a connection's answers come in order. So each connection of such a writer is refused before it is served.
+// One that is not idempotent is never served again: it may ignore any answer behind a batch that it will retry,
+// and without sequences nothing shows which batch is its first.
 // It is safe for concurrent use.
 type losses struct {
 	mu sync.Mutex
@@ -63,12 +65,12 @@ func (ls *losses) add(w writer, accepted, term uint64, err error) {
 	}
 }
 
-// due returns the report that a connection must get before a writer is served on it, or nil.
+// due returns the report that a writer must get on a connection, or nil if it may be served.
 func (ls *losses) due(w writer, connection uint64, told *reported) error {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	w = w.anywhere()
-	if l, ok := ls.of.Get(w); ok && (l.on[connection] || connection >= l.from) && !told.has(w, l.term) {
+	if l, ok := ls.of.Get(w); ok && (l.on[connection] || connection >= l.from) && (w.producer < 0 || !told.has(w, l.term)) {
 		return lossReport{l.err, w, l.term}
 	}
 	return nil

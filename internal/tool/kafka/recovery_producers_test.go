@@ -40,7 +40,8 @@ func TestOnlyThePlainProducersThatLostRecordsAreToldOfARecovery(t *testing.T) {
 	wantOffset(t, kept.settle("kept"), 2)
 	for i, w := range []*wire{bereft, another, r.dial("returning")} {
 		wantCode(t, w.settle("untold").ErrorCode, kerr.TopicAuthorizationFailed)
-		wantOffset(t, w.settle("told"), int64(3+i))
+		wantCode(t, w.settle("told").ErrorCode, kerr.TopicAuthorizationFailed)
+		wantOffset(t, r.dial("renamed").settle("told"), int64(3+i))
 	}
 	wantOffset(t, kept.settle("kept"), 6)
 }
