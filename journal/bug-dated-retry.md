@@ -12,7 +12,7 @@
 
 **Tests.** Those of `appender/dated_retry_test.go`.
 
-**Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way, [but for sarama](bug-sarama-redated-retry.md).
+**Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way, [as sarama 1.45 and 1.46 are](bug-sarama-redated-retry.md).
 
 **What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once. Its request is what every client sends for a retry, so refusing it would end retries altogether. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked as a known bug.
 

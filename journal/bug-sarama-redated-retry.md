@@ -1,15 +1,24 @@
-# One lost answer failed the sends of sarama 1.45 and 1.46
+# One lost answer fails the sends of sarama 1.45 and 1.46
 
 **How it showed.** After a broken connection these versions had sends fail with `UNKNOWN_SERVER_ERROR`, though the third release served them. After a failed send, 1.46 also had records stored twice, as it did at that release.
 
-**Cause.** They date each record anew as they build the retry's batch. [The rule that keeps KafkaJS's equal records apart](bug-dated-retry.md) refused that under a stored sequence. In a new epoch, the other date made the retry look like a new record.
+**Cause.** They date each record anew as they build the retry's batch, unless the program has set `ProducerMessage.Timestamp`. [The rule that keeps KafkaJS's equal records apart](bug-dated-retry.md) refuses that under a stored sequence. In a new epoch, the other date made the retry look like a new record.
 
-**Fix.** The gateway knows sarama by the name in its `ApiVersions` request or, if there is none, by its default client id. sarama raises its epoch at the first failed send, so in epoch 0 it has given no sequence to two records, and equal contents show a retry whatever their dates. Later epochs keep the strict rule, since records that were numbered before a failure can go out under the new epoch. So does sequence 0, which 1.45 leaves on a record that it has buffered during a retry. At the start of a new epoch, an equal of a record that it stored lately is refused whatever its date.
+**Fix for the records stored twice.** The gateway knows sarama by the name in its `ApiVersions` request or, if there is none, by its default client id. At the start of a new epoch, an equal of a record that it stored lately is refused whatever its date. The test is `TestRetryThatSaramaDatesAnewInANewEpochIsNotStoredAgain`.
 
-**Tests.** Those of `sarama_redated_test.go`.
+At first that held for every version. After a restart and one failed send, 1.62 then had as many new records refused as it had ever sent to the lane, if the gateway might not read: 2,695 after about 2,650. So it now holds only for a sarama that does not give a version from 1.50.3 on, which is the oldest that was checked to send a retry as it was. The test is `TestSaramaThatKeepsARetrysDatesHasNoLaterRecordRefusedInANewEpoch`. Older versions give their program's version for their own, so a program whose own tag is in that range, and that sets no timestamps, can still have a record stored twice. `TestRetryThatSaramaDatesAnewIsNotStoredAgainThoughItsProgramHasTheVersionOfALaterSarama` is marked for that.
 
-**Cost.** For a lane's first batch, and once a send has failed, these versions have redated retries refused, unless the program sets `ProducerMessage.Timestamp`. So does 1.45 from the start, if it has a client id of its own and a `Version` under 2.4. In any version of sarama, a new epoch's first records on a new connection are refused if they equal recent ones but for their dates, or if the gateway may not read.
+**Cost, which is open.** In an older sarama, a new epoch's first records on a new connection are refused if they equal recent ones but for their dates, or if the gateway may not read. In the latter case a restart can make those as many as the producer had sent to the lane. They look just like retries that were dated anew, and `TestOlderSaramaHasNoLaterRecordRefusedInANewEpoch` is marked for it.
 
-**What is left.** With a connection cut every 2 s, the `AsyncProducer` of 1.46.3 still had many sends fail in one run of two, as it did at the third release, and had one record out of order in the other. Neither run stored a record twice. From reading, it keeps a record's old sequence in a new epoch, which no broker accepts. The reordering was not traced.
+**The failed sends are open.** The manual asks for `ProducerMessage.Timestamp` with these versions. `TestRetryThatSaramaDatesAnewGetsItsOffsetUntilASendHasFailed` is marked as a known bug.
 
-**Found by** a tester, a model that did not write the code, on real processes.
+**An attempt that failed.** sarama raises its epoch at the first failed send, so it seemed that in epoch 0 it gives no sequence to two records. The gateway therefore took equal contents for a retry there whatever their dates, at first under any sequence and then under any but 0. That lost acknowledged records, as the third release did, and was undone. A batch carries only its first record's sequence, and these versions build batches whose records are not numbered in a row:
+
+- With one cut, 1.45.2 sent 521 records under sequence 0 and then 93 under 519. The first two of those were new, and were taken for a retry. Of 40 producers of equal payments, 21 lost records with no error.
+- With two cuts close together, 1.46.3 sent 125 records under sequence 552 and then 206 under 495. Those were its records 495 to 551 and 677 to 825, and 125 were acknowledged and lost.
+
+`TestEqualPaymentsThatSaramaSendsUnderStoredSequencesAreNotAcknowledged` has both traces. Accepting other dates for just a remembered batch's sequence and count was not tried, since nothing shows that such a batch holds the same records.
+
+**What is left.** With a connection cut every 2 s, the `AsyncProducer` of 1.46.3 still had many sends fail in one run of two, as it did at the third release, and had one record out of order in the other. Neither run stored a record twice. From reading, it keeps a record's old sequence in a new epoch, which no broker accepts. The reordering was not traced. Only dates keep the equal records of such batches apart, so a program that gives them one timestamp needs an id in each.
+
+**Found by** a tester, a model that did not write the code, on real processes. So were the refusals of 1.62, and the loss that the attempt caused.

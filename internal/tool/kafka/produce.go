@@ -221,7 +221,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 		return c.appender.AppendInParts(ctx, batch, c.discard)
 	}
 	if batch.ProducerID >= 0 {
-		c.producer, batch.Connection, batch.Redated = batch.ProducerID, c.number, c.library() == ofSarama
+		c.producer, batch.Connection, batch.Redated = batch.ProducerID, c.number, c.library() == ofOlderSarama
 	}
 	if misplaced != nil {
 		return appender.Receipt{}, misplaced

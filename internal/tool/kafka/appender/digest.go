@@ -42,10 +42,7 @@ func contentsOf(key, value []byte, headers []tallylog.Header) digest {
 
 // likeness tells a retry from other records that a client has given the same sequences, as KafkaJS does after a failure.
 // A retry that was dated anew has the very bytes of a later, equal record, so it does not pass for one.
-type likeness struct {
-	contents, dates digest
-	anyDates        bool // its client has given no sequence to two records
-}
+type likeness struct{ contents, dates digest }
 
 func likenessOf(events []tallylog.Event) (l likeness) {
 	for i := range events {
@@ -56,7 +53,7 @@ func likenessOf(events []tallylog.Event) (l likeness) {
 }
 
 func (l likeness) then(contents digest, date time.Time) likeness {
-	return likeness{contents: l.contents.then(contents), dates: l.dates.then(digest(date.UnixMilli()))}
+	return likeness{l.contents.then(contents), l.dates.then(digest(date.UnixMilli()))}
 }
 
 // checkRetry says why some records are no retry of l's, if they are not.
@@ -64,7 +61,7 @@ func (l likeness) checkRetry(retry likeness) error {
 	switch {
 	case l.contents != retry.contents:
 		return errOtherRecords
-	case l.dates != retry.dates && !retry.anyDates:
+	case l.dates != retry.dates:
 		return errOtherDates
 	}
 	return nil

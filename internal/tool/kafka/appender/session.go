@@ -132,7 +132,6 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		s.lanes[lane] = &history{}
 	}
 	h, this := s.lanes[lane], attempt{sequence: b.Sequence, likeness: likenessOf(b.Events)}
-	this.likeness.anyDates = b.Redated && b.ProducerEpoch == 0 && b.Sequence != 0 // sarama 1.45 can leave a new record with sequence 0
 	var earlier *search
 	if stored > 0 {
 		switch known := h.find(b.Sequence); {
@@ -144,9 +143,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		case known.likeness.contents != this.likeness.contents && known.receipt.earlier.gaveUp():
 			return r, errOtherRecords
 		}
-		earlier = s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h)
-		earlier.likeness.anyDates = this.likeness.anyDates
-		earlier = f.start(earlier)
+		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
 	}
 	if stored == 0 {
 		repeats := c.match(b.ProducerEpoch, marks)

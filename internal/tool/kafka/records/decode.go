@@ -68,7 +68,7 @@ type Batch struct {
 	Connection uint64
 	// KeyedFor is the number of lanes among which its keys were found to be in the right one, or 0. Decode leaves it 0.
 	KeyedFor int
-	// Redated says that its client may date a retry anew, and leaves its first epoch as soon as a send fails. Decode leaves it false.
+	// Redated says that its client may date a retry anew. Decode leaves it false.
 	Redated bool
 }
 
