@@ -29,7 +29,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Broker)
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
-	status.MustRejoin = known.MustRejoin && !voting
+	status.MustRejoin, status.Marked = known.MustRejoin && !voting, b.store.Votes.MustRejoin()
 	if o := b.outlook.Load(); o != nil {
 		status.DiskFullIn = int64(o.fullIn(usage, b.cfg.Trust.Cluster().Config.GetSettings()))
 		for _, g := range o.latest.Groups {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -64,7 +65,8 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	return g.plan.File(), unheard, nil
 }
 
-// ApplyRecovery hands a signed plan to every broker, and waits until the cluster executes requests again.
+// ApplyRecovery hands a signed plan to every broker, and waits until the cluster executes requests again
+// and would outlive a restart.
 func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (Unheard, error) {
 	c := blocking.Of(client)
 	filed := fromFile(c)
@@ -94,7 +96,24 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (U
 	if _, err := c.Describe(ctx); err != nil {
 		return unheard, fmt.Errorf("%w: %d brokers took the plan, and the cluster does not answer yet", tallylog.ErrUnknown, len(refusals)-len(unheard))
 	}
-	return unheard, nil
+	return unheard, awaitRejoins(ctx, c)
+}
+
+// awaitRejoins waits until 2f+1 brokers vote with unmarked disks. Until then they
+// vote by leave of the plan, which they forget when they stop.
+func awaitRejoins(ctx context.Context, c *blocking.Conn) error {
+	const pollEvery = 50 * time.Millisecond
+	for {
+		statuses, err := c.Statuses(ctx)
+		rejoined := quorum.Count(statuses, func(s *wire.BrokerStatus) bool { return s.GetState() == wire.BrokerStatus_VOTING && !s.GetMarked() })
+		if rejoined >= c.Cluster().Quorum() {
+			return nil
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return fmt.Errorf("%w: the cluster answers, but fewer than %d brokers say that they have rejoined, so restart none yet: %w", tallylog.ErrUnknown, c.Cluster().Quorum(), err)
+		}
+		time.Sleep(pollEvery)
+	}
 }
 
 // fromFile goes back to the keys of the cluster file itself. No disk may have the later changes
