@@ -4,7 +4,7 @@
 
 **Cause.** The copy won whenever its version was higher.
 
-**Fix.** Where the two have different changes in one place, the one whose approvals name the later recovery wins. The test is `TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne`.
+**Fix.** Where the two have different changes in one place, the one whose last change names the later recovery wins. At first the differing changes themselves were compared, and another tester showed that this chose wrongly after a second recovery from newer backups. The test is `TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne`.
 
 **What is open.** Approvals name no recovery before version 4 of the rules, and a file with no later change proves nothing against the copy. The manual says to delete the copy after any lost replacement. `TestAKeptCopyWithAGivenUpChangeYieldsToAnExportWithNoLaterOne` and `TestAKeptCopyWithAGivenUpChangeYieldsToALaterOneUnderTheThirdRules` are expected failures. Nothing signs a file's list of recoveries, so to let that list unseat the copy would let an edited file bring replaced keys back.
 

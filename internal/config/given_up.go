@@ -14,11 +14,11 @@ func (k Known) Keeping(n int) Known {
 }
 
 // supersedes reports whether a kept copy is later than a file. If they have different changes in one place, a recovery
-// gave one up, and the later is that whose approvals, or else whose list, name the later recovery. Otherwise versions tell.
+// gave one up, and the later is that whose last change, or else whose list, names the later recovery. Otherwise versions tell.
 func (k Known) supersedes(file Known) bool {
 	for i := range min(len(k.Changes), len(file.Changes)) {
-		switch kept, filed := k.Changes[i], file.Changes[i]; {
-		case control.SameChange(kept, filed):
+		switch kept, filed := k.Changes[len(k.Changes)-1], file.Changes[len(file.Changes)-1]; {
+		case control.SameChange(k.Changes[i], file.Changes[i]):
 		case control.Postdates(filed, kept):
 			return false
 		case control.Postdates(kept, filed), k.ClusterFile.Recovered().Term() > file.ClusterFile.Recovered().Term():

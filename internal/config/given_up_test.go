@@ -21,4 +21,10 @@ func TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne(t *testing.T) {
 	if lost.supersedes(later) || !later.supersedes(lost) {
 		t.Errorf("the lost change wins: %v, the later one wins: %v", lost.supersedes(later), later.supersedes(lost))
 	}
+	// A second recovery went back to newer backups, and so kept the change that the first gave up.
+	between, kept := with(6, 7), with(4, 9)
+	kept.Changes = append(with(3, 0).Changes, kept.Changes...)
+	if between.supersedes(kept) || !kept.supersedes(between) {
+		t.Errorf("the change between two recoveries wins: %v, the kept ones win: %v", between.supersedes(kept), kept.supersedes(between))
+	}
 }

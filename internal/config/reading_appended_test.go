@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAReadingKeyIsFoundHoweverItWasAppended(t *testing.T) {
@@ -37,5 +39,21 @@ func TestAReadingKeyIsFoundHoweverItWasAppended(t *testing.T) {
 		if key, err := ReadKey(path); err != nil || !own.Equal(key) {
 			t.Errorf("%s: the holder's own key: %v", name, err)
 		}
+	}
+}
+
+func TestAReadingKeyIsFoundAfterAKeyInUTF16(t *testing.T) {
+	known.Bug(t)
+	_, own, _ := ed25519.GenerateKey(rand.Reader)
+	reading, _ := ecdh.X25519().GenerateKey(rand.Reader)
+	first, _ := encodeKey(own)
+	second, _ := encodeKey(reading)
+	first, _ = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(first)
+	path := filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(path, slices.Concat(first, second), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if keys, err := ReadReadingKeys(path); err != nil || !holds(keys, reading) {
+		t.Errorf("%d keys, %v", len(keys), err)
 	}
 }
