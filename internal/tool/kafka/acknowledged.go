@@ -173,6 +173,15 @@ func (c *conn) checkLoss(ctx context.Context, w writer, now *topic) error {
 	return a.lost.due(w, c.number, &c.reported)
 }
 
+// lostSince reports whether a recovery that came after a batch was checked may have cost its writer an earlier record.
+func (c *conn) lostSince(ctx context.Context, w writer, checked *topic, lane int32) bool {
+	if c.acknowledged.catalog.clients.Recovery() <= checked.recovery {
+		return false
+	}
+	now, err := c.acknowledged.catalog.lane(ctx, checked.name, lane)
+	return err != nil || c.checkLoss(ctx, w, now) != nil
+}
+
 // older returns a copy of one of a writer's tallies from before a recovery, or nil. The tally stays, so that no other connection passes meanwhile.
 func (a *acknowledged) older(w writer, term uint64) *tally {
 	a.mu.Lock()

@@ -59,3 +59,25 @@ func (w *wire) nextAnswer() kmsg.ProduceResponseTopicPartition {
 	w.receive(response)
 	return response.Topics[0].Partitions[0]
 }
+
+// It may be the producer's last, so no later batch can be counted on to get the report.
+func TestABatchThatWaitsThroughARecoveryIsNotAcknowledgedBehindALostRecord(t *testing.T) {
+	t.Parallel()
+	const ofAnotherStripe = 127
+	r := newRig(t, tallytest.Config{Lanes: ofAnotherStripe + 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	w := r.dial("p")
+	wantOffset(t, w.insist(inEpoch(0, 0, 0, "lost")), 0)
+	for member := range 4 {
+		must(0, r.cluster.StopBroker(member))(t)
+	}
+	last := inEpoch(0, ofAnotherStripe, 0, "last")
+	w.send(last)
+
+	backup.Recover()
+	answer := w.nextAnswer()
+	if kerr.IsRetriable(kerr.ErrorForCode(answer.ErrorCode)) {
+		answer = w.insist(last)
+	}
+	wantCode(t, answer.ErrorCode, kerr.TopicAuthorizationFailed)
+}

@@ -248,6 +248,9 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 		return c.acknowledged.excuse(ctx, err)
 	}
 	b.tell = func(ctx context.Context) error {
+		if c.lostSince(ctx, w, t, p.Partition) {
+			return errSessionLost // and the retry gets the report
+		}
 		return c.acknowledged.tell(ctx, w, t, max(t.recovery, receipt.Recovery()), p.Partition, receipt.End())
 	}
 	return receipt, err
