@@ -4,19 +4,29 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 func TestReaderIsServedOnceALibrdkafkaConsumerThatNeverLeftHasOutlivedItsSession(t *testing.T) {
-	readAfterStaticMember(t, "confluent-kafka-python", "2.14.0-rdkafka-2.14.1")
+	wantCode(t, afterStaticMember(t, "confluent-kafka-python", "2.14.0-rdkafka-2.14.1").verdict(0), nil)
 }
 
+func TestReaderThatAsksForOffsetsIsServedAfterAnyStaticMemberHasClosed(t *testing.T) {
+	w := afterStaticMember(t, "apache-kafka-java", "3.6.0")
+	const earliest = -2
+	w.listOffset(0, earliest)
+	wantCode(t, w.verdict(0), nil)
+}
+
+// The gateway sees the same of a consumer whose connections broke, and of whose requests only the fetches get through.
 func TestReaderIsServedAfterAnyStaticMemberHasClosed(t *testing.T) {
-	readAfterStaticMember(t, "apache-kafka-java", "3.6.0")
+	known.Bug(t)
+	wantCode(t, afterStaticMember(t, "apache-kafka-java", "3.6.0").verdict(0), nil)
 }
 
-// A static member closes without a word, as a killed one does.
-func readAfterStaticMember(t *testing.T, software, version string) {
+// afterStaticMember returns a reader like a static member, which closes without a word, as a killed one does.
+func afterStaticMember(t *testing.T, software, version string) *wire {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	r.fill(0, tallylog.Event{})
@@ -24,5 +34,5 @@ func readAfterStaticMember(t *testing.T, software, version string) {
 	request.InstanceID, request.SessionTimeoutMillis, request.Protocols[0].Name = new("static"), 1000, "range"
 	w.joinForALane(request)
 	must(0, w.Close())(t)
-	wantCode(t, r.dial("p").verdict(0), nil)
+	return r.dial("p")
 }

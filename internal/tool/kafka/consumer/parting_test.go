@@ -46,8 +46,29 @@ func TestHowLongAReaderWaitsForAConsumerThatNeverLeft(t *testing.T) {
 						g.restart()
 					}
 					l := g.NewLink(t.Context())
+					l.Browse()
 					wantProbation(t, c.want, func() bool { return waits(l, 5) })
 				})
+			})
+		}
+	}
+}
+
+// A proxy may have closed its connections, and then let only its fetches through.
+func TestLinkThatGoesOnAsAConsumerThatHungUpIsNeverServedWithNoEpoch(t *testing.T) {
+	for _, later := range []time.Duration{0, timeout} {
+		for _, restart := range []bool{false, true} {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				member, beats, fetches := g.talk(usualBeat, usualBeat)
+				beats.HangUp()
+				fetches.HangUp()
+				member.parted = member.part()
+				g.expire(member)
+				if time.Sleep(later); restart {
+					g.restart()
+				}
+				l := g.NewLink(t.Context())
+				wantProbation(t, time.Minute, func() bool { return waits(l, 5) })
 			})
 		}
 	}

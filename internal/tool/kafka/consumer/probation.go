@@ -86,7 +86,10 @@ func (l *Link) OnProbation(topic string, groups []string, lane int, offset uint6
 // await returns an unheard client whose link this may be, going by one more of its lanes. It prefers one that is gone.
 func (l *Link) await(p *probation, groups []string, lane int) (found *entry) {
 	p.resumes = false
-	for _, e := range l.registry.roll.unheard(p.caller, groups, p.since, p.served >= longestProbation) {
+	for _, e := range l.registry.roll.unheard(p.caller, groups, p.since) {
+		if l.registry.roll.overdue(e, p.served) && l.member == nil && (l.browses || e.consumer != nil && p.first[lane] >= e.consumer.track(lane).to) {
+			continue // it does not go on as that client would
+		}
 		if c := e.consumer; c == nil || c == l.member || c == l.reader {
 			p.resumes = true
 		} else if was, first := c.track(lane), p.first[lane]; first < was.floor || c.fetchedElsewhere(lane, p.began.Add(usualBeat)) {

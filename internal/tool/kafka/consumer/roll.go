@@ -20,9 +20,9 @@ type entry struct {
 	Group, ID string
 	Timeout   time.Duration
 	// Lapses says that once its timeout has passed, the client has let go of its lanes or is dialling to send a heartbeat.
-	Lapses bool
-	Prompt bool      // as in parting
-	Ended  time.Time `json:",omitzero"` // is no earlier than its last heartbeat
+	Lapses         bool
+	HungUp, Prompt bool      // as in parting
+	Ended          time.Time `json:",omitzero"` // is no earlier than its last heartbeat
 
 	consumer *Consumer // nil if an earlier process let it in
 	// displaced is the entry whose place it took. That counts only once it has had an assignment, since its client may never get the answer.
@@ -38,6 +38,14 @@ func (e *entry) gone() bool { return e.consumer == nil || e.consumer.left.Load()
 // lapsed reports whether its client, if it still runs, needs no more than any probation gives it.
 func (e *entry) lapsed() bool {
 	return e.Lapses && !e.Ended.IsZero() && time.Since(e.Ended) > e.Timeout
+}
+
+// overdue reports whether a client hung up, and should have sent a heartbeat by now if it still ran, given how long a link has
+// fetched. That is no proof, since its heartbeats alone may be held up.
+func (r *roll) overdue(e *entry, fetched time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return e.Prompt && fetched >= longestProbation || e.HungUp && time.Since(e.Ended) > e.Timeout
 }
 
 // roll lists a client from its join until it says that it leaves, it lapses, or another with its Caller joins in its place. It
@@ -120,7 +128,7 @@ func (r *roll) end(c *Consumer) {
 		return
 	}
 	own := r.entries[at]
-	own.Ended, own.Lapses, own.Prompt = cmp.Or(c.parted.heard, time.Now()), own.Lapses || c.parted.hungUp, c.parted.prompt
+	own.Ended, own.HungUp, own.Prompt = cmp.Or(c.parted.heard, time.Now()), c.parted.hungUp, c.parted.prompt
 	if r.entries[at] = own.standsFor(); r.entries[at] == nil || r.succeed(c) {
 		r.entries = slices.Delete(r.entries, at, at+1)
 	}
@@ -156,12 +164,12 @@ func (r *Registry) Farewell(group, id string) {
 }
 
 // unheard returns the clients of some groups, with a caller's digest, that have not shown since some time that they know
-// which lanes they have. If that was long enough ago, it leaves out those that would have, were they still running.
-func (r *roll) unheard(caller string, groups []string, since time.Time, long bool) (found []*entry) {
+// which lanes they have.
+func (r *roll) unheard(caller string, groups []string, since time.Time) (found []*entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, e := range r.entries {
-		if e.Caller != caller || e.done || e.Prompt && long || !slices.Contains(groups, e.Group) {
+		if e.Caller != caller || e.done || !slices.Contains(groups, e.Group) {
 			continue
 		}
 		if e.lapsed() {
