@@ -48,3 +48,11 @@ func (rs Recoveries) WithUnlisted(term uint64) Recoveries {
 	}
 	return slices.Concat(Recoveries{&wire.Recovery{Term: term}}, rs)
 }
+
+// Listed undoes WithUnlisted.
+func (rs Recoveries) Listed() Recoveries {
+	if len(rs) > 0 && rs[0].GetHeight() == 0 {
+		return rs[1:]
+	}
+	return rs
+}

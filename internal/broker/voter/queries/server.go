@@ -157,7 +157,12 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
 	if q.GetAttest() {
 		if s.cfg.Recoveries != nil {
-			answer.Recovery = s.cfg.Recoveries().Attested(s.cfg.Trust.Cluster().Rules())
+			recoveries := s.cfg.Recoveries()
+			if _, outline := q.GetQuestion().(*wire.Query_Outline); outline {
+				// It is in no proof, and its reader looks for the term in brokers' lists.
+				recoveries = recoveries.Listed()
+			}
+			answer.Recovery = recoveries.Attested(s.cfg.Trust.Cluster().Rules())
 		}
 		reply.Attestation = s.cfg.Notary.Sign(evidence.DomainAttestation, evidence.Attestation(q, answer))
 	}
