@@ -43,6 +43,11 @@ All that such a recovery leaves is a jump in the term. A first fix took the term
 
 The cost is that sound proofs of those blocks must be made again, which works only while retention keeps the event. False roots and histories prove no lie until a recovery under version 4. Before the vote, brokers decline such evidence, but no cluster file or client knows of the recovery.
 
+A tester, a model that did not write the code, found two faults in that fix on real processes.
+
+- Brokers named the date in a topic's outline too, which a reader asks for when ordering stalls. The reader then waited for good for brokers whose lists ended at that term, or took the next recovery for a loss. An outline is in no proof, so it now names only a listed recovery. The test is `TestAnOutlineNamesOnlyAListedRecovery`.
+- `recover export` ignored `unlisted_recovery`, and printed lost events as sound. It cannot tell which were lost, so it now warns and exits with 1 if the folders end under version 2. The cost is that a sound backup of that age gets the warning too. A given-up history that had itself voted for later rules gets none. The test is `TestTheClusterFileWarnsOfARecoveryUnderTheSecondRules`.
+
 ## What is open
 
 A lost event's proof still verifies if its date does not give it away: if a hostile leader dated its block no later than the lock that replaced it, or if the clocks were put back before a plan under version 3. Such a proof holds nothing that a sound one lacks, since it does not name its block's hash. `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` is an expected failure.

@@ -42,13 +42,14 @@ type History struct {
 }
 
 // Open proves as much of one topic's history as it can. The folders must be of distinct brokers
-// of the cluster, of which known is the latest configuration at hand, and of any stores. Filed is the
-// cluster file's recoveries. Blocks that they gave up are taken only from one broker's folder, given alone.
-func Open(genesis, known *identity.Cluster, filed control.Recoveries, folders []*datadir.View, topic string) (*History, error) {
+// of the cluster, of which known is the latest configuration at hand, and of any stores. Named is the
+// cluster file's Doubts. Blocks that a listed recovery gave up are taken only from one broker's folder, given alone.
+func Open(genesis, known *identity.Cluster, named control.Recoveries, folders []*datadir.View, topic string) (*History, error) {
 	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, lineage: lineage{terms: map[*datadir.View]uint64{}}}
 	if err := h.take(folders); err != nil {
 		return nil, err
 	}
+	filed := named.Listed()
 	if len(h.folders) > 1 {
 		h.filed = filed
 	}
@@ -73,6 +74,10 @@ func Open(genesis, known *identity.Cluster, filed control.Recoveries, folders []
 	}
 	if h.filed == nil && gaveUp(filed, ordering, h.Height) {
 		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, so the cluster no longer has all of these events")
+	}
+	if len(filed) < len(named) && h.Cluster.Rules() < identity.ThirdRules {
+		h.doubt("the cluster file tells that a recovery under version 2 of the rules may have given up some of these events, and those " +
+			"rules kept no record of which: give a folder from after the vote that ended them")
 	}
 	return h, nil
 }
