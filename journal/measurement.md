@@ -261,3 +261,14 @@ On separate machines, one loop of the voter was 92% busy when 2,000,000 events/s
 When the leader lost power beside two liars, one second had a p99 of 294 ms. After all servers lost power, appends resumed 0.6 s after the quorum.
 
 The gateway used 4.0 cores at 20,000 events/s and 4.8 at 100,000, with franz-go idempotent, and no linger or compression.
+
+## What the fixes cost on a quiet host
+
+Build `0e6029f`, which has most of the fixes, and the third release ran three times each, in turn, by [the manual's method](../docs/performance.md#what-this-releases-fixes-cost). Every run kept every promise and lost no lane. **With stores, p99 rose by about 3 ms when healthy, and by 10 ms beside liars.** The healthy p99.9 with stores was 456, 192 and 527, against 100, 136 and 213. Without stores the two differ by less than their runs do.
+
+| Run | p50 | p99 | The third release's p50 | Its p99 |
+|---|---|---|---|---|
+| Healthy | 92, 83, 85 | 146, 129, 132 | 91, 95, 72 | 333, 174, 114 |
+| Two liars | 88, 83, 88 | 138, 133, 138 | 85, 83, 79 | 169, 154, 131 |
+| With stores, healthy | 37, 35, 36 | 58, 58, 58 | 36, 35, 32 | 54, 56, 53 |
+| With stores, two liars | 42, 37, 38 | 65, 60, 72 | 34, 35, 33 | 54, 58, 55 |
