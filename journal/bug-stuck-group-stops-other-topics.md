@@ -58,6 +58,8 @@ A tester, a model that did not write the code, then found five faults in this on
 
 A member now gets about ten chapters out of the last inodes. If several chapters each hold many topics, their extracts take more inodes than the chapters give back. A vote then has to let those topics' events expire too, or the disks need more inodes.
 
+A tester then found that a topic's inode is still kept once its extract has taken one, so with 60 topics joins are refused early. That is open, and no fix was tried. `TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts` is marked as a known bug.
+
 Fullness is still judged by the reports of each block. While one honest broker has room, a hostile leader can leave out enough of them to hide it.
 
 **Found by** the models that reviewed the third release.

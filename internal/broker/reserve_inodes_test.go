@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Each chapter takes inodes too. A group holds them all, while every member's workers come and go in another.
@@ -61,13 +62,17 @@ const smallTopics = 30
 
 // withoutInodes has a stuck group hold chapters of which so many have events of every small topic.
 func withoutInodes(t *testing.T, stores, chapters int) *loaded {
+	return withoutInodesFor(t, stores, chapters, smallTopics)
+}
+
+func withoutInodesFor(t *testing.T, stores, chapters int, topics uint32) *loaded {
 	var events []lane.Fields
 	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
 		all := c.Topics[0].Readers
 		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 24 << 20, CheckpointBytes: 1 << 20}
 		// Its age has a checkpoint fall each second.
 		c.Topics = append(c.Topics, &wire.Topic{Id: otherTopic, Name: "other", Lanes: 1, Writers: all, Readers: all, RetentionAge: int64(4 * time.Second)})
-		for id := range uint32(smallTopics) {
+		for id := range topics {
 			c.Topics = append(c.Topics, &wire.Topic{Id: otherTopic + 1 + id, Name: fmt.Sprint("small-", id), Lanes: 1, Writers: all, Readers: all})
 			events = append(events, lane.Fields{Lane: lane.ID{Topic: wire.TopicID(otherTopic + 1 + id)}})
 		}
@@ -168,5 +173,16 @@ func TestExtractsLeaveTheInodesThatAnotherVoteNeeds(t *testing.T) {
 	}
 	if !l.joins(0) {
 		t.Errorf("all has expired, and a join is refused: %v", l.status(0))
+	}
+}
+
+// The inode that is kept for each topic's extract is still kept once the extract has taken one.
+func TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts(t *testing.T) {
+	known.Bug(t)
+	for _, topics := range []uint32{10, 60} { // the first is the control
+		l := withoutInodesFor(t, 1, 1, topics)
+		if l.deleteStuckGroup(); !l.joins(0) {
+			t.Errorf("with %d topics, a member's first join is refused", topics)
+		}
 	}
 }
