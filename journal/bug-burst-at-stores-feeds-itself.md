@@ -48,4 +48,6 @@ The first and the last need the fourth rules. `TestTroubleThatAllShareTakesNoPat
 
 A hostile member can now stop that many lanes for eight stall ages while the others are behind. A member that alone gets nothing in many lanes, or that is held back, looks just like such a one and can still lose them. Speed was not measured.
 
+**This is still open.** Later changes gave the seeds other runs, and at fefa3e6 seed 9 lost one lane again. Its cause was not traced. `TestAPowerLossOnSlowLinksCostsNoLane` is marked as a known bug once more, and is otherwise unchanged.
+
 **Found by** the models that reviewed the third release.
