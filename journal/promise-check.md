@@ -1,30 +1,41 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
+[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 12 held, 65 held in the part that a check judges, 5 broke, and 21 were not exercised. All five that broke did so through one failure of a Kafka producer, which is described below. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
 
-**A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. No run here provokes those bugs.
+**A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs.
 
 ## The last runs
 
-They were made five at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. A second checker ran beside them for the first three minutes.
+They were made five at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. A second checker ran beside them throughout, and the load average passed 200.
 
 | Commit | Command | Result |
 |---|---|---|
-| 3e24c76 | `JOBS=5 .ci/promises`, 262 s | All 14 runs held |
+| fefa3e6 | `JOBS=5 .ci/promises`, 326 s | 13 runs held, and `kafka` broke |
 
-Three checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss`, `stores` and `siblings`; `catch-up-first` in `loss` and `kcat`; and `refused-is-final` in `siblings`.
+**The `kafka` run broke `stored-once-in-order` and `refused-is-final`.** Its command is `tallylab audit --with clocks,kafka --duration 15s --rate 1000 --from 4`. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, saying that the broker had closed the connection at once. The next record was then the first to be stored. None of the failed ones had been acknowledged, and `acknowledged-is-stored` held. From reading its source, franz-go does not retry that error until a broker has once answered it, unless `AlwaysRetryEOF` is set. Neither the audit nor the manual sets it. Why three gateway processes acknowledged nothing in those 18 s was not traced. There were outages, but Go producers had acknowledgements in about ten of those seconds. By the rule below, this breaks P4, P5, P7, P13 and P99, though the breaches that were printed all name the Kafka producer.
 
-The second checker was written by a model that did not write the code, and is not kept in the repository. At f9a90ba, on real processes with none that lied on the wire, it found that 68 promises held, 10 were broken and 25 were not exercised. At 3e24c76 only its first load of eleven (21,950 acknowledged sends, 19 rounds of faults) and its cases for P16 and P19 were run, once each, and all held. For the rest of the ten, this table gives the word of the bug files.
+Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss` and `stores`; and `catch-up-first` in `loss` and `kcat`.
 
-| Broken at f9a90ba | Now |
-|---|---|
-| P2, P12, P53 | Open: [an unmarked rollback of a whole machine](bug-unmarked-disk-fork.md) can fork the log beside two liars |
-| P57 | Open: [a silent proxy](bug-silent-proxy.md) is noticed late |
-| P9, P11 | Fixed: [a crowd on a small budget](bug-small-budget.md) |
-| P16 | Fixed: [a private read without a quorum](bug-private-read-needs-quorum.md) |
-| P19 | Fixed for [32 slow calls](bug-slow-calls-block-others.md), and open once such calls fill a worker's memory |
-| P55 | Fixed for [disks that fill all at once](bug-reserve-given-away.md), and open where [joins and commits use up the reserve](bug-stuck-group-stops-other-topics.md) |
-| P72 | Fixed under rules 4: [a topic cut below its size](bug-cut-below-size.md). The earlier rules still make the cut |
+The second checker was written by a model that did not write the code, and is not kept in the repository. At 7e5caf4 it found that 78 promises held, 23 were broken and 2 were not exercised (P101 and P103). Nine of the 23 were counted for a marked test that still failed, and were not provoked on real processes.
+
+At fefa3e6 its main part was run once, and was stopped for lack of time after 14 of its 22 jobs. Those were three loads under faults, with 13,287 acknowledged sends, and 11 directed cases. Its five runs of the lab's liars and three other cases were not reached, or did not finish. In them 93 verdicts held, and three known bugs showed again, as the table says. One other verdict failed, for P41 and P42: seven lanes moved for `balance` around an outage of three killed brokers, where the checker allows no move. Those rows forbid moves for `silence`, `deadline` and `stall`, and there were none. The cause was not traced, and three further outages moved no lane. Where a case was not run again, the last column gives the word of the bug files.
+
+| Broken at 7e5caf4 | What it saw | Now |
+|---|---|---|
+| P2, P12, P53 | Two payments were acknowledged at one offset, after [an unmarked rollback of a whole machine](bug-unmarked-disk-fork.md) beside two liars | Open. It broke again |
+| P9, P50, P94 | A producer that was [cut off for over 10 minutes](bug-long-cut-ends-producer.md) never went on, and `produce` exited with 2. This was new | Fixed, under rules 4. The case takes 12 minutes, and was not run again |
+| P50 | A broker that first started 290 s late made up no quorum | Replaced by [enrolment](bug-unmarked-disk-fork.md), under which one that was set up from its keys can still wait while f others are down. It was not run again |
+| P94 | `produce` appended [UTF-16 with no mark](bug-marked-input.md) | Fixed in part. The checker's input is now refused, but one with no line ending, or that is also valid UTF-8, is not |
+| P19 | 69 [hung calls on events of 900 KB](bug-slow-calls-block-others.md) stopped ten other lanes | Open. It was not run again |
+| P41 | Workers that were [short of processors](bug-lanes-lost-with-stores.md) lost 71 lanes | Open, and not run again |
+| P52 | Servers stopped, with a clear message and no loss, at faults that the promise does not list | A [used-up quota](bug-refused-votes.md) no longer stops one. An I/O error still does, which the manual now says, so the row is still broken by its letter. It was not run again |
+| P57 | A link through [a silent proxy](bug-silent-proxy.md) was closed after 33.9 s | Open. It broke again, with 34.0 s |
+| P83 | A revoked holder of [the reading key](bug-reading-key-beyond-limits.md) opened a later event from a disk | Open. It broke again |
+| P98, P99 | KafkaJS had a record [acknowledged and lost](bug-dated-retry.md) | Fixed unless the two records have one timestamp. Other [known issues](../README.md#known-issues) still break P99. It was not run again |
+| P17, P37, P70 | Only marked tests failed: [a look-up by time](bug-forgotten-step.md), [a leave over a narrow link](bug-narrow-close.md), and [a gateway that missed a recovery](bug-kafka-untold-loss.md) | Fixed, and those tests are no longer marked |
+| P55 | Only marked tests failed | Fixed for [joins that use up the reserve](bug-stuck-group-stops-other-topics.md). Open for [a burst on small disks](bug-cut-below-size.md), and for many topics on disks with no inodes |
+| P45, P66, P74, P81, P100 | Only marked tests failed: [a flood of half the lanes](bug-hostile-writer.md), [a lost bundle](bug-lost-bundle.md), [large events in many topics](bug-topics-fill-disks.md), [a replaced key](bug-leaked-replaced-key.md), and [a record with no epoch](bug-commit-without-epoch.md) | Open, and those tests are still marked |
+| P33 | It was counted as broken for a known issue of [the settlement example](bug-finalise-deleted-group.md), which was not reproduced | Fixed, and not run again |
 
 To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
 
@@ -37,16 +48,16 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P1 | held in part | `no-quorum-no-write` | all | Only against dead and frozen voters. A missing sync is not seen |
 | P2 | held in part | `acknowledged-is-stored` | all | Kills, wipes and rollbacks, but no power loss |
 | P3 | held in part | `acknowledged-is-stored`, `enough-copies` | all | Each honest member is read as one of f+1, and all report no missing block |
-| P4 | held in part | `stored-once-in-order` | all | Not `Flush` |
-| P5 | held | `stored-once-in-order`, `sends-span-topics` | all, `commands` |  |
+| P4 | broken | `stored-once-in-order` | all | Only in the `kafka` run. Not `Flush` |
+| P5 | broken | `stored-once-in-order`, `sends-span-topics` | all, `commands` | Only in the `kafka` run |
 | P6 | held in part | `lane-by-key`, `acknowledged-is-stored` | all | Keys and positions, but not that a pinned event is in its `Lane` |
-| P7 | held in part | `refused-is-final`, `stored-once-in-order` | all | Sends, and no other write |
+| P7 | broken | `refused-is-final`, `stored-once-in-order` | all | Only in the `kafka` run. Sends, and no other write |
 | P8 | held in part | `exact-cursor` | all | The cursor and the fencing, but not forgetting or session ids |
 | P9 | held in part | `progress`, `clients-come-back` | all, `siblings` | That work ends once faults stop, and beside f dead members. No bound under a hostile relay or leader |
 | P10 | held in part | `sends-span-topics` | `commands` | A send past each size and date, and an event of 1 MiB. Not the other largest sends, nor `max_producers` |
 | P11 | not exercised | | | No overload |
 | P12 | held | `one-order` | all |  |
-| P13 | held | `only-what-was-sent`, `stored-once-in-order` | all |  |
+| P13 | broken | `only-what-was-sent`, `stored-once-in-order` | all | Only `stored-once-in-order`, in the `kafka` run |
 | P14 | held in part | `one-order`, `resume-at-commit` | all | Not the order in real time between producers |
 | P15 | held in part | `enough-copies` | all | Events, but not results, descriptions or history |
 | P16 | held in part | `enough-copies` | all | f+1 sources, but while a quorum runs |
@@ -132,7 +143,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P96 | held in part | `commands-keep-lines-whole` | `commands` | A pipe, but not `--exec` |
 | P97 | held in part | `progress` | `stores`, `keys`, `recovery` | The steps for stores, keys and recovery |
 | P98 | held in part | `kafka-gets-the-log`, `acknowledged-is-stored` | `kafka` | franz-go's offsets and acknowledgements. No stray key or forged header |
-| P99 | held in part | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | franz-go and librdkafka, through one gateway |
+| P99 | broken | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | In the `kafka` run. franz-go and librdkafka, through one gateway |
 | P100 | held in part | `kafka-gets-the-log` | `kafka` | That commits pass only what was fetched. No seeks or epochs |
 | P101 | not exercised | | | At most 9,000 events a second |
 | P102 | not exercised | | | Bytes and signatures are not counted |
