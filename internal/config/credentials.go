@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 // Credentials are what a profile names, for a program that keeps them elsewhere than in files.
@@ -35,11 +36,11 @@ func (c Credentials) Profile() (*Profile, error) {
 		return nil, err
 	}
 	der := c.Certificate
-	if block, _ := pem.Decode(der); block != nil {
+	if block, _ := pem.Decode(pemtext.Tidy(der)); block != nil {
 		der = block.Bytes
 	}
 	credential, err := newCredential(known.Cluster, c.Member, der, c.Signer, identity.Clients)
-	keys := readingKeysIn(c.ReadingKeys)
+	keys := readingKeysIn(pemtext.Tidy(c.ReadingKeys))
 	if len(keys) == 0 && len(c.ReadingKeys) > 0 {
 		err = cmp.Or(err, errors.New("ReadingKeys holds no X25519 key in PEM form"))
 	}

@@ -19,6 +19,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 // Modes of the files that Create and Replace write.
@@ -32,29 +34,31 @@ const maxFile = 16 << 20
 
 // ReadText reads a file of bounded size, without its byte-order mark.
 func ReadText(path string) ([]byte, error) {
+	saved, err := readBounded(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), saved)
+	return text, err
+}
+
+// ReadPEM reads a PEM file of bounded size, whose parts may each have been saved in another way.
+func ReadPEM(path string) ([]byte, error) {
+	saved, err := readBounded(path)
+	return pemtext.Tidy(saved), err
+}
+
+func readBounded(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = f.Close() }()
-	text, err := io.ReadAll(io.LimitReader(asText(f), maxFile+1))
-	if len(text) > maxFile {
+	saved, err := io.ReadAll(io.LimitReader(f, maxFile+1))
+	if len(saved) > maxFile {
 		return nil, fmt.Errorf("%s is larger than %s", path, Size(maxFile))
 	}
-	return text, err
-}
-
-// ReadLongText is ReadText for a file of any size.
-func ReadLongText(path string) ([]byte, error) {
-	saved, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return io.ReadAll(asText(bytes.NewReader(saved)))
-}
-
-func asText(saved io.Reader) io.Reader {
-	return transform.NewReader(saved, unicode.BOMOverride(transform.Nop))
+	return saved, err
 }
 
 // Read decodes a TOML file into a struct.

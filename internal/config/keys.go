@@ -8,8 +8,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
-
-	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 const (
@@ -43,11 +41,10 @@ func encodeKey(key any) ([]byte, error) {
 // ReadKey is the one place where a secret becomes a crypto.Signer. It refuses a
 // file that others can read. An SSH public key in the file stands for that key in the agent.
 func ReadKey(path string) (crypto.Signer, error) {
-	text, err := ReadText(path)
+	text, err := ReadPEM(path)
 	if err != nil {
 		return nil, err
 	}
-	text = pemtext.Tidy(text) // reading keys may have been appended
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -79,7 +76,7 @@ func EncodeCertificate(der []byte) []byte {
 }
 
 // ReadCertificate returns the DER in a certificate file.
-func ReadCertificate(path string) ([]byte, error) { return readPEM(path, pemCertificate) }
+func ReadCertificate(path string) ([]byte, error) { return readBlock(path, pemCertificate) }
 
 // EncodeRequest turns DER into the content of a certificate request's file.
 func EncodeRequest(der []byte) []byte {
@@ -87,10 +84,10 @@ func EncodeRequest(der []byte) []byte {
 }
 
 // ReadRequest undoes EncodeRequest.
-func ReadRequest(path string) ([]byte, error) { return readPEM(path, pemRequest) }
+func ReadRequest(path string) ([]byte, error) { return readBlock(path, pemRequest) }
 
-func readPEM(path, kind string) ([]byte, error) {
-	text, err := ReadText(path)
+func readBlock(path, kind string) ([]byte, error) {
+	text, err := ReadPEM(path)
 	if err != nil {
 		return nil, err
 	}

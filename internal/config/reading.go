@@ -7,8 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-
-	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 // A member's reading keys follow the holder's own key in its key file, as further PEM blocks.
@@ -16,12 +14,12 @@ import (
 
 // ReadReadingKeys returns the X25519 keys in a key file.
 func ReadReadingKeys(path string) ([]*ecdh.PrivateKey, error) {
-	text, err := ReadText(path)
+	text, err := ReadPEM(path)
 	return readingKeysIn(text), err
 }
 
 func readingKeysIn(text []byte) (keys []*ecdh.PrivateKey) {
-	for block, rest := pem.Decode(pemtext.Tidy(text)); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(*ecdh.PrivateKey); ok {
 			keys = append(keys, key)
@@ -36,7 +34,7 @@ func holds(keys []*ecdh.PrivateKey, key *ecdh.PrivateKey) bool {
 
 // AddReadingKeys puts those that a key file lacks at its end, and makes the file if need be.
 func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) error {
-	text, err := ReadText(path)
+	text, err := ReadPEM(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

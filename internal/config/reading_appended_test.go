@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAReadingKeyIsFoundHoweverItWasAppended(t *testing.T) {
@@ -43,7 +41,6 @@ func TestAReadingKeyIsFoundHoweverItWasAppended(t *testing.T) {
 }
 
 func TestAReadingKeyIsFoundAfterAKeyInUTF16(t *testing.T) {
-	known.Bug(t)
 	_, own, _ := ed25519.GenerateKey(rand.Reader)
 	reading, _ := ecdh.X25519().GenerateKey(rand.Reader)
 	first, _ := encodeKey(own)

@@ -129,7 +129,7 @@ func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
 	if err != nil {
 		return nil, nil, badInput(err)
 	}
-	file, err := config.ReadLongText(path)
+	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, nil, badInput(err)
 	}
