@@ -84,6 +84,7 @@ type rescuer struct {
 	run       *run
 	admin     *client.Client
 	survivors []*brokerNode
+	newcomers brokerSet       // survivors that were marked before their first vote
 	without   []wire.MemberID // liars that an earlier plan waited for in vain
 	signed    []*recovery.Plan
 }
@@ -108,7 +109,7 @@ func (s *rescuer) watch() {
 
 func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r := s.run
-	if err != nil || !plan.Needed() || slices.ContainsFunc(s.survivors, func(b *brokerNode) bool { return !slices.Contains(plan.Whole(), b.id) }) {
+	if err != nil || !plan.Needed() || !s.hasSurvivors(plan) {
 		s.watch()
 		return
 	}
@@ -130,6 +131,18 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r.witness.plannedTerms = append(r.witness.plannedTerms, plan.Statement.GetTerm())
 	r.showLateVotes()
 	s.admin.Loop.After(between(r.rand, r.plan.latency.Min, 4*r.plan.latency.Max), func() { s.deliver(plan) })
+}
+
+// hasSurvivors reports whether a plan has heard every survivor, and has each as whole. One whose log was never
+// enrolled is rightly marked once its peers have lost theirs. It is in no block's quorum, so nothing is lost with it.
+func (s *rescuer) hasSurvivors(plan *recovery.Plan) bool {
+	return !slices.ContainsFunc(s.survivors, func(b *brokerNode) bool {
+		account := plan.Accounts[b.id]
+		if account != nil && !account.GetWhole() && s.run.witness.voters&(1<<b.id) == 0 {
+			s.newcomers |= 1 << b.id
+		}
+		return account == nil || !account.GetWhole() && s.newcomers&(1<<b.id) == 0
+	})
 }
 
 // handOutClusterFile restarts with the newest file each broker whose own has no survivor's address.
