@@ -19,6 +19,8 @@ together with the bytes that have arrived after it, and that mark is refused. `T
 
 **What is open.** A tester showed on real processes that a file of one line with no ending still passes, and so does UTF-16 that is also valid UTF-8, as plain hiragana is. `TestUTF16ThatReadsAsOtherTextIsRefused` is marked as a known bug.
 
+**Why no fix can close it.** `produce` sees only bytes, and promises to store a line's bytes as they are. "付款" in UTF-16LE is the four bytes that spell "ØN>k" in Latin-1, and "あい" is the ASCII text "B0D0". To refuse the one is to refuse the other, which is a sound line. The bytes are stored unchanged in either case.
+
 **Attempts that failed.** To refuse a NUL beside any byte that is not text caught the single lines. But another tester showed that it refused Latin-1 and FIX files which the last release took, so it was undone. To ask that a quarter of the bytes be such missed Hindi and Chinese.
 
 **Found by** the models that reviewed the third release.
