@@ -32,7 +32,7 @@ func (c *Client) rememberKeys(ctx context.Context) {
 			continue
 		}
 		kept = changes.Cluster
-		if err := known.Remember(changes.Proofs, changes.Cluster.Version(), c.conn.Core.KnownRecoveries()); err != nil {
+		if err := known.Remember(changes.Proofs, changes.Cluster.Version(), c.conn.Core.KnownRecoveries(), c.conn.Core.UnlistedRecovery()); err != nil {
 			c.log.Warn("members have replaced keys that the cluster file names: give this client a file from tallylog cluster export", "error", err)
 		}
 	}

@@ -152,12 +152,12 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 		}
 	}
 	recoveries := c.conn.Core.KnownRecoveries()
-	toFile, unlisted := recoveries, c.conn.Core.UnlistedRecovery()
-	if c.conn.Core.Trust.Cluster().Rules() < identity.FourthRules {
-		toFile, unlisted = nil, 0 // earlier releases may have to read the file, and refuse one that has recoveries
-	}
+	file := known.Filed().ClusterFile.With(changes.Proofs)
 	if known.Outranks(changes.Cluster.Version(), recoveries) {
-		return config.Encode(known.ClusterFile.After(toFile).AfterUnlisted(unlisted)), nil
+		file = known.ClusterFile
 	}
-	return config.Encode(known.Filed().ClusterFile.After(toFile).AfterUnlisted(unlisted).With(changes.Proofs)), nil
+	if c.conn.Core.Trust.Cluster().Rules() < identity.FourthRules {
+		return config.Encode(file.Noting(recoveries.Term())), nil // earlier releases may have to read it
+	}
+	return config.Encode(file.After(recoveries).AfterUnlisted(c.conn.Core.UnlistedRecovery())), nil
 }

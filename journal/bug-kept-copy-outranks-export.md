@@ -4,8 +4,20 @@
 
 **Cause.** The copy won whenever its version was higher.
 
-**Fix.** Where the two have different changes in one place, the one whose last change names the later recovery wins. At first the differing changes themselves were compared, and another tester showed that this chose wrongly after a second recovery from newer backups. The test is `TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne`.
+**Fix.** A copy that has a change which the file lacks is ranked by the recoveries that each tells of (`config/given_up.go`):
 
-**What is open.** Approvals name no recovery before version 4 of the rules, and a file with no later change proves nothing against the copy. The manual says to delete the copy after any lost replacement. `TestAKeptCopyWithAGivenUpChangeYieldsToAnExportWithNoLaterOne` and `TestAKeptCopyWithAGivenUpChangeYieldsToALaterOneUnderTheThirdRules` are expected failures. Nothing signs a file's list of recoveries, so to let that list unseat the copy would let an edited file bring replaced keys back.
+- The file wins if the approvals of its last change name a later recovery than the copy knows of.
+- The copy wins if it knows of a later recovery than the file, or of the same one and it merely goes on from the file.
+- Otherwise nothing proves which is right. If their keys differ, `verify` and `Dial` fail with an error that names both.
+
+Before version 4 of the rules an export can list no recovery, since earlier releases refuse unknown settings. It names the last one in a comment.
+
+**What failed.** At first the differing changes themselves were compared, and a tester showed that this chose wrongly after a second recovery from newer backups. Then only approvals counted, which name no recovery before version 4, and which an export with no later change does not have. To let the file's list of recoveries win would let an edited file bring replaced keys back, since nothing signs it.
+
+**Tests.** `TestNeitherFilesKeysAreTrustedWhereNothingProvesWhichAreInForce`, the three `TestAKeptCopyWithAGivenUpChangeYieldsTo...`, and the scripts `lost-keys`, `newest-keys` and `recover-lost-ca`.
+
+**Cost.** A client that has such a copy beside a new export no longer starts and mends the copy, since it would trust the wrong keys meanwhile. Someone must delete the copy, as the manual has always asked.
+
+**What no fix can change.** An export with no later change that an earlier release made, or that was made under version 2, which records no recovery, is the old file byte for byte. The copy must outrank that.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -29,6 +29,8 @@ type ClusterFile struct {
 	Nonce Base64 `toml:"nonce,omitempty"`
 	// Unlisted is a term dated after any recovery that Recoveries may lack. It is no part of the fingerprint.
 	Unlisted uint64 `toml:"unlisted_recovery,omitempty"`
+	// Noted is the term of a recovery that Recoveries lacks for the sake of earlier releases, which pass over a comment.
+	Noted uint64 `toml:"exported_after_recovery,omitempty,commented"`
 	Terms
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`
@@ -139,6 +141,7 @@ func parseCluster(path string, text []byte) (Known, error) {
 	if err != nil {
 		return k, err
 	}
+	k.ClusterFile.Noted = notedIn(text)
 	if k.Genesis, err = k.ClusterFile.Sealed(); err != nil {
 		return k, in(path, err)
 	}

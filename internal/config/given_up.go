@@ -1,6 +1,10 @@
 package config
 
-import "github.com/tallyway/tallylog/internal/core/control"
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+)
 
 // Keeping returns k as if the cluster file itself had only its first n changes, a recovery having given up the rest.
 func (k Known) Keeping(n int) Known {
@@ -13,17 +17,45 @@ func (k Known) Keeping(n int) Known {
 	return k
 }
 
-// supersedes reports whether a kept copy is later than a file. If they have different changes in one place, a recovery
-// gave one up, and the later is that whose last change, or else whose list, names the later recovery. Otherwise versions tell.
-func (k Known) supersedes(file Known) bool {
-	for i := range min(len(k.Changes), len(file.Changes)) {
-		switch kept, filed := k.Changes[len(k.Changes)-1], file.Changes[len(file.Changes)-1]; {
-		case control.SameChange(k.Changes[i], file.Changes[i]):
-		case control.Postdates(filed, kept):
-			return false
-		case control.Postdates(kept, filed), k.ClusterFile.Recovered().Term() > file.ClusterFile.Recovered().Term():
-			return true
-		}
+// rank is how a kept copy compares with a file.
+type rank int
+
+const (
+	yields rank = iota
+	supersedes
+	// undecided is for two with different keys, either of which may be in force.
+	undecided
+)
+
+// rankAgainst takes the word of a kept copy on the recoveries that it came after, since a client wrote it. It does
+// not take the file's, or whoever adds a recovery to an old file could bring replaced keys back.
+func (k Known) rankAgainst(file Known) rank {
+	shared := 0
+	for shared < min(len(k.Changes), len(file.Changes)) && control.SameChange(k.Changes[shared], file.Changes[shared]) {
+		shared++
 	}
-	return k.Cluster.Version() > file.Cluster.Version()
+	forked := shared < len(file.Changes) // which only a recovery can bring about
+	switch kept, claimed := k.claimedRecovery(), file.claimedRecovery(); {
+	case shared == len(k.Changes), file.provenRecovery() > kept:
+		return yields
+	case kept > claimed, kept == claimed && !forked:
+		return supersedes
+	case slices.EqualFunc(k.Cluster.Config.GetMembers(), file.Cluster.Config.GetMembers(), control.SameKeys):
+		return yields
+	}
+	return undecided
+}
+
+// provenRecovery returns the term of the latest that the approvals of its changes name. Only the fourth rules name any.
+func (k Known) provenRecovery() uint64 {
+	if len(k.Changes) == 0 {
+		return 0
+	}
+	return control.ApprovedAfter(k.Changes[len(k.Changes)-1])
+}
+
+// claimedRecovery returns the term of the latest that it tells of in any way.
+func (k Known) claimedRecovery() uint64 {
+	f := k.ClusterFile
+	return max(k.provenRecovery(), f.Recovered().Term(), f.Unlisted, f.Noted)
 }

@@ -18,13 +18,13 @@ func TestAKeptCopyWithAGivenUpChangeYieldsToAFileWithALaterOne(t *testing.T) {
 		return k
 	}
 	lost, later := with(5, 0), with(2, 7)
-	if lost.supersedes(later) || !later.supersedes(lost) {
-		t.Errorf("the lost change wins: %v, the later one wins: %v", lost.supersedes(later), later.supersedes(lost))
+	if lost.rankAgainst(later) != yields || later.rankAgainst(lost) != supersedes {
+		t.Errorf("the lost change ranks %v, the later one ranks %v", lost.rankAgainst(later), later.rankAgainst(lost))
 	}
 	// A second recovery went back to newer backups, and so kept the change that the first gave up.
 	between, kept := with(6, 7), with(4, 9)
 	kept.Changes = append(with(3, 0).Changes, kept.Changes...)
-	if between.supersedes(kept) || !kept.supersedes(between) {
-		t.Errorf("the change between two recoveries wins: %v, the kept ones win: %v", between.supersedes(kept), kept.supersedes(between))
+	if between.rankAgainst(kept) != yields || kept.rankAgainst(between) != supersedes {
+		t.Errorf("the change between two recoveries ranks %v, the kept ones rank %v", between.rankAgainst(kept), kept.rankAgainst(between))
 	}
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,26 +49,44 @@ func (k Known) CanRemember() bool {
 func writable(folder string) bool { return unix.Access(folder+"/.", unix.W_OK|unix.X_OK) == nil }
 
 // Newest returns the latest copy, if it is of the same cluster and later than the file. It is checked like any cluster file.
-// The file's recoveries cannot unseat it, since nothing proves them.
+// If nothing proves whose keys are in force, the error names both.
 func (k Known) Newest() (Known, error) {
+	newest, doubt, err := k.readCopies()
+	if err = cmp.Or(err, doubt); err != nil {
+		return k, err
+	}
+	return newest, nil
+}
+
+// readCopies passes over a copy that is undecided, and tells of it in doubt.
+func (k Known) readCopies() (newest Known, doubt, err error) {
 	paths := []string{k.path + newestSuffix}
 	if spare, exists, _ := k.spareCopy(); exists { // a user with no such folder has kept nothing there
 		paths = append(paths, spare)
 	}
-	newest := k
+	newest, from := k, k.path
 	for _, path := range paths {
 		kept, err := LoadCluster(path)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
+			continue
 		case err != nil:
-			return k, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
-		case kept.Cluster.ID == k.Cluster.ID && kept.supersedes(newest):
+			return k, nil, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
+		case kept.Cluster.ID != k.Cluster.ID:
+			continue
+		}
+		switch kept.rankAgainst(newest) {
+		case yields:
+		case supersedes:
 			kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
 			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered()).AfterUnlisted(k.ClusterFile.Unlisted)
-			newest = kept
+			newest, from = kept, path
+		case undecided:
+			doubt = fmt.Errorf("%s has a change of keys that %s lacks, and nothing proves whether a recovery gave it up: "+
+				"put a new file from your own member's tallylog cluster export at %s, and then delete %[1]s", path, from, k.path)
 		}
 	}
-	return newest, nil
+	return newest, doubt, nil
 }
 
 // Filed returns what the cluster file itself proves.
@@ -85,13 +104,14 @@ func (k Known) Outranks(version uint64, recoveries control.Recoveries) bool {
 }
 
 // Remember keeps the proofs of the changes after Filed, which lead to a version, for the next client that loads the cluster file.
-func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoveries control.Recoveries) error {
+func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoveries control.Recoveries, unlisted uint64) error {
 	filed := k.Filed()
 	// Another client may have written since.
-	if kept, err := filed.Newest(); err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && len(changes) == 0 {
+	kept, doubt, err := filed.readCopies()
+	if err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && doubt == nil && len(changes) == 0 {
 		return err
 	}
-	text := Encode(filed.ClusterFile.After(recoveries).With(changes))
+	text := Encode(filed.ClusterFile.After(recoveries).AfterUnlisted(unlisted).With(changes))
 	beside := Replace(k.path+newestSuffix, text, Public)
 	spare, exists, err := k.spareCopy()
 	if beside == nil && !exists { // one that exists must follow, or it could outlast a recovery

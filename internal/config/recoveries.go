@@ -1,6 +1,9 @@
 package config
 
 import (
+	"regexp"
+	"strconv"
+
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -30,6 +33,23 @@ func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
 func (f ClusterFile) AfterUnlisted(term uint64) ClusterFile {
 	f.Unlisted = max(f.Unlisted, term)
 	return f
+}
+
+// Noting returns the file with no more of its recoveries, or of a later one, than an earlier release can read.
+func (f ClusterFile) Noting(term uint64) ClusterFile {
+	f.Noted = max(f.Noted, f.Recovered().Term(), term)
+	f.Recoveries, f.Unlisted = nil, 0
+	return f
+}
+
+var note = regexp.MustCompile(`(?m)^\s*# exported_after_recovery = (\d+)`)
+
+// notedIn reads the comment that Noted is written as.
+func notedIn(text []byte) (term uint64) {
+	if found := note.FindSubmatch(text); found != nil {
+		term, _ = strconv.ParseUint(string(found[1]), 10, 63) // or the most that TOML holds
+	}
+	return term
 }
 
 // Doubts returns the recoveries that proofs are judged by.

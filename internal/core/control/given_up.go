@@ -89,12 +89,12 @@ func (rs Recoveries) Follow(c *identity.Cluster, change *wire.MembersChange) (*i
 func (rs Recoveries) gaveUpChange(change *wire.MembersChange) bool {
 	return slices.ContainsFunc(rs.Named(), func(r *wire.Recovery) bool {
 		kept := change.GetVersion() <= r.GetVersion() || r.GetLocked() && change.GetVersion() == r.GetVersion()+1
-		return !kept && approvedAfter(change) < r.GetTerm()
+		return !kept && ApprovedAfter(change) < r.GetTerm()
 	})
 }
 
-// approvedAfter returns the term of the latest recovery that a change's approvals name.
-func approvedAfter(change *wire.MembersChange) (term uint64) {
+// ApprovedAfter returns the term of the latest recovery that a change's approvals name.
+func ApprovedAfter(change *wire.MembersChange) (term uint64) {
 	for _, signed := range slices.Concat(change.GetApprovals(), []*wire.SignedRequest{change.GetProposal()}) {
 		var request wire.Request
 		_ = wire.Decode(signed.GetBody(), &request) // which Follow has checked

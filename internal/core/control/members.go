@@ -25,8 +25,12 @@ func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 
 // sameContact compares all that it takes to reach a member and to know it.
 func sameContact(a, b *wire.Member) bool {
-	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetFormerCa(), b.GetFormerCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) &&
-		a.GetAddress() == b.GetAddress() && slices.EqualFunc(a.GetStores(), b.GetStores(), bytes.Equal)
+	return SameKeys(a, b) && a.GetAddress() == b.GetAddress() && slices.EqualFunc(a.GetStores(), b.GetStores(), bytes.Equal)
+}
+
+// SameKeys reports whether the same signatures count for a member in two configurations.
+func SameKeys(a, b *wire.Member) bool {
+	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetFormerCa(), b.GetFormerCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey())
 }
 
 // CheckOneMember refuses a next configuration that changes the keys or addresses of several
