@@ -20,7 +20,7 @@ func (h *Host) runGateway(ctx context.Context, p Process) error {
 		return err
 	}
 	defer clients.Close()
-	gateway, err := kafka.New(kafka.Config{Clients: clients, Name: p.Name(), State: string(h.dir), Timeout: 30 * time.Second, Log: slog.Default()})
+	gateway, err := kafka.New(ctx, kafka.Config{Clients: clients, Name: p.Name(), State: string(h.dir), Timeout: 30 * time.Second, Log: slog.Default()})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -86,8 +87,10 @@ func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.
 		}
 		config.Name = fmt.Sprintf("%.6x", sha256.Sum256([]byte(host+" "+listener.Addr().String())))
 	}
-	gateway, err := kafka.New(config)
-	if err != nil {
+	gateway, err := kafka.New(ctx, config)
+	if errors.Is(err, context.Canceled) {
+		return nil // it was asked to stop
+	} else if err != nil {
 		return badInput(err)
 	}
 	address := listener.Addr().String()

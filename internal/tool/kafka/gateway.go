@@ -75,8 +75,9 @@ type Gateway struct {
 	warnings                                        *rate.Limiter
 }
 
-// New checks a configuration. It does not need the cluster to be up.
-func New(config Config) (*Gateway, error) {
+// New checks a configuration. It does not need the cluster to be up. It returns ctx's error if
+// that ends while an earlier process of the gateway is still stopping.
+func New(ctx context.Context, config Config) (*Gateway, error) {
 	if err := identity.CheckName("gateway", config.Name); err != nil {
 		return nil, err
 	}
@@ -104,7 +105,7 @@ func New(config Config) (*Gateway, error) {
 			return nil, fmt.Errorf("the address to advertise: %w", err)
 		}
 	}
-	if err := g.recall(); err != nil {
+	if err := g.recall(ctx); err != nil {
 		return nil, err
 	}
 	return g, nil
@@ -137,6 +138,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {
 	for {
 		socket, err := listener.Accept()
+		if err == nil {
+			resetAtClose(socket, true)
+		}
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return

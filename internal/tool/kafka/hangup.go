@@ -11,11 +11,13 @@ import (
 const hangUpPoll = 50 * time.Millisecond
 
 // tcp returns the socket beneath any TLS.
-func (c *conn) tcp() net.Conn {
-	if secure, ok := c.socket.(secureConn); ok {
+func (c *conn) tcp() net.Conn { return beneathTLS(c.socket) }
+
+func beneathTLS(socket net.Conn) net.Conn {
+	if secure, ok := socket.(secureConn); ok {
 		return secure.tcp
 	}
-	return c.socket
+	return socket
 }
 
 // hungUp reports whether the client has closed the connection. Reading would show

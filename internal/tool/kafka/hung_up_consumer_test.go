@@ -42,7 +42,7 @@ func TestSecondGatewayOfOneNameDoesNotShareItsState(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	config := r.config
 	config.Timeout = 100 * time.Millisecond
-	if _, err := kafka.New(config); err == nil || !strings.Contains(err.Error(), "--name") {
+	if _, err := kafka.New(t.Context(), config); err == nil || !strings.Contains(err.Error(), "--name") {
 		t.Fatalf("a second gateway got %v", err)
 	}
 }

@@ -23,6 +23,15 @@ type mutable struct {
 	muted atomic.Bool
 	lost  atomic.Int64
 	hold  atomic.Pointer[chan struct{}]
+	// sockets has all that it has accepted, as keys.
+	sockets sync.Map
+}
+
+// closeAll does what the kernel does for a process that is killed.
+func (l *mutable) closeAll() {
+	for socket := range l.sockets.Range {
+		_ = socket.(*net.TCPConn).Close()
+	}
 }
 
 // holdNext keeps back the next answer, and so all that follow on its connection.
@@ -39,7 +48,10 @@ type mutableConn struct {
 
 func (l *mutable) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	socket, _ := conn.(*net.TCPConn)
+	socket, ok := conn.(*net.TCPConn)
+	if ok {
+		l.sockets.Store(socket, nil)
+	}
 	return mutableConn{socket, l}, err
 }
 

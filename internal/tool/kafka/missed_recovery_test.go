@@ -79,7 +79,7 @@ func TestGatewayDoesNotStartWithoutItsState(t *testing.T) {
 	for state, want := range map[string]string{r.config.State: "is damaged", files[0]: "not a directory"} {
 		config := r.config
 		config.State = state
-		if _, err := kafka.New(config); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "--state") {
+		if _, err := kafka.New(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "--state") {
 			t.Errorf("the error is %v, want one that says %q", err, want)
 		}
 	}

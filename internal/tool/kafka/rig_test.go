@@ -61,7 +61,7 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 
 func (r *rig) start() {
 	r.config.Clients = must(pool.Dial(func() (*tallylog.Client, error) { return r.cluster.Client(0), nil }))(r)
-	listener, gateway := must(kafka.Listen(r.address, r.tls))(r), must(kafka.New(r.config))(r)
+	listener, gateway := must(kafka.Listen(r.address, r.tls))(r), must(kafka.New(context.Background(), r.config))(r)
 	if r.gateway = gateway; r.tls == (kafka.TLSFiles{}) {
 		r.answers = &mutable{Listener: listener}
 		listener = r.answers

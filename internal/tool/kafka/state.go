@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,10 +12,10 @@ import (
 )
 
 // recall reads what the gateway's earlier processes have noted. Other gateways may share the folder.
-func (g *Gateway) recall() error {
+func (g *Gateway) recall(ctx context.Context) error {
 	client := g.Clients.Any()
 	files := filepath.Join(g.State, fmt.Sprintf("kafka.%.4x.%s.%s", blocking.Of(client).Cluster().ID[:], client.Member(), g.Name))
-	err := g.lockState(filepath.Join(g.State, "."+filepath.Base(files)+".lock"))
+	err := g.lockState(ctx, filepath.Join(g.State, "."+filepath.Base(files)+".lock"))
 	if err == nil {
 		err = g.catalog.recall(files + ".topics")
 	}
@@ -27,6 +28,9 @@ func (g *Gateway) recall() error {
 	if g.lock != nil {
 		_ = g.lock.Close()
 	}
+	if errors.Is(err, ctx.Err()) {
+		return err
+	}
 	if errors.Is(err, disk.ErrLocked) {
 		return fmt.Errorf("another gateway named %q is still running, and each needs its own --name: %w", g.Name, err)
 	}
@@ -34,7 +38,7 @@ func (g *Gateway) recall() error {
 }
 
 // lockState waits for an earlier process that is still stopping, whose last notes would replace this one's.
-func (g *Gateway) lockState(folder string) (err error) {
+func (g *Gateway) lockState(ctx context.Context, folder string) (err error) {
 	const pause = 50 * time.Millisecond
 	began := time.Now()
 	for first := true; ; first = false {
@@ -44,6 +48,10 @@ func (g *Gateway) lockState(folder string) (err error) {
 		if first {
 			g.Log.Warn("waiting for another gateway of this name to stop", "name", g.Name)
 		}
-		time.Sleep(pause)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }

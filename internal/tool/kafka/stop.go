@@ -40,7 +40,7 @@ func (c *conn) ignoreRequests() {
 
 // linger tells the client that no more answers will come, and lets it read the last.
 func (c *conn) linger() {
-	if half, ok := c.tcp().(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+	if half, ok := c.tcp().(interface{ CloseWrite() error }); ok && c.orderly.Load() && half.CloseWrite() == nil {
 		select {
 		case <-c.link.Done():
 		case <-time.After(lingerFor - time.Since(c.walk.answered)):
