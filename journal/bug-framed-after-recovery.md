@@ -31,9 +31,13 @@ A later reading found two such cases, and each was reproduced.
 
 Evidence is now judged against the list of recoveries wherever it is used: by `verify`, by a client that fetches it, and by a broker each time that it shows it. It falls if a root names a history that a recovery ended, unless its height is more than two below that recovery.
 
-A proof of an event is judged by its date where its height cannot tell. Just below a recovery, a block that is dated after all that was kept is lost. Under version 3, so is one that is dated between that and the plan, whose term holds its date. To refuse all proofs at those heights would refuse sound ones, and under version 3 every later proof. Once version 4 is in force, brokers name an earlier recovery in their answers too, so an event that is refused wrongly because clocks were put back can be proved again.
+A proof of an event in those two blocks is refused too, unless brokers made it after the recovery. Under version 3, where no proof names a recovery, one stands only if its block is below those two and no later in date than what was kept, or if its session or worker has an id from after the recovery. Once version 4 is in force, brokers name an earlier recovery in their answers too, so an event that is refused wrongly can be proved again.
 
-The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery` and `TestAProofOfALostBlockIsToldByItsDateWhereItsHeightCannotTell`.
+At first dates told these apart, so as to refuse no sound proof. But a hostile leader can give a lost block the date of the lock that replaces it, and clocks can be put back before a plan. Such a proof holds nothing that a sound one lacks, and chapters keep no block's hash that brokers could add to it.
+
+The cost is that some sound proofs must be made again, which works only while retention keeps the event: those of the last two kept blocks, and those from before the vote for version 4 whose producer stayed open through a recovery under version 3. `Client.Verify` refuses the latter until the vote.
+
+The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery`, `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` and `TestAProofFromBeforeTheVoteStandsOnlyIfItIsWellBelowARecoveryOrHasALaterID`.
 
 ## A recovery under version 2
 
@@ -48,8 +52,8 @@ A tester, a model that did not write the code, found two faults in that fix on r
 - Brokers named the date in a topic's outline too, which a reader asks for when ordering stalls. The reader then waited for good for brokers whose lists ended at that term, or took the next recovery for a loss. An outline is in no proof, so it now names only a listed recovery. The test is `TestAnOutlineNamesOnlyAListedRecovery`.
 - `recover export` ignored `unlisted_recovery`, and printed lost events as sound. It cannot tell which were lost, so it now warns and exits with 1 if the folders end under version 2. The cost is that a sound backup of that age gets the warning too. A given-up history that had itself voted for later rules gets none. The test is `TestTheClusterFileWarnsOfARecoveryUnderTheSecondRules`.
 
-## What is open
+## What earlier rules leave no record of
 
-A lost event's proof still verifies if its date does not give it away: if a hostile leader dated its block no later than the lock that replaced it, or if the clocks were put back before a plan under version 3. Such a proof holds nothing that a sound one lacks, since it does not name its block's hash. `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` is an expected failure.
+Two kinds of lost block are still told only by their dates: those that a recovery under version 2 gave up, and those after a recovery under version 3 which a second one undid from newer disks. Neither recovery is in any state, so no height or id bounds them. If the clocks were also wrong by more than the time between the histories, such a proof equals a sound one, and the only cure is to refuse every proof from before the vote for version 4.
 
 **Found by** the models that reviewed the third release, and by the model that was fixing old disks and recovery.

@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,47 +15,73 @@ import (
 const behindCalendars = 2 * time.Second
 
 // block is what an event's facts or a group's record say of the block that made them.
-type block interface {
-	GetHeight() uint64
-	GetTime() int64
+type block struct {
+	height uint64
+	time   int64
+	id     uint64 // of the producer's session or of the worker
 }
 
-// Stands says if a recovery has given up any block that a proof speaks of. Brokers' signatures cannot show that.
+// Stands says if a recovery may have given up any block that a proof speaks of. Brokers' signatures cannot show that.
 func Stands(p *wire.EventProof, recoveries control.Recoveries) error {
 	for _, page := range slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords()) {
 		answer := page.GetAnswer()
 		if recoveries.Forgets(answer.GetRecovery()) {
 			return fmt.Errorf("it is older than the last %d recoveries, and the cluster file cannot tell whether an earlier one gave it up: prove the event again", len(recoveries))
 		}
-		blocks := []block{answer.GetEvent()}
-		for _, r := range answer.GetRecords() {
-			blocks = append(blocks, r)
-		}
-		for _, b := range blocks {
-			if len(recoveries) > 0 && recoveries[0].GetHeight() == 0 && isLost(b, answer.GetRecovery(), recoveries[:1]) {
-				return fmt.Errorf("it is of block %d, which a recovery under version 2 of the rules may have given up, and those rules "+
-					"kept no record of what they gave up: prove the event again", b.GetHeight())
-			}
-			if isLost(b, answer.GetRecovery(), recoveries) {
-				return fmt.Errorf("it is of block %d, in a history that a recovery gave up", b.GetHeight())
+		for _, b := range blocksOf(answer) {
+			if err := b.stands(answer.GetRecovery(), recoveries); err != nil {
+				return fmt.Errorf("it is of block %d, %w", b.height, err)
 			}
 		}
 	}
 	return nil
 }
 
-// isLost judges a block that brokers spoke of in the history that a term names.
-func isLost(b block, term uint64, recoveries control.Recoveries) bool {
+func blocksOf(answer *wire.QueryAnswer) (blocks []block) {
+	if e := answer.GetEvent(); e != nil {
+		blocks = append(blocks, block{e.Height, e.Time, e.Session})
+	}
+	for _, r := range answer.GetRecords() {
+		blocks = append(blocks, block{r.GetHeight(), r.GetTime(), r.GetWorker()})
+	}
+	return blocks
+}
+
+var (
+	errGivenUp  = errors.New("in a history that a recovery gave up")
+	errReplaced = errors.New("which a recovery may have replaced with another of that height: prove the event again")
+	errUnnamed  = errors.New("which a recovery under version 3 of the rules may have given up: prove the event again under version 4")
+	errUnlisted = errors.New("which a recovery under version 2 of the rules may have given up, and those rules " +
+		"kept no record of what they gave up: prove the event again")
+)
+
+// stands judges a block that brokers spoke of in the history that a term names. A date cannot clear
+// it of a listed recovery, since a leader or a wrong clock can give a lost one the date of one that was kept.
+func (b block) stands(term uint64, recoveries control.Recoveries) error {
 	if term == 0 {
-		// Before the fourth rules, no statement names a recovery. But what one gave up is dated between what it kept and its plan.
+		// Before the fourth rules no statement names a recovery, so this one may be from either side of each.
 		for _, r := range recoveries {
-			planned := int64(r.GetTerm()/agree.RecoveryGap) * int64(time.Second)
-			if b.GetHeight() >= r.GetHeight() && b.GetTime() > r.GetKeptUntil() && b.GetTime() < planned-int64(behindCalendars) {
-				return true
+			switch {
+			case r.GetHeight() == 0:
+				if planned := int64(r.GetTerm()/agree.RecoveryGap) * int64(time.Second); b.time < planned-int64(behindCalendars) {
+					return errUnlisted
+				}
+			case r.GetSteady() == 0 && !b.precedes(r) && b.id <= (control.Recoveries{r}).IDFloor():
+				return errUnnamed
 			}
 		}
 		recoveries = recoveries.Named()
 	}
-	next, _ := recoveries.After(term)
-	return recoveries.GaveUp(term, b.GetHeight()) || recoveries.MayHaveReplaced(term, b.GetHeight()) && b.GetTime() > next.GetKeptUntil()
+	switch {
+	case recoveries.GaveUp(term, b.height):
+		return errGivenUp
+	case recoveries.MayHaveReplaced(term, b.height):
+		return errReplaced
+	}
+	return nil
+}
+
+// precedes reports whether a recovery kept a block. A low one with a late date is of an earlier recovery that this one gave up.
+func (b block) precedes(r *wire.Recovery) bool {
+	return !(control.Recoveries{r}).MayHaveReplaced(0, b.height) && b.time <= r.GetKeptUntil()
 }

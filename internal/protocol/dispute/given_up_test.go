@@ -8,7 +8,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 )
 
@@ -18,17 +17,19 @@ func TestAProofStandsOnlyIfItsBlocksWereKept(t *testing.T) {
 		recovery, event, commit uint64
 		stands                  bool
 	}{
-		"kept":                             {0, 30, 49, true},
+		"kept":                             {0, 30, 47, true},
+		"a commit that may be replaced":    {0, 30, 48, false},
+		"that, proved again":               {5, 30, 49, true},
 		"a lost event":                     {0, 50, 0, false},
 		"a kept event with a lost commit":  {0, 30, 50, false},
-		"made again after the recovery":    {5, 50, 79, true},
+		"made again after the recovery":    {5, 50, 77, true},
 		"lost by the second recovery":      {5, 80, 0, false},
 		"of a recovery that was given up":  {7, 60, 0, false},
 		"later than the verifier knows of": {11, 90, 0, true},
 	} {
 		p := &wire.EventProof{
-			Event:   &wire.Attested{Answer: &wire.QueryAnswer{Recovery: c.recovery, Event: &wire.EventFacts{Height: c.event}}},
-			Records: []*wire.Attested{{Answer: &wire.QueryAnswer{Recovery: c.recovery, Records: []*wire.GroupRecord{{Height: c.commit}}}}},
+			Event:   &wire.Attested{Answer: &wire.QueryAnswer{Recovery: c.recovery, Event: &wire.EventFacts{Height: c.event, Session: 2}}},
+			Records: []*wire.Attested{{Answer: &wire.QueryAnswer{Recovery: c.recovery, Records: []*wire.GroupRecord{{Height: c.commit, Worker: 2}}}}},
 		}
 		if err := dispute.Stands(p, recoveries); (err == nil) != c.stands {
 			t.Errorf("%s: %v", name, err)
@@ -36,34 +37,41 @@ func TestAProofStandsOnlyIfItsBlocksWereKept(t *testing.T) {
 	}
 }
 
-func TestAProofOfALostBlockIsToldByItsDateWhereItsHeightCannotTell(t *testing.T) {
+func TestAProofFromBeforeTheVoteStandsOnlyIfItIsWellBelowARecoveryOrHasALaterID(t *testing.T) {
 	const second, third, fourth = int64(time.Second), 200 * agree.RecoveryGap, 400 * agree.RecoveryGap
 	recoveries := control.Recoveries{{Height: 20, Term: third, KeptUntil: 100 * second}, {Height: 50, Term: fourth, KeptUntil: 300 * second, Steady: 1}}
 	for name, c := range map[string]struct {
 		recovery, height uint64
 		time             int64
+		id               uint64
 		stands           bool
 	}{
-		"kept under the third rules":              {0, 19, 100, true},
-		"lost under the third rules":              {0, 25, 150, false},
-		"made after that, and before the vote":    {0, 25, 201, true},
-		"proved after the vote, with clocks back": {third, 25, 150, true},
-		"the last that was kept":                  {third, 49, 300, true},
-		"replaced by an old lock":                 {third, 49, 301, false},
-		"that, proved before the vote":            {0, 48, 301, false},
-		"lost under the fourth rules":             {third, 50, 299, false},
+		"kept under the third rules":              {0, 17, 100, 1, true},
+		"replaced under the third rules":          {0, 18, 100, 1, false},
+		"lost under the third rules":              {0, 25, 150, 1, false},
+		"that, after block time stepped back":     {0, 25, 90, 1, false},
+		"that, before the clocks were put back":   {0, 25, 201, 1, false},
+		"of a recovery that was itself given up":  {0, 15, 150, 1, false},
+		"made after that, and before the vote":    {0, 25, 201, third + 1, true},
+		"that, with clocks back":                  {0, 25, 150, third + 1, true},
+		"proved after the vote, with clocks back": {third, 25, 150, 1, true},
+		"the last that was surely kept":           {third, 47, 300, 1, true},
+		"replaced by an old lock":                 {third, 49, 301, 1, false},
+		"that, proved before the vote":            {0, 48, 301, third + 1, false},
+		"lost under the fourth rules":             {third, 50, 299, 1, false},
 	} {
-		facts := &wire.EventFacts{Height: c.height, Time: c.time * second}
-		p := &wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Recovery: c.recovery, Event: facts}}}
-		if err := dispute.Stands(p, recoveries); (err == nil) != c.stands {
-			t.Errorf("%s: %v", name, err)
+		event := &wire.QueryAnswer{Recovery: c.recovery, Event: &wire.EventFacts{Height: c.height, Time: c.time * second, Session: c.id}}
+		commit := &wire.QueryAnswer{Recovery: c.recovery, Records: []*wire.GroupRecord{{Height: c.height, Time: c.time * second, Worker: c.id}}}
+		for _, p := range []*wire.EventProof{{Event: &wire.Attested{Answer: event}}, {Records: []*wire.Attested{{Answer: commit}}}} {
+			if err := dispute.Stands(p, recoveries); (err == nil) != c.stands {
+				t.Errorf("%s: %v", name, err)
+			}
 		}
 	}
 }
 
 // A hostile leader built the lost block 49 from the reports of the locked one that the recovery put in its place.
 func TestAProofOfAReplacedBlockIsRefusedWhateverItsDate(t *testing.T) {
-	known.Bug(t)
 	recoveries := control.Recoveries{{Height: 50, Term: 400 * agree.RecoveryGap, KeptUntil: 300, Steady: 1}}
 	facts := &wire.EventFacts{Height: 49, Time: 300}
 	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, recoveries) == nil {
