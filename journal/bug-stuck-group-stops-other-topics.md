@@ -39,7 +39,7 @@ Joins, moves and commits leave records, and a checkpoint after any record must e
 Under the fourth rules, a broker that is down to its reserve reports how much of it is left, in the same field as its room. The figure falls to nothing as its last inodes go. Execution takes that of f+1 brokers.
 
 - It keeps back four chapters and one move of each lane that has workers. The rest is spare.
-- It counts what each member has taken since the disks last had room, with a whole chapter for the first record in one. A join or commit is refused if its member would then have taken more than is still spare. Two hostile members so leave a third, with which the others can drain the group.
+- It counts what each member has taken since the reserve was last whole, with a whole chapter for the first record in one. A join or commit is refused if its member would then have taken more than is still spare. Two hostile members so leave a third, with which the others can drain the group.
 - Lanes that stall move with no request. So once nothing is spare, all sessions end with the cause `full`, and no record can follow but those of a vote.
 
 `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfJoins`, `TestAClusterWithNoInodesLeftCanVoteToFreeThemAfterAnyNumberOfJoins`, `TestHostileMembersLeaveTheOthersPartOfTheReserveToDrainWith` and `TestLanesThatGoOnStallingLeaveTheLastOfTheReserveForAVote` each failed without it.
@@ -60,6 +60,6 @@ A member now gets about ten chapters out of the last inodes. If several chapters
 
 A tester then found that a topic's inode is still kept once its extract has taken one, so with 60 topics joins are refused early. That is open, and no fix was tried. `TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts` is marked as a known bug.
 
-Fullness is still judged by the reports of each block. While one honest broker has room, a hostile leader can leave out enough of them to hide it.
+Fullness was at first judged by the reports of each block, so [a leader could hide it](bug-hidden-full-disks.md).
 
 **Found by** the models that reviewed the third release.

@@ -37,6 +37,7 @@ type Due struct {
 	version  uint64     // that the reports put in force, or 0
 	revokers []revokers // at that height
 	corrects bool       // block time, by a step
+	disks    []*Report  // those that are news of a disk
 }
 
 // Due returns what the leader owes this broker now, or nil if nothing.
@@ -92,7 +93,7 @@ func (s *State) due(reports []*Report, since uint64) (*Due, *draft) {
 	if !ok {
 		return nil, nil
 	}
-	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), height: since, corrects: s.astray(reports)}
+	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), height: since, corrects: s.astray(reports), disks: s.diskNews(reports)}
 	if now.steady-s.steady >= int64(IdleStep) {
 		due.Time = now.steady
 	}
@@ -116,7 +117,7 @@ func (d *Due) Met(s *State) bool {
 		rest.Requests, rest.revokers = block.requests, d.revokers
 		return rest.Met(s)
 	}
-	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) {
+	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) || slices.ContainsFunc(d.disks, s.isDiskNews) {
 		return false
 	}
 	unordered := func(ref batch.Ref) bool {

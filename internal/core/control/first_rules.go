@@ -12,5 +12,6 @@ func (s *State) firstRules() bool { return s.cluster.Rules() == identity.FirstRu
 
 // BundleBytes returns what bundles take on f+1 brokers' disks at least, by the block's reports.
 func (b *Block) BundleBytes(c *identity.Cluster) uint64 {
-	return witnessed(c, b.Reports, (*wire.Report).GetBundleBytes)
+	bytes := (*wire.DiskReport).GetBytes
+	return witnessed(c, highestDisks(c, b.Reports, bytes), bytes)
 }

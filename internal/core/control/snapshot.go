@@ -15,7 +15,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
-		RevocationRooms: s.rooms,
+		RevocationRooms: s.rooms, Disks: s.disks.snapshot(),
 	}
 	if !s.firstRules() {
 		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
@@ -49,6 +49,12 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	s.height, s.term, s.recoveries = snapshot.GetHeight(), snapshot.GetTerm(), snapshot.GetRecoveries()
 	s.restoreClock(snapshot)
 	copy(s.reportsFrom, snapshot.GetReportsFrom())
+	for _, disk := range snapshot.GetDisks() {
+		if cluster.Member(wire.MemberID(disk.GetBroker())) == nil {
+			return nil, errors.New("snapshot has the disk of an unknown broker")
+		}
+		s.disks[disk.GetBroker()] = disk
+	}
 	s.streams.last = wire.StreamID(snapshot.GetLastStream())
 	for _, stream := range snapshot.GetStreams() {
 		holder := identity.PeerFromWire(stream.GetHolder())

@@ -85,7 +85,7 @@ func (gs *Groups) keepReserve(env Env) {
 			}
 		}
 	}
-	if env.Room == wire.Room_ROOM_AMPLE {
+	if env.Room < wire.Room_ROOM_RESERVE {
 		gs.state.ReserveTaken = nil
 	}
 }

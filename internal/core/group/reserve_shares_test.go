@@ -80,3 +80,19 @@ func TestLanesThatGoOnStallingLeaveTheLastOfTheReserveForAVote(t *testing.T) {
 		t.Errorf("a join gets %v", refusal)
 	}
 }
+
+// Disks that are only low have their whole reserve again, so what a member once took of it is no longer missing.
+func TestAMembersPartStartsAfreshOnceTheReserveIsWhole(t *testing.T) {
+	f := newFullFixture(t)
+	for range 1000 {
+		c, refusal := f.tryJoin(f.peer(0))
+		if f.fullBlock(); refusal == nil {
+			f.expire(c)
+			f.fullBlock()
+		}
+	}
+	f.env.Room, f.env.Reserve = wire.Room_ROOM_LOW, nil
+	f.block()
+	f.env.Room, f.env.Reserve = wire.Room_ROOM_RESERVE, &Reserve{Left: reserveAtFirst / 4, Chapter: chapterBytes}
+	f.join(0)
+}

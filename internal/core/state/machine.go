@@ -76,7 +76,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		panic("state: Execute was given other bundles than its block orders")
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
-	env.Room, env.IDFloor, env.Checkpoints = d.Block.Room(cluster), d.Recoveries.IDFloor(), m.retention.checkpointsOf
+	env.Room, env.IDFloor, env.Checkpoints = d.Disks.Room(cluster), d.Recoveries.IDFloor(), m.retention.checkpointsOf
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	if env.IDFloor != recovery && cluster.Rules() >= identity.FourthRules {
 		m.producers.suspend()
@@ -85,9 +85,9 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		Height: d.Height, Time: d.Time, Steady: d.Steady,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Doubts: m.control.Doubts(), Versions: m.control.Versions(), Bundles: bundles,
 	}
-	m.heldBack = m.retention.holdBack(env, m.groups, d.Block.RoomBytes(cluster))
+	m.heldBack = m.retention.holdBack(env, m.groups, d.Disks.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)
-	env.Reserve = m.reserve(env, d.Block.ReserveBytes(cluster))
+	env.Reserve = m.reserve(env, d.Disks.ReserveBytes(cluster))
 	out.Answers = m.executeRequests(env, d)
 
 	env.Before, env.Cluster = cluster, d.Cluster

@@ -136,6 +136,7 @@ type ControlSnapshot struct {
 	Recoveries      []*Recovery            `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                                  // the last few under the third rules, oldest first
 	Beacon          []byte                 `protobuf:"bytes,31,opt,name=beacon,proto3" json:"beacon,omitempty"`                                          // as in AppliedChange
 	RevocationRooms []*RevocationRoom      `protobuf:"bytes,70,rep,name=revocation_rooms,json=revocationRooms,proto3" json:"revocation_rooms,omitempty"` // of those members that have one, in order
+	Disks           []*DiskReport          `protobuf:"bytes,71,rep,name=disks,proto3" json:"disks,omitempty"`                                            // from the fourth rules, of those brokers that have reported lately, in order
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -303,6 +304,82 @@ func (x *ControlSnapshot) GetRevocationRooms() []*RevocationRoom {
 	return nil
 }
 
+func (x *ControlSnapshot) GetDisks() []*DiskReport {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// DiskReport is what a broker's latest report in any block says of its disk.
+type DiskReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Room          Room                   `protobuf:"varint,3,opt,name=room,proto3,enum=tallylog.Room" json:"room,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"` // the report's bundle_bytes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiskReport) GetBroker() uint32 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
+func (x *DiskReport) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *DiskReport) GetRoom() Room {
+	if x != nil {
+		return x.Room
+	}
+	return Room_ROOM_AMPLE
+}
+
+func (x *DiskReport) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // RevocationRoom is how a member's list of revocations may pass its usual length.
 type RevocationRoom struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +392,7 @@ type RevocationRoom struct {
 
 func (x *RevocationRoom) Reset() {
 	*x = RevocationRoom{}
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +404,7 @@ func (x *RevocationRoom) String() string {
 func (*RevocationRoom) ProtoMessage() {}
 
 func (x *RevocationRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +417,7 @@ func (x *RevocationRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationRoom.ProtoReflect.Descriptor instead.
 func (*RevocationRoom) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevocationRoom) GetMember() uint32 {
@@ -378,7 +455,7 @@ type ClockSnapshot struct {
 
 func (x *ClockSnapshot) Reset() {
 	*x = ClockSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +467,7 @@ func (x *ClockSnapshot) String() string {
 func (*ClockSnapshot) ProtoMessage() {}
 
 func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +480,7 @@ func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSnapshot.ProtoReflect.Descriptor instead.
 func (*ClockSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClockSnapshot) GetSteady() int64 {
@@ -460,7 +537,7 @@ type TimeStep struct {
 
 func (x *TimeStep) Reset() {
 	*x = TimeStep{}
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +549,7 @@ func (x *TimeStep) String() string {
 func (*TimeStep) ProtoMessage() {}
 
 func (x *TimeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +562,7 @@ func (x *TimeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeStep.ProtoReflect.Descriptor instead.
 func (*TimeStep) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TimeStep) GetHeight() uint64 {
@@ -524,7 +601,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +613,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +626,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamSnapshot) GetId() uint64 {
@@ -613,7 +690,7 @@ type UsedRequests struct {
 
 func (x *UsedRequests) Reset() {
 	*x = UsedRequests{}
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +702,7 @@ func (x *UsedRequests) String() string {
 func (*UsedRequests) ProtoMessage() {}
 
 func (x *UsedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +715,7 @@ func (x *UsedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedRequests.ProtoReflect.Descriptor instead.
 func (*UsedRequests) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsedRequests) GetSecond() int64 {
@@ -673,7 +750,7 @@ type TopicSnapshot struct {
 
 func (x *TopicSnapshot) Reset() {
 	*x = TopicSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +762,7 @@ func (x *TopicSnapshot) String() string {
 func (*TopicSnapshot) ProtoMessage() {}
 
 func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +775,7 @@ func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicSnapshot.ProtoReflect.Descriptor instead.
 func (*TopicSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TopicSnapshot) GetStarts() []uint64 {
@@ -733,7 +810,7 @@ type ProducersSnapshot struct {
 
 func (x *ProducersSnapshot) Reset() {
 	*x = ProducersSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +822,7 @@ func (x *ProducersSnapshot) String() string {
 func (*ProducersSnapshot) ProtoMessage() {}
 
 func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +835,7 @@ func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducersSnapshot.ProtoReflect.Descriptor instead.
 func (*ProducersSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProducersSnapshot) GetLastSession() uint64 {
@@ -802,7 +879,7 @@ type SessionSnapshot struct {
 
 func (x *SessionSnapshot) Reset() {
 	*x = SessionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +891,7 @@ func (x *SessionSnapshot) String() string {
 func (*SessionSnapshot) ProtoMessage() {}
 
 func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +904,7 @@ func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSnapshot.ProtoReflect.Descriptor instead.
 func (*SessionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionSnapshot) GetId() uint64 {
@@ -926,7 +1003,7 @@ type ProducerName struct {
 
 func (x *ProducerName) Reset() {
 	*x = ProducerName{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1015,7 @@ func (x *ProducerName) String() string {
 func (*ProducerName) ProtoMessage() {}
 
 func (x *ProducerName) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1028,7 @@ func (x *ProducerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerName.ProtoReflect.Descriptor instead.
 func (*ProducerName) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProducerName) GetMember() uint32 {
@@ -1000,7 +1077,7 @@ type RetentionSnapshot struct {
 
 func (x *RetentionSnapshot) Reset() {
 	*x = RetentionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1089,7 @@ func (x *RetentionSnapshot) String() string {
 func (*RetentionSnapshot) ProtoMessage() {}
 
 func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1102,7 @@ func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSnapshot.ProtoReflect.Descriptor instead.
 func (*RetentionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetentionSnapshot) GetBytes() uint64 {
@@ -1121,7 +1198,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1210,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1223,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetentionMark) GetNumber() uint64 {
@@ -1250,7 +1327,7 @@ type TopicHistory struct {
 
 func (x *TopicHistory) Reset() {
 	*x = TopicHistory{}
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1339,7 @@ func (x *TopicHistory) String() string {
 func (*TopicHistory) ProtoMessage() {}
 
 func (x *TopicHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1352,7 @@ func (x *TopicHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicHistory.ProtoReflect.Descriptor instead.
 func (*TopicHistory) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopicHistory) GetDisk() uint64 {
@@ -1343,7 +1420,7 @@ type TopicEnds struct {
 
 func (x *TopicEnds) Reset() {
 	*x = TopicEnds{}
-	mi := &file_snapshot_proto_msgTypes[14]
+	mi := &file_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1432,7 @@ func (x *TopicEnds) String() string {
 func (*TopicEnds) ProtoMessage() {}
 
 func (x *TopicEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[14]
+	mi := &file_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1445,7 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -1382,7 +1459,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xc7\x02\n" +
+	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\vblock.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xc7\x02\n" +
 	"\rStateSnapshot\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x123\n" +
 	"\acontrol\x18\x02 \x01(\v2\x19.tallylog.ControlSnapshotR\acontrol\x12\x12\n" +
@@ -1390,7 +1467,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\x9b\x06\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xc7\x06\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1414,7 +1491,14 @@ const file_snapshot_proto_rawDesc = "" +
 	"recoveries\x18\x1e \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\x12\x16\n" +
 	"\x06beacon\x18\x1f \x01(\fR\x06beacon\x12C\n" +
-	"\x10revocation_rooms\x18F \x03(\v2\x18.tallylog.RevocationRoomR\x0frevocationRooms\"`\n" +
+	"\x10revocation_rooms\x18F \x03(\v2\x18.tallylog.RevocationRoomR\x0frevocationRooms\x12*\n" +
+	"\x05disks\x18G \x03(\v2\x14.tallylog.DiskReportR\x05disks\"v\n" +
+	"\n" +
+	"DiskReport\x12\x16\n" +
+	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
+	"\x04room\x18\x03 \x01(\x0e2\x0e.tallylog.RoomR\x04room\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"`\n" +
 	"\x0eRevocationRoom\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\rR\tinherited\x12\x18\n" +
@@ -1524,71 +1608,75 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_snapshot_proto_goTypes = []any{
 	(*StateSnapshot)(nil),     // 0: tallylog.StateSnapshot
 	(*ControlSnapshot)(nil),   // 1: tallylog.ControlSnapshot
-	(*RevocationRoom)(nil),    // 2: tallylog.RevocationRoom
-	(*ClockSnapshot)(nil),     // 3: tallylog.ClockSnapshot
-	(*TimeStep)(nil),          // 4: tallylog.TimeStep
-	(*StreamSnapshot)(nil),    // 5: tallylog.StreamSnapshot
-	(*UsedRequests)(nil),      // 6: tallylog.UsedRequests
-	(*TopicSnapshot)(nil),     // 7: tallylog.TopicSnapshot
-	(*ProducersSnapshot)(nil), // 8: tallylog.ProducersSnapshot
-	(*SessionSnapshot)(nil),   // 9: tallylog.SessionSnapshot
-	(*ProducerName)(nil),      // 10: tallylog.ProducerName
-	(*RetentionSnapshot)(nil), // 11: tallylog.RetentionSnapshot
-	(*RetentionMark)(nil),     // 12: tallylog.RetentionMark
-	(*TopicHistory)(nil),      // 13: tallylog.TopicHistory
-	(*TopicEnds)(nil),         // 14: tallylog.TopicEnds
-	(*GroupsSnapshot)(nil),    // 15: tallylog.GroupsSnapshot
-	(*Cluster)(nil),           // 16: tallylog.Cluster
-	(*MembersChange)(nil),     // 17: tallylog.MembersChange
-	(*AppliedChange)(nil),     // 18: tallylog.AppliedChange
-	(*Recovery)(nil),          // 19: tallylog.Recovery
-	(*CertifiedPeer)(nil),     // 20: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 21: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 22: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 23: tallylog.RetentionLimit
+	(*DiskReport)(nil),        // 2: tallylog.DiskReport
+	(*RevocationRoom)(nil),    // 3: tallylog.RevocationRoom
+	(*ClockSnapshot)(nil),     // 4: tallylog.ClockSnapshot
+	(*TimeStep)(nil),          // 5: tallylog.TimeStep
+	(*StreamSnapshot)(nil),    // 6: tallylog.StreamSnapshot
+	(*UsedRequests)(nil),      // 7: tallylog.UsedRequests
+	(*TopicSnapshot)(nil),     // 8: tallylog.TopicSnapshot
+	(*ProducersSnapshot)(nil), // 9: tallylog.ProducersSnapshot
+	(*SessionSnapshot)(nil),   // 10: tallylog.SessionSnapshot
+	(*ProducerName)(nil),      // 11: tallylog.ProducerName
+	(*RetentionSnapshot)(nil), // 12: tallylog.RetentionSnapshot
+	(*RetentionMark)(nil),     // 13: tallylog.RetentionMark
+	(*TopicHistory)(nil),      // 14: tallylog.TopicHistory
+	(*TopicEnds)(nil),         // 15: tallylog.TopicEnds
+	(*GroupsSnapshot)(nil),    // 16: tallylog.GroupsSnapshot
+	(*Cluster)(nil),           // 17: tallylog.Cluster
+	(*MembersChange)(nil),     // 18: tallylog.MembersChange
+	(*AppliedChange)(nil),     // 19: tallylog.AppliedChange
+	(*Recovery)(nil),          // 20: tallylog.Recovery
+	(Room)(0),                 // 21: tallylog.Room
+	(*CertifiedPeer)(nil),     // 22: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 23: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 24: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 25: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
-	7,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
-	8,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
-	11, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
-	15, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
-	16, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
-	5,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
-	6,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	17, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
-	17, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	17, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	18, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
-	3,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
-	19, // 13: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
-	2,  // 14: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
-	4,  // 15: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	20, // 16: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	9,  // 17: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	10, // 18: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	20, // 19: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	21, // 20: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	12, // 21: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	12, // 22: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	12, // 23: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	13, // 24: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	12, // 25: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	14, // 26: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	12, // 27: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	12, // 28: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	22, // 29: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	23, // 30: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	12, // 31: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
+	9,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
+	12, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
+	16, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
+	17, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
+	6,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
+	7,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
+	18, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	18, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	18, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	19, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
+	4,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
+	20, // 13: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
+	3,  // 14: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
+	2,  // 15: tallylog.ControlSnapshot.disks:type_name -> tallylog.DiskReport
+	21, // 16: tallylog.DiskReport.room:type_name -> tallylog.Room
+	5,  // 17: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	22, // 18: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	10, // 19: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	11, // 20: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	22, // 21: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	23, // 22: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	13, // 23: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	13, // 24: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	13, // 25: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	14, // 26: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	13, // 27: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	15, // 28: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	13, // 29: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	13, // 30: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	24, // 31: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	25, // 32: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	13, // 33: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1597,6 +1685,7 @@ func file_snapshot_proto_init() {
 		return
 	}
 	file_retention_proto_init()
+	file_block_proto_init()
 	file_cluster_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()
@@ -1606,7 +1695,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
