@@ -58,7 +58,7 @@ A tester, a model that did not write the code, then found five faults in this on
 
 A member now gets about ten chapters out of the last inodes. If several chapters each hold many topics, their extracts take more inodes than the chapters give back. A vote then has to let those topics' events expire too, or the disks need more inodes.
 
-A tester then found that a topic's inode is still kept once its extract has taken one, so with 60 topics joins are refused early. That is open, and no fix was tried. `TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts` is marked as a known bug.
+A tester then found that a topic's inode was still kept once its extract had taken one, so with 60 topics joins were refused early. An inode now counts as kept only for a topic that has something in a chapter and no extract of it, which the last chapter's seals tell. `TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts` failed before that. A broker that lacks its last chapter still counts every topic.
 
 Fullness was at first judged by the reports of each block, so [a leader could hide it](bug-hidden-full-disks.md).
 

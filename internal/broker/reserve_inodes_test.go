@@ -12,7 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Each chapter takes inodes too. A group holds them all, while every member's workers come and go in another.
@@ -176,9 +175,9 @@ func TestExtractsLeaveTheInodesThatAnotherVoteNeeds(t *testing.T) {
 	}
 }
 
-// The inode that is kept for each topic's extract is still kept once the extract has taken one.
+// The inode that is kept for each topic's extract is kept no more once the extract has taken one.
 func TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	for _, topics := range []uint32{10, 60} { // the first is the control
 		l := withoutInodesFor(t, 1, 1, topics)
 		if l.deleteStuckGroup(); !l.joins(0) {

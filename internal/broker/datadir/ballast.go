@@ -22,6 +22,7 @@ type ballast struct {
 
 	holdsInodes atomic.Bool
 	topics      atomic.Int64 // for each of which it holds one more
+	extracts    atomic.Int64 // that may yet take one of those
 	sparing     sync.Mutex
 	spare       [spareFiles + identity.MaxTopics]bool // which empty files exist
 }

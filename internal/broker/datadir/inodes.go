@@ -7,7 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -31,11 +33,33 @@ func (b *ballast) lacksInodes() bool {
 	return err == nil && total > 0 && free == 0
 }
 
+// extractsToCome counts the topics that keep something in a chapter here, of which they have no extract yet.
+// It counts every topic while there are inodes to spare, or if the last chapter cannot be read.
+func (s *Dir) extractsToCome() (topics int64) {
+	x, height := s.History.extracts, s.latest().chapter.Height
+	if !s.reserve.lastSeen().fewInodes {
+		return s.reserve.topics.Load()
+	} else if height <= s.History.Floor() {
+		return 0
+	}
+	last, err := s.Summary(0, height)
+	if err != nil {
+		return s.reserve.topics.Load()
+	}
+	for _, seal := range last.Seals {
+		topic, newest := wire.TopicID(seal.GetTopic()), extract.Last(seal).Height
+		if _, built := x.kept(topic).at(newest); !built && newest > max(s.History.Floor(), s.History.FloorOf(topic)) {
+			topics++
+		}
+	}
+	return topics
+}
+
 // withinInodes returns a part of the bytes that the reserve has left, which falls to none as its inodes go.
 // It also reports whether they have begun to.
 func (b *ballast) withinInodes(bytes int64) (part int64, short bool) {
 	const span = spareFiles - lastInodes
-	beyondLast := b.inodesLeft() - lastInodes - b.topics.Load()
+	beyondLast := b.inodesLeft() - lastInodes - b.extracts.Load()
 	return bytes * min(max(beyondLast, 0), span) / span, beyondLast <= span
 }
 

@@ -140,6 +140,7 @@ func (r *reserve) tend(votes, bundles int64) error {
 // reserve of space. Calls must not overlap. A broker must stop if one fails.
 func (s *Dir) Tend() error {
 	s.reserve.topics.Store(int64(min(len(s.latest().floors.GetTopics()), identity.MaxTopics)))
+	s.reserve.extracts.Store(s.extractsToCome())
 	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.compact(), s.Bundles.log.Tend())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()
