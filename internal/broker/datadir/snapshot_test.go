@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -35,7 +34,6 @@ func (f snapshottedFile) WriteAt([]byte, int64) (int, error) {
 }
 
 func TestABrokerStartsOnAFullDiskThatCopiesOnWrite(t *testing.T) {
-	known.Bug(t)
 	d, script := simhost.NewDisk(1), newScript(3, 100)
 	d.SetCapacity(256 << 20)
 	dir := create(t, d.Mount())

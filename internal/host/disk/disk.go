@@ -32,6 +32,8 @@ const (
 	Cached Mode = iota
 	// Direct files bypass it, in multiples of Align.
 	Direct
+	// Stored is like Direct, but for reading only what the device has. Where a cache might answer, Open fails.
+	Stored
 )
 
 // File is safe for concurrent use. A write survives a power loss only after Sync.

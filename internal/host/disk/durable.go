@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
@@ -89,14 +91,49 @@ func WriteFile(folder FS, name string, parts ...[]byte) error {
 
 // Resync writes part of a file again, and syncs it. Recovery needs this for bytes that
 // it can read and that may not be durable: after a failed sync, the kernel keeps the
-// pages in its cache and never writes them again.
+// pages in its cache and never writes them again. A full file system that copies on write
+// refuses that, and it is then enough if the device is seen to have the bytes.
 func Resync(folder FS, name string, mode Mode, from, to int64) error {
+	from -= from % Align
 	return With(folder, name, mode, func(f File) error {
-		if err := rewrite(f, Buffer(writeStep), from-from%Align, to); err != nil {
+		refusal := rewrite(f, Buffer(writeStep), from, to)
+		if refusal != nil && !IsFull(refusal) {
+			return refusal
+		}
+		if err := f.Sync(); err != nil || refusal == nil {
 			return err
 		}
-		return f.Sync()
+		if !isStored(folder, name, f, from, to) {
+			return refusal
+		}
+		return nil
 	})
+}
+
+// isStored reports whether the device has what an open file shows of a range. That is read first, since
+// to ask the device may empty the cache.
+func isStored(folder FS, name string, f File, from, to int64) bool {
+	shown, err := sumOf(f, from, to)
+	var stored []byte
+	if err == nil {
+		err = With(folder, name, Stored, func(device File) (err error) {
+			stored, err = sumOf(device, from, to)
+			return err
+		})
+	}
+	return err == nil && bytes.Equal(shown, stored)
+}
+
+func sumOf(f File, from, to int64) ([]byte, error) {
+	sum, buffer := sha256.New(), Buffer(writeStep)
+	for at := from; at < to; at += writeStep {
+		want := min(writeStep, to-at)
+		if n, err := f.ReadAt(buffer[:RoundUp(want)], at); int64(n) < want {
+			return nil, err
+		}
+		sum.Write(buffer[:want])
+	}
+	return sum.Sum(nil), nil
 }
 
 // rewrite passes over unreadable pages: they are damage, which is dealt with where it is read.

@@ -1,12 +1,19 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // Sync is os.File's own here: it uses F_FULLFSYNC, which empties the drive's cache.
 
 func (f *file) setMode(mode Mode) error {
 	if mode == Cached {
 		return nil
+	}
+	if mode == Stored {
+		return errors.ErrUnsupported // F_NOCACHE still reads the pages that are cached
 	}
 	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_NOCACHE, 1)
 	return err

@@ -12,7 +12,11 @@ func (f *file) setMode(mode Mode) error {
 		return unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
 	}
 	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_DIRECT)
-	if errors.Is(err, unix.EINVAL) {
+	if mode == Stored && err == nil {
+		// Some file systems read compressed parts through the cache all the same.
+		return unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED)
+	}
+	if mode == Direct && errors.Is(err, unix.EINVAL) {
 		return nil // the file system has no direct writes; Sync still makes them durable
 	}
 	return err

@@ -165,7 +165,7 @@ func (f *file) open(call func(*Disk) error) func(*Disk) error {
 func (f *file) allows(b []byte, offset int64) bool {
 	address := uintptr(unsafe.Pointer(unsafe.SliceData(b)))
 	aligned := len(b) == 0 || (address|uintptr(len(b))|uintptr(offset))%disk.Align == 0
-	return offset >= 0 && (aligned || f.mode != disk.Direct)
+	return offset >= 0 && (aligned || f.mode == disk.Cached)
 }
 
 func (f *file) fits(d *Disk, size int64) bool {
@@ -177,7 +177,11 @@ func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
 		if !f.allows(b, offset) {
 			return syscall.EINVAL
 		}
-		n = f.inode.live.read(b, offset)
+		if f.mode == disk.Stored {
+			n = f.inode.durable.read(b, offset)
+		} else {
+			n = f.inode.live.read(b, offset)
+		}
 		return nil
 	}))
 	if err == nil && n < len(b) {

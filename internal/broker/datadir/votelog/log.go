@@ -36,6 +36,7 @@ type Log struct {
 	fs     disk.FS
 	series *segment.Series
 	marked atomic.Bool
+	behind atomic.Bool // the outer file, since the start
 
 	appending sync.Mutex
 	next      uint64 // sequence number
@@ -113,6 +114,7 @@ func (l *Log) Append(records []Record) error {
 	switch err := l.append(records[had:], body); {
 	case err == nil:
 		l.unproved = slices.Delete(l.unproved, 0, had)
+		l.behind.Store(false)
 	case errors.Is(err, errUnproved):
 		l.unproved = append(l.unproved, records[had:]...)
 		return disk.ErrFull

@@ -57,6 +57,8 @@ type broker struct {
 	failure    error
 	// state is set for a broker that was set up from a copy of its keys, and so anchors a log that nothing vouches for.
 	state *simhost.Disk
+	// stateFull has that disk refuse every write, as a full one does that copies on write.
+	stateFull bool
 }
 
 func newCluster(t testing.TB, n int, seed uint64, edits ...func(*wire.Cluster)) *cluster {
@@ -112,7 +114,7 @@ func (c *cluster) startFrom(b *broker, state *control.State) {
 	c.must(err)
 	if b.state != nil {
 		birth := func(string) (uint64, error) { return 1, nil }
-		_, err = folder.Votes.Anchor(datadir.Anchor{Folder: b.state.Mount(), Name: "voted", Birth: birth, OuterBirth: birth})
+		_, err = folder.Votes.Anchor(datadir.Anchor{Folder: refusing{b.state.Mount(), &b.stateFull}, Name: "voted", Birth: birth, OuterBirth: birth})
 		c.must(err)
 	}
 	network, _ := liar.Wrap(liar.Config{
