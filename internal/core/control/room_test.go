@@ -9,8 +9,9 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// reserveReport says that a broker's disk has so many bytes of its reserve left.
-func reserveReport(c *controltest.Chain, broker wire.MemberID, left uint64, held ...batch.Ref) *control.Report {
+// reserveReport says that the last broker's disk has so many bytes of its reserve left.
+func reserveReport(c *controltest.Chain, left uint64, held ...batch.Ref) *control.Report {
+	const broker = 6
 	body := c.Report(broker, held...).Body
 	body.Room, body.BundleBytes = wire.Room_ROOM_RESERVE, left
 	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
@@ -29,7 +30,7 @@ func TestALeaderOwesTheReportOfADiskThatHasChanged(t *testing.T) {
 			c := newChain()
 			for _, left := range []uint64{1 << 20, 1 << 19} {
 				leaveOut(c, 20)
-				follower := poolOf(append(c.Reports(), reserveReport(c, 6, left, held...))...)
+				follower := poolOf(append(c.Reports(), reserveReport(c, left, held...))...)
 				due := follower.Due(c.State)
 				if leaveOut(c, 1); due == nil || due.Met(c.State) {
 					t.Fatalf("%d bytes are left, and a leader may keep that out of its blocks", left)
@@ -37,7 +38,7 @@ func TestALeaderOwesTheReportOfADiskThatHasChanged(t *testing.T) {
 				wantMet(t, c, poolOf(c.Reports()...), due)
 			}
 			leaveOut(c, 20)
-			if due := poolOf(append(c.Reports(), reserveReport(c, 6, 1<<19-1000, held...))...).Due(c.State); due != nil {
+			if due := poolOf(append(c.Reports(), reserveReport(c, 1<<19-1000, held...))...).Due(c.State); due != nil {
 				t.Error("a small change is due")
 			}
 		})
@@ -47,7 +48,7 @@ func TestALeaderOwesTheReportOfADiskThatHasChanged(t *testing.T) {
 func TestALiarsDiskPutsFewLargeReportsInBlocks(t *testing.T) {
 	c, padded := newChain(), 0
 	for i := range uint64(160) {
-		if lead(t, c, poolOf(append(c.Reports(), reserveReport(c, 6, 1+i%3<<20, falseHoldings()...))...)) != nil {
+		if lead(t, c, poolOf(append(c.Reports(), reserveReport(c, 1+i%3<<20, falseHoldings()...))...)) != nil {
 			padded++
 		} else {
 			c.Decide(nil)
@@ -62,9 +63,9 @@ func TestALiarsDiskPutsFewLargeReportsInBlocks(t *testing.T) {
 func TestALiarsDiskCannotMakeALeaderLate(t *testing.T) {
 	c := newChain()
 	leaveOut(c, 20)
-	older := reserveReport(c, 6, 1<<20)
+	older := reserveReport(c, 1<<20)
 	leaveOut(c, 20)
-	due := poolOf(append(c.Reports(), reserveReport(c, 6, 1))...).Due(c.State)
+	due := poolOf(append(c.Reports(), reserveReport(c, 1))...).Due(c.State)
 	if due == nil {
 		t.Fatal("nothing is due")
 	}
