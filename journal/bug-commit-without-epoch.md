@@ -10,7 +10,7 @@ Two things keep other programs with the same client id from costing epochs. A co
 
 The Java example commits only what it has settled.
 
-**Options that lost, on paper.** Ending the epoch at the first fetch does not help, since kafka-go's program can commit after any number of rebalances. Refusing such commits for good would keep an idle lane's last event from ever being committed.
+**Options that lost, on paper.** Ending the epoch at the first fetch does not help, since kafka-go's program can commit after any number of rebalances. Refusing all such commits for good would keep a consumer from committing an idle lane that a reader with its client id had read.
 
 **Tests.** `TestRecordThatCameWithNoEpochCannotBeCommitted`, `TestKafkaGoCannotCommitARecordThatARestartedGatewayGaveItWithNoEpoch`, `TestSaramaThatFencesLosesNoPaymentToAResetConnection` and those of `unfenced_test.go`.
 
@@ -42,11 +42,25 @@ The Java example commits only what it has settled.
 
 **Tests.** Those of `unheard_consumer_test.go` and `consumer/roll_test.go`. Four older tests had a reader served beside a consumer with its client id that never sent a heartbeat, which is this bug. That consumer now sends one.
 
-**Cost.** A join and a leave each cost a sync. A consumer that ends without leaving can hold back readers with its client id and host, [though seldom for long](bug-static-member.md).
+**Cost.** A join and a leave each cost a sync. A consumer that ends without leaving can hold back readers with its client id and host, [until another like it joins](bug-static-member.md).
+
+## A consumer that the gateway has no note of
+
+**How it showed.** In tests only. A consumer came from another gateway or an earlier release, or a new one with its client id and host had been taken for its successor. It fetched for 6 s with no heartbeat, and was served with no epoch. Its commit of that record succeeded at the second try, or at the first after another restart.
+
+**The cause.** Once the client has fetched the record again, its commit is also that of a program that has settled it, so the gateway refused only once.
+
+**The fix.** A member id that is not on the list shows that such a consumer exists. Before it answers, the gateway syncs a file with all that it has sent that client id and host with no epoch, and puts their connections on probation again. It then refuses for good every commit of theirs that ends among those records. One that goes beyond them is safe, since the program has then been through them again. The same holds for records that went with no epoch over a connection that has since carried the consumer's own requests.
+
+[Three ways by which a listed consumer could be taken for a reader](bug-static-member.md#attempts-that-failed) were also removed.
+
+**Tests.** Those of `whose_epoch_test.go` and `unfenced_test.go`.
+
+**Cost.** On an idle lane, such a consumer cannot commit those records until another event comes, or it has another client id, or another worker gets the lane. A program that retries one commit for ever needs one of the last two. This also befalls a consumer that skipped nothing, if a reader with its client id and host got the records.
 
 ## What no fix can change
 
-A gateway may have no note of a consumer: it came from another gateway or an earlier release, the file was lost, or a new consumer with its client id and host was taken for its successor. If it fetches for 6 s and gets no heartbeat through, it is still served with no epoch, and its commit is then refused only once. Its requests until then are those of a plain reader, which must be served in the end, so any finite wait has such a client. Once it has fetched the record again with its epoch, its commit is that of a program that has settled the record, which must succeed or an idle lane's last event could never be committed. The two programs send the same bytes, so no memory, on disk or not, tells them apart. `TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry` and `TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart` show that, and stay marked.
+Such a consumer may never show its old member id to the process that served it: its client forgets the id, or the gateway restarts first. Its requests are then those of a plain reader followed by a new consumer, as `kcat -C` and then `kcat -G` send them. A gateway that refused either could not serve both with their defaults. `TestRecordThatCameWithNoEpochCannotBeCommittedByAConsumerThatForgotItsMemberID` shows that, and is marked.
 
 Nor can the gateway keep an epoch from a program with the owner's client id and host that asks first, for just the owner's lanes, from the committed offset. Those are the owner's own bytes. To tell them apart, the owner's fetch would have to repeat something that only the owner was told. Answers to a member carry only its lanes, its offsets and their leader epochs. Any program may ask for the first two, and kafka-go and KafkaJS do not repeat the third. `TestProgramWithTheOwnersClientIDThatFetchesFirstGetsNoEpoch` stays marked.
 

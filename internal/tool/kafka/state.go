@@ -20,7 +20,7 @@ func (g *Gateway) recall(ctx context.Context) error {
 		err = g.catalog.recall(files + ".topics")
 	}
 	if err == nil {
-		err = g.consumers.Recall(files + ".members")
+		err = g.consumers.Recall(files)
 	}
 	if err == nil {
 		return nil

@@ -3,6 +3,8 @@ package kafka_test
 import (
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
@@ -12,11 +14,12 @@ func TestReaderIsServedOnceALibrdkafkaConsumerThatNeverLeftHasOutlivedItsSession
 	wantCode(t, afterStaticMember(t, "confluent-kafka-python", "2.14.0-rdkafka-2.14.1").verdict(0), nil)
 }
 
-func TestReaderThatAsksForOffsetsIsServedAfterAnyStaticMemberHasClosed(t *testing.T) {
+// It may be the consumer, which has dialled again and gets no heartbeat through. kafka-go asks for offsets then.
+func TestLinkThatAsksForOffsetsAfterAConsumerHungUpGetsAnErrorAndNoRecord(t *testing.T) {
 	w := afterStaticMember(t, "apache-kafka-java", "3.6.0")
 	const earliest = -2
 	w.listOffset(0, earliest)
-	wantCode(t, w.verdict(0), nil)
+	wantCode(t, w.verdict(0), kerr.TopicAuthorizationFailed)
 }
 
 // The gateway sees the same of a consumer whose connections broke, and of whose requests only the fetches get through.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
@@ -18,7 +19,7 @@ func readOnAfterRestart(t *testing.T) (*rig, *classic) {
 	return r, r.join("c", group)
 }
 
-func TestCommitThatMayBeOfARecordWithNoEpochCostsOneEpoch(t *testing.T) {
+func TestCommitThatMayBeOfARecordWithNoEpochCostsOneEpochAndWaitsForALaterRecord(t *testing.T) {
 	t.Parallel()
 	r, c := readOnAfterRestart(t)
 	wantEpoch(t, c.one(0), "1")
@@ -27,6 +28,35 @@ func TestCommitThatMayBeOfARecordWithNoEpochCostsOneEpoch(t *testing.T) {
 	c.lanes = nil
 	c.awaitLanes()
 	wantEpoch(t, c.one(0), "2")
+	wantCode(t, c.commit(1), kerr.PolicyViolation)
+	wantEpoch(t, c.one(1), "2")
+	wantCode(t, c.commit(2), nil)
+}
+
+func TestAnotherClientIDCanCommitARecordThatOneHadWithNoEpoch(t *testing.T) {
+	t.Parallel()
+	r, c := readOnAfterRestart(t)
+	ask[*kmsg.LeaveGroupResponse](c.wire, &kmsg.LeaveGroupRequest{Group: group, MemberID: c.id})
+	other := r.join("other", group)
+	other.one(0)
+	wantCode(t, other.commit(1), nil)
+}
+
+// It was on the gateway's list during the reading, so that was another program's.
+func TestConsumerThatExpiredAfterAReaderLikeItLosesOnlyOneCommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, tallylog.Event{})
+	wantEpoch(t, r.dial("c").one(0))
+	old := r.joinBriefly("c")
+	eventually(t, "it has expired", func() bool { return r.metric("consumers") == 0 })
+	c := r.join("c", group)
+	wantCode(t, old.heartbeat(), kerr.UnknownMemberID)
+	c.one(0)
+	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+	c.lanes = nil
+	c.awaitLanes()
+	c.one(0)
 	wantCode(t, c.commit(1), nil)
 }
 
@@ -65,4 +95,7 @@ func TestCommitAfterALostAnswerCannotPassItsRecordWithNoEpoch(t *testing.T) {
 	wantEpoch(t, c.soon(1), "1")
 	wantCode(t, c.commit(2), kerr.RebalanceInProgress)
 	r.wantCommitted(0)
+	c.lanes = nil
+	c.awaitLanes()
+	wantSkippedRecordUncommitted(r, c)
 }

@@ -1,11 +1,11 @@
 package kafka_test
 
-// In each of these the gateway gets the same requests as in a case that must be answered otherwise.
-// The first two stand for a consumer whose join the gateway has no note of, as when it comes from another
+// The first tests stand for a consumer whose join the gateway has no note of, as when it comes from another
 // gateway, and that fetched for all its probation and got no heartbeat through.
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -23,7 +23,7 @@ func wantSkippedRecordUncommitted(r *rig, c *classic) {
 }
 
 func TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	r, c := readOnAfterRestart(t)
 	c.one(0)
 	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
@@ -33,12 +33,35 @@ func TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry(t *testing.T) {
 }
 
 func TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	r, _ := readOnAfterRestart(t)
 	r.crash()
 	wantSkippedRecordUncommitted(r, r.join("c", group))
 }
 
+// Its fetches may be far behind its heartbeat, so what they get after that is no safer.
+func TestLinkIsOnProbationAgainOnceAnUnknownMemberLikeItHasShownItself(t *testing.T) {
+	t.Parallel()
+	r := halfCommitted(t)
+	fetcher := r.dial("stranger")
+	wantEpoch(t, fetcher.soon(1))
+	wantCode(t, (&classic{wire: r.dial("stranger"), group: group, id: "from before"}).heartbeat(), kerr.UnknownMemberID)
+	r.fill(0, tallylog.Event{})
+	if records, _ := fetcher.fetch(2, 1, time.Second); len(records) > 0 {
+		t.Error("it got another record with no epoch")
+	}
+}
+
+// Its requests are those of a reader, and then of a new consumer with the same client id.
+func TestRecordThatCameWithNoEpochCannotBeCommittedByAConsumerThatForgotItsMemberID(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 2)...)
+	wantEpoch(t, r.dial("c").one(0))
+	wantSkippedRecordUncommitted(r, r.join("c", group))
+}
+
+// Its requests are those of the owner.
 func TestProgramWithTheOwnersClientIDThatFetchesFirstGetsNoEpoch(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t, tallytest.Config{Lanes: 1})

@@ -10,13 +10,11 @@ import (
 // The killed consumer had committed up to this offset, and had been given events beyond it.
 const killedAt = 3
 
-// kill ends a consumer within its first heartbeats. The gateway sees no close if the host went with it.
-func (g *gateway) kill(closes bool) {
-	c, beats, fetches := g.talk()
-	beats.hungUp.Store(closes)
-	fetches.hungUp.Store(closes)
+// kill ends a consumer after heartbeats with some gaps.
+func (g *gateway) kill(gaps ...time.Duration) {
+	c, _ := g.talk(gaps...)
 	c.parted = c.part()
-	c.grants, c.parted.tracks = nil, map[int]track{0: {floor: killedAt, from: killedAt + 2, to: killedAt + 6}}
+	c.grants, c.parted.tracks = nil, map[int]track{0: {from: killedAt + 2, to: killedAt + 6}}
 	g.expire(c)
 }
 
@@ -31,19 +29,10 @@ func (g *gateway) wantServed(offset uint64) {
 	}
 }
 
-func TestReaderThatBeginsBelowAKilledConsumersCommitIsServed(t *testing.T) {
-	for _, closes := range []bool{true, false} {
-		withGateway(t, func(_ *testing.T, g *gateway) {
-			g.kill(closes)
-			g.wantServed(killedAt - 1)
-		})
-	}
-}
-
 func TestReaderThatBeginsAtAKilledConsumersCommitIsServed(t *testing.T) {
 	known.Bug(t)
 	withGateway(t, func(_ *testing.T, g *gateway) {
-		g.kill(true)
+		g.kill()
 		g.wantServed(killedAt)
 	})
 }
@@ -51,7 +40,7 @@ func TestReaderThatBeginsAtAKilledConsumersCommitIsServed(t *testing.T) {
 func TestReaderThatBeginsAtAVanishedConsumersCommitIsServedLongAfterItsSessionTimeout(t *testing.T) {
 	known.Bug(t)
 	withGateway(t, func(_ *testing.T, g *gateway) {
-		g.kill(false)
+		g.kill()
 		time.Sleep(10 * timeout)
 		g.wantServed(killedAt)
 	})

@@ -9,11 +9,14 @@ type position struct {
 	offset uint64
 }
 
-// ServeOutside notes that the link is being sent a lane's events [from, to) with no epoch. OnProbation must come first.
-func (l *Link) ServeOutside(topic string, lane int, from, to uint64) {
+// ServeOutside reports whether the link may be sent a lane's events [from, to) with no epoch, and notes that it is. OnProbation must come first.
+func (l *Link) ServeOutside(topic string, lane int, from, to uint64) bool {
 	where, p := place{*l.caller, topic, lane}, l.probations[topic]
+	if !l.registry.unfenced.serve(l, where, from, to, p) {
+		return false
+	}
 	l.outside[where], p.last = [2]uint64{from, to}, position{where, to}
-	l.registry.unfenced.serve(l, where, from, to, p.began)
+	return true
 }
 
 // leavePositions keeps where a closed link's client may go on from, with its last answer or without.

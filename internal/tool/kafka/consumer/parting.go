@@ -6,57 +6,25 @@ import (
 	"time"
 )
 
-// steadyBeats is how many gaps in a row show a client's heartbeat interval. One may be cut short.
-const steadyBeats = 2
-
 // parting is what was known of a client when its consumer ended.
 type parting struct {
-	// hungUp says that the client had itself closed its connections, so it waits for no answer on one that is dead.
-	hungUp bool
-	// prompt says that it had also been sending heartbeats within hearingTime of each other.
-	prompt bool
 	heard  time.Time // last, if ever
 	tracks map[int]track
 }
 
-// HangUp notes that the client, and not the gateway or a timeout, has ended the connection. Any goroutine may call it.
-func (l *Link) HangUp() { l.hungUp.Store(true) }
-
-// countBeat needs the lock, and must come before lastBeat moves.
-func (c *Consumer) countBeat() {
-	switch {
-	case c.lastBeat.IsZero() || c.beatIn != c.generation: // a rebalance brings a heartbeat forward
-	case time.Since(c.lastBeat) > hearingTime:
-		c.steady = 0
-	default:
-		c.steady++
-	}
-	c.beatIn = c.generation
-}
-
 // part needs the lock, and must come before the grants are dropped.
 func (c *Consumer) part() parting {
-	link := c.link.Load()
-	p := parting{hungUp: link != nil && link.hungUp.Load(), heard: c.heard, tracks: map[int]track{}}
+	p := parting{heard: c.heard, tracks: map[int]track{}}
 	for _, grants := range []map[int]*Grant{c.dropped, c.grants} {
 		for number, g := range grants {
-			if holder := g.holder.Load(); holder != nil && !holder.hungUp.Load() {
-				p.hungUp = false
-			}
 			p.tracks[number] = g.track()
 		}
 	}
-	p.prompt = p.hungUp && c.steady >= steadyBeats
 	return p
 }
 
-// track is where a client was in a lane, and so where it might go on over a new connection.
-type track struct {
-	// floor is the lower of what it has committed and where it last fetched. A program may go back that far after a failure.
-	floor uint64
-	// It would otherwise ask for an offset in [from, to).
-	from, to uint64
-}
+// track is where a client was in a lane: over a new connection it would ask for an offset in [from, to), unless it seeks.
+type track struct{ from, to uint64 }
 
 // track is zero for a lane that the consumer has not had.
 func (c *Consumer) track(lane int) track {
@@ -87,5 +55,5 @@ func (g *Grant) track() track {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return track{min(g.asked, g.lane.Committed()), g.asked, g.served.end + 1}
+	return track{g.asked, g.served.end + 1}
 }

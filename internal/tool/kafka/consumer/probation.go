@@ -49,11 +49,11 @@ type holdUp struct {
 // it may still be an outdated consumer's, and since when. Its program would skip those events, and could commit them in any later epoch.
 func (l *Link) OnProbation(topic string, groups []string, lane int, offset uint64) (since time.Time, on bool) {
 	p := l.probations[topic]
-	if p != nil && p.over {
+	if p != nil && p.over && !l.registry.unfenced.strangerSince(*l.caller, p.looked) {
 		return p.began, false
 	}
 	now := time.Now()
-	if p == nil {
+	if p == nil || p.over {
 		p = &probation{began: now, looked: now, heeded: now, due: hearingTime, caller: l.caller.digest(), since: now}
 		p.held, p.first, p.unlike = map[int]holdUp{}, map[int]uint64{}, map[*entry]bool{}
 		l.probations[topic] = p
@@ -87,14 +87,11 @@ func (l *Link) OnProbation(topic string, groups []string, lane int, offset uint6
 func (l *Link) await(p *probation, groups []string, lane int) (found *entry) {
 	p.resumes = false
 	for _, e := range l.registry.roll.unheard(p.caller, groups, p.since) {
-		if l.registry.roll.overdue(e, p.served) && l.member == nil && (l.browses || e.consumer != nil && p.first[lane] >= e.consumer.track(lane).to) {
-			continue // it does not go on as that client would
-		}
 		if c := e.consumer; c == nil || c == l.member || c == l.reader {
 			p.resumes = true
-		} else if was, first := c.track(lane), p.first[lane]; first < was.floor || c.fetchedElsewhere(lane, p.began.Add(usualBeat)) {
+		} else if c.fetchedElsewhere(lane, p.began.Add(usualBeat)) {
 			p.unlike[e] = true
-		} else if was.from <= first && first < was.to {
+		} else if was, first := c.track(lane), p.first[lane]; was.from <= first && first < was.to {
 			p.resumes = true
 		}
 		if !p.unlike[e] && (found == nil || e.gone()) {
@@ -104,7 +101,8 @@ func (l *Link) await(p *probation, groups []string, lane int) (found *entry) {
 	return found
 }
 
-// Browse notes that the link has asked for lanes' offsets, as most readers do first, and few consumers when they dial again.
+// Browse notes that the link has asked for lanes' offsets, as most readers do first. So do some consumers when they dial
+// again, so it only brings a refusal forward.
 func (l *Link) Browse() { l.browses = true }
 
 // Withhold notes that OnProbation keeps the link from an event. It fails once that has lasted for longestProbation, since

@@ -20,9 +20,8 @@ type entry struct {
 	Group, ID string
 	Timeout   time.Duration
 	// Lapses says that once its timeout has passed, the client has let go of its lanes or is dialling to send a heartbeat.
-	Lapses         bool
-	HungUp, Prompt bool      // as in parting
-	Ended          time.Time `json:",omitzero"` // is no earlier than its last heartbeat
+	Lapses bool
+	Ended  time.Time `json:",omitzero"` // is no earlier than its last heartbeat
 
 	consumer *Consumer // nil if an earlier process let it in
 	// displaced is the entry whose place it took. That counts only once it has had an assignment, since its client may never get the answer.
@@ -40,14 +39,6 @@ func (e *entry) lapsed() bool {
 	return e.Lapses && !e.Ended.IsZero() && time.Since(e.Ended) > e.Timeout
 }
 
-// overdue reports whether a client hung up, and should have sent a heartbeat by now if it still ran, given how long a link has
-// fetched. That is no proof, since its heartbeats alone may be held up.
-func (r *roll) overdue(e *entry, fetched time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return e.Prompt && fetched >= longestProbation || e.HungUp && time.Since(e.Ended) > e.Timeout
-}
-
 // roll lists a client from its join until it says that it leaves, it lapses, or another with its Caller joins in its place. It
 // outlasts the gateway, since a fetch does not show that its client has yet to hear of a restart. It is safe for concurrent use.
 type roll struct {
@@ -56,15 +47,18 @@ type roll struct {
 	entries []*entry // oldest first
 }
 
-func (c Caller) digest() string {
-	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", c.Origin, c.ClientID)))
+func (c Caller) digest() string { return digest(c.Origin, c.ClientID) }
+
+// digest stands for two names that a client chose, which may be long.
+func digest(first, second string) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q", first, second)))
 }
 
-// Recall reads the members of earlier processes from a file, and keeps its own there. It must come before any Join.
-func (r *Registry) Recall(path string) (err error) {
-	r.roll.file, r.roll.entries, err = kept.Open[[]*entry](path)
-	r.roll.entries = slices.DeleteFunc(r.roll.entries, func(e *entry) bool { return e == nil })
-	for _, e := range r.roll.entries {
+// recall reads the members of earlier processes.
+func (r *roll) recall(path string) (err error) {
+	r.file, r.entries, err = kept.Open[[]*entry](path)
+	r.entries = slices.DeleteFunc(r.entries, func(e *entry) bool { return e == nil })
+	for _, e := range r.entries {
 		if e.Ended.IsZero() || e.Ended.After(time.Now()) {
 			e.Ended = time.Now()
 		}
@@ -128,7 +122,7 @@ func (r *roll) end(c *Consumer) {
 		return
 	}
 	own := r.entries[at]
-	own.Ended, own.HungUp, own.Prompt = cmp.Or(c.parted.heard, time.Now()), c.parted.hungUp, c.parted.prompt
+	own.Ended = cmp.Or(c.parted.heard, time.Now())
 	if r.entries[at] = own.standsFor(); r.entries[at] == nil || r.succeed(c) {
 		r.entries = slices.Delete(r.entries, at, at+1)
 	}
@@ -161,6 +155,14 @@ func (r *Registry) Farewell(group, id string) {
 		r.roll.entries = slices.Delete(r.roll.entries, i, i+1)
 	}
 	_ = r.roll.save() // as in end
+}
+
+// lists reports whether links like a member's still wait for it, or have until it said that it leaves.
+func (r *roll) lists(caller Caller, group, id string) bool {
+	digest := caller.digest()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.Caller == digest && e.Group == group && e.ID == id })
 }
 
 // unheard returns the clients of some groups, with a caller's digest, that have not shown since some time that they know

@@ -174,7 +174,7 @@ func TestLinkThatBeginsElsewhereThanTheConsumerWasDoesNotWaitInSilence(t *testin
 	for offset, want := range map[uint64]time.Duration{3: longestProbation, 5: hearingTime + timeout, 9: longestProbation} {
 		withGateway(t, func(t *testing.T, g *gateway) {
 			c := g.settle("a")
-			c.parted.tracks = map[int]track{0: {floor: 3, from: 5, to: 9}}
+			c.parted.tracks = map[int]track{0: {from: 5, to: 9}}
 			g.expire(c)
 			l := g.NewLink(t.Context())
 			wantProbation(t, want-fetchWait, func() bool { return !errors.Is(withheld(l, offset), ErrAlike) })

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallyway/tallylog"
 )
 
 // maxReadings bounds the links that are told apart for one lane of one caller.
@@ -19,6 +21,8 @@ type reading struct {
 	// repeated lists the groups that have since been made to read the lane again.
 	repeated []string
 }
+
+func (r *reading) offsets() tallylog.Gap { return tallylog.Gap{From: r.from, To: r.to} }
 
 func (r *reading) extend(other *reading) {
 	r.from, r.to, r.repeated = min(r.from, other.from), max(r.to, other.to), nil
@@ -39,23 +43,30 @@ type unfenced struct {
 	readings *simplelru.LRU[place, []*reading] // oldest first
 	// ended is when a consumer last left, or came and was not known, as after a restart.
 	ended *simplelru.LRU[membership, time.Time]
+	// strangers is when a caller last showed a member id that is not on the roll.
+	strangers *simplelru.LRU[Caller, time.Time]
 }
 
 func newUnfenced() *unfenced {
 	u := &unfenced{}
 	u.readings, _ = simplelru.NewLRU[place, []*reading](maxPositions, nil) // they fail only for no size
 	u.ended, _ = simplelru.NewLRU[membership, time.Time](maxPositions, nil)
+	u.strangers, _ = simplelru.NewLRU[Caller, time.Time](maxPositions, nil)
 	return u
 }
 
-func (u *unfenced) serve(l *Link, p place, from, to uint64, asking time.Time) {
+// serve notes a reading, unless a stranger has shown itself since the link was judged.
+func (u *unfenced) serve(l *Link, p place, from, to uint64, judged *probation) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	this := &reading{link: l, from: from, to: to, first: asking, last: time.Now()}
+	if shown, _ := u.strangers.Peek(p.caller); shown.After(judged.looked) {
+		return false
+	}
+	this := &reading{link: l, from: from, to: to, first: judged.began, last: time.Now()}
 	all, _ := u.readings.Get(p)
 	if i := slices.IndexFunc(all, func(r *reading) bool { return r.link == l }); i >= 0 {
 		all[i].extend(this)
-		return
+		return true
 	}
 	// Only closed links are merged, since an open one may yet be ruled out.
 	closed := func(r *reading) bool { return !r.link.isOpen() }
@@ -67,6 +78,31 @@ func (u *unfenced) serve(l *Link, p place, from, to uint64, asking time.Time) {
 		}
 	}
 	u.readings.Add(p, append(all, this))
+	return true
+}
+
+// stranger notes that a caller has shown a member id that is not on the roll. It returns what the caller has been served since some time.
+func (u *unfenced) stranger(caller Caller, since time.Time) map[place]tallylog.Gap {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.strangers.Add(caller, time.Now())
+	served := map[place]tallylog.Gap{}
+	for _, p := range slices.DeleteFunc(u.readings.Keys(), func(p place) bool { return p.caller != caller }) {
+		all, _ := u.readings.Peek(p)
+		for _, r := range all {
+			if !r.last.Before(since) {
+				served[p] = spanning(served[p], r.offsets())
+			}
+		}
+	}
+	return served
+}
+
+func (u *unfenced) strangerSince(caller Caller, since time.Time) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	shown, _ := u.strangers.Peek(caller)
+	return shown.After(since)
 }
 
 func (u *unfenced) end(caller Caller, group string) {
@@ -113,12 +149,17 @@ func (u *unfenced) passedBy(g *Grant, commit uint64, rewound time.Time) bool {
 	})
 }
 
-// repeat ends a grant's epoch if its client may have had some of the lane with none.
-func (u *unfenced) repeat(g *Grant) {
+// repeat ends a grant's epoch if its client may have had some of the lane with none. It returns
+// the offsets that it is sure to have had, since they went over a link that has carried its own requests.
+func (u *unfenced) repeat(g *Grant) (sure tallylog.Gap) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, r := range u.suspects(g) {
 		r.repeated = append(r.repeated, g.consumer.Group)
 		g.dispute()
+		if r.link.carries(g.consumer) {
+			sure = spanning(sure, r.offsets())
+		}
 	}
+	return sure
 }
