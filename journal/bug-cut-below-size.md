@@ -24,6 +24,18 @@ In that test, a stopped broker keeps five bundles of 880 KiB in 8 MiB of segment
 
 The change to groups passes the marked test, but only by its seed, so none of these was kept. Compaction alone fails it, since the dead part has taken the room for the copy. Where appends still stopped and the segments were looked at, brokers either had no room for that copy, or kept seven or eight live bundles, where the size needs five.
 
+A later try gave the copy more room. It used the same four sizes, with five moments for the first burst:
+
+| Attempt | Runs of 20 in which appends went on |
+|---|---|
+| None | 5 |
+| Segments, mending and extracts may take half of the reserve | 0 |
+| That, and a low disk compacts its oldest segment and those that are half empty | 3 |
+| Those, and a group of writes is no larger than the room, which is measured after each | 2 |
+| The last two, with the reserve left alone | 6 |
+
+In the runs that stopped with the reserve in use, the bundles' segments had grown into it before any copy was made. No design can serve every burst on the test's disks. Bundles may have 7.5 of their 12 MiB, and the size takes 4 of those. One valid batch has up to 4 MiB, must be on the disks before it is ordered, and frees nothing until then. So it fits only by cutting the topic below its size, or by taking the room that mending and votes need.
+
 **What did not work.**
 
 | Attempt | Result |
