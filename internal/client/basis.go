@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Basis is what something that was learnt of the cluster rests on. A recovery may give that up,
@@ -12,9 +13,21 @@ type Basis struct {
 	Term    uint64 // of the last recovery before it
 	Version uint64 // of the configuration, or 0
 	Height  uint64 // or 0
+	// Ends, if set, are where the lanes of Topic ended at Height.
+	Topic wire.TopicID
+	Ends  []uint64
 }
 
-// LostBy says what a later history lacks of it, or is empty.
+// DoubtedBy is LostBy for a caller that cannot ask what the last kept blocks now hold.
+func (b Basis) DoubtedBy(later control.Recoveries) string {
+	how := b.LostBy(later)
+	if how == "" && b.Height > 0 && later.MayHaveReplaced(b.Term, b.Height) {
+		return fmt.Sprintf("it had seen block %d, which a recovery may have replaced with another", b.Height)
+	}
+	return how
+}
+
+// LostBy says what a later history surely lacks of it, or is empty.
 func (b Basis) LostBy(later control.Recoveries) string {
 	switch first, descends := later.After(b.Term); {
 	case first == nil:

@@ -25,6 +25,9 @@ func TestEveryOffsetCanBeReadAndFoundByTime(t *testing.T) {
 			if err != nil || len(run.Entries) != 1 || run.Entries[0].Chain != want.Chain {
 				t.Fatalf("lane %d, offset %d: %d entries, %v", number, offset, len(run.Entries), err)
 			}
+			if head, err := st.History.HeadAt(id, uint64(offset+1)); err != nil || head != run.After() {
+				t.Fatalf("lane %d, after offset %d: %+v, %v", number, offset, head, err)
+			}
 			for _, at := range []int64{want.Origin.Time, want.Origin.Time + 1} {
 				first, _ := slices.BinarySearchFunc(events, at, func(e lane.Entry, at int64) int { return int(e.Origin.Time - at) })
 				if got, err := st.History.OffsetAt(id, at); err != nil || got != uint64(first) {

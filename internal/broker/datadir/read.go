@@ -171,6 +171,19 @@ func (h *History) EndAt(id lane.ID, height uint64) (uint64, error) {
 	return end, err
 }
 
+// HeadAt is Locate without the events.
+func (h *History) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
+	p, err := h.find(id, pastOffset(offset))
+	switch {
+	case err != nil || offset == p.End.End:
+		return p.End, err
+	case offset > p.End.End:
+		return lane.Head{}, ErrMissing
+	}
+	before, _, err := p.rows(offset, offset+1)
+	return before, err
+}
+
 // firstOffset returns the first offset of the blocks that pass a test, or the lane's start with ErrTrimmed.
 func (h *History) firstOffset(id lane.ID, since func(height uint64, time int64) bool) (uint64, error) {
 	p, err := h.find(id, reaching(since))

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,18 +11,29 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // An event does not show its height, and its time shows nothing once block time has stepped back. One of the
 // sources that vouched for it is honest, so it is no higher than the highest of them said. But that one may be
 // the liar, so if a recovery went on from lower down, the brokers are asked where the lane ended there.
+// A recovery may also have replaced the last blocks that it kept, so they are asked for the running hash too.
 
 // askFor bounds one try at asking.
 const askFor = 10 * time.Second
 
 // reach is how far a lane was verified, and a height that those events are not above.
-type reach struct{ end, height uint64 }
+// It has no running hash if the consumer has only been told of the lane's end.
+type reach struct {
+	lane.Head
+	height uint64
+	keptBy uint64 // the term of the last recovery that is known to have kept it
+}
+
+func (r reach) verified() bool { return r.Chain != proof.Hash{} }
 
 // noteVerified follows each release of a cursor's events.
 func (h *History) noteVerified(c *cursor) {
@@ -29,7 +41,9 @@ func (h *History) noteVerified(c *cursor) {
 		h.topic, h.lanes = topic, map[uint32]reach{}
 	}
 	r := h.lanes[c.number]
-	r.end = max(r.end, c.end())
+	if !r.verified() || c.end() > r.End {
+		r.Head, r.keptBy = c.verifier.Verified(), 0
+	}
 	for _, t := range c.tracks {
 		r.height = max(r.height, t.source.height)
 	}
@@ -37,11 +51,11 @@ func (h *History) noteVerified(c *cursor) {
 	h.time = max(h.time, c.ready[len(c.ready)-1].Origin.Time)
 }
 
-// doubted lists the lanes whose verified events may not all be below a recovery, which may be nil.
+// doubted lists the lanes whose verified events may not all have been kept by a recovery, which may be nil.
 func (h *History) doubted(first *wire.Recovery) (lanes []*wire.LaneRange) {
 	for _, number := range slices.Sorted(maps.Keys(h.lanes)) {
-		if r := h.lanes[number]; first != nil && r.height >= first.GetHeight() {
-			lanes = append(lanes, &wire.LaneRange{Lane: number, To: r.end})
+		if r := h.lanes[number]; first != nil && r.keptBy != first.GetTerm() && (control.Recoveries{first}).MayHaveReplaced(0, r.height) {
+			lanes = append(lanes, &wire.LaneRange{Lane: number, To: r.End})
 		}
 	}
 	return lanes
@@ -50,9 +64,9 @@ func (h *History) doubted(first *wire.Recovery) (lanes []*wire.LaneRange) {
 // settleDoubts gives done what a recovery lost of the doubted lanes. That is empty if it lost nothing, and
 // also if too few brokers answered, in which case the lanes stay doubted.
 func (h *History) settleDoubts(c *client.Client, first *wire.Recovery, done func(how string)) (cancel func()) {
-	s := &settling{h, query.NewClient(c), h.doubted(first), first.GetHeight() - 1, done}
-	s.ask(&wire.Query{Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: uint32(h.topic), Lanes: s.lanes}}}, func(a *wire.QueryAnswer) {
-		if s.reaches(a.Offsets) {
+	s := &settling{h, query.NewClient(c), h.doubted(first), maps.Clone(h.lanes), first.GetHeight() - 1, first.GetTerm(), done}
+	s.ask(&wire.Query{Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: uint32(h.topic), Lanes: s.lanes, Chains: true}}}, func(a *wire.QueryAnswer) {
+		if s.reaches(a.Offsets) && s.matches(a.Chains) {
 			for _, r := range s.lanes {
 				s.clear(r)
 			}
@@ -67,7 +81,9 @@ type settling struct {
 	history *History
 	queries *query.Client
 	lanes   []*wire.LaneRange
-	kept    uint64 // the height that the cluster went on from
+	seen    map[uint32]reach // when it began
+	kept    uint64           // the height that the cluster went on from
+	term    uint64           // of the recovery
 	done    func(how string)
 }
 
@@ -80,8 +96,7 @@ func (s *settling) ask(q *wire.Query, answered func(*wire.QueryAnswer)) {
 		case errors.Is(err, client.ErrInvalid) && q.GetEnds() != nil:
 			s.askThirdRelease()
 		case err != nil:
-			s.finish(fmt.Sprintf("a source had placed its last events after block %d, which the cluster went on from, "+
-				"and the brokers cannot say whether they were kept (%v)", s.kept, err))
+			s.finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", s.kept, err))
 		default:
 			answered(result.Answer)
 		}
@@ -105,6 +120,11 @@ func (s *settling) askLastEvents(lanes []*wire.LaneRange) {
 		return
 	}
 	r := lanes[0]
+	if s.seen[r.Lane].height <= s.kept { // its block would tell nothing more
+		s.clear(r)
+		s.askLastEvents(lanes[1:])
+		return
+	}
 	last := &wire.EventQuery{Topic: uint32(s.history.topic), Lane: r.Lane, Offset: r.To - 1}
 	s.ask(&wire.Query{Question: &wire.Query_Event{Event: last}}, func(a *wire.QueryAnswer) {
 		if a.Event == nil || a.Event.Height > s.kept {
@@ -127,14 +147,25 @@ func (s *settling) reaches(ends []uint64) bool {
 	return true
 }
 
+// matches is reaches for the running hashes.
+func (s *settling) matches(chains [][]byte) bool {
+	for i, r := range s.lanes {
+		if seen := s.seen[r.Lane]; seen.verified() && (i >= len(chains) || !bytes.Equal(chains[i], seen.Chain[:])) {
+			s.lose(r)
+			return false
+		}
+	}
+	return true
+}
+
 func (s *settling) clear(r *wire.LaneRange) {
-	if s.history.lanes[r.Lane].end == r.To { // or more came meanwhile
-		s.history.lanes[r.Lane] = reach{r.To, s.kept}
+	if now := s.history.lanes[r.Lane]; now.Head == s.seen[r.Lane].Head { // or more came meanwhile
+		s.history.lanes[r.Lane] = reach{now.Head, min(now.height, s.kept), s.term}
 	}
 }
 
 func (s *settling) lose(r *wire.LaneRange) {
-	s.finish(fmt.Sprintf("it had verified lane %d up to offset %d, and the cluster went on from before that", r.Lane, r.To))
+	s.finish(fmt.Sprintf("it had seen lane %d up to offset %d, and the cluster did not keep all of that", r.Lane, r.To))
 }
 
 func (s *settling) finish(how string) {

@@ -77,6 +77,10 @@ func (h endsOf) EndAt(id lane.ID, height uint64) (uint64, error) {
 	return uint64(end), nil
 }
 
+func (h endsOf) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
+	return (&lane.Run{Entries: h.rig.truth[id.Number]}).Head(int(offset)), nil
+}
+
 func (r *rig) answerAsThirdRelease(conn transport.Conn) transport.Handler {
 	return transport.Handler{Receive: transport.Decoding(func(call *wire.QueryCall, _ []byte) (func(), error) {
 		return func() {

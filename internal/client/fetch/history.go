@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -28,7 +29,15 @@ type History struct {
 }
 
 // HistoryFrom is that of a consumer which has fetched nothing yet, but has learnt what to fetch.
-func HistoryFrom(basis client.Basis) *History { return &History{from: basis, term: basis.Term} }
+func HistoryFrom(basis client.Basis) *History {
+	h := &History{from: basis, term: basis.Term, topic: basis.Topic, lanes: map[uint32]reach{}}
+	for number, end := range basis.Ends {
+		if end > 0 {
+			h.lanes[uint32(number)] = reach{Head: lane.Head{End: end}, height: basis.Height}
+		}
+	}
+	return h
+}
 
 func (s *source) recoveries() control.Recoveries { return s.status.GetRecoveries() }
 

@@ -387,7 +387,8 @@ type OffsetsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"` // each answer is moved into its range
+	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`    // each answer is moved into its range
+	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"` // with ends, asks for each lane's running hash at its answer too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +442,13 @@ func (x *OffsetsQuery) GetLanes() []*LaneRange {
 		return x.Lanes
 	}
 	return nil
+}
+
+func (x *OffsetsQuery) GetChains() bool {
+	if x != nil {
+		return x.Chains
+	}
+	return false
 }
 
 type LaneRange struct {
@@ -799,6 +807,7 @@ type QueryAnswer struct {
 	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"`           // as DescribeTopic gives them
 	Recovery      uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"`    // as in a Root, if the answer is attested; with a ReadershipQuery, under any rules
 	Readership    *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
+	Chains        [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +915,13 @@ func (x *QueryAnswer) GetRecovery() uint64 {
 func (x *QueryAnswer) GetReadership() *Readership {
 	if x != nil {
 		return x.Readership
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetChains() [][]byte {
+	if x != nil {
+		return x.Chains
 	}
 	return nil
 }
@@ -1081,11 +1097,12 @@ const file_query_proto_rawDesc = "" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"c\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"{\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
-	"\x05lanes\x18\x03 \x03(\v2\x13.tallylog.LaneRangeR\x05lanes\"C\n" +
+	"\x05lanes\x18\x03 \x03(\v2\x13.tallylog.LaneRangeR\x05lanes\x12\x16\n" +
+	"\x06chains\x18\x04 \x01(\bR\x06chains\"C\n" +
 	"\tLaneRange\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1115,7 +1132,7 @@ const file_query_proto_rawDesc = "" +
 	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xc8\x03\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xe0\x03\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1129,7 +1146,8 @@ const file_query_proto_rawDesc = "" +
 	"\brecovery\x18\x14 \x01(\x04R\brecovery\x124\n" +
 	"\n" +
 	"readership\x18\x15 \x01(\v2\x14.tallylog.ReadershipR\n" +
-	"readership\"\xd1\x02\n" +
+	"readership\x12\x16\n" +
+	"\x06chains\x18\x16 \x03(\fR\x06chains\"\xd1\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +

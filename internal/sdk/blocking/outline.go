@@ -22,8 +22,14 @@ func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error)
 		}
 		return o, err
 	})
-	o.Basis = c.Reaching(basis, o.Lanes.GetHeight())
-	return o, err
+	return c.outlineOn(basis, o.Topic, o.Lanes), err
+}
+
+func (c *Conn) outlineOn(basis client.Basis, topic *wire.Topic, lanes *wire.Result) Outline {
+	if basis = c.Reaching(basis, lanes.GetHeight()); basis.Height > 0 {
+		basis.Topic, basis.Ends = wire.TopicID(topic.GetId()), lanes.GetTopic().GetEnds()
+	}
+	return Outline{topic, lanes, basis}
 }
 
 // AnyOutline may be old. That is safe for a read with no end and no start time: a topic
@@ -40,6 +46,5 @@ func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error
 	found, err := c.Ask(context.WithValue(ctx, pinnedTerm{}, basis.Term), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
 	// A broker that has executed nothing since it started names its history only here.
 	basis.Term = max(basis.Term, found.GetAnswer().GetRecovery())
-	lanes := found.GetAnswer().GetLanes()
-	return Outline{found.GetAnswer().GetTopic(), lanes, c.Reaching(basis, lanes.GetHeight())}, err
+	return c.outlineOn(basis, found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes()), err
 }

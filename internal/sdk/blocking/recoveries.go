@@ -65,9 +65,9 @@ func (c *Conn) Reaching(basis client.Basis, height uint64) client.Basis {
 	return basis
 }
 
-// CheckKept returns ErrHistoryLost if a recovery that the client has heard of gave up a basis.
+// CheckKept returns ErrHistoryLost if a recovery that the client has heard of may have given up a basis.
 func (c *Conn) CheckKept(basis client.Basis) error {
-	if how := basis.LostBy(c.Core.KnownRecoveries()); how != "" {
+	if how := basis.DoubtedBy(c.Core.KnownRecoveries()); how != "" {
 		return fmt.Errorf("%w: %s", client.ErrHistoryLost, how)
 	}
 	return nil

@@ -44,10 +44,21 @@ const historyRoles = identity.Reader | identity.Worker | identity.Admin
 func (s *Server) ends(peer identity.Peer, height uint64, q *wire.OffsetsQuery) (*wire.QueryAnswer, error) {
 	cluster, topic := s.cfg.Trust.Cluster(), wire.TopicID(q.GetTopic())
 	writes := peer.Roles.Has(identity.Producer) && cluster.MayWrite(peer.Member, topic) && cluster.TopicDenial(peer, topic) == nil
-	if denial := s.deny(peer, topic, historyRoles); denial != nil && (!writes || !s.wentOnFrom(height)) {
+	if denial := s.deny(peer, topic, historyRoles); denial != nil && (!writes || q.GetChains() || !s.wentOnFrom(height)) {
 		return denial, nil
 	}
-	return s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
+	answer, err := s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
+	if err != nil || !q.GetChains() {
+		return answer, err
+	}
+	for i, offset := range answer.Offsets {
+		head, err := s.cfg.History.HeadAt(lane.ID{Topic: topic, Number: q.Lanes[i].Lane}, offset)
+		if err != nil {
+			return nil, err
+		}
+		answer.Chains = append(answer.Chains, head.Chain[:])
+	}
+	return answer, nil
 }
 
 // wentOnFrom reports whether a block is the last that some recovery kept.

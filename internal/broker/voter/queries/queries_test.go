@@ -42,6 +42,8 @@ func (*history) HeightBeforeEvent(lane.ID, uint64) (uint64, error) { return 0, n
 func (*history) EndAt(lane.ID, uint64) (uint64, error)             { return 7, nil }
 func (*history) OffsetAt(lane.ID, int64) (uint64, error)           { return 7, nil }
 
+func (*history) HeadAt(_ lane.ID, end uint64) (lane.Head, error) { return lane.Head{End: end}, nil }
+
 func (*history) Since(time int64) func(uint64, int64) bool { return control.Steps{}.Since(time) }
 
 func (*history) SourceOf(lane.ID, uint64) (datadir.Source, error) {
@@ -231,7 +233,7 @@ func TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom(t *testin
 	s, lanes := r.servers[0], &wire.OffsetsQuery{Topic: uint32(identitytest.TopicID), Lanes: []*wire.LaneRange{{To: 9}}}
 	s.cfg.Recoveries = func() control.Recoveries { return control.Recoveries{{Term: 1, Height: 51}} }
 	s.cfg.Trust = identity.NewTrust(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Topics[0].Writers = []uint32{1} }))
-	ends := &wire.Query_Ends{Ends: lanes}
+	ends, chains := &wire.Query_Ends{Ends: lanes}, &wire.OffsetsQuery{Topic: lanes.Topic, Lanes: lanes.Lanes, Chains: true}
 	for name, c := range map[string]struct {
 		member wire.MemberID
 		role   identity.Roles
@@ -240,6 +242,7 @@ func TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom(t *testin
 	}{
 		"a writer":          {1, identity.Producer, &wire.Query{Height: 50, Question: ends}, false},
 		"at another height": {1, identity.Producer, &wire.Query{Height: 51, Question: ends}, true},
+		"with hashes":       {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Ends{Ends: chains}}, true},
 		"by time":           {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Offsets{Offsets: lanes}}, true},
 		"in another role":   {1, identity.Reader, &wire.Query{Height: 50, Question: ends}, true},
 		"another member":    {2, identity.Producer, &wire.Query{Height: 50, Question: ends}, true},

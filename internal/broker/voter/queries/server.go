@@ -39,6 +39,7 @@ type History interface {
 	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
 	OffsetAt(id lane.ID, time int64) (uint64, error)
 	EndAt(id lane.ID, height uint64) (uint64, error)
+	HeadAt(id lane.ID, offset uint64) (lane.Head, error)
 	SourceOf(id lane.ID, offset uint64) (datadir.Source, error)
 }
 

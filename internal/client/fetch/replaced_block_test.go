@@ -1,0 +1,61 @@
+package fetch
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// The recovery decided the last block again from an old lock, which is dated no earlier than the block that the consumer saw.
+func TestAConsumerStopsIfARecoveryReplacedTheBlockOfItsLastEvents(t *testing.T) {
+	for name, test := range map[string]struct {
+		replace func(r *rig)
+		want    error
+	}{
+		"the same events": {func(*rig) {}, nil},
+		"fewer events":    {func(r *rig) { r.heights[0] = r.heights[0][:1] }, client.ErrHistoryLost},
+		"other events":    {func(r *rig) { r.truth[0][1].Chain[0]++ }, client.ErrHistoryLost},
+	} {
+		r := newRig(t, setup{seed: 1})
+		c := r.consume(0, 0)
+		r.append(2, 10, 0)
+		c.mustCatchUp(time.Second)
+		r.world.RunFor(2 * time.Second)
+		test.replace(r)
+		nameRecovery(r.brokers[0].latest.Height+1, r.brokers...)
+		if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], test.want) {
+			t.Errorf("%s: the lane failed with %v", name, c.failures[0])
+		}
+	}
+}
+
+// A reader that starts at a lane's end in the lost block would skip the next events.
+func TestAReaderStopsIfARecoveryReplacedTheBlockThatItTookTheEndsFrom(t *testing.T) {
+	for end, want := range map[uint64]error{2: nil, 3: client.ErrHistoryLost} {
+		r := newRig(t, setup{seed: 1})
+		c := r.consume(0, 1)
+		r.append(2, 10, 0)
+		height := r.brokers[0].latest.Height
+		*c.cfg.History = *HistoryFrom(client.Basis{Height: height, Topic: c.cfg.Topic, Ends: []uint64{end}})
+		nameRecovery(height+1, r.brokers...)
+		if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[1], want) {
+			t.Errorf("from the end %d, the lane failed with %v", end, c.failures[1])
+		}
+	}
+}
+
+// It has no way to ask whether the records that it has given were kept.
+func TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced(t *testing.T) {
+	later := control.Recoveries{&wire.Recovery{Height: 50, Term: agree.RecoveryGap, KeptUntil: math.MaxInt64}}
+	for height, kept := range map[uint64]bool{0: true, 47: true, 48: false, 49: false, 50: false} {
+		if how := (client.Basis{Height: height}).DoubtedBy(later); (how == "") != kept {
+			t.Errorf("block %d: %q", height, how)
+		}
+	}
+}
