@@ -50,7 +50,7 @@ The cost is that sound proofs of those blocks must be made again, which works on
 A tester, a model that did not write the code, found two faults in that fix on real processes.
 
 - Brokers named the date in a topic's outline too, which a reader asks for when ordering stalls. The reader then waited for good for brokers whose lists ended at that term, or took the next recovery for a loss. An outline is in no proof, so it now names only a listed recovery. The test is `TestAnOutlineNamesOnlyAListedRecovery`.
-- `recover export` ignored `unlisted_recovery`, and printed lost events as sound. It cannot tell which were lost, so it now warns and exits with 1 if the folders end under version 2. The cost is that a sound backup of that age gets the warning too. A given-up history that had itself voted for later rules gets none. The test is `TestTheClusterFileWarnsOfARecoveryUnderTheSecondRules`.
+- `recover export` ignored `unlisted_recovery`, and printed lost events as sound. It cannot tell which were lost, so it now warns and exits with 1 if the folders end under version 2, or left it by a vote of another date than the file's. The cost is that a sound backup of that age gets the warning too. The tests are `TestTheClusterFileWarnsOfARecoveryUnderTheSecondRules` and `TestTheClusterFileWarnsOfAHistoryThatLeftTheSecondRulesByAVoteOfItsOwn`.
 
 ## What earlier rules leave no record of
 

@@ -26,6 +26,11 @@ func (s *State) unlisted() uint64 {
 		return s.term // no statement or file names it yet
 	}
 	// Either the term shows one, or a recovery under the third rules has wiped out that trace.
+	return s.endOfSecondRules()
+}
+
+// endOfSecondRules returns a term that dates the vote which ended them, or 0 if there was none.
+func (s *State) endOfSecondRules() uint64 {
 	for _, change := range s.history {
 		if identity.RulesOf(change.GetBefore()) < identity.ThirdRules && identity.RulesOf(change.GetAfter()) >= identity.ThirdRules {
 			return agree.TermAt(time.Unix(0, change.GetTime()).Add(pastVote))
@@ -36,6 +41,13 @@ func (s *State) unlisted() uint64 {
 
 // Doubts returns the recoveries that proofs are judged by.
 func (s *State) Doubts() Recoveries { return s.recoveries.WithUnlisted(s.unlisted()) }
+
+// MayBeLostUnlisted reports whether the unlisted recovery among some Doubts may have given up this state.
+// It has not if the state has been through the very vote that dates it. A lost history may have had a vote of its own.
+func (s *State) MayBeLostUnlisted(doubts Recoveries) bool {
+	listed, vote := doubts.Listed(), s.endOfSecondRules()
+	return len(listed) < len(doubts) && (s.cluster.Rules() < identity.ThirdRules || vote != 0 && !listed.WithUnlisted(vote).Equal(doubts))
+}
 
 // WithUnlisted puts a recovery of height 0 first, unless its term is 0 or the list Forgets all that early anyway.
 // The result is only for judging proofs and evidence.

@@ -75,7 +75,7 @@ func Open(genesis, known *identity.Cluster, named control.Recoveries, folders []
 	if h.filed == nil && gaveUp(filed, ordering, h.Height) {
 		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, so the cluster no longer has all of these events")
 	}
-	if len(filed) < len(named) && h.Cluster.Rules() < identity.ThirdRules {
+	if ordering.MayBeLostUnlisted(named) {
 		h.doubt("the cluster file tells that a recovery under version 2 of the rules may have given up some of these events, and those " +
 			"rules kept no record of which: give a folder from after the vote that ended them")
 	}
