@@ -24,6 +24,6 @@ The tests are `TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys`, `TestA
 
 The cost is one more connection to each broker at the start. Such a client cannot begin to read while fewer than 2f+1 brokers are up, though it goes on with f+1 once it has begun.
 
-Whoever has 2f+1 of the keys in its file can still mislead it. A tester showed on real processes that f+1 are enough beside f honest brokers that have missed the change, since those truly know of none. To ask more than 2f+1 would let f silent members stop every such client. So the bug is narrowed, not closed, and [no client can help that](bug-leaked-replaced-key.md), since to it each start is the first. Refusing to start at all would stop every program on a read-only disk. A client whose folder is writable but full, or is thrown away with its container, cannot know at its start that it has forgotten, and counts as one that never saw the change.
+Whoever has 2f+1 of the keys in its file can still mislead it. A tester showed on real processes that f+1 are enough beside f honest brokers that have missed the change, since those truly know of none. `TestAClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind` shows it, and is marked as a known bug. To ask more than 2f+1 would let f silent members stop every such client. So the bug is narrowed, not closed, and [no client can help that](bug-leaked-replaced-key.md), since to it each start is the first. Refusing to start at all would stop every program on a read-only disk. A client whose folder is writable but full, or is thrown away with its container, cannot know at its start that it has forgotten, and counts as one that never saw the change.
 
 **Found by** a model that tried to break an earlier fix.
