@@ -58,6 +58,10 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if err != nil {
 		return nil, err
 	}
+	return c.hold(ctx, config, group)
+}
+
+func (c *Client) hold(ctx context.Context, config HolderConfig, group joinable) (*Holder, error) {
 	queue := new(callbacks)
 	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
 	h := &Holder{client: c, config: config, group: group, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
@@ -68,7 +72,7 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 
 func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 	var answer sync.Once
-	h.core = worker.Hold(worker.Config{Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis, Name: h.config.Name, Observer: worker.Observer{
+	observer := worker.Observer{
 		Joined: func(wire.WorkerID) { answer.Do(func() { done(h, nil) }) },
 		Stopped: func(err error) {
 			h.err = err
@@ -76,7 +80,11 @@ func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 			answer.Do(func() { done(nil, err) })
 			h.publishSoon()
 		},
-	}}, (*holderUser)(h))
+	}
+	h.core = worker.Hold(worker.Config{
+		Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis, Checked: &h.group.checked,
+		Name: h.config.Name, Observer: observer,
+	}, (*holderUser)(h))
 	return func() { h.core.Stop(ErrClosed) }
 }
 

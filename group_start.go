@@ -21,13 +21,39 @@ func mayHaveMoved(known *identity.Cluster, name string) bool {
 	return known.Rules() < identity.FourthRules || g == nil || len(g.Start) > 0
 }
 
-// checkJoinable refuses a group that a worker must not join, since its start was moved.
-func (c *Client) checkJoinable(ctx context.Context, g *wire.Group) error {
+// checkJoinable refuses a group that a worker must not join, since its start was moved. It returns the id of the one that it checked.
+func (c *Client) checkJoinable(ctx context.Context, g *wire.Group) (id uint64, err error) {
 	if len(g.Start) == 0 {
+		return 0, nil
+	}
+	described, err := c.describeBegunGroup(ctx, g.Name)
+	if err == nil {
+		err = c.checkUncommitted(ctx, g, described)
+	}
+	if errors.Is(err, ErrDenied) { // a join says better why
+		err = nil
+	}
+	return described.GetGroup().GetInfo().GetIdentity().GetId(), err
+}
+
+// checkUncommitted is for a group that has had a worker. That may be one which found out only after its join,
+// and stopped. Until the first commit the offsets still show the move, and a whole ledger shows that there was none.
+func (c *Client) checkUncommitted(ctx context.Context, g *wire.Group, described *wire.Result) error {
+	info := described.GetGroup().GetInfo()
+	id := info.GetIdentity().GetId()
+	if id == 0 || id < described.Floor || len(g.Start) != len(info.GetLanes()) {
 		return nil
 	}
-	if _, err := c.describeBegunGroup(ctx, g.Name); !errors.Is(err, ErrDenied) { // a join says better why
-		return err
+	for lane, start := range g.Start {
+		if at := info.Lanes[lane].Committed; at != start {
+			for _, err := range c.Ledger(ctx, HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: id + 1}) {
+				if errors.Is(err, ErrTrimmed) {
+					return nil
+				}
+				return err
+			}
+			return client.RefusalError(group.StartMoved(g.Name, lane, start, at))
+		}
 	}
 	return nil
 }

@@ -178,3 +178,36 @@ func TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved(t *test
 		t.Errorf("the group has begun: %+v, %v", info, err)
 	}
 }
+
+// Honest brokers pass this join on, since the start is in range. The worker cannot know that of a group which it has not looked at.
+func TestBeforeTheVoteAWorkerStopsIfAGroupWithAStartTookTheNameBeforeItsJoin(t *testing.T) {
+	t.Parallel()
+	c := foundedWith(t, identity.ThirdRules)
+	appendPayments(t, c, 2, 0, 3)
+	for range 2 { // the second time, only the id differs
+		h, err := c.HoldAfter(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}}, func() { remakeAt(t, c, 1) })
+		if err == nil {
+			must(t, h.Close(t.Context()))
+		}
+		if !errors.Is(err, tallylog.ErrNotFound) {
+			t.Errorf("joining gave %v", err)
+		}
+	}
+	must(t, joinAndLeave(t, c))
+}
+
+// A worker that stopped in that way has been granted lanes, and may be started again.
+func TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit(t *testing.T) {
+	t.Parallel()
+	c, ctx := foundedWith(t, identity.ThirdRules), t.Context()
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3)
+	remakeAt(t, c, 0)
+	must(t, joinAndLeave(t, c))
+	must(t, c.CheckJoinableAt(ctx, tallytest.Group, 0, 0))
+	if err := c.CheckJoinableAt(ctx, tallytest.Group, 0, 8); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("the look gave %v", err)
+	}
+	settle(t, c, 3)
+	must(t, c.CheckJoinableAt(ctx, tallytest.Group, 0, 8))
+}

@@ -52,8 +52,18 @@ The state always knew, since a lane's first grant starts a clock, but the third 
 
 The cost is that before the vote, a join of a group with a start waits up to a second if it comes just after a broker's start or a change of the configuration. Beside earlier brokers, a group of a used name that has a start, and has been idle for longer than its retention, is refused until they are upgraded.
 
+## A join that is ordered all the same
+
+One broker is enough to have a join ordered, and the third rules must accept it. So a worker could begin a moved group that took the name between its look and its join. It now compares the join's result with what it looked at, and stops with `ErrNotFound` before it fetches anything if the group has a start and is another (`TestBeforeTheVoteAWorkerStopsIfAGroupWithAStartTookTheNameBeforeItsJoin`).
+
+That join has been granted lanes, so to brokers the group has begun, and the worker may be started again. The look therefore also refuses a group whose offsets are not its start while its ledger is whole and has no commit (`TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit`).
+
+The cost is that before the vote, a worker whose group is made again with a sound start in that moment stops too, and must be started again. A worker of a group with a start reads one page of the ledger as it starts, until retention has passed the group's making.
+
 ## What is left
 
-One broker is enough to have a join ordered, and the third rules must accept it. So an earlier release's worker still begins a moved group if some broker lies, is of that release, or has yet to learn of the group. So does a worker of this release, if the group is also deleted and made again between its look and its join. Voters cannot refuse the block, since agreement runs ahead of the lanes and earlier brokers would accept it. The group then counts as begun, since stopping it would also stop every group that an earlier release started at a lane's end on purpose. `TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` is marked as a known bug.
+An earlier release's worker checks nothing, so it still begins a moved group if some broker lies, is of that release, or has yet to learn of the group. Voters cannot refuse the block, since agreement runs ahead of the lanes and earlier brokers would accept it. Once that worker has committed, the events are skipped or settled already. `TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` is marked as a known bug.
+
+A moved group that was joined also counts as begun if it was made under the first rules, or once retention has passed its making, since no state of the third rules tells a lane's first offset from one that was committed. The group holds retention back from its first waiting event, so that takes a topic which has had none for its whole retention.
 
 **Found by** the models that reviewed the third release.

@@ -35,8 +35,22 @@ type Config struct {
 	// Topic, unless it is 0, must be that of the group.
 	Topic wire.TopicID
 	// Basis is what that id rests on.
-	Basis    client.Basis
+	Basis client.Basis
+	// Checked, if set, is the only group with a start that may be joined before the fourth rules.
+	Checked  *CheckedStart
 	Observer Observer
+}
+
+// CheckedStart is a group that is known to have begun at its start. Before the fourth rules, a
+// join cannot name it, and execution lets one that has taken its name begin elsewhere.
+type CheckedStart struct {
+	Group uint64 // its id
+	Start []uint64
+}
+
+func (c *CheckedStart) covers(joined *wire.GroupResult) bool {
+	start := joined.Config.Start
+	return c == nil || len(start) == 0 || joined.GroupId == c.Group && slices.Equal(start, c.Start)
 }
 
 // Observer is told what happens to a worker. Any field may be nil.
@@ -175,14 +189,14 @@ func (h *Holder) join() {
 		return
 	}
 	meant := &wire.Join{Group: h.Group, Name: h.Name, Topic: uint32(h.Topic), Again: h.everJoined, GroupId: h.groupID}
-	join := meant
+	join, checked := meant, (*CheckedStart)(nil)
 	if h.Client.Trust.Cluster().Rules() < identity.FourthRules {
-		join = &wire.Join{Group: h.Group, Name: h.Name}
+		join, checked = &wire.Join{Group: h.Group, Name: h.Name}, h.Checked
 	}
 	h.cancelJoin = h.submit(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}, func(result *wire.GroupResult, err error) {
 		h.cancelJoin = nil
 		switch {
-		case err == nil && !group.Meant(meant, result.Config.Topic, result.GroupId):
+		case err == nil && (!group.Meant(meant, result.Config.Topic, result.GroupId) || !checked.covers(result)):
 			h.finish(client.RefusalError(group.NotMeant(h.Group)))
 		case err == nil:
 			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
