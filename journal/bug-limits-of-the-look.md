@@ -13,14 +13,28 @@
 
 **Cost.** More batches get `UNKNOWN_SERVER_ERROR` at the start of an epoch: those that are dated no later than the producer's newest stored record while its window is out of reach, and, after a restart, the equal of a record from just behind the window. Speed was not measured.
 
-## What is left
+## A client that leaves over ten answers unread
 
-Three ways to a copy stay open. Each has a marked test in `open_copies_test.go`.
+Kafka allows an idempotent producer five in a partition. One that broke that rule got a copy in its next epoch, if the gateway had written each answer in time. Only the client knows whether it read them, and one that keeps the rule and makes an equal payment sends the very same requests. Dropping the window for every client was tried. A gateway that may not read then refuses as many records as the client ever stored, which was [a bug of its own](bug-endless-refusals.md).
 
-**A client that leaves over ten answers unread.** Kafka allows an idempotent producer five in a partition. One that breaks that rule can get a copy if the gateway had written each answer in time, or if after a restart the record is beyond the further look or has an equal within the window. The test is `TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch`. The gateway cannot stop reading at ten, since it has answered them, and only the client knows whether it read the answers. A client that keeps the rule and makes an equal payment sends the very same requests, so one of the two must suffer. Refusing both was tried, and broke `TestEqualOfARecordThatTheClientMustHaveHeardOfIsStoredInANewEpoch`. With no window at all, a gateway that may not read would refuse as many records as the client ever stored, which was [a bug of its own](bug-endless-refusals.md).
+**The fix.** The gateway counts on the window only for a client that names itself as librdkafka, franz-go, sarama or Java's. Any record of another client's earlier epochs may come again, on any connection. The tests are `TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch` and `TestUnknownClientThatLeavesAnswersUnreadHasNothingStoredAgainInANewEpoch`.
 
-**A count that wrapped at a released gateway.** Its cursor after 16,777,217 records is that of a producer with one, so the look ended too soon. It now reads on past the count while the dates allow an equal, for up to 65,536 events, as `TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch` shows. A copy is still stored if the record is farther back or cannot be read, or if the count is just 0. The marked test is `TestBatchAtWhoseEndAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch`. The cursor is then that of a producer with few records in the lane or none, and a gateway that may not read has nothing else. To refuse the one, it would have to refuse the other in every lane of the stripe, with no count to end the refusals.
+**Cost.** Such a client's first records of a new epoch are refused if they equal any that it stored, or if the gateway cannot read all of those. A record that is dated after them all is spared. KafkaJS starts no new epoch.
 
-**A released gateway beside this build.** It lists the names once, and later opens one and sends with [no further look](bug-two-gateways.md). This build cannot fence a session that is yet to be opened, and refusing would not help, since it cannot know that the other has the batch. `TestBatchThatAReleasedGatewayHeldUpIsStoredOnce` plays the released gateway's part with the Go client. The race ends once all of a member's gateways are upgraded.
+## A count that wrapped at a released gateway
+
+Its cursor after 16,777,216 records is that of a producer with none, so the look ended too soon or never began. Reading on past the count helped only a gateway that could read the record, and only if the count was not just 0.
+
+**The fix.** Every cursor of this build says in its fifth word which counts have wrapped, if any. A released gateway drops that word as it signs the cursor, so every count of a cursor without it is taken to have wrapped. The tests are `TestBatchAtWhoseEndAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch` and `TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch`.
+
+**Cost, which is open.** It falls on a producer that has written through a released gateway, at the start of a later epoch. In a lane where its last ten batches cannot be read, or where it has fewer and the lane's start cannot be, its records are refused until they are dated after its newest one. A client that may date a retry anew is refused there until it is replaced. `TestBackdatedRecordOfAReleasedGatewaysProducerIsStoredInANewLaneAndEpochThoughTheGatewayMayNotRead` is marked for that. A released gateway also knows four of this build's sessions, and not five.
+
+## A released gateway beside this build
+
+This stays open, and no change to this build can close it. A released gateway lists the names once, and later opens one of its own and sends with [no further look](bug-two-gateways.md). Take two histories in which a client sends this build a batch. In one it had first sent the batch to a released gateway that is paused, and in the other it had not. The paused gateway has told the cluster nothing, so this build sees the same in both, and must store the batch unless it is to store none. The other then wakes and stores it too. This build cannot fence a session that is yet to be opened, and the brokers cannot refuse it, since until the vote they must execute as the release did. The race ends once all of a member's gateways are upgraded. `TestBatchThatAReleasedGatewayHeldUpIsStoredOnce` is marked for it, and plays the released gateway's part with the Go client.
+
+## Refusals that are open
+
+The batches of `false_refusals_test.go` are sound, and each is the same request as one that must be refused. They are a retry or a back-dated record whose forerunners are out of reach, a new epoch's first records at a gateway that may not read, another producer's equal of an abandoned record, and KafkaJS's next record under a failed send's sequence.
 
 **Found by** a model that tried to break an earlier fix. The model that was fixing them found the fourth by reading, and the fifth with a model client.

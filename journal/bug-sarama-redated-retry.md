@@ -4,11 +4,14 @@
 
 **Cause.** They date each record anew as they build the retry's batch, unless the program has set `ProducerMessage.Timestamp`. [The rule that keeps KafkaJS's equal records apart](bug-dated-retry.md) refuses that under a stored sequence. In a new epoch, the other date made the retry look like a new record.
 
-**Fix for the records stored twice.** The gateway knows sarama by the name in its `ApiVersions` request or, if there is none, by its default client id. At the start of a new epoch, an equal of a record that it stored lately is refused whatever its date. The test is `TestRetryThatSaramaDatesAnewInANewEpochIsNotStoredAgain`.
+**Fix for the records stored twice.** At the start of a new epoch of a client that may date a retry anew, an equal of a record that it stored lately is refused whatever its date. That holds on any connection, since these versions can send a new record before they retry an older one. The tests are those named `TestRetryThatSaramaDatesAnew…IsNotStoredAgain…`.
 
-At first that held for every version. After a restart and one failed send, 1.62 then had as many new records refused as it had ever sent to the lane, if the gateway might not read: 2,695 after about 2,650. So it now holds only for a sarama that does not give a version from 1.50.3 on, which is the oldest that was checked to send a retry as it was. The test is `TestSaramaThatKeepsARetrysDatesHasNoLaterRecordRefusedInANewEpoch`. Older versions give their program's version for their own, so a program whose own tag is in that range, and that sets no timestamps, can still have a record stored twice. `TestRetryThatSaramaDatesAnewIsNotStoredAgainThoughItsProgramHasTheVersionOfALaterSarama` is marked for that.
+**Which clients those are.** Any but librdkafka that sends a produce request below version 8. sarama dates retries anew up to 1.47 and has sent version 8 since 1.49, and KafkaJS stops at 7. Two earlier rules failed:
 
-**Cost, which is open.** In an older sarama, a new epoch's first records on a new connection are refused if they equal recent ones but for their dates, or if the gateway may not read. In the latter case a restart can make those as many as the producer had sent to the lane. They look just like retries that were dated anew, and `TestOlderSaramaHasNoLaterRecordRefusedInANewEpoch` is marked for it.
+- Every sarama. After a restart and one failed send, 1.62 then had as many new records refused as it had ever sent to the lane, if the gateway might not read: 2,695 after about 2,650.
+- A sarama that does not give a version from 1.50.3 on. Up to 1.46 it gives its program's version for its own, and by default 1.45 gives no name, so both could still have a record stored twice.
+
+**Cost, which is open.** For such a client, a new epoch's first records are refused if they equal recent ones but for their dates, or if the gateway may not read. In the latter case a restart can make those as many as the producer had sent to the lane. They look just like retries that were dated anew, and `TestOlderSaramaHasNoLaterRecordRefusedInANewEpoch` is marked for it. Clients that keep their dates and send an old version pay this too. That is sarama with a `Config.Version` below 2.4, which was its default until 1.50.3.
 
 **The failed sends are open.** The manual asks for `ProducerMessage.Timestamp` with these versions. `TestRetryThatSaramaDatesAnewGetsItsOffsetUntilASendHasFailed` is marked as a known bug.
 
@@ -19,6 +22,6 @@ At first that held for every version. After a restart and one failed send, 1.62 
 
 `TestEqualPaymentsThatSaramaSendsUnderStoredSequencesAreNotAcknowledged` has both traces. Accepting other dates for just a remembered batch's sequence and count was not tried, since nothing shows that such a batch holds the same records.
 
-**What is left.** With a connection cut every 2 s, the `AsyncProducer` of 1.46.3 still had many sends fail in one run of two, as it did at the third release, and had one record out of order in the other. Neither run stored a record twice. From reading, it keeps a record's old sequence in a new epoch, which no broker accepts. The reordering was not traced. Only dates keep the equal records of such batches apart, so a program that gives them one timestamp needs an id in each.
+**What is left.** These versions also [put their own records out of order](bug-sarama-disorder.md).
 
 **Found by** a tester, a model that did not write the code, on real processes. So were the refusals of 1.62, and the loss that the attempt caused.

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"fmt"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -12,35 +11,32 @@ type library int32
 
 const (
 	unknownLibrary library = iota
-	ofSarama
-	ofOlderSarama // which may date a retry anew
 	ofLibrdkafka
+	ofOtherStock // franz-go, Java's or sarama
 )
 
 // noteLibrary takes the name that most clients give in a connection's first request.
+// franz-go gives it only in a version that is not offered.
 func (c *conn) noteLibrary(q *kmsg.ApiVersionsRequest, body []byte) {
 	switch {
-	case q.Version < 0 || q.Version > apis[kmsg.ApiVersions].newest || c.decode(q, body) != nil:
-	case q.ClientSoftwareName == "sarama":
-		c.named.Store(int32(saramaOf(q.ClientSoftwareVersion)))
+	case q.Version < 0 || q.Version > q.MaxVersion() || c.decode(q, body) != nil:
+	case q.ClientSoftwareName == "kgo", q.ClientSoftwareName == "apache-kafka-java", q.ClientSoftwareName == "sarama":
+		c.named.Store(int32(ofOtherStock))
 	case strings.Contains(q.ClientSoftwareName+" "+q.ClientSoftwareVersion, "rdkafka"): // its bindings give their own names
 		c.named.Store(int32(ofLibrdkafka))
 	}
 }
 
-// saramaOf knows versions from 1.50.3 on, which send a retry as it was. Older ones give "dev" or the program's version.
-func saramaOf(version string) library {
-	var minor, patch int
-	if _, err := fmt.Sscanf(version, "v1.%d.%d\n", &minor, &patch); err == nil && (minor > 50 || minor == 50 && patch >= 3) {
-		return ofSarama
-	}
-	return ofOlderSarama
-}
-
 func (c call) library() library {
 	named := library(c.named.Load())
 	if named == unknownLibrary && c.caller.ClientID == "sarama" {
-		return ofOlderSarama // by default, 1.45 gives its name only so
+		return ofOtherStock // by default, 1.45 gives its name only so
 	}
 	return named
+}
+
+// mayRedate reports whether the client of a produce request may date a retry anew, as KafkaJS and sarama before 1.48 do.
+// What they say of themselves does not show that, but neither knows the request's version 8.
+func (c call) mayRedate(q *kmsg.ProduceRequest) bool {
+	return q.Version < 8 && c.library() != ofLibrdkafka
 }

@@ -3,6 +3,7 @@ package kafka_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"net"
 	"testing"
@@ -60,9 +61,27 @@ func TestEqualOfAnAcknowledgedRecordIsStoredInANewEpoch(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	w := r.dial("p")
+	w.send(&kmsg.ApiVersionsRequest{Version: 5, ClientSoftwareName: "kgo", ClientSoftwareVersion: "v1.22.0"})
+	must(w.frame())(t)
 	for epoch := range uint16(3) {
 		wantOffset(t, w.append(inEpoch(epoch, 0, 0, "pay 10")), int64(epoch))
 	}
+}
+
+func TestUnknownClientThatLeavesAnswersUnreadHasNothingStoredAgainInANewEpoch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	w := r.dial("p")
+	var sent []string
+	for sequence := range int32(12) {
+		sent = append(sent, fmt.Sprint("pay ", sequence))
+		wantOffset(t, w.append(dated(10, inEpoch(0, 0, sequence, sent[sequence]))), int64(sequence))
+	}
+	for _, w := range []*wire{w, r.dial("p")} {
+		wantCode(t, w.append(dated(10, inEpoch(1, 0, 0, sent[0]))).ErrorCode, kerr.UnknownServerError)
+	}
+	wantOffset(t, w.append(dated(11, inEpoch(2, 0, 0, "later"))), 12)
+	r.wantStored(append(sent, "later")...)
 }
 
 // Java finishes each partition's batches in the epoch that they began in.

@@ -159,7 +159,7 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg
 			answers[i].Partition = p.Partition
 			b := appending{topic: t.Topic, numbering: records.NumberingOf(p.Records), answer: &answers[i], err: refusal}
 			if refusal == nil {
-				b.receipt, b.err = c.startAppend(ctx, &decoder, &b, p, q.Acks)
+				b.receipt, b.err = c.startAppend(ctx, &decoder, &b, p, q)
 			}
 			batches = append(batches, b)
 		}
@@ -194,7 +194,7 @@ func checkProduce(q *kmsg.ProduceRequest) error {
 	return checkOffered(q)
 }
 
-func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appending, p kmsg.ProduceRequestTopicPartition, acks int16) (appender.Receipt, error) {
+func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appending, p kmsg.ProduceRequestTopicPartition, q *kmsg.ProduceRequest) (appender.Receipt, error) {
 	t, err := c.catalog.lane(ctx, b.topic, p.Partition)
 	if err != nil {
 		return appender.Receipt{}, err
@@ -208,7 +208,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if !c.AnyLane {
 		misplaced = checkKeys(batch.Events, t.lanes)
 	}
-	if acks == 0 {
+	if q.Acks == 0 {
 		// The client would never hear of a refusal. Nor can records go to their keys' lanes,
 		// since it has split each key's among batches that come in any order.
 		if misplaced != nil {
@@ -221,7 +221,8 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 		return c.appender.AppendInParts(ctx, batch, c.discard)
 	}
 	if batch.ProducerID >= 0 {
-		c.producer, batch.Connection, batch.Redated = batch.ProducerID, c.number, c.library() == ofOlderSarama
+		c.producer, batch.Connection = batch.ProducerID, c.number
+		batch.Redated, batch.Windowless = c.mayRedate(q), c.library() == unknownLibrary
 	}
 	if misplaced != nil {
 		return appender.Receipt{}, misplaced

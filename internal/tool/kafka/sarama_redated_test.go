@@ -82,42 +82,65 @@ func TestSaramaHasOtherDatesRefusedUnderAStoredSequenceInEveryEpoch(t *testing.T
 func TestRetryThatSaramaDatesAnewInANewEpochIsNotStoredAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	wantOffset(t, r.dialWith("sarama", "dev").append(dated(10, inEpoch(0, 0, 0, "pay 10"))), 0) // this answer is lost
+	wantOffset(t, r.dialWith("sarama", "dev").append(inVersion(7, dated(10, inEpoch(0, 0, 0, "pay 10")))), 0) // this answer is lost
 	w := r.dialWith("sarama", "dev")
-	wantCode(t, w.append(dated(11, inEpoch(1, 0, 0, "pay 10"))).ErrorCode, kerr.UnknownServerError)
-	wantOffset(t, w.append(dated(12, inEpoch(2, 0, 0, "pay 10"))), 1)
+	wantCode(t, w.append(inVersion(7, dated(11, inEpoch(1, 0, 0, "pay 10")))).ErrorCode, kerr.UnknownServerError)
+	wantOffset(t, w.append(inVersion(7, dated(12, inEpoch(2, 0, 0, "pay 10")))), 1)
 }
 
-// afterAFailedSend stores a payment and restarts the gateway. It returns the answer to an equal, later one in sarama's next epoch.
-func afterAFailedSend(t *testing.T, version string) kmsg.ProduceResponseTopicPartition {
+// sarama 1.46 can send a later record before it retries an earlier one.
+func TestRetryThatSaramaDatesAnewInANewEpochIsNotStoredAgainBehindANewRecordOfItsConnection(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	wantOffset(t, r.dialAsSarama(version).append(dated(10, inEpoch(0, 0, 0, "pay 10"))), 0)
-	r.crash()
-	return r.dialAsSarama(version).insist(dated(11, inEpoch(1, 0, 0, "pay 10")))
+	wantOffset(t, r.dialWith("sarama", "dev").append(inVersion(7, dated(10, inEpoch(0, 0, 0, "pay 10")))), 0) // this answer is lost
+	w := r.dialWith("sarama", "dev")
+	wantOffset(t, w.append(inVersion(7, dated(11, inEpoch(0, 0, 1, "pay 20")))), 1)
+	wantCode(t, w.append(inVersion(7, dated(12, inEpoch(1, 0, 0, "pay 10")))).ErrorCode, kerr.UnknownServerError)
+	r.wantStored("pay 10", "pay 20")
 }
 
-// dialAsSarama gives its default client id too.
-func (r *rig) dialAsSarama(version string) *wire {
-	w := r.dial("sarama")
-	ask[*kmsg.ApiVersionsResponse](w, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama", ClientSoftwareVersion: version})
-	return w
+func inVersion(version int16, request *kmsg.ProduceRequest) *kmsg.ProduceRequest {
+	request.Version = version
+	return request
+}
+
+// afterAFailedSend stores a payment and restarts the gateway. It returns the answer to an equal, later one in the client's next epoch.
+func afterAFailedSend(t *testing.T, produceVersion int16, dial func(*rig) *wire) kmsg.ProduceResponseTopicPartition {
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	wantOffset(t, dial(r).append(inVersion(produceVersion, dated(10, inEpoch(0, 0, 0, "pay 10")))), 0)
+	r.crash()
+	return dial(r).insist(inVersion(produceVersion, dated(11, inEpoch(1, 0, 0, "pay 10"))))
+}
+
+func saramaOf(version string) func(*rig) *wire {
+	return func(r *rig) *wire { return r.dialWith("sarama", version) }
 }
 
 func TestSaramaThatKeepsARetrysDatesHasNoLaterRecordRefusedInANewEpoch(t *testing.T) {
 	t.Parallel()
-	wantOffset(t, afterAFailedSend(t, "v1.62.0"), 1)
+	wantOffset(t, afterAFailedSend(t, 8, saramaOf("v1.50.3")), 1)
 }
 
-// Older versions give the program's version for their own.
-func TestRetryThatSaramaDatesAnewIsNotStoredAgainThoughItsProgramHasTheVersionOfALaterSarama(t *testing.T) {
-	known.Bug(t)
+func TestLibrdkafkaHasNoLaterRecordRefusedInANewEpoch(t *testing.T) {
 	t.Parallel()
-	wantCode(t, afterAFailedSend(t, "v1.62.0").ErrorCode, kerr.UnknownServerError)
+	wantOffset(t, afterAFailedSend(t, 7, func(r *rig) *wire { return r.dialWith("librdkafka", "2.0.2") }), 1)
+}
+
+// Versions up to 1.46 give the program's version for their own.
+func TestRetryThatSaramaDatesAnewIsNotStoredAgainThoughItsProgramHasTheVersionOfALaterSarama(t *testing.T) {
+	t.Parallel()
+	wantCode(t, afterAFailedSend(t, 7, saramaOf("v1.62.0")).ErrorCode, kerr.UnknownServerError)
+}
+
+// By default, 1.45 names itself only in its client id, which most programs change.
+func TestRetryThatSaramaDatesAnewIsNotStoredAgainThoughItGivesNoName(t *testing.T) {
+	t.Parallel()
+	wantCode(t, afterAFailedSend(t, 7, func(r *rig) *wire { return r.dial("p") }).ErrorCode, kerr.UnknownServerError)
 }
 
 // Its request is the very one of a retry that was dated anew.
 func TestOlderSaramaHasNoLaterRecordRefusedInANewEpoch(t *testing.T) {
 	known.Bug(t)
 	t.Parallel()
-	wantOffset(t, afterAFailedSend(t, "dev"), 1)
+	wantOffset(t, afterAFailedSend(t, 7, saramaOf("dev")), 1)
 }

@@ -136,11 +136,11 @@ func (c *course) goOn(b records.Batch) {
 
 // unheard returns how many of some cursors' records in a lane lie within a window of batches, at most. The latest comes first.
 // It also reports whether the client was seen to keep to that window, and so was sent the answers to all the others.
-func (c *course) unheard(lane int, cursors []cursor) (count int, kept bool) {
+func (c *course) unheard(lane int, cursors []cursor, windowless bool) (count int, kept bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, ended := range cursors {
-		if len(c.begun) == maxUnanswered && !c.overran && ended.owner.epoch == c.newIn {
+		if len(c.begun) == maxUnanswered && !windowless && !c.overran && ended.owner.epoch == c.newIn {
 			if behind, ok := ended.stored(lane, c.begun[0]); ok && behind > 0 {
 				return count + behind, true
 			}
@@ -194,12 +194,12 @@ func (c *course) mayRepeat(b records.Batch) bool {
 	return b.ProducerEpoch > c.newIn
 }
 
-// blindTo reports whether a batch may repeat records that are not listed as unanswered: an answer
-// may have been lost with another connection, or another process may have taken them.
+// blindTo reports whether a batch may repeat records that match cannot find: they may have other dates, an
+// answer may be unread or have been lost with another connection, or another process may have taken them.
 func (c *course) blindTo(b records.Batch) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return b.ProducerEpoch > c.newIn && (c.overran || c.newOn == 0 || c.newOn != b.Connection)
+	return b.ProducerEpoch > c.newIn && (b.Redated || b.Windowless || c.overran || c.newOn == 0 || c.newOn != b.Connection)
 }
 
 // match returns the unanswered records of earlier epochs with which a batch begins. It can lose

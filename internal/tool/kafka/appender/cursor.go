@@ -20,8 +20,9 @@ import (
 // Version 1 lacks the second line, and its sequences are u32. Released gateways take any other
 // version for no cursor, and would store a retry again.
 //
-// Once a sequence has wrapped, the fifth word gives way to wrappedMark and a bit for each lane
-// whose sequence has. Released gateways take that for a session with no events, and drop it.
+// The fifth word says which sequences may have wrapped. While none has, it is a packed one with the high byte exactMark.
+// It then gives way to wrappedMark and a bit for each lane. Released gateways take either for a session
+// with no events, and drop it as they sign the cursor. So any sequence of a cursor with neither may have wrapped.
 const (
 	cursorVersion = 2
 	// stripeLanes is how many lanes' sequences share a cursor of at most 256 bytes.
@@ -29,6 +30,8 @@ const (
 	// Kafka's sequences count records, and wrap at 2^31. Their low bits are enough to tell a retry.
 	sequenceMask = 1<<24 - 1
 	wrappedMark  = 1 << 63
+	exactMark    = 0xfe
+	everyLane    = 1<<stripeLanes - 1
 )
 
 // owner is one Kafka producer's stripe of one topic. The epoch is part of it, since
@@ -60,7 +63,7 @@ type cursor struct {
 	// partial says that the owner may have had an earlier cursor, which is lost. It is not stored.
 	partial bool
 	next    [stripeLanes]uint32
-	wrapped uint64 // has a bit for each of next
+	wrapped uint64 // has a bit for each of next that may have
 }
 
 // parseCursor returns a vacant one for bytes that are no cursor. It needs the name's last session
@@ -71,7 +74,7 @@ func parseCursor(b []byte, last uint64) (c cursor) {
 	c.owner = owner{r.Int64(), r.Int16(), uint64(r.Int64()), r.Uint16()}
 	switch version {
 	case 1:
-		c.sessions[0], c.newest = last, time.Now().UnixMilli()
+		c.sessions[0], c.newest, c.wrapped = last, time.Now().UnixMilli(), everyLane
 		for i := range c.next {
 			c.next[i] = r.Uint32() & sequenceMask
 		}
@@ -80,8 +83,13 @@ func parseCursor(b []byte, last uint64) (c cursor) {
 		for i := range words {
 			words[i] = uint64(r.Int64())
 		}
-		if fifth := &words[sessionWords-1]; *fifth&wrappedMark != 0 && !isPacked(*fifth) {
-			c.wrapped, *fifth = *fifth&^wrappedMark, 0
+		switch fifth := &words[sessionWords-1]; {
+		case *fifth>>markShift == exactMark:
+			*fifth |= packedMark << markShift
+		case *fifth&^everyLane == wrappedMark:
+			c.wrapped, *fifth = *fifth&everyLane, 0
+		default:
+			c.wrapped = everyLane
 		}
 		c.sessions = unpackSessions(words[:])
 		c.newest, c.forgotten = r.Int64(), horizon{uint64(r.Int64()), r.Int64()}
@@ -104,7 +112,9 @@ func (c *cursor) appendTo(b []byte) []byte {
 	b = be.AppendUint16(be.AppendUint64(append(b, cursorVersion), uint64(c.owner.producer)), uint16(c.owner.epoch))
 	b = be.AppendUint16(be.AppendUint64(b, c.owner.topic), c.owner.stripe)
 	words := [sessionWords]uint64{sessionWords - 1: wrappedMark | c.wrapped}
-	c.sessions.pack(words[:c.roomForSessions()])
+	if c.sessions.pack(words[:c.roomForSessions()]); c.wrapped == 0 {
+		words[sessionWords-1] &^= (packedMark ^ exactMark) << markShift
+	}
 	for _, word := range words {
 		b = be.AppendUint64(b, word)
 	}
@@ -154,7 +164,7 @@ func (c *cursor) advance(lane, events int) {
 	*next &= sequenceMask
 }
 
-// count returns how many records of a lane the cursor has counted, or the most there can be if that has wrapped.
+// count returns how many records of a lane the cursor has counted, or the most there can be if that may have wrapped.
 func (c *cursor) count(lane int) int {
 	if c.wrapped>>(lane%stripeLanes)&1 != 0 {
 		return math.MaxInt32
@@ -162,12 +172,12 @@ func (c *cursor) count(lane int) int {
 	return int(c.next[lane%stripeLanes])
 }
 
-// saw reports whether the cursor has surely counted records of a lane. A count that a released gateway has just wrapped looks like none.
-func (c *cursor) saw(lane int) bool { return c.count(lane) != 0 }
+// saw reports whether the cursor has surely counted records of a lane. A count that has just wrapped looks like none.
+func (c *cursor) saw(lane int) bool { return c.next[lane%stripeLanes] != 0 }
 
 // unlistedBelow returns a session below which the owner may have had some that the cursor no longer lists, or 0.
 func (c *cursor) unlistedBelow() uint64 {
-	if n := c.sessions.count(); n >= c.roomForSessions() {
+	if n := c.sessions.count(); n >= mostPlain {
 		return c.sessions[n-1]
 	}
 	return 0

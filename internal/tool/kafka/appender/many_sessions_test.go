@@ -47,7 +47,9 @@ func TestCursorListsItsLastSessionsWhicheverReleaseSignedIt(t *testing.T) {
 				b := c.appendTo(nil)
 				copy(b[wordsAt+8:wordsAt+8*sessionWords], b[wordsAt:])
 				binary.BigEndian.PutUint64(b[wordsAt:], session)
-				c = parseCursor(b, 0)
+				if c = parseCursor(b, 0); c.wrapped != everyLane {
+					t.Fatalf("the counts of %+v pass for exact", c)
+				}
 			} else {
 				c.sign(session)
 				c.advance(0, rapid.SampledFrom([]int{1, 1, 1, sequenceMask / 4}).Draw(t, "records"))
@@ -56,7 +58,7 @@ func TestCursorListsItsLastSessionsWhicheverReleaseSignedIt(t *testing.T) {
 				}
 			}
 			n := c.sessions.count()
-			if n < min(len(signed), c.roomForSessions()) || !slices.Equal(c.sessions[:n], signed[:n]) || n < len(signed) && c.unlistedBelow() != signed[n-1] {
+			if n < min(len(signed), mostPlain) || !slices.Equal(c.sessions[:n], signed[:n]) || n < len(signed) && c.unlistedBelow() != signed[n-1] {
 				t.Fatalf("of %v it lists %v, and may lack those below %d", signed, c.sessions, c.unlistedBelow())
 			}
 		}

@@ -33,7 +33,7 @@ func (h *horizon) extend(other horizon) {
 }
 
 func (h horizon) covers(b records.Batch) bool {
-	return uint64(b.ProducerID) < h.producers && b.Events[0].Timestamp.UnixMilli() <= h.newest
+	return uint64(b.ProducerID) < h.producers && (b.Redated || b.Events[0].Timestamp.UnixMilli() <= h.newest)
 }
 
 func (c *cursor) horizon() horizon { return horizon{uint64(c.owner.producer) + 1, c.newest} }

@@ -7,13 +7,19 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // The client breaks Kafka's limit of five, and reads none of twelve answers. It then sends all the batches again.
 func TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	const batches = maxUnanswered + 2
+	sentOn := func(connection uint64, epoch int16, sequence int32, made int64) records.Batch {
+		b := sentOn(connection, epoch, sequence, made)
+		b.Windowless = true
+		return b
+	}
 	for name, c := range map[string]struct {
 		reader  string
 		restart bool
@@ -79,15 +85,23 @@ func TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch(t 
 }
 
 func TestBatchAtWhoseEndAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	wantNoCopyAfterWrap(t, 0)
 }
 
 // wantNoCopyAfterWrap has a batch of two records end so far past a multiple of 2^24.
 func wantNoCopyAfterWrap(t *testing.T, past uint32) {
-	cluster, b := tallytest.New(t, tallytest.Config{}), batchOf(7, 0, 9)
-	b.Events = slices.Concat(b.Events, batchOf(7, 0, 10).Events)
-	sendAsReleased(t, cluster, sequenceMask+1+past, b.Events)
-	b.Connection, b.ProducerEpoch = 1, 1
-	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), newAppender(t, cluster, 8, 8), b) })
+	for _, reader := range []string{"*", "bank-1"} {
+		cluster, b := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
+			{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{reader}},
+		}}), batchOf(7, 0, 9)
+		b.Events = slices.Concat(b.Events, batchOf(7, 0, 10).Events)
+		sendAsReleased(t, cluster, sequenceMask+1+past, b.Events)
+		b.Connection, b.ProducerEpoch = 1, 1
+		a := newAppender(t, cluster, 8, 8)
+		wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), a, b) })
+		later := batchOf(7, 0, 11)
+		later.Connection, later.ProducerEpoch = 1, 2
+		wantStored(t, a, later, 2, nil)
+	}
 }

@@ -31,7 +31,9 @@ func TestCursorIsOneThatReleasedGatewaysRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if want := releasedCursor(all[0].Session, 0, 1); !bytes.Equal(all[0].Cursor, want) {
+	want := releasedCursor(all[0].Session, 0, 1)
+	want[53] = exactMark // which makes the fifth session one that has no events
+	if !bytes.Equal(all[0].Cursor, want) {
 		t.Errorf("the cursor is\n%x, want\n%x", all[0].Cursor, want)
 	}
 }

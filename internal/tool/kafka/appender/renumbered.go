@@ -21,9 +21,9 @@ type look struct {
 	later []uint64
 	// So many of the events may come again, and so many if the client keeps to its window.
 	repeatable, unheard int
-	// The cursors count so many. There are more if a count has wrapped at a released gateway.
-	counted int
-	covered bool // the window has been read
+	windowless          bool // however many blocks they are in
+	counted             int  // by the cursors, at most
+	covered             bool // the window has been read
 }
 
 // trace is an event that one of a producer's earlier epochs stored.
@@ -37,20 +37,20 @@ type trace struct {
 // farthestCopy returns how far back a record's first equal may lie among the last events that the producer's earlier
 // epochs stored in its lane, or 0 if it has none. That is for when a course cannot know which answers its client had:
 // the record may be a copy, or the equal of one that was acknowledged. The latest epoch's cursor comes first.
-func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Event, c *course, last int, present *cursor, earlier []cursor) (int, error) {
-	for n := len(earlier); n > 0 && (!earlier[n-1].saw(*e.Lane) || earlier[n-1].newest < e.Timestamp.UnixMilli()); n-- {
+func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Event, c *course, last int, windowless bool, present *cursor, earlier []cursor) (int, error) {
+	for n := len(earlier); n > 0 && (earlier[n-1].count(*e.Lane) == 0 || earlier[n-1].newest < e.Timestamp.UnixMilli()); n-- {
 		earlier = earlier[:n-1]
 	}
 	if len(earlier) == 0 {
 		return 0, nil
 	}
-	unheard, kept := c.unheard(*e.Lane, earlier)
+	unheard, kept := c.unheard(*e.Lane, earlier, windowless)
 	if kept {
 		last = min(last, unheard)
 	}
-	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], repeatable: last, unheard: min(unheard, last)}
+	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], repeatable: last, unheard: min(unheard, last), windowless: windowless}
 	for _, ended := range earlier {
-		if ended.saw(*e.Lane) {
+		if ended.count(*e.Lane) > 0 {
 			l.counted = min(l.counted+ended.count(*e.Lane), last)
 			l.unlistedBelow = max(l.unlistedBelow, ended.unlistedBelow())
 			for _, session := range ended.sessions {
@@ -94,12 +94,15 @@ func (l *look) run(ctx context.Context, client *tallylog.Client) (int, error) {
 		}
 		slices.Reverse(traces[begun:])
 		to, traces = from, traces[:min(len(traces), l.repeatable)]
-		window := min(l.unheard, countUnanswered(traces))
+		window := min(l.unheard, len(traces))
+		if !l.windowless {
+			window = min(window, countUnanswered(traces))
+		}
 		whole := to == 0 || len(traces) == l.repeatable
 		if l.covered = whole || len(traces) >= l.counted || window == l.unheard || window < len(traces); !l.covered {
 			continue
 		}
-		// It reads on while the dates allow an equal, for a client that may have passed its window, or a count that may have wrapped.
+		// It reads on while the dates allow an equal, for a client that may have passed its window.
 		back := copyAmong(traces, window)
 		if back > 0 || whole || traces[len(traces)-1].date < e.Timestamp.UnixMilli() || kept.End-to >= maxSearchedPastWindow {
 			return back, nil

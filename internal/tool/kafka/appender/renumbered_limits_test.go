@@ -34,6 +34,25 @@ func wantNoCopy(t *testing.T, cluster *tallytest.Cluster, again func() (int64, e
 	}
 }
 
+// trimAll lets what lane 0 has expire.
+func trimAll(t *testing.T, cluster *tallytest.Cluster) {
+	keepFor := func(age time.Duration) {
+		change := tallylog.UpdateSettings(func(s *tallylog.Settings) { s.RetentionAge.Duration = age })
+		p, err := cluster.Client(0).Admin().Propose(t.Context(), "", change)
+		for member := 1; err == nil && !p.Applied; member++ {
+			p, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	keepFor(time.Second)
+	for start := uint64(0); start == 0; time.Sleep(50 * time.Millisecond) {
+		start, _ = keptOf(t, cluster)
+	}
+	keepFor(time.Hour)
+}
+
 func TestFirstOfElevenUnansweredBatchesIsNotStoredAgainInANewEpoch(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []string{"nothing", "the connection", "the gateway"} {
@@ -107,23 +126,9 @@ func TestRecordThatIsDatedOutOfOrderAndTrimmedIsNotStoredAgainInANewEpoch(t *tes
 	cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
 		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"*"}},
 	}})
-	keepFor := func(age time.Duration) {
-		change := tallylog.UpdateSettings(func(s *tallylog.Settings) { s.RetentionAge.Duration = age })
-		p, err := cluster.Client(0).Admin().Propose(t.Context(), "", change)
-		for member := 1; err == nil && !p.Applied; member++ {
-			p, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	a := newAppender(t, cluster, 8, 8)
 	wantTold(t, a, sentOn(1, 0, 0, 20), 0)
-	keepFor(time.Second)
-	for start := uint64(0); start == 0; time.Sleep(50 * time.Millisecond) {
-		start, _ = keptOf(t, cluster)
-	}
-	keepFor(time.Hour)
+	trimAll(t, cluster)
 	wantTold(t, a, sentOn(1, 0, 1, 10), 1)
 	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), a, sentOn(2, 1, 0, 20)) })
 }
@@ -185,7 +190,7 @@ func TestCursorKeepsWhichCountsHaveWrapped(t *testing.T) {
 		c.sign(2 + session)
 		c = parseCursor(c.appendTo(nil), 0)
 	}
-	if !c.saw(stripeLanes-1) || c.saw(1) || c.count(0) != sequenceMask || c.count(stripeLanes-1) <= sequenceMask {
+	if c.count(1) != 0 || c.count(0) != sequenceMask || c.count(stripeLanes-1) <= sequenceMask {
 		t.Errorf("the cursor is %+v", c)
 	}
 }

@@ -156,7 +156,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 			if b.Redated {
 				sought.Timestamp = time.Time{} // which equals any
 			}
-			back, err := farthestCopy(ctx, f.clients.Next(), &sought, c, last, &s.cursor, ended)
+			back, err := farthestCopy(ctx, f.clients.Next(), &sought, c, last, b.Windowless, &s.cursor, ended)
 			if back == 0 && err == nil && c.isNew() {
 				back, err = c.lane.farthestCopy(ctx, b.ProducerID, marks[earlier.found()], last)
 			}

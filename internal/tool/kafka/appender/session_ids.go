@@ -9,15 +9,18 @@ const (
 	sessionWords = 5
 	packedMark   = 0xff
 	packedBytes  = 7
+	markShift    = 8 * packedBytes
 	// fewestPlain is how many sessions released gateways can always read.
 	fewestPlain = 2
+	// mostPlain leaves out the fifth word, which a cursor marks. So many sessions always fit.
+	mostPlain = sessionWords - 1
 )
 
 // sessionIDs are the last sessions that stored an owner's events, newest first, and then zeros. The log
 // says which session each event is of, so they lead to a retry's offset.
 type sessionIDs [fewestPlain + (sessionWords-fewestPlain)*packedBytes]uint64
 
-func isPacked(word uint64) bool { return word>>(8*packedBytes) == packedMark }
+func isPacked(word uint64) bool { return word>>markShift == packedMark }
 
 func unpackSessions(words []uint64) (ids sessionIDs) {
 	var all []uint64
@@ -47,10 +50,14 @@ func (ids *sessionIDs) count() (n int) {
 
 // pack fills words with as many of the sessions as fit, and packs no more of them than it must.
 func (ids *sessionIDs) pack(words []uint64) {
-	for plain := len(words); plain >= fewestPlain; plain-- {
+	for plain := mostPlain; plain >= fewestPlain; plain-- {
 		next := copy(words[:plain], ids[:])
 		for i := plain; i < len(words); i++ {
-			words[i], next = ids.packFrom(next)
+			word, after := ids.packFrom(next)
+			if after == next && i < mostPlain {
+				word, after = ids[next], next+1
+			}
+			words[i], next = word, after
 		}
 		if next >= ids.count() {
 			return
@@ -58,7 +65,7 @@ func (ids *sessionIDs) pack(words []uint64) {
 	}
 }
 
-// packFrom returns a word with at least the session at an index, and the index after its last.
+// packFrom returns a word with the sessions from an index on that fit, and the index after its last.
 func (ids *sessionIDs) packFrom(first int) (word uint64, next int) {
 	packed := [1 + packedBytes + binary.MaxVarintLen64]byte{packedMark}
 	size := 1
@@ -69,9 +76,6 @@ func (ids *sessionIDs) packFrom(first int) (word uint64, next int) {
 			break
 		}
 		size += n
-	}
-	if next == first {
-		return ids[first], first + 1
 	}
 	return binary.BigEndian.Uint64(packed[:]), next
 }

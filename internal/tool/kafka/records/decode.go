@@ -70,6 +70,8 @@ type Batch struct {
 	KeyedFor int
 	// Redated says that its client may date a retry anew. Decode leaves it false.
 	Redated bool
+	// Windowless says that its client may leave more answers unread than Kafka allows. Decode leaves it false.
+	Windowless bool
 }
 
 // Decoder decodes the batches of one request.
