@@ -14,6 +14,8 @@
 
 **Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way, [as sarama 1.45 and 1.46 are](bug-sarama-redated-retry.md).
 
-**What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once. Its request is what every client sends for a retry, so refusing it would end retries altogether. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked as a known bug.
+**What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked as a known bug.
+
+**Why no gateway can mend that.** A record is stored, and the gateway is killed before it answers. In one history it is back before KafkaJS's last try. In the other it is back just after, and the program sends its equal record. The tries between reach nobody, and the program sets their number and pauses. So the new gateway gets the same connection, the same requests for versions and metadata, and the same batch, at the same time. Storing it doubles the first history's record, and acknowledging it loses the second's. A refusal harms neither log, but it fails every KafkaJS send whose answer was lost, which is the one case that `idempotent: true` is set for.
 
 **Found by** a tester, a model that did not write the code, on real processes.

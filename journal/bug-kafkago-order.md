@@ -41,4 +41,10 @@ Two KafkaJS programs ran on real processes while their connections were cut ten 
 
 A request does not say whether the program or the client chose its partition. So the second program's next marker is, byte for byte, the first one's retry, and any rule that stops the one fails the other. A gateway that may not read would also have to refuse every keyless record after a restart.
 
+## Why the first two stay open
+
+**kafka-go.** Sixteen lanes' writers dial at once, and each connection's first request says nothing of `acks`. So the gateway must admit them all, as it does for a writer that waits for answers. From then on a write to any of them succeeds with no word from the gateway. Let one key's batches A and B have one timestamp, and go to two of those connections. Whether A was written first, or B was and the network held it up, the gateway reads the same bytes from the same sockets in the same order. Either order is wrong in one history. Dropping them loses both in silence, and closing the connections only adds those batches that are written meanwhile.
+
+**KafkaJS.** A keyless record is stored in lane 0, and the gateway is killed as it answers. In one history the answer is lost, and the retry goes to lane 1. In the other it arrives, and the program, set as the manual says, sends an equal record to lane 1. The next gateway gets the same requests in both. Storing doubles the first, acknowledging alone loses the second, and refusing fails a sound program, as measured above. The choice could be taken from KafkaJS by metadata that shows one partition as available. That is no fix either: its first requests do not name it, other clients stop at a partition with no leader, and all keyless records would share one lane.
+
 **Found by** the models that reviewed the third release.

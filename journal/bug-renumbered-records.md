@@ -10,7 +10,9 @@
 
 **A new producer id.** A client that takes a new id in place of a new epoch looks like another producer. The gateway keeps the hashes of batches whose clients got an error or hung up, for the last 256 such producers of a lane. It refuses a younger producer's first records if they equal stored ones among those, as the tests of `new_id_test.go` show. It cannot give them the old offsets, since they may be another producer's equal payments.
 
-**What is left.** If the answer was written and lost, or the client reaches another process, the record is stored twice, as it is in Kafka. The marked tests `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` and `TestUnansweredRecordIsStoredOnceUnderANewProducerIDAfterARestart` show that. The requests are then the very ones of a second producer with an equal record, and name no forerunner. To refuse them, a gateway would have to search the lane for every new producer's first record, and one that may not read would have to refuse every producer. It would also refuse for good what `TestNewProducerIDIsRefusedOnlyWhatMayRepeatAnAbandonedBatch` wants stored, which is the same two requests. Hashes on disk would not close the case, since a gateway that is killed cannot know which of its answers arrived.
+**What is left.** If the answer was written and lost, or the client reaches another process, the record is stored twice, as it is in Kafka. The marked tests `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` and `TestUnansweredRecordIsStoredOnceUnderANewProducerIDAfterARestart` show that. sarama takes a new id only after 32,767 epochs, so this mostly meets a program that sends a failed record again through a new producer.
+
+**Why no gateway can close that.** A request for a new id names no forerunner. Take a gateway that may not read, on a host that has not seen the old producer. It has only that producer's cursor, with a count and the newest date. In one history the new producer repeats the old one's last record. In the other it is the next night's job, and sends another record of the same due date. The gateway has nothing to compare either with, so it must store both or refuse both, and the second program would then never get a record in. Hashes on its disk do not reach another host, and a cursor has no room for them. A gateway that may read could refuse an exact equal, but two sound producers send those too.
 
 **Tests.** Those of `renumbered_test.go`, and `TestLibrdkafkaStoresOnceWhenTheGatewayRestartsAfterSomeRecordsExpired`.
 
