@@ -64,11 +64,30 @@ func (s *State) checkMembers(next *identity.Cluster) *wire.Refusal {
 		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
 	changed := changedMembers(s.cluster, next)
+	if len(changed) > 0 && s.cluster.Rules() >= identity.FourthRules && s.bringsBackCA(next, changed[0]) {
+		return wire.Refuse(wire.Refusal_INVALID, "%s has given up that CA, whose revoked certificates could work again: make a new one", next.Member(changed[0]).GetName())
+	}
 	if len(changed) == 0 || len(s.awaited) < max(s.cluster.Faulty(), 1) || slices.Contains(s.awaited, uint32(changed[0])) {
 		return nil
 	}
 	first := s.cluster.Member(wire.MemberID(s.awaited[0]))
 	return wire.Refuse(wire.Refusal_CONFLICT, "too many brokers have yet to start with their new keys: start that of %s first", first.GetName())
+}
+
+// bringsBackCA reports whether next gives a member a CA that it had once and has no longer.
+func (s *State) bringsBackCA(next *identity.Cluster, id wire.MemberID) bool {
+	key, _ := identity.KeyOfCA(next.Member(id).GetCa())
+	trusts := func(m *wire.Member) bool {
+		return slices.ContainsFunc([][]byte{m.GetCa(), m.GetFormerCa()}, func(ca []byte) bool {
+			other, err := identity.KeyOfCA(ca)
+			return err == nil && other == key
+		})
+	}
+	return !trusts(s.cluster.Member(id)) && slices.ContainsFunc(s.history, func(change *wire.AppliedChange) bool {
+		return slices.ContainsFunc(change.GetBefore().GetMembers(), func(m *wire.Member) bool {
+			return m.GetName() == next.Member(id).GetName() && trusts(m)
+		})
+	})
 }
 
 // await notes the brokers that the next configuration gives new keys.

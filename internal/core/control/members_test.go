@@ -91,3 +91,26 @@ func TestAFormerCAIsOnlyTheLastOneAndNobodyElses(t *testing.T) {
 		next.Members[5].Ca, next.Members[5].FormerCa = next.Members[6].FormerCa, next.Members[5].Ca
 	})), wire.Refusal_INVALID)
 }
+
+// A replacement empties the member's list of revocations, so the old CA would bring back what was revoked.
+func TestAReplacedCACannotComeBack(t *testing.T) {
+	c, fresh := newChain(), identitytest.New(7, 2)
+	cardOf := func(keys *identitytest.Keys) edit {
+		return func(next *wire.Cluster) {
+			next.Members[6].Ca = keys.Cluster.Member(6).Ca
+			newBrokerKeys(keys, 6)(next)
+		}
+	}
+	c.Decide(nil, c.Revoke(c.Keys.Credential(6, identity.Producer)))
+	c.Decide(nil, c.Change(cardOf(fresh))...)
+	c.Decide(nil)
+	restart(t, c)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), cardOf(c.Keys))), wire.Refusal_INVALID)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), func(next *wire.Cluster) {
+		m := next.Members[6]
+		m.Ca, m.FormerCa = c.Keys.Cluster.Member(6).Ca, m.Ca
+	})), wire.Refusal_INVALID)
+	if refusal := do(c, c.Propose(admin(c, 0), cardOf(identitytest.New(7, 3)))).Refusal; refusal != nil {
+		t.Errorf("another new card: %v", refusal)
+	}
+}
