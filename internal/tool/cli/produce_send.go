@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,12 +73,11 @@ func (p *production) run(ctx context.Context, acknowledged func(line uint64, at 
 	var last uint64
 	for s := range sends {
 		if s.err != nil {
-			p.close(ctx)
-			return ignore(s.err, io.EOF)
+			return cmp.Or(p.close(ctx), ignore(s.err, io.EOF))
 		}
 		positions, err := p.wait(ctx, s.pending)
 		if err != nil {
-			return fmt.Errorf("line %d and all after it: %w", s.lines[0], err)
+			return failedFrom(s.lines[0], err)
 		}
 		for i, at := range positions {
 			last = s.lines[i]
@@ -86,8 +86,7 @@ func (p *production) run(ctx context.Context, acknowledged func(line uint64, at 
 			}
 		}
 	}
-	p.close(ctx)
-	return exitWith(exitFailed, fmt.Errorf("interrupted: nothing after line %d was appended by this run", last))
+	return cmp.Or(p.close(ctx), exitWith(exitFailed, fmt.Errorf("interrupted: nothing after line %d was appended by this run", last)))
 }
 
 // wait outlasts an interruption, so that the user learns what was appended.
@@ -107,11 +106,30 @@ func (p *production) wait(ctx context.Context, pending tallylog.Pending) ([]tall
 	return positions, err
 }
 
-// close frees the session at once. Were it to fail, the session would expire unaided.
-func (p *production) close(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+// close frees the session, and is how a run with nothing more to send hears of a recovery's loss.
+// Any other failure is harmless, since the session expires unaided.
+func (p *production) close(ctx context.Context) error {
+	patience := p.timeout
+	if ctx.Err() != nil {
+		ctx, patience = context.WithoutCancel(ctx), time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = p.producer.Close(ctx)
+	if err := p.producer.Close(ctx); errors.Is(err, tallylog.ErrHistoryLost) {
+		return linesLost(err)
+	}
+	return nil
+}
+
+func failedFrom(line uint64, err error) error {
+	if err = fmt.Errorf("line %d and all after it: %w", line, err); errors.Is(err, tallylog.ErrHistoryLost) {
+		return linesLost(err)
+	}
+	return err
+}
+
+func linesLost(err error) error {
+	return exitWith(exitUnknown, fmt.Errorf("a recovery gave up part of the log, so acknowledged lines may be lost: %w", err))
 }
 
 // feed sends the input, and last of all queues the reason why it stopped.
@@ -141,7 +159,7 @@ func (p *production) feed(ctx context.Context, sends chan<- send) {
 func (p *production) send(ctx context.Context, numbers []uint64, events []tallylog.Event) send {
 	pending, err := p.producer.Send(ctx, p.cursor(numbers[len(numbers)-1]), events...)
 	if err != nil {
-		err = fmt.Errorf("line %d and all after it: %w", numbers[0], err)
+		err = failedFrom(numbers[0], err)
 	}
 	return send{numbers, pending, err}
 }

@@ -1,0 +1,13 @@
+# `produce` exited with 0 after a recovery gave up its lines
+
+**How it showed.** `produce` read five lines from a pipe, and all were acknowledged. A recovery from backups gave them up, and the pipe was then closed. The command exited with 0 and said nothing. With one more line it failed, but named only that line and later ones.
+
+**Cause.** `Close` is the only call that tells a producer with nothing more to send of a loss, and the command dropped its error.
+
+**Fix.** At the end of its input, at a bad line and at a signal, the command reports that error and exits with 4. Every report of a loss now says that acknowledged lines may be gone.
+
+**Test.** The script `produce-after-loss`.
+
+**Cost.** If the cluster stops just after the last acknowledgement, the command waits for `--timeout` and not for a second, and then exits with 0. It cannot hear of a recovery that comes later.
+
+**Found by** a tester, a model that did not write the code, on real processes.
