@@ -36,7 +36,7 @@ under way where 2 are allowed. A stranger's handshake now waits for one more tur
 | Even with 100 producers, the lanes of three workers counted as lost. They leave so early in the outage that their 10 s run out, and then stop by themselves. At full size, three workers have about the five lanes that an idle machine lost | The lab counts no lane that ends in that way. It already expected their error | `TestOnlyALeaveThatNeverHadAQuorumEndsLanesWithoutLosingThem` |
 | With 500, up to three workers that had been heard all through the outage were silent for 3.3 s in its backlog. They had said that they were slow, but got the lanes of those who had left, and a new lane cuts that time short | After an outage, a connected worker that was heard until its end has up to four timeouts, for as long again or 10 s at most | `TestTheBacklogOfAnOutageEndsNoSessionThatOutlastedIt` |
 
-A tester checked the first, which changes the lab's count. It found the old count wrong, and the new one as strict but for one gap: a lane that was seized unheard from such a worker, before it gave up, is no longer counted.
+A tester checked the first, which changes the lab's count. It found the old count wrong, and the new one as strict but for one gap: a lane that was seized unheard from such a worker, before it gave up, was no longer counted. That is closed: the checker now compares the time of the seizure with the end of the leave (`TestALaneThatWasSeizedBeforeItsOwnerGaveUpCountsAsLost`).
 
 The second needs no vote. A worker that freezes just after an outage now keeps its lanes for up to four timeouts. One that is killed loses them as soon as before.
 

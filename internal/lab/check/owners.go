@@ -49,7 +49,7 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 		j.violate(SafeCommits, "%s: lane %d: epoch %d began at %d, and epoch %d at %d", old.Group, old.Lane, old.Epoch, old.From, next.Epoch, next.From)
 	}
 	hostile := j.stays[old.Worker] != nil && j.stays[old.Worker].Hostile
-	judged := j.rules.MoveWindow > 0 && !old.Taken && !hostile && !j.seizedUnheard(move)
+	judged := j.rules.MoveWindow > 0 && !hostile && !j.seizedUnheard(move) && !old.Taken
 	if judged {
 		j.judgeNeed(move)
 	}

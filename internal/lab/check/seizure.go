@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Seizure is the end of an epoch whose owner missed a handoff's deadline or fell silent, as the
 // group's ordered history of moves gives it. The owner may never have been told.
@@ -8,6 +11,7 @@ type Seizure struct {
 	Group string
 	Lane  uint32
 	Epoch uint64
+	At    time.Duration
 	// Expired is set if it was for silence.
 	Expired bool
 }
@@ -24,10 +28,12 @@ func (h *History) Seized(s Seizure) { h.Seizures = append(h.Seizures, s) }
 // losing it, and adds that to the verdict. What an owner did hear is never overruled.
 func (j *judge) seizedUnheard(m Move) bool {
 	old := m.Old
-	if old.Taken || old.HandedOver || m.Orphaned() {
+	gaveUp := old.GaveUpAt > 0
+	if old.Taken && !gaveUp || old.HandedOver || m.Orphaned() {
 		return false
 	}
-	i := slices.IndexFunc(j.all.Seizures, func(s Seizure) bool { return s.Ends(old) })
+	// The lanes of an owner that has stopped are rightly taken for its silence.
+	i := slices.IndexFunc(j.all.Seizures, func(s Seizure) bool { return s.Ends(old) && (!gaveUp || s.At < old.GaveUpAt) })
 	if i >= 0 {
 		j.verdict.Unheard = append(j.verdict.Unheard, j.all.Seizures[i])
 	}

@@ -40,3 +40,24 @@ func TestASeizureExcusesNoSkippedEvent(t *testing.T) {
 		t.Error(v.Violations)
 	}
 }
+
+func TestALaneThatWasSeizedBeforeItsOwnerGaveUpCountsAsLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		seizedAt, gaveUpAt time.Duration
+		unheard            int
+	}{
+		"before":                       {14 * time.Second, 15 * time.Second, 1},
+		"after":                        {16 * time.Second, 15 * time.Second, 0},
+		"the owner heard, and so told": {14 * time.Second, 0, 0},
+	} {
+		s := newStory(16)
+		s.first()
+		s.second()
+		s.give("c", 3, 70, 100, 20)
+		s.Tenures[1].Taken, s.Tenures[1].GaveUpAt = true, c.gaveUpAt
+		s.Seized(Seizure{Group: group, Epoch: 2, At: c.seizedAt, Expired: true})
+		if v := s.judge(); len(v.Violations) > 0 || len(v.Unheard) != c.unheard {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}

@@ -39,6 +39,8 @@ type Tenure struct {
 	Broken        []Violation
 	// Taken is for the caller to set if the owner was told that it had been too slow or silent.
 	Taken bool
+	// GaveUpAt is for the caller to set beside Taken if the owner was told nothing, but stopped when its leave ran out of time.
+	GaveUpAt time.Duration
 	// HandedOver is for the caller to set if the owner gave the lane up in good order, for any cause.
 	HandedOver bool
 	// Repeats are stretches that this owner was given again.

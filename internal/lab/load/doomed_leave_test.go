@@ -31,8 +31,13 @@ func TestOnlyALeaveThatNeverHadAQuorumEndsLanesWithoutLosingThem(t *testing.T) {
 	} {
 		p := &process{Config: Config{Scenario: s, Clock: clock.New(time.Now().Add(-c.now * time.Second))}, record: &record.Load{}}
 		w := p.newWorker(scenario.Worker{Stay: check.Stay{To: c.leavesAt * time.Second, Ending: c.ending}, Group: &s.Groups[0]})
+		tenure := &check.Tenure{}
+		w.holds[0] = &hold{tenure: tenure}
 		if w.lost(tallylog.Loss{Cause: c.cause}); p.record.LanesLost != c.want {
 			t.Errorf("%s: %d lanes count as lost", name, p.record.LanesLost)
+		}
+		if left := tenure.GaveUpAt == c.now*time.Second; left != (c.want == 0) {
+			t.Errorf("%s: the checker is told that it gave up at %v", name, tenure.GaveUpAt)
 		}
 	}
 }
