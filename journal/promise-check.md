@@ -18,7 +18,7 @@ Two checks had nothing to judge in some runs, and held in the others that have t
 
 The second checker was written by a model that did not write the code, and is not kept in the repository. At 7e5caf4 it found that 78 promises held, 23 were broken and 2 were not exercised (P101 and P103). Nine of the 23 were counted for a marked test that still failed, and were not provoked on real processes.
 
-At fefa3e6 its main part was run once, and was stopped for lack of time after 14 of its 22 jobs. Those were three loads under faults, with 13,287 acknowledged sends, and 11 directed cases. Its five runs of the lab's liars and three other cases were not reached, or did not finish. In them 93 verdicts held, and three known bugs showed again, as the table says. One other verdict failed, for P41 and P42: seven lanes moved for `balance` around an outage of three killed brokers, where the checker allows no move. Those rows forbid moves for `silence`, `deadline` and `stall`, and there were none. The cause was not traced, and three further outages moved no lane. Where a case was not run again, the last column gives the word of the bug files.
+At fefa3e6 its main part was run once, and was stopped for lack of time after 14 of its 22 jobs. Those were three loads under faults, with 13,287 acknowledged sends, and 11 directed cases. Its five runs of the lab's liars and three other cases were not reached, or did not finish. In them 93 verdicts held, and three known bugs showed again, as the table says. One other verdict failed, for P41 and P42: seven lanes moved for `balance` around an outage of three killed brokers, where the checker allows no move. Those rows forbid moves for `silence`, `deadline` and `stall`, and there were none. They were the share of [a woken worker that joined late](bug-paused-client-never-returns.md#a-woken-worker-joined-10-s-late), which is fixed. Three further outages moved no lane. Where a case was not run again, the last column gives the word of the bug files.
 
 | Broken at 7e5caf4 | What it saw | Now |
 |---|---|---|
