@@ -48,6 +48,24 @@ The first and the last need the fourth rules. `TestTroubleThatAllShareTakesNoPat
 
 A hostile member can now stop that many lanes for eight stall ages while the others are behind. A member that alone gets nothing in many lanes, or that is held back, looks just like such a one and can still lose them. Speed was not measured.
 
-**This is still open.** Later changes gave the seeds other runs, and at fefa3e6 seed 9 lost one lane again. Its cause was not traced. `TestAPowerLossOnSlowLinksCostsNoLane` is marked as a known bug once more, and is otherwise unchanged.
+## One lane's voucher held up the commit of all the others
+
+Later changes gave the seeds other runs, and three of twelve lost lanes again. In seed 9, a worker had handled 41 events of the lane that it lost, and could not commit them.
+
+**Cause.** A worker has one routine commit out at a time, and that needs the same f+1 sources for all its lanes. But each store reads a backlog lane by lane, in its own order, and a read can wait 10 s for its turn. So each lane had f+1 copies long before any f+1 sources had sent them all. That commit waited 8.4 s, and meanwhile all the worker's lanes seemed to get no work, which was more than the few that a member is allowed.
+
+**Fix.** Once its routine commits have waited a second for vouchers, a worker commits what some f+1 sources can vouch for at once. It picks them for the lane that has gone longest without a commit, and leaves out any that owes a voucher. The commit that was held up goes on waiting, since that is what brings spares, and is made again without what the group has by then. This needs no vote, and changes no bound on hostile owners.
+
+**Tests.** `TestAWorkerKeepsItsLanesWhileEachSourceIsLateWithAnother` lost three lanes before. `TestAPowerLossOnSlowLinksCostsNoLane` has lost its mark, and its case was played with more seeds:
+
+| | Before, seeds 2, 3 and 5 to 14 | After, seeds 1 to 24 |
+|---|---|---|
+| Seeds that lost a lane | 3 of 12 | 0 of 24 |
+| Seeds with a lane that counted as getting next to no work for a stall age | 8 of 12 | 0 of 24 |
+| Longest time that a lane with events had no commit | 16.2 s | 12.0 s |
+
+**Cost.** In a backlog, a worker asks for more vouchers and makes more commits, about one for each commit interval. Two that race can add some bytes to history that no event needs. Speed was not measured.
+
+**What is left.** A lane can still wait about 10 s for its f+1 copies. If brokers send a worker nothing of many of its lanes for longer, while other workers go on, those lanes move. The group sees only offsets, and they are the same as when a hostile owner stops those lanes, where the manual promises a move. No seed came to that, and `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` shows it as a known bug.
 
 **Found by** the models that reviewed the third release.

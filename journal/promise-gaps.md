@@ -11,7 +11,7 @@
 | | A Kafka commit shows only what the gateway sent, and a hostile worker can commit and do nothing | Cannot be closed | A Kafka client's commit is a bare offset, with no receipt. And no message can show what a program did with bytes that it has |
 | G4 | The rules against stalling move more than the fewest lanes | Open | `TestALastingFloodTakesNoLaneFromAnHonestWorker` and `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed`. [The bug](bug-hostile-writer.md) argues that a fix would give hostile owners more time |
 | | A begun handoff is never called off, and a silent worker counts as gone | Cannot be closed | The owner may already have let go, with its release on the way. A worker that sends nothing looks just like a dead one, whose lanes must move |
-| G5 | Healthy workers lose lanes in outages and overloads | Open | `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes` ([the bug](bug-lanes-lost-with-stores.md)) and `TestAPowerLossOnSlowLinksCostsNoLane` ([the bug](bug-burst-at-stores-feeds-itself.md)). Other causes are fixed: `TestTheBacklogOfAnOutageEndsNoSessionThatOutlastedIt` ([the bug](bug-workers-behind-a-crowd.md)), `TestAnOutageCostsNoLaneWhereHandlersDifferInSpeed` ([the bug](bug-catching-up.md)). `crowd-without-quorum` passed in one run, and the large runs were not repeated |
+| G5 | Healthy workers lose lanes in outages and overloads | Open | `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes` ([the bug](bug-lanes-lost-with-stores.md)) and `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` ([the bug](bug-burst-at-stores-feeds-itself.md)). Other causes are fixed: `TestAPowerLossOnSlowLinksCostsNoLane`, `TestTheBacklogOfAnOutageEndsNoSessionThatOutlastedIt` ([the bug](bug-workers-behind-a-crowd.md)), `TestAnOutageCostsNoLaneWhereHandlersDifferInSpeed` ([the bug](bug-catching-up.md)). `crowd-without-quorum` passed in one run, and the large runs were not repeated |
 | G6 | Hostile owners could delay events with no bound | Closed | [The bug](bug-tied-members.md), `TestTwoSlowMembersBesideFewHonestOnesCannotDelayEventsWithoutBound` |
 | | They can still delay one by [up to 20 stall ages](../docs/go-client.md#stalling-and-flapping), or more while most are behind | Cannot be wholly closed | Brokers see only offsets, so an owner that holds back looks like an honest one with a slow call or a burst. Any shorter bound takes more lanes from honest owners, against G4 and G5. These figures are a choice, and not proved to be the least |
 | G7 | A group went on falling behind after a power loss | Closed in the simulator | [The bug](bug-burst-at-stores-feeds-itself.md), `TestAGroupGainsAfterAPowerLossOnSlowLinks`. `TestOverloadPasses` still excuses the missed goals of speed, and real machines were not measured again |

@@ -15,12 +15,13 @@ import (
 
 // cursor is the consumer's place in one lane.
 type cursor struct {
-	fetcher   *Fetcher
-	number    uint32
-	epoch     uint64
-	committed uint64
-	finished  uint64 // a commit waits for the events below it
-	vouching  int    // requests for vouchers that wait for the lane
+	fetcher     *Fetcher
+	number      uint32
+	epoch       uint64
+	committed   uint64
+	committedAt time.Time // or when it was opened
+	finished    uint64    // a commit waits for the events below it
+	vouching    int       // requests for vouchers that wait for the lane
 
 	verifier *verify.Lane // has one copy for each track
 	tracks   []*track     // one for each active source

@@ -4,14 +4,11 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // While the backlog fills the links, a few lanes can get their events so late that they look stalled.
 // Only some seeds have such lanes, and almost any change gives a seed another run.
 func TestAPowerLossOnSlowLinksCostsNoLane(t *testing.T) {
-	known.Bug(t)
 	if testing.Short() {
 		t.Skip("it takes over a minute for each seed")
 	}

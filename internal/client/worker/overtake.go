@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/fetch"
+)
+
+// overtakeAfter is how long a routine commit may keep all lanes waiting for the vouchers of some.
+// The group sees only commits, and takes the lanes of a worker that makes none.
+const overtakeAfter = time.Second
+
+// overtake commits what sources can vouch for now, if all routine commits are held up.
+// Those go on waiting, since that is what has sources send events again, or replaces them.
+func (s *session) overtake() {
+	// One that may have been executed before could make this one padding, as repeatUnheard tells.
+	stands := func(c *commit) bool { return c.submitted || c.repeated || s.pulse.now().Sub(c.began) < overtakeAfter }
+	if len(s.unheard) > 0 || slices.ContainsFunc(s.routine, stands) {
+		return
+	}
+	var spans []fetch.Span
+	for _, l := range s.held() {
+		spans = l.addSpan(spans, min(l.done, l.taken))
+	}
+	if spans = s.fetcher.Vouchable(spans); len(spans) > 0 {
+		s.hurried = false // or each result would bring the next commit, whatever the interval
+		s.commitSpans(spans)
+	}
+}
+
+// markOvertaken is for a routine commit that is being submitted.
+func (s *session) markOvertaken(first *commit) {
+	shared := func(l *Lane) bool { // the lanes of a commit are in order
+		_, found := slices.BinarySearchFunc(first.lanes, l, byNumber)
+		return found
+	}
+	for _, c := range s.routine {
+		c.overtaken = c.overtaken || !c.submitted && slices.ContainsFunc(c.lanes, shared)
+	}
+}
+
+// commitRest replaces an overtaken commit, since the part that the group has would be charged as padding.
+func (s *session) commitRest(c *commit) {
+	s.endRoutine(c)
+	var spans []fetch.Span
+	for i, l := range c.lanes {
+		spans = l.addSpan(spans, c.entries[i].Offset)
+	}
+	s.commitSpans(spans)
+}
+
+// addSpan adds what a routine commit may take of the lane below an offset, if anything.
+func (l *Lane) addSpan(spans []fetch.Span, to uint64) []fetch.Span {
+	if l.lost || l.released || to <= l.committed {
+		return spans
+	}
+	return append(spans, fetch.Span{Lane: l.Number, From: l.committed, To: to})
+}
+
+func (s *session) commitSpans(spans []fetch.Span) {
+	var lanes []*Lane
+	ends := map[uint32]uint64{}
+	for _, span := range spans {
+		lanes, ends[span.Lane] = append(lanes, s.lanes[span.Lane]), span.To
+	}
+	for _, c := range pack(lanes) {
+		for _, entry := range c.entries {
+			cut(entry, min(entry.Offset, ends[entry.Lane]))
+		}
+		s.startRoutine(c)
+	}
+}

@@ -1,0 +1,79 @@
+package worker_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// lateLanes is the network of a broker that has not come round to some lanes of a backlog, and sends all others.
+type lateLanes struct {
+	transport.Network
+	late func(lane uint32) bool
+}
+
+type lateLanesConn struct {
+	transport.Conn
+	late func(lane uint32) bool
+}
+
+func (n lateLanes) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(conn transport.Conn) transport.Handler {
+		if ch.Name == delivery.Channel.Name {
+			conn = lateLanesConn{conn, n.late}
+		}
+		return open(conn)
+	})
+}
+
+func (c lateLanesConn) Send(head []byte, body ...[]byte) {
+	down := &wire.FeedDown{}
+	_ = wire.Decode(head, down)
+	var kept [][]byte
+	down.Parts = slices.DeleteFunc(down.Parts, func(p *wire.FeedPart) bool {
+		count := len(p.Origins) / delivery.OriginSize
+		if !c.late(p.Lane) {
+			kept = append(kept, body[:count]...)
+		}
+		body = body[count:]
+		return c.late(p.Lane)
+	})
+	c.Conn.Send(wire.Marshal(down), kept...)
+}
+
+// wantLanesKeptThough makes each broker late with some of one worker's lanes, by their places among those.
+func wantLanesKeptThough(t *testing.T, late func(broker, place int) bool) *cluster {
+	c := start(t, 4, 100*time.Millisecond)
+	var held []uint32
+	for id, n := range c.Nodes {
+		n.Kill()
+		c.Restart(wire.MemberID(id), func(b *broker.Config) {
+			b.Network = lateLanes{b.Network, func(lane uint32) bool { return slices.Contains(held, lane) && late(id, slices.Index(held, lane)) }}
+		})
+		c.Await("every broker votes", 10*time.Second, c.AllVoting)
+	}
+	members := c.settle(2)
+	held = slices.Sorted(maps.Keys(members[0].held))
+	c.RunFor(15 * time.Second)
+	c.wantUndisturbed(members...)
+	return c
+}
+
+// Each of a worker's lanes has f+1 copies, so it handles them all. But no broker could vouch for them together.
+func TestAWorkerKeepsItsLanesWhileEachSourceIsLateWithAnother(t *testing.T) {
+	wantLanesKeptThough(t, func(broker, place int) bool { return broker%3 == place }).wantEachEventOnce()
+}
+
+// The worker gets nothing to handle. To the group, that is a worker that stops its lanes while another keeps up.
+func TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith(t *testing.T) {
+	known.Bug(t)
+	wantLanesKeptThough(t, func(broker, _ int) bool { return broker > 0 })
+}
