@@ -145,19 +145,25 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Either a recovery gave up changes that were kept, or these brokers are behind. An ordered read tells which.
-	if changes.Cluster.Version() < known.Cluster.Version() {
+	// Either a recovery gave up changes that were kept, or these brokers are behind. An ordered read tells which,
+	// and also whether the file's recovery is true, if they name none so late.
+	core, filed := c.conn.Core, known.Filed().ClusterFile
+	if changes.Cluster.Version() < known.Cluster.Version() || filed.Recovered().Term() > core.KnownRecoveries().Term() {
 		if _, err := c.conn.Describe(ctx); err != nil {
 			return nil, client.Unasked(err)
 		}
 	}
-	recoveries := c.conn.Core.KnownRecoveries()
-	file := known.Filed().ClusterFile.With(changes.Proofs)
+	read := core.ReadRecoveries()
+	recoveries, unlisted, file := core.KnownRecoveries(), core.UnlistedRecovery(), filed.With(changes.Proofs)
 	if known.Outranks(changes.Cluster.Version(), recoveries) {
 		file = known.ClusterFile
 	}
-	if c.conn.Core.Trust.Cluster().Rules() < identity.FourthRules {
-		return config.Encode(file.Noting(recoveries.Term())), nil // earlier releases may have to read it
+	listable, noted := core.Trust.Cluster().Rules() >= identity.FourthRules, recoveries.Term()
+	if !read { // only such a read shows these, and none can hide a recovery
+		listable, noted, unlisted = listable || len(filed.Doubts()) > 0, max(noted, filed.Noted), filed.Unlisted
 	}
-	return config.Encode(file.After(recoveries).AfterUnlisted(c.conn.Core.UnlistedRecovery())), nil
+	if !listable {
+		return config.Encode(file.Noting(noted)), nil // earlier releases may have to read it
+	}
+	return config.Encode(file.Noting(0).Listing(recoveries, unlisted)), nil
 }

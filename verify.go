@@ -34,7 +34,11 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 
 // Verify is like the function Verify, but starts from the keys that the client trusts, and the recoveries that it has heard of.
 func (c *Client) Verify(proof []byte) (Finding, error) {
-	recoveries := c.conn.Profile.ClusterFile.After(c.conn.Core.KnownRecoveries()).AfterUnlisted(c.conn.Core.UnlistedRecovery()).Doubts()
+	file, core := c.conn.Profile.ClusterFile, c.conn.Core
+	if core.ReadRecoveries() {
+		file = file.Listing(nil, 0)
+	}
+	recoveries := file.After(core.KnownRecoveries()).AfterUnlisted(core.UnlistedRecovery()).Doubts()
 	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), recoveries, proof)
 }
 

@@ -23,6 +23,7 @@ type history struct {
 	known    atomic.Pointer[control.Recoveries]
 	followed atomic.Uint64
 	unlisted atomic.Uint64
+	read     atomic.Bool
 }
 
 // reading is what a client knew when it asked for the configuration.
@@ -54,6 +55,9 @@ func (c *Client) KnownRecoveries() control.Recoveries {
 
 // UnlistedRecovery returns the latest such term that an ordered read has shown, or 0. It is safe from any goroutine.
 func (c *Client) UnlistedRecovery() uint64 { return c.history.unlisted.Load() }
+
+// ReadRecoveries reports whether an ordered read has shown the two, so that no older file can know better. It is safe from any goroutine.
+func (c *Client) ReadRecoveries() bool { return c.history.read.Load() }
 
 // FollowedRecovery returns the term of the last one after which Trust took an ordered read. It is safe from any goroutine.
 func (c *Client) FollowedRecovery() uint64 { return c.history.followed.Load() }
@@ -112,6 +116,7 @@ func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
 	}
 	h.recoveries = recoveries
 	c.publishRecoveries()
+	h.read.Store(true)
 	if recovered || lost {
 		for _, watcher := range slices.Clone(h.watchers) {
 			(*watcher)(err)

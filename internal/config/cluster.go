@@ -30,6 +30,7 @@ type ClusterFile struct {
 	// Unlisted is a term dated after any recovery that Recoveries may lack. It is no part of the fingerprint.
 	Unlisted uint64 `toml:"unlisted_recovery,omitempty"`
 	// Noted is the term of a recovery that Recoveries lacks for the sake of earlier releases, which pass over a comment.
+	// In a kept copy, it is the latest that the file beside it claimed.
 	Noted uint64 `toml:"exported_after_recovery,omitempty,commented"`
 	Terms
 	Members    []Card      `toml:"member"`

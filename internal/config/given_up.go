@@ -35,7 +35,11 @@ func (k Known) rankAgainst(file Known) rank {
 		shared++
 	}
 	forked := shared < len(file.Changes) // which only a recovery can bring about
-	switch kept, claimed := k.claimedRecovery(), file.claimedRecovery(); {
+	kept, claimed := k.listedRecovery(), file.claimedRecovery()
+	if claimed == k.ClusterFile.Noted { // the copy was written after that claim, be it true or false
+		claimed = min(claimed, kept)
+	}
+	switch {
 	case shared == len(k.Changes), file.provenRecovery() > kept:
 		return yields
 	case kept > claimed, kept == claimed && !forked:
@@ -54,8 +58,10 @@ func (k Known) provenRecovery() uint64 {
 	return control.ApprovedAfter(k.Changes[len(k.Changes)-1])
 }
 
-// claimedRecovery returns the term of the latest that it tells of in any way.
-func (k Known) claimedRecovery() uint64 {
-	f := k.ClusterFile
-	return max(k.provenRecovery(), f.Recovered().Term(), f.Unlisted, f.Noted)
+// listedRecovery returns the term of the latest that it proves or lists.
+func (k Known) listedRecovery() uint64 {
+	return max(k.provenRecovery(), k.ClusterFile.Recovered().Term(), k.ClusterFile.Unlisted)
 }
+
+// claimedRecovery returns the term of the latest that it tells of in any way.
+func (k Known) claimedRecovery() uint64 { return max(k.listedRecovery(), k.ClusterFile.Noted) }

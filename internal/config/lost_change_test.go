@@ -54,6 +54,8 @@ func TestNeitherFilesKeysAreTrustedWhereNothingProvesWhichAreInForce(t *testing.
 	}
 	noted, unlisted := founding, founding
 	noted.ClusterFile.Noted, unlisted.ClusterFile.Unlisted = 7, 7
+	beside := rekeyedAt(5)
+	beside.ClusterFile.Noted = 7
 	for name, c := range map[string]struct {
 		kept, file Known
 		want       rank
@@ -67,6 +69,8 @@ func TestNeitherFilesKeysAreTrustedWhereNothingProvesWhichAreInForce(t *testing.
 		"an export with a higher change":          {rekeyedAt(5), after(7, rekeyedAt(6)), undecided},
 		"two changes, and no recovery is named":   {rekeyedAt(5), rekeyedAt(2), undecided},
 		"a change since the export":               {after(7, rekeyedAt(5)), after(7, founding), supersedes},
+		"a change since a false claim":            {beside, after(7, founding), supersedes},
+		"a true recovery after that":              {beside, after(3, founding), undecided},
 		"a file with a given-up change":           {after(7, rekeyedAt(2)), rekeyedAt(5), supersedes},
 		"a change that a second recovery gave up": {after(7, rekeyedAt(5)), after(9, founding), undecided},
 	} {

@@ -80,10 +80,11 @@ func (k Known) readCopies() (newest Known, doubt, err error) {
 		case supersedes:
 			kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
 			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered()).AfterUnlisted(k.ClusterFile.Unlisted)
+			kept.ClusterFile.Noted = k.ClusterFile.Noted
 			newest, from = kept, path
 		case undecided:
 			doubt = fmt.Errorf("%s has a change of keys that %s lacks, and nothing proves whether a recovery gave it up: "+
-				"put a new file from your own member's tallylog cluster export at %s, and then delete %[1]s", path, from, k.path)
+				"delete %[1]s if %[3]s is a new file from your own member's tallylog cluster export, and otherwise get such a file first", path, from, k.path)
 		}
 	}
 	return newest, doubt, nil
@@ -111,7 +112,7 @@ func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoverie
 	if err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && doubt == nil && len(changes) == 0 {
 		return err
 	}
-	text := Encode(filed.ClusterFile.After(recoveries).AfterUnlisted(unlisted).With(changes))
+	text := Encode(filed.ClusterFile.Noting(filed.claimedRecovery()).Listing(recoveries, unlisted).With(changes))
 	beside := Replace(k.path+newestSuffix, text, Public)
 	spare, exists, err := k.spareCopy()
 	if beside == nil && !exists { // one that exists must follow, or it could outlast a recovery

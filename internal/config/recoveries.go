@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"regexp"
 	"strconv"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Recovery is one that the cluster had been through when its file was exported. Nothing
-// proves it, so it serves only to refuse the proofs and exports of blocks that it gave up.
+// Recovery is one that the cluster had been through when its file was exported. It serves to refuse the proofs and exports
+// of blocks that it gave up. Nothing proves it, and a false one hides the true ones, so it is never copied to another file.
 type Recovery struct {
 	Height uint64 `toml:"height"`
 	Term   uint64 `toml:"term"`
@@ -21,12 +22,26 @@ type Recovery struct {
 // After returns the file with these recoveries, unless it knows of a later one.
 func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
 	if recoveries.Term() > f.Recovered().Term() {
-		f.Recoveries = nil
-		for _, r := range recoveries {
-			f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady(), r.GetKeptUntil()})
-		}
+		return f.Listing(recoveries, f.Unlisted)
 	}
 	return f
+}
+
+// Listing returns the file with these recoveries in the place of its own.
+func (f ClusterFile) Listing(recoveries control.Recoveries, unlisted uint64) ClusterFile {
+	f.Recoveries, f.Unlisted = nil, unlisted
+	for _, r := range recoveries {
+		f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady(), r.GetKeptUntil()})
+	}
+	return f
+}
+
+// CheckDraft refuses a draft that tells of a past, which the fingerprint would not cover.
+func (f ClusterFile) CheckDraft() error {
+	if len(f.Recoveries) > 0 || f.Unlisted != 0 || f.Noted != 0 || len(f.Changes) > 0 {
+		return errors.New("it lists a recovery or a change, which a cluster that is yet to be founded cannot have had: get the draft assembled again")
+	}
+	return nil
 }
 
 // AfterUnlisted returns the file with the term of an unlisted recovery, unless it knows of a later one.
@@ -35,10 +50,9 @@ func (f ClusterFile) AfterUnlisted(term uint64) ClusterFile {
 	return f
 }
 
-// Noting returns the file with no more of its recoveries, or of a later one, than an earlier release can read.
+// Noting returns the file with no more of its recoveries than an earlier release can read.
 func (f ClusterFile) Noting(term uint64) ClusterFile {
-	f.Noted = max(f.Noted, f.Recovered().Term(), term)
-	f.Recoveries, f.Unlisted = nil, 0
+	f.Recoveries, f.Unlisted, f.Noted = nil, 0, term
 	return f
 }
 

@@ -113,8 +113,8 @@ func (a *app) setupSign() *cobra.Command {
 		Args:    arguments(1),
 	}
 	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
-		var file config.ClusterFile
-		if err := config.Read(args[0], &file); err != nil {
+		file, err := readDraft(args[0])
+		if err != nil {
 			return err
 		}
 		cluster, err := file.Draft()
@@ -146,8 +146,8 @@ start the broker on an empty data folder: it rejoins by itself.`,
 	}
 	folderFlag(cmd, &dir)
 	cmd.RunE = a.local(func(args []string) error {
-		var file config.ClusterFile
-		if err := config.Read(args[0], &file); err != nil {
+		file, err := readDraft(args[0])
+		if err != nil {
 			return err
 		}
 		signatures, err := readAll[config.Signature](args[1:])
@@ -162,6 +162,16 @@ start the broker on an empty data folder: it rejoins by itself.`,
 		return a.printStep(cluster, "cluster", filepath.Join(dir, member.ClusterFile))
 	})
 	return cmd
+}
+
+func readDraft(path string) (file config.ClusterFile, err error) {
+	if err := config.Read(path, &file); err != nil {
+		return file, err
+	}
+	if err := file.CheckDraft(); err != nil {
+		return file, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
 }
 
 // found installs a signed cluster file, and makes the broker's vote log. It refuses a folder that has the file.
