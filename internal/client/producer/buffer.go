@@ -41,7 +41,7 @@ type Batch struct {
 
 	done     chan struct{}
 	offsets  []uint64
-	recovery uint64
+	root *wire.Root // that proved the offsets
 	err      error
 }
 
@@ -79,7 +79,10 @@ func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
 
 // Recovery returns the term of the one after which brokers signed for the offsets, or 0 if they
 // named none. Call it only once Outcome has returned those.
-func (t Ticket) Recovery() uint64 { return t.Batch.recovery }
+func (t Ticket) Recovery() uint64 { return t.Batch.root.GetRecovery() }
+
+// Time returns that of the block whose root proved the offsets, which is theirs or a later one. Call it as Recovery.
+func (t Ticket) Time() int64 { return t.Batch.root.GetTime() }
 
 // buffer holds the batches that are not sealed yet. It has a lock, and not a loop,
 // so that adding an event wakes no goroutine.

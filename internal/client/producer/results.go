@@ -15,31 +15,31 @@ var (
 	errGivenUp  = errors.New("the relay sent a result from before a recovery")
 )
 
-// openResults returns a message's results, oldest first, and the recovery that they name. Brokers signed for the last,
+// openResults returns a message's results, oldest first, and their root. Brokers signed for the last,
 // and each proves the one before it.
 // One from before the latest recovery may have been given up, so the batch must be answered again.
-func openResults(c *identity.Cluster, recovery uint64, m *wire.ToProducer) ([]*wire.BatchResult, uint64, error) {
+func openResults(c *identity.Cluster, recovery uint64, m *wire.ToProducer) ([]*wire.BatchResult, *wire.Root, error) {
 	if m.Result == nil {
-		return nil, 0, nil
+		return nil, nil, nil
 	}
 	later := new(wire.BatchResult)
 	root, err := c.OpenProven(proof.KindBatchResult, m.Result, later)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	} else if root.Recovery < recovery {
-		return nil, 0, errGivenUp
+		return nil, nil, errGivenUp
 	}
 	results := []*wire.BatchResult{later}
 	for _, leaf := range slices.Backward(m.Earlier) {
 		if !batch.Follows(later, leaf) {
-			return nil, 0, errUnlinked
+			return nil, nil, errUnlinked
 		}
 		later = new(wire.BatchResult)
 		if err := wire.Decode(leaf, later); err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		results = append(results, later)
 	}
 	slices.Reverse(results)
-	return results, root.Recovery, nil
+	return results, root, nil
 }

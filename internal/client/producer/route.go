@@ -85,7 +85,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 }
 
 func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
-	results, recovery, err := openResults(r.p.cfg.Client.Trust.Cluster(), r.p.cfg.Client.KnownRecoveries().Signed(), m)
+	results, root, err := openResults(r.p.cfg.Client.Trust.Cluster(), r.p.cfg.Client.KnownRecoveries().Signed(), m)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		}
 		for _, result := range results {
 			if len(r.p.inFlight) > 0 {
-				r.p.inFlight[0].recovery = recovery // a result can settle only the oldest
+				r.p.inFlight[0].root = root // a result can settle only the oldest
 			}
 			if err := r.p.settle(result); err != nil {
 				trouble(err)

@@ -31,13 +31,13 @@ func (rs Recoveries) GaveUp(term, height uint64) bool {
 	return next != nil && (!descends || next.GetHeight() <= height)
 }
 
-// redecided is how many blocks a recovery may decide again from old locks, ahead of its own first.
+// Redecided is how many blocks a recovery may decide again from old locks, ahead of its own first.
 // They name the old history, which may have decided others in their place.
-const redecided = 2
+const Redecided = 2
 
 // MayHaveReplaced is GaveUp, and is true also of the heights just below a recovery.
 func (rs Recoveries) MayHaveReplaced(term, height uint64) bool {
-	return rs.GaveUp(term, height+redecided)
+	return rs.GaveUp(term, height+Redecided)
 }
 
 // Forgets reports whether a history may have ended at a recovery that is no longer listed.

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/kafka/appender"
 	"github.com/tallyway/tallylog/internal/tool/kafka/consumer"
 )
 
@@ -123,11 +124,11 @@ func (a *acknowledged) excuse(ctx context.Context, err error) error {
 	return err
 }
 
-// tell must succeed just before a writer is told that its batch ends at an offset, which it got after the recovery with some term.
+// tell must succeed just before a writer is told where its batch is stored.
 // It fails unless every later recovery that the gateway has heard of kept the batch.
-func (a *acknowledged) tell(ctx context.Context, w writer, t *topic, term uint64, lane int32, end uint64) error {
-	s := &tally{topic: t.number, term: term}
-	s.raise(uint32(lane), end, a.catalog.soon)
+func (a *acknowledged) tell(ctx context.Context, w writer, t *topic, lane int32, stored appender.Receipt) error {
+	s := &tally{reach{time: stored.BlockTime()}, t.number, max(t.recovery, stored.Recovery())}
+	s.raise(uint32(lane), stored.End(), a.catalog.soon)
 	for !a.addIfCurrent(w, s) {
 		now, err := a.catalog.lane(ctx, t.name, lane)
 		if err != nil {

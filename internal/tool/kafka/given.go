@@ -22,8 +22,15 @@ type given struct {
 	lost  error
 }
 
-// give must succeed before a consumer is sent an offset of a lane, or the records below it.
-func (c *catalog) give(t *topic, lane int, offset uint64) error {
+// give must succeed before a consumer is sent an offset of a lane.
+func (c *catalog) give(t *topic, lane int, offset uint64) error { return c.giveDated(t, lane, offset, 0) }
+
+// giveRecords must succeed before a consumer is sent a lane's records up to one.
+func (c *catalog) giveRecords(t *topic, last *tallylog.Record) error {
+	return c.giveDated(t, last.Lane, last.Offset+1, last.Appended.UnixNano())
+}
+
+func (c *catalog) giveDated(t *topic, lane int, offset uint64, blockTime int64) error {
 	if err := c.use(t); err != nil {
 		return err
 	}
@@ -37,6 +44,7 @@ func (c *catalog) give(t *topic, lane int, offset uint64) error {
 		return errRecovering
 	}
 	g.reach.raise(uint32(lane), offset, c.soon)
+	g.reach.time = max(g.reach.time, blockTime)
 	return nil
 }
 

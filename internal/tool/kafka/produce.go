@@ -252,7 +252,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 		if c.lostSince(ctx, w, t, p.Partition) {
 			return errSessionLost // and the retry gets the report
 		}
-		return c.acknowledged.tell(ctx, w, t, max(t.recovery, receipt.Recovery()), p.Partition, receipt.End())
+		return c.acknowledged.tell(ctx, w, t, p.Partition, receipt)
 	}
 	return receipt, err
 }

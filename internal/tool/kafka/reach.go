@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -19,9 +21,11 @@ const datingPause = 500 * time.Millisecond
 type reach struct {
 	ends map[uint32]uint64
 	by   *moment // comes after they were told
+	// time is the latest of a block whose records they were told of, as far as that is known.
+	time int64
 }
 
-// moment is a time that is given a height soon after. A recovery that keeps that block has kept all
+// moment is a time that is given a height soon after. A recovery that cannot have replaced that block has kept all
 // that was known by then, which the brokers cannot say once retention has passed it.
 type moment struct {
 	order  uint64
@@ -44,12 +48,13 @@ func (r *reach) raise(lane uint32, offset uint64, by func() *moment) {
 
 // cover raises r to another.
 func (r *reach) cover(other reach) {
+	r.time = max(r.time, other.time)
 	for lane, end := range other.ends {
 		r.raise(lane, end, func() *moment { return other.by })
 	}
 }
 
-func (r *reach) clone() reach { return reach{maps.Clone(r.ends), r.by} }
+func (r *reach) clone() reach { return reach{maps.Clone(r.ends), r.by, r.time} }
 
 // soon returns a moment that has yet to come.
 func (c *catalog) soon() *moment {
@@ -80,13 +85,24 @@ func (c *catalog) date(ctx context.Context) {
 		for m.height.Load() == 0 && pause() {
 			c.coming.CompareAndSwap(m, &moment{order: m.order + 1})
 			asking, cancel := context.WithTimeout(ctx, c.info.timeout)
-			result, err := blocking.Of(c.client).Submit(asking, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}})
-			if err == nil && c.follow(asking) == nil {
-				m.height.Store(result.GetHeight())
+			if height, err := c.lastingHeight(asking); err == nil && c.follow(asking) == nil {
+				m.height.Store(height)
 			}
 			cancel()
 		}
 	}
+}
+
+// lastingHeight returns the cluster's present height, once a recovery that loses nothing could not replace that block.
+func (c *catalog) lastingHeight(ctx context.Context) (height uint64, err error) {
+	for range 1 + control.Redecided { // each is in a later block than the last
+		result, err := blocking.Of(c.client).Submit(ctx, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}})
+		if err != nil {
+			return 0, err
+		}
+		height = cmp.Or(height, result.GetHeight())
+	}
+	return height, nil
 }
 
 // lostOf says what the recoveries after a term gave up of a reach in the topic with some number, or is
@@ -103,19 +119,30 @@ func (c *catalog) lostOf(ctx context.Context, r reach, number uint32, term uint6
 	case !descends:
 		return "had used it after a recovery that was itself given up", nil
 	}
+	return r.lostTo(first, number, func(q *wire.Query) (*wire.QueryAnswer, error) {
+		found, err := conn.Ask(ctx, q)
+		if found == nil {
+			return nil, err
+		}
+		return cmp.Or(found.GetAnswer(), &wire.QueryAnswer{}), err
+	})
+}
+
+// lostTo is lostOf for the first recovery since. If too few brokers answer, ask returns no answer.
+func (r reach) lostTo(first *wire.Recovery, number uint32, ask func(*wire.Query) (*wire.QueryAnswer, error)) (how string, err error) {
 	kept := first.GetHeight() - 1
-	if height := r.by.height.Load(); height != 0 && height <= kept {
+	if height := r.by.height.Load(); height != 0 && height+control.Redecided <= kept {
 		return "", nil
 	}
 	var lanes []*wire.LaneRange
 	for _, lane := range slices.Sorted(maps.Keys(r.ends)) {
 		lanes = append(lanes, &wire.LaneRange{Lane: lane, To: r.ends[lane]})
 	}
-	found, err := conn.Ask(ctx, &wire.Query{Height: kept, Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: number, Lanes: lanes}}})
+	found, err := ask(&wire.Query{Height: kept, Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: number, Lanes: lanes}}})
 	if found == nil {
 		return "", err
 	}
-	ends := found.GetAnswer().GetOffsets()
+	ends := found.GetOffsets()
 	if err != nil || len(ends) != len(lanes) {
 		return fmt.Sprintf("may have got past block %d, and the brokers cannot say where its lanes ended there (%v)", kept, err), nil
 	}
@@ -123,6 +150,10 @@ func (c *catalog) lostOf(ctx context.Context, r reach, number uint32, term uint6
 		if ends[i] < lane.To {
 			return fmt.Sprintf("had reached offset %d of lane %d, and the cluster went on from offset %d", lane.To, lane.Lane, ends[i]), nil
 		}
+	}
+	// The last kept blocks may have been decided again, with other events at the same offsets.
+	if r.time > first.GetKeptUntil() {
+		return fmt.Sprintf("had been told of a block that is later than block %d, which the cluster went on from", kept), nil
 	}
 	return "", nil
 }

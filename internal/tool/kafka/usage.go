@@ -78,7 +78,7 @@ func (c *catalog) settleUsage(term uint64) {
 	for _, name := range u.behind(term) {
 		switch {
 		case u.refused[name] != nil:
-		case slices.Contains(u.inherited, name) && (u.began.height.Load() == 0 || recoveries.GaveUp(u.terms[name], u.began.height.Load())):
+		case slices.Contains(u.inherited, name) && (u.began.height.Load() == 0 || recoveries.MayHaveReplaced(u.terms[name], u.began.height.Load())):
 			u.refused[name] = fmt.Errorf("%w: a recovery may have given up events of topic %q that clients had before this gateway started. "+
 				"Stop its consumers and producers, compare what they handled and sent last with the log, and then restart the gateway", tallylog.ErrHistoryLost, name)
 			c.log.Error("refusing a topic to consumers and producers", "error", u.refused[name])
