@@ -51,6 +51,10 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 	case q.MemberEpoch == 0:
 		// Java turns this error into a CommitFailedException, and keeps its other lanes.
 		spec := consumer.Spec{Group: q.Group, ID: q.MemberID, Timeout: sessionTimeout, Lost: kerr.StaleMemberEpoch}
+		if c.library() == ofLibrdkafka {
+			// It would retry the other for 45 s, and hand over no lane meanwhile.
+			spec.Lost = kerr.RebalanceInProgress
+		}
 		return c.join(ctx, spec, q.SubscribedTopicNames)
 	}
 	member, err := c.consumers.Find(c.caller, q.Group, q.MemberID)
