@@ -10,4 +10,6 @@
 
 **Cost.** Such a producer cannot go on with that topic until it has another client id or the gateway restarts, which is what the manual already asked for. The same holds for the later connections of [another program with its host and client id](bug-kafka-plain-producer.md), which used to have only their first batch refused.
 
+**An idempotent producer.** Its report is held back behind a batch that it was told to retry, but the gateway knew only of those on the same connection. If that batch's connection broke, the one behind it could come first on the next, get the report, and be ignored. So a batch that precedes the refused one in its lane now gets the report too. `TestAProducerIsToldOfItsLossThoughItIgnoresTheAnswerBehindABatchOfABrokenConnection` sends those requests. This case was found by reading, and franz-go was not seen to do it.
+
 **Found by** a tester, a model that did not write the code, on real processes.

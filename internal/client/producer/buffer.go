@@ -39,10 +39,10 @@ type Batch struct {
 	filled  time.Time // zero unless it has fullBytes
 	sentAt  time.Time
 
-	done     chan struct{}
-	offsets  []uint64
-	root *wire.Root // that proved the offsets
-	err      error
+	done    chan struct{}
+	offsets []uint64
+	root    *wire.Root // that proved the offsets
+	err     error
 }
 
 // creditWait is how long a sealed batch waited for anything but the pace, which holds back no full one.

@@ -154,7 +154,7 @@ func (a *acknowledged) addIfCurrent(w writer, s *tally) bool {
 }
 
 // checkLoss returns a [lossReport] if a recovery gave up what a writer may have been told is stored, and this connection has yet to hear of it.
-func (c *conn) checkLoss(ctx context.Context, w writer, now *topic) error {
+func (c *conn) checkLoss(ctx context.Context, w writer, now *topic, at batchPlace) error {
 	a := c.acknowledged
 	for _, w := range []writer{w, w.anywhere()} {
 		for s := a.older(w, now.recovery); s != nil; s = a.older(w, now.recovery) {
@@ -171,16 +171,16 @@ func (c *conn) checkLoss(ctx context.Context, w writer, now *topic) error {
 			a.settle(w, s, now.recovery, how == "")
 		}
 	}
-	return a.lost.due(w, c.number, &c.reported)
+	return a.lost.due(w, at, c.number, &c.reported)
 }
 
 // lostSince reports whether a recovery that came after a batch was checked may have cost its writer an earlier record.
-func (c *conn) lostSince(ctx context.Context, w writer, checked *topic, lane int32) bool {
+func (c *conn) lostSince(ctx context.Context, w writer, checked *topic, at batchPlace) bool {
 	if c.acknowledged.catalog.clients.Recovery() <= checked.recovery {
 		return false
 	}
-	now, err := c.acknowledged.catalog.lane(ctx, checked.name, lane)
-	return err != nil || c.checkLoss(ctx, w, now) != nil
+	now, err := c.acknowledged.catalog.lane(ctx, checked.name, at.lane)
+	return err != nil || c.checkLoss(ctx, w, now, at) != nil
 }
 
 // older returns a copy of one of a writer's tallies from before a recovery, or nil. The tally stays, so that no other connection passes meanwhile.

@@ -23,7 +23,9 @@ type given struct {
 }
 
 // give must succeed before a consumer is sent an offset of a lane.
-func (c *catalog) give(t *topic, lane int, offset uint64) error { return c.giveDated(t, lane, offset, 0) }
+func (c *catalog) give(t *topic, lane int, offset uint64) error {
+	return c.giveDated(t, lane, offset, 0)
+}
 
 // giveRecords must succeed before a consumer is sent a lane's records up to one.
 func (c *catalog) giveRecords(t *topic, last *tallylog.Record) error {

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
 // losses has the writers whose acknowledged records a recovery gave up. Kafka has no receipt for an answer, but
@@ -25,23 +27,33 @@ type loss struct {
 	from uint64
 }
 
+// batchPlace is where a batch stands among its writer's.
+type batchPlace struct {
+	lane int32
+	records.Numbering
+}
+
 // lossReport is the refusal that tells of a loss.
 type lossReport struct {
 	error
 	writer writer
 	term   uint64
+	at     batchPlace
 }
 
 func (r lossReport) Unwrap() error { return r.error }
 
-// reported has the term of the last loss of each writer that a connection was told of. It is safe for concurrent use.
-type reported struct{ terms sync.Map }
+// reported has the last report of each writer's loss on a connection. It is safe for concurrent use.
+type reported struct{ last sync.Map }
 
-func (r *reported) note(report lossReport) { r.terms.Store(report.writer, report.term) }
+func (r *reported) note(report lossReport) { r.last.Store(report.writer, report) }
 
-func (r *reported) has(w writer, term uint64) bool {
-	told, _ := r.terms.Load(w)
-	return told == term
+// has reports whether the client of a batch has heard. If that comes before the refused one, it was owed
+// from another connection, and the client may have ignored the answer behind it.
+func (r *reported) has(w writer, term uint64, at batchPlace) bool {
+	found, _ := r.last.Load(w)
+	last, ok := found.(lossReport)
+	return ok && last.term == term && (at.lane != last.at.lane || !at.Precedes(last.at.Numbering))
 }
 
 func newLosses() *losses {
@@ -66,12 +78,12 @@ func (ls *losses) add(w writer, accepted, term uint64, err error) {
 }
 
 // due returns the report that a writer must get on a connection, or nil if it may be served.
-func (ls *losses) due(w writer, connection uint64, told *reported) error {
+func (ls *losses) due(w writer, at batchPlace, connection uint64, told *reported) error {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	w = w.anywhere()
-	if l, ok := ls.of.Get(w); ok && (l.on[connection] || connection >= l.from) && (w.producer < 0 || !told.has(w, l.term)) {
-		return lossReport{l.err, w, l.term}
+	if l, ok := ls.of.Get(w); ok && (l.on[connection] || connection >= l.from) && (w.producer < 0 || !told.has(w, l.term, at)) {
+		return lossReport{l.err, w, l.term, at}
 	}
 	return nil
 }

@@ -237,7 +237,8 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if batch.ProducerID < 0 {
 		w = writer{-1, c.caller, c.number, t.name}
 	}
-	if err := c.checkLoss(ctx, w, t); err != nil {
+	at := batchPlace{p.Partition, b.numbering}
+	if err := c.checkLoss(ctx, w, t, at); err != nil {
 		return appender.Receipt{}, err
 	}
 	came := time.Now()
@@ -249,7 +250,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 		return c.acknowledged.excuse(ctx, err)
 	}
 	b.tell = func(ctx context.Context) error {
-		if c.lostSince(ctx, w, t, p.Partition) {
+		if c.lostSince(ctx, w, t, at) {
 			return errSessionLost // and the retry gets the report
 		}
 		return c.acknowledged.tell(ctx, w, t, p.Partition, receipt)

@@ -129,6 +129,20 @@ func TestAProducerIsNotToldOfItsLossBehindABatchThatItMustRetry(t *testing.T) {
 	wantCode(t, w.insist(inEpoch(0, 0, 1, "retried")).ErrorCode, kerr.TopicAuthorizationFailed)
 }
 
+// The batch that franz-go must send again was on a connection that broke, and the one behind it is the first on the next.
+func TestAProducerIsToldOfItsLossThoughItIgnoresTheAnswerBehindABatchOfABrokenConnection(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup := recoverytest.BackUp(t, r.cluster)
+	wantOffset(t, r.dial("p").insist(inEpoch(0, 0, 0, "lost")), 0)
+
+	backup.Recover()
+	w := r.dial("p")
+	wantCode(t, w.insist(inEpoch(0, 0, 2, "behind")).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantCode(t, w.insist(inEpoch(0, 0, 1, "retried")).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantOffset(t, w.insist(inEpoch(1, 0, 0, "told")), 0)
+}
+
 // KafkaJS shows only an answer's first error, and sends the whole request again if that one is retriable.
 func TestAProducerIsToldOfItsLossAgainIfAnotherErrorCameFirstInTheAnswer(t *testing.T) {
 	t.Parallel()
