@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -28,12 +29,22 @@ var session = map[string]string{
 	"default_transaction_isolation": "read committed",
 }
 
+var errEncoding = errors.New("it could not hold every name, so make one with createdb -E UTF8 -T template0")
+
+func requireUTF8(_ context.Context, conn *pgx.Conn) error {
+	if encoding := conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
+		return fmt.Errorf("the database's encoding is %s: %w", encoding, errEncoding)
+	}
+	return nil
+}
+
 func open(ctx context.Context, url string, p patience) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(config.ConnConfig.RuntimeParams, session)
+	config.AfterConnect = requireUTF8
 	// These bound each host and each idle connection. One bound on them all would end before a second host was tried.
 	each := time.Duration(cmp.Or(p, usualPatience))
 	config.ConnConfig.ConnectTimeout, config.PingTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, each), cmp.Or(config.PingTimeout, each)
