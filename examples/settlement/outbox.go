@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -118,7 +119,8 @@ func sendPage(ctx context.Context, producer *tallylog.Producer, db *pgxpool.Pool
 		return sent, err
 	}
 	if len(rows) == 0 {
-		return sent, sleep(ctx, pollPeriod)
+		// Flush fails if a recovery has given up what was sent. The next start sends it again.
+		return sent, cmp.Or(producer.Flush(ctx), sleep(ctx, pollPeriod))
 	}
 	events := make([]tallylog.Event, len(rows))
 	for i, r := range rows {

@@ -53,4 +53,16 @@ func (p *Producer) ackedField() *uint64 {
 }
 
 // noteLoss fails Drain, though every batch may have had its outcome.
-func (p *Producer) noteLoss(cause error) { p.lost = cmp.Or(p.lost, unknown(cause)) }
+func (p *Producer) noteLoss(cause error) {
+	err := unknown(cause)
+	p.lost = cmp.Or(p.lost, err)
+	p.givenUp.CompareAndSwap(nil, &err)
+}
+
+// GivenUp is nil until the producer has learnt that a recovery lost its history. It is safe for concurrent use.
+func (p *Producer) GivenUp() error {
+	if err := p.givenUp.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package tallylog_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestFlushFailsOnceARecoveryHasGivenUpAnAcknowledgedSend(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	cluster := tallytest.New(t, tallytest.Config{})
+	backup := recoverytest.BackUp(t, cluster)
+	p, err := cluster.Client(0).OpenProducer(ctx, "outbox")
+	must(t, err)
+	_, err = p.Send(ctx, nil, tallylog.Event{Topic: "payments"})
+	must(t, err)
+	must(t, p.Flush(ctx))
+	backup.Recover()
+	for ; err == nil && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		err = p.Flush(ctx)
+	}
+	if !errors.Is(err, tallylog.ErrHistoryLost) {
+		t.Errorf("the event is not in the log, and Flush got %v", err)
+	}
+}
