@@ -121,6 +121,9 @@ func (a *app) setupSign() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
+		if cluster.Rules() < identity.NewestRules {
+			return fmt.Errorf("%s would found the cluster under version %d of the rules, which has known faults: ask for a draft from this release's setup assemble", args[0], cluster.Rules())
+		}
 		signature, err := f.Sign(cluster)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -77,7 +78,7 @@ func (f *Folder) checkFree(name string) error {
 // It needs no secret of the holder's.
 func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, error) {
 	peer, err := f.read(path)
-	if err := cmp.Or(err, checkValidity(validity)); err != nil {
+	if err := cmp.Or(err, checkValidity(validity), checkAlone(path)); err != nil {
 		return identity.Peer{}, err
 	}
 	// The folder's cluster file may be older than the retirement.
@@ -88,6 +89,16 @@ func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, erro
 		return identity.Peer{}, err
 	}
 	return f.certify(path, peer, validity)
+}
+
+// checkAlone refuses a certificate's file that also holds a key or a chain, which renewing would destroy.
+func checkAlone(path string) error {
+	text, err := config.ReadPEM(path)
+	_, rest := pem.Decode(text)
+	if next, _ := pem.Decode(rest); next != nil {
+		return fmt.Errorf("%s holds more than a certificate, and renewing would discard the rest: put the certificate in a file of its own", path)
+	}
+	return err
 }
 
 // keepFormer copies a certificate that one of another CA is about to replace. A recovery
