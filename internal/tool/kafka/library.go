@@ -22,7 +22,8 @@ func (c *conn) noteLibrary(q *kmsg.ApiVersionsRequest, body []byte) {
 	case q.Version < 0 || q.Version > q.MaxVersion() || c.decode(q, body) != nil:
 	case q.ClientSoftwareName == "kgo", q.ClientSoftwareName == "apache-kafka-java", q.ClientSoftwareName == "sarama":
 		c.named.Store(int32(ofOtherStock))
-	case strings.Contains(q.ClientSoftwareName+" "+q.ClientSoftwareVersion, "rdkafka"): // its bindings give their own names
+	case strings.Contains(q.ClientSoftwareName+" "+q.ClientSoftwareVersion, "rdkafka"),
+		strings.HasPrefix(q.ClientSoftwareName, "confluent-kafka"): // its bindings give their own names
 		c.named.Store(int32(ofLibrdkafka))
 	}
 }
