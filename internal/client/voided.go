@@ -8,6 +8,9 @@ import (
 
 var errVoided = errors.New("the cluster went through a recovery before it answered")
 
+// Voided reports whether a request ended because a recovery had ruled it out.
+func Voided(err error) bool { return errors.Is(err, errVoided) }
+
 // voided reports whether a recovery has ruled a request out, and the client knows the new time.
 func (c *Client) voided(k *call) bool {
 	named := c.KnownRecoveries().Named()
