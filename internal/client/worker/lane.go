@@ -28,6 +28,7 @@ type Lane struct {
 	reached                uint64      // the most that was taken before a Rewind
 	reported               uint64      // events that the observer has been told are committed
 	rejections             []Rejection // at or above committed
+	entries                int         // about how many of those a commit would list apart
 	trouble, troubleKnown  string
 	uncommitted            measure.Cohort // the events from committed up to done
 
@@ -126,7 +127,10 @@ func (l *Lane) Hurry() {
 func (l *Lane) Reject(reason string) {
 	if l.done < l.finishable() && !l.released {
 		l.rejections = append(l.rejections, Rejection{l.done, clip(reason)})
-		l.Finish(l.done + 1)
+		l.countEntry(len(l.rejections) - 1)
+		if l.Finish(l.done + 1); l.fillsACommit() {
+			l.Hurry()
+		}
 	}
 }
 
@@ -202,7 +206,8 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
 	l.committed, l.troubleKnown = c.Offset, c.Trouble
 	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset < c.Offset })
-	if len(l.rejections) >= group.MaxRejections && !l.mayShareRejections() {
+	wasClogged := l.clogged()
+	if l.recountEntries(); l.fillsACommit() || l.released && len(c.Rejections) == group.MaxRejections {
 		l.Hurry()
 	}
 	if !l.lost {
@@ -210,6 +215,9 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	}
 	if l.OnAccepted != nil {
 		l.OnAccepted()
+	}
+	if wasClogged {
+		l.session.holder.Client.Loop.Post(l.unclog) // once the whole result is taken in
 	}
 }
 
