@@ -16,7 +16,7 @@ A second, independent reading of the fix and its tests found no fault.
 
 ## A woken worker joined 10 s late
 
-An independent checker once saw seven lanes move for `balance` around an outage, where it allows no move. Its record shows that no worker lost a lane to the outage. One had been frozen for 13 s, and woke 5 s before the outage began. Its join was still out then, so it was let in only afterwards, and the seven lanes were its share of 60 among eight workers.
+An independent checker once saw seven lanes move for `balance` around an outage, where it allows no move. Its record shows that no worker lost a lane to the outage. One had been frozen for 13 s, and woke 5 s before the outage began. Its join was still out then, so it was let in only afterwards, and the seven lanes were its share of 60 among eight workers. In another run of that case, such a join was also [executed twice](bug-join-in-outage.md).
 
 The record does not hold the join itself. But the simulator shows the same delay: the join is dated by the replies that waited through the pause, expires on arrival, and is waited for until its deadline of 10 s. A client now ends such a request at its next resend, a second later, once brokers' clocks show that it had under a second to live when it was signed. The outcome is still unknown, because that is only an estimate. A request that only reads is signed again, and a worker joins again. `TestAWokenWorkerDoesNotWaitOutAJoinThatHasExpired` failed before.
 

@@ -193,8 +193,11 @@ func (h *Holder) join() {
 	if h.Client.Trust.Cluster().Rules() < identity.FourthRules {
 		join, checked = &wire.Join{Group: h.Group, Name: h.Name}, h.Checked
 	}
-	h.cancelJoin = h.submit(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}, func(result *wire.GroupResult, err error) {
+	// If two joins were executed, lanes would go to a session that nobody keeps.
+	request, staying := groupRequest(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}), func() bool { return !h.leaving }
+	h.cancelJoin = h.Client.SubmitToRetry(request, requestDeadline, staying, func(outcome *wire.Result, err error) {
 		h.cancelJoin = nil
+		result := outcome.GetGroup()
 		switch {
 		case err == nil && (!group.Meant(meant, result.Config.Topic, result.GroupId) || !checked.covers(result)):
 			h.finish(client.RefusalError(group.NotMeant(h.Group)))
@@ -256,8 +259,12 @@ func (h *Holder) goOnAfter(cause wire.Cause) {
 	}
 }
 
-func (h *Holder) submit(request *wire.GroupRequest, done func(*wire.GroupResult, error)) (cancel func()) {
-	return h.Client.Submit(&wire.Request{Op: &wire.Request_Group{Group: request}}, requestDeadline, func(result *wire.Result, err error) {
+func groupRequest(request *wire.GroupRequest) *wire.Request {
+	return &wire.Request{Op: &wire.Request_Group{Group: request}}
+}
+
+func (h *Holder) submit(request *wire.GroupRequest, done func(*wire.GroupResult, error)) {
+	h.Client.Submit(groupRequest(request), requestDeadline, func(result *wire.Result, err error) {
 		if !h.stopped {
 			done(result.GetGroup(), err)
 		}
