@@ -13,6 +13,10 @@ import (
 const (
 	keepAliveAfter = state.SessionIdle / 4
 	upkeepEvery    = 5 * time.Second
+
+	// An idle producer leaves results of up to idleBytes with the cluster, which fits the default max_producers of
+	// them into the room that a member's sessions share. Each takes about resultBytes, and offsetBytes an event.
+	idleBytes, resultBytes, offsetBytes = 1 << 10, 96, 3
 )
 
 // renewal is what the cluster was last told of the session's holder.
@@ -28,19 +32,31 @@ func (p *Producer) upkeep() {
 	// A new certificate cannot wait: the batches may be stalled for want of it.
 	// While the cluster stalls, the time by which sessions go idle stands still too.
 	if p.renewal.away || p.cfg.Client.Credential.Current() != p.renewal.with ||
-		p.loop.Now().Sub(p.renewal.at) >= keepAliveAfter && !p.route.watch.stalled() {
+		(p.loop.Now().Sub(p.renewal.at) >= keepAliveAfter || p.hoards()) && !p.route.watch.stalled() {
 		p.renew()
 	}
 }
 
-// renew does not say how many batches were acknowledged, so it never lifts a recovery's suspension.
+// hoards reports whether it has fallen idle with results that could displace those that another producer awaits.
+func (p *Producer) hoards() bool {
+	return p.untold > idleBytes && p.loop.Now().Sub(p.lastSealed) >= upkeepEvery && p.ackedField() != nil
+}
+
+// renew leaves out Acked, so it never lifts a recovery's suspension.
 func (p *Producer) renew() {
 	current := p.cfg.Client.Credential.Current()
-	request := &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: &wire.RenewProducer{Session: uint64(p.session)}}}
+	op := &wire.RenewProducer{Session: uint64(p.session)}
+	if p.hoards() {
+		op.Had = p.acked
+	}
+	request := &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: op}}
 	p.cfg.Client.Submit(request, upkeepEvery, func(_ *wire.Result, err error) {
 		// A request that could not even be sent counts as refused too, so only a session's end stops the tries.
 		if err == nil || errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrHistoryLost) {
 			p.renewal = renewal{with: current, at: p.loop.Now()}
+			if op.Had == p.acked {
+				p.untold = 0
+			}
 			p.route.send()
 			p.flow()
 		}

@@ -193,6 +193,7 @@ func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProdu
 	if refusal != nil {
 		return refusal
 	}
+	p.acknowledge(s, op.GetHad())
 	if s.ended == nil {
 		p.clearAway(s)
 		s.holder, s.active, s.suspended = &peer, env.Elapsed, s.suspended && op.Acked == nil
@@ -206,6 +207,7 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 	if refusal != nil {
 		return refusal
 	}
+	p.acknowledge(s, op.GetAcked())
 	if s.ended == nil {
 		p.end(env, s, wire.Refuse(wire.Refusal_FENCED, "the producer was closed"))
 	}

@@ -33,6 +33,11 @@ func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result [
 	p.fitWindows(env, s.holder.Member)
 }
 
+// acknowledge drops the results below a sequence, for a producer that has no further batch to say so.
+func (p *producers) acknowledge(s *session, had uint64) {
+	p.forget(s, int(min(max(had, s.oldest()), s.next)-s.oldest()))
+}
+
 // fitWindows keeps a member within MemberWindowBytes, at the cost of the sessions that have
 // been quiet longest. Those that are away lose all before any other loses one, and of the others,
 // each one's last result goes last. It frees a quarter at once, so that the search is rare.

@@ -40,6 +40,7 @@ var fourthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.DescribeGroup.workers_from": true,
 	"tallylog.RenewProducer.acked":        true, "tallylog.CloseProducer.acked": true,
 	"tallylog.OpenProducer.begun": true,
+	"tallylog.RenewProducer.had":  true,
 	"tallylog.Rejection.more":     true,
 	"tallylog.Request.recovery":   true,
 	"tallylog.Join.topic":         true, "tallylog.Join.again": true, "tallylog.Join.group_id": true,

@@ -705,6 +705,7 @@ type RenewProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Acked         *uint64                `protobuf:"varint,2,opt,name=acked,proto3,oneof" json:"acked,omitempty"` // how many batches were acknowledged to it
+	Had           uint64                 `protobuf:"varint,3,opt,name=had,proto3" json:"had,omitempty"`           // the same, but it only frees their results, and lifts no suspension
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +750,13 @@ func (x *RenewProducer) GetSession() uint64 {
 func (x *RenewProducer) GetAcked() uint64 {
 	if x != nil && x.Acked != nil {
 		return *x.Acked
+	}
+	return 0
+}
+
+func (x *RenewProducer) GetHad() uint64 {
+	if x != nil {
+		return x.Had
 	}
 	return 0
 }
@@ -2390,10 +2398,11 @@ const file_request_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vunless_open\x18\x02 \x01(\bR\n" +
 	"unlessOpen\x12\x14\n" +
-	"\x05begun\x18\x03 \x01(\x04R\x05begun\"N\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\"`\n" +
 	"\rRenewProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x19\n" +
-	"\x05acked\x18\x02 \x01(\x04H\x00R\x05acked\x88\x01\x01B\b\n" +
+	"\x05acked\x18\x02 \x01(\x04H\x00R\x05acked\x88\x01\x01\x12\x10\n" +
+	"\x03had\x18\x03 \x01(\x04R\x03hadB\b\n" +
 	"\x06_acked\"o\n" +
 	"\rCloseProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +
