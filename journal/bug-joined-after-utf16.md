@@ -4,7 +4,9 @@
 
 **Cause.** The whole file was decoded by its first part's byte-order mark before it was tidied, which garbled the other parts.
 
-**Fix.** Keys, certificates, requests, plans, proofs and the gateway's TLS files are tidied from the bytes as they were saved. Tidying also mends CR and Ctrl-Z.
+**Fix.** Keys, certificates, requests, plans, proofs and the gateway's certificate and key are tidied from the bytes as they were saved. Tidying also mends CR and Ctrl-Z.
+
+**A new fault, mended.** Tidying put every BEGIN on a line of its own, so a tester's gateway trusted a client CA whose first line was commented out. A line is now broken only after an END or an SSH key, and the file of client CAs is not tidied at all. `TestAKeyThatWasCommentedOutStaysOut` shows it.
 
 **Tests.** `TestAReadingKeyIsFoundAfterAKeyInUTF16`, `TestAKeyFileIsWholeWhateverEachPartWasSavedAs` and the script `recover`.
 

@@ -51,3 +51,19 @@ func TestAKeyFileIsWholeWhateverEachPartWasSavedAs(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatWasCommentedOutStaysOut(t *testing.T) {
+	_, old, _ := ed25519.GenerateKey(rand.Reader)
+	_, own, _ := ed25519.GenerateKey(rand.Reader)
+	first, _ := encodeKey(old)
+	second, _ := encodeKey(own)
+	path := filepath.Join(t.TempDir(), "key")
+	for _, mark := range []string{"#", "# ", "; ", "old: "} {
+		if err := os.WriteFile(path, []byte(mark+string(first)+string(second)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if key, err := ReadKey(path); err != nil || !own.Equal(key) {
+			t.Errorf("after %q, the key that was read is not the second: %v", mark, err)
+		}
+	}
+}
