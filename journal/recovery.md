@@ -374,7 +374,7 @@ With a second loss added to the simulator's seeds, all three that the tests run 
 | Number from the first new block's time | Not built. A hostile leader can build that block from the lost history's reports, and votes would still share terms |
 | Date the term by the middle of the clocks in the accounts, 2²⁰ terms a second, and number from the term itself | Chosen. Accounts are fresh, and liars cannot move the middle past an honest clock. The proven term plus 2²⁰ is still the least |
 
-The price is that a recovery made while most clocks were far ahead leaves later ones only 2²⁰ ids of room each, until the calendar catches up.
+The price is that a recovery made while most clocks were far ahead leaves later ones only 2²⁰ ids of room each, until the calendar catches up, and one from earlier backups [gets a lower term](bug-plan-from-the-future.md). So admins sign no plan that is ahead of their own clocks.
 
 Three smaller holes closed with it. One source that understated its height hid the loss of the last blocks, which is the commonest loss, so a recovery now names the latest kept time, and a consumer compares its last verified event with that.
 A consumer did not notice that the recovery it had followed was itself given up. And a producer whose session was opened in a lost block was told that it was fenced.

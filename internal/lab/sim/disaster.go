@@ -119,8 +119,13 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 			s.without = append(s.without, liar)
 		}
 	}
+	// The worst case is that the signers' clocks are as far ahead as the brokers'.
+	now := s.admin.Loop.Wall()
+	if plan.Made().After(now) {
+		now = plan.Made()
+	}
 	for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
-		if err := plan.Sign(r.keys.Credential(member, identity.Admin), s.admin.Loop.Wall()); err != nil {
+		if err := plan.Sign(r.keys.Credential(member, identity.Admin), now); err != nil {
 			r.violate(StaysUp, "signing a recovery plan: %v", err)
 		}
 	}

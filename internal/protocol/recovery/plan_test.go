@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
@@ -224,16 +225,39 @@ func TestALiarCannotCrowdOutAnHonestCheckpointOrBringBackAGivenUpOne(t *testing.
 }
 
 func TestALaterRecoveryFromTheSameBackupsUsesLaterTerms(t *testing.T) {
-	termAt := func(now time.Time) uint64 {
-		return mustPlan(t, func(all []*wire.RecoveryAccount) {
-			for _, a := range all {
-				a.Clock = now.UnixNano()
-			}
-			all[3].Clock = math.MaxInt64
-		}).Statement.Term
-	}
+	termAt := func(now time.Time) uint64 { return planAt(t, now).Statement.Term }
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	if first, second := termAt(now), termAt(now.Add(time.Second)); !agree.Supersedes(second, first) || second > 1<<53 {
 		t.Errorf("the plans name the terms %d and %d", first, second)
+	}
+}
+
+func planAt(t *testing.T, clocks time.Time) *recovery.Plan {
+	return mustPlan(t, func(all []*wire.RecoveryAccount) {
+		for _, a := range all {
+			a.Clock = clocks.UnixNano()
+		}
+		all[3].Clock = math.MaxInt64
+	})
+}
+
+func TestNoAdminSignsAPlanFromTheFuture(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for ahead, signs := range map[time.Duration]bool{-time.Hour: true, 5 * time.Second: true, time.Hour: false} {
+		err := planAt(t, now.Add(ahead)).Sign(keys.Credential(0, identity.Admin), now)
+		if (err == nil) != signs || err != nil && !strings.Contains(err.Error(), "clock") {
+			t.Errorf("with the brokers ahead by %v: %v", ahead, err)
+		}
+	}
+}
+
+// The admins' clocks were as wrong as the brokers', and no disk keeps a trace of the first recovery.
+func TestALaterRecoveryFromTheSameBackupsUsesLaterTermsThoughAllClocksWereAhead(t *testing.T) {
+	known.Bug(t)
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	wrong := now.Add(24 * time.Hour)
+	first, second := planAt(t, wrong), planAt(t, now.Add(time.Hour))
+	if first.Sign(keys.Credential(0, identity.Admin), wrong) == nil && !agree.Supersedes(second.Statement.Term, first.Statement.Term) {
+		t.Errorf("the plans name the terms %d and %d", first.Statement.Term, second.Statement.Term)
 	}
 }

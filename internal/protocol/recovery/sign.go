@@ -12,8 +12,16 @@ import (
 
 const domainStatement identity.Domain = "tallylog/recovery/1"
 
-// Sign adds an admin's signature, in place of any other of its member.
+// maxAhead allows for clocks that differ, and is less than a second disaster and its plan take.
+const maxAhead = 30 * time.Second
+
+// Sign adds an admin's signature, in place of any other of its member. It refuses a plan from the future,
+// since a later recovery from the same disks could have only its date to show that it is later.
 func (p *Plan) Sign(admin *identity.Credential, now time.Time) error {
+	if made := p.Made(); made.After(now.Add(maxAhead)) {
+		return fmt.Errorf("the brokers' clocks date the plan %s, which is %v ahead of this machine's clock: set the wrong clocks right, and make a new plan",
+			made.UTC().Format(time.RFC3339), made.Sub(now).Round(time.Second))
+	}
 	admin, statement := admin.Current(), wire.Encode(p.Statement)
 	signature, err := p.Cluster.Sign(admin.Signer, domainStatement, statement)
 	if err != nil {
