@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -210,4 +211,28 @@ func TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit(t *testing.T) {
 	}
 	settle(t, c, 3)
 	must(t, c.CheckJoinableAt(ctx, tallytest.Group, 0, 8))
+}
+
+// No ledger is left to show that its offsets are not commits.
+func TestAMovedGroupThatWasJoinedIsRefusedThoughRetentionHasPassedItsMaking(t *testing.T) {
+	known.Bug(t)
+	c := foundedWith(t, identity.ThirdRules)
+	appendPayments(t, c, 2, 0, 3)
+	remakeAt(t, c, 3)
+	must(t, joinAndLeave(t, c))
+	passRetention(t, c)
+	if err := c.CheckJoinableAt(t.Context(), tallytest.Group, 8, 8); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("the look gave %v", err)
+	}
+}
+
+// Such a group has no id, which would tell its ledger from those of earlier groups of its name.
+func TestAMovedGroupOfTheFirstRulesThatWasJoinedIsRefusedUntilItHasACommit(t *testing.T) {
+	known.Bug(t)
+	c := foundedWith(t, identity.FirstRules)
+	remakeAt(t, c, 0)
+	must(t, joinAndLeave(t, c))
+	if err := c.CheckJoinableAt(t.Context(), tallytest.Group, 8, 8); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("the look gave %v", err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -64,5 +65,78 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 				t.Errorf("the evidence: %v", err)
 			}
 		})
+	}
+}
+
+func chainUnder(rules identity.Rules) *controltest.Chain {
+	chain := controltest.New(identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) }))
+	chain.Decide(nil)
+	return chain
+}
+
+// recoverChain goes on a minute later, by a recovery.
+func recoverChain(chain *controltest.Chain) {
+	chain.Advance(time.Minute)
+	term := agree.TermAt(time.Unix(0, chain.Now+chain.Skew))
+	chain.State.Apply(control.NewBlock(chain.State.Cluster(), chain.State.Height()+1, term, chain.Reports(), nil))
+}
+
+func voteForFourthRules(chain *controltest.Chain) {
+	chain.Decide(nil, chain.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })...)
+	chain.Decide(nil)
+}
+
+func wantUnproven(t *testing.T, lost *control.Decided, kept *controltest.Chain) {
+	facts := &wire.EventFacts{Height: lost.Height, Time: lost.Time}
+	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, kept.State.Doubts()) == nil {
+		t.Error("the lost event's proof stands")
+	}
+}
+
+func TestAProofThatARecoveryUnderTheSecondRulesGaveUpFallsThoughItsClocksWereAhead(t *testing.T) {
+	known.Bug(t)
+	lost, kept := chainUnder(identity.SecondRules), chainUnder(identity.SecondRules)
+	lost.Skew = int64(24 * time.Hour)
+	lost.Advance(time.Second)
+	block := lost.Decide(nil)
+	recoverChain(kept)
+	voteForFourthRules(kept)
+	wantUnproven(t, block, kept)
+}
+
+// The first recovery went on from an old backup under clocks that were behind, and the second from newer disks.
+func TestAProofOfAnUndoneRecoveryUnderTheThirdRulesFallsThoughItsClocksWereBehind(t *testing.T) {
+	known.Bug(t)
+	lost, kept := chainUnder(identity.ThirdRules), chainUnder(identity.ThirdRules)
+	for range 10 {
+		kept.Advance(time.Minute)
+		kept.Decide(nil)
+	}
+	lost.Advance(time.Hour)
+	lost.Skew = -int64(time.Hour)
+	recoverChain(lost)
+	block := lost.Decide(nil)
+	kept.Advance(time.Hour)
+	recoverChain(kept)
+	voteForFourthRules(kept)
+	wantUnproven(t, block, kept)
+}
+
+// Roots name no recovery from before the fourth rules, so each could be of the history that it gave up.
+func TestAFalseRootProvesALieAfterARecoveryUnderEarlierRules(t *testing.T) {
+	known.Bug(t)
+	for _, rules := range []identity.Rules{identity.SecondRules, identity.ThirdRules} {
+		chain := chainUnder(rules)
+		recoverChain(chain)
+		voteForFourthRules(chain)
+		block := chain.Decide(nil)
+		var roots []*wire.Signed
+		for broker, tree := range []string{"false", "true", "true"} {
+			root := &wire.Root{Height: block.Height, Tree: []byte(tree), Recovery: block.Recoveries.Signed()}
+			roots = append(roots, chain.Keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, root))
+		}
+		if err := evidence.Stands(evidence.FalseRoots(chain.Keys.Cluster, roots)[0], chain.State.Doubts()); err != nil {
+			t.Errorf("after one under version %d: %v", rules, err)
+		}
 	}
 }

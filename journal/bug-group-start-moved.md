@@ -64,6 +64,6 @@ The cost is that before the vote, a worker whose group is made again with a soun
 
 An earlier release's worker checks nothing, so it still begins a moved group if some broker lies, is of that release, or has yet to learn of the group. Voters cannot refuse the block, since agreement runs ahead of the lanes and earlier brokers would accept it. Once that worker has committed, the events are skipped or settled already. `TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` is marked as a known bug.
 
-A moved group that was joined also counts as begun if it was made under the first rules, or once retention has passed its making, since no state of the third rules tells a lane's first offset from one that was committed. The group holds retention back from its first waiting event, so that takes a topic which has had none for its whole retention.
+A moved group that was joined also counts as begun if it was made under the first rules, or once retention has passed its making, since no state of the third rules tells a lane's first offset from one that was committed. The group holds retention back from its first waiting event, so that takes a topic which has had none for its whole retention. `TestAMovedGroupThatWasJoinedIsRefusedThoughRetentionHasPassedItsMaking` and `TestAMovedGroupOfTheFirstRulesThatWasJoinedIsRefusedUntilItHasACommit` are marked as known bugs.
 
 **Found by** the models that reviewed the third release.

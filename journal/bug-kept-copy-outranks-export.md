@@ -18,6 +18,6 @@ Before version 4 of the rules an export can list no recovery, since earlier rele
 
 **Cost.** A client that has such a copy beside a new export no longer starts and mends the copy, since it would trust the wrong keys meanwhile. Someone must delete the copy, as the manual has always asked.
 
-**What no fix can change.** An export with no later change that an earlier release made, or that was made under version 2, which records no recovery, is the old file byte for byte. The copy must outrank that.
+**What no fix can change.** An export with no later change that an earlier release made, or that was made under version 2, which records no recovery, is the old file byte for byte. The copy must outrank that. `TestAKeptCopyWithAGivenUpChangeYieldsToAnExportThatTellsOfNoRecovery` is marked as a known bug.
 
 **Found by** a tester, a model that did not write the code, on real processes.

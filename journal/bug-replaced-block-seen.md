@@ -8,6 +8,8 @@ To count those blocks as lost for everyone would have stopped every busy consume
 
 **Tests.** `TestAConsumerStopsIfARecoveryReplacedTheBlockOfItsLastEvents`, `TestAReaderStopsIfARecoveryReplacedTheBlockThatItTookTheEndsFrom` and `TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced`.
 
-**Cost.** A consumer that was busy at a disaster makes one query after the recovery, and stops with `ErrHistoryLost` if retention has removed the answer. Brokers of the third release give no running hash, so beside them only the ends and dates are compared.
+**Cost.** A consumer that was busy at a disaster makes one query after the recovery, and stops with `ErrHistoryLost` if retention has removed the answer.
+
+**What is left.** Brokers of the third release give no running hash, so beside them only the ends and dates are compared. To stop instead would stop every busy consumer of those brokers at a recovery that lost nothing. `TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany` is marked as a known bug.
 
 **Found by** a model that read the code.

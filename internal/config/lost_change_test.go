@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // changedAt returns a file with one change, whose approvals name no recovery.
@@ -88,5 +90,14 @@ func TestBeforeTheVoteAFileTellsOfARecoveryOnlyInAComment(t *testing.T) {
 	}
 	if got := notedIn(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))); got != 9 {
 		t.Errorf("it tells of term %d", got)
+	}
+}
+
+// Those rules record no recovery, and an earlier release writes none down, so the export is the old file byte for byte.
+func TestAKeptCopyWithAGivenUpChangeYieldsToAnExportThatTellsOfNoRecovery(t *testing.T) {
+	known.Bug(t)
+	export := Known{Cluster: identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SecondRules) }).Cluster}
+	if rekeyedAt(5).rankAgainst(export) == supersedes {
+		t.Error("the copy with the given-up change outranks the new export")
 	}
 }

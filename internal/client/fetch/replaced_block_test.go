@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // The recovery decided the last block again from an old lock, which is dated no earlier than the block that the consumer saw.
@@ -57,5 +58,20 @@ func TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced(t *testing.T
 		if how := (client.Basis{Height: height}).DoubtedBy(later); (how == "") != kept {
 			t.Errorf("block %d: %q", height, how)
 		}
+	}
+}
+
+// Those brokers give no running hash, and the lane's end and date are as they were.
+func TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t, setup{seed: 1, thirdRelease: true})
+	c := r.consume(0, 0)
+	r.append(2, 10, 0)
+	c.mustCatchUp(time.Second)
+	r.world.RunFor(2 * time.Second)
+	r.truth[0][1].Chain[0]++
+	nameRecovery(r.brokers[0].latest.Height+1, r.brokers...)
+	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
+		t.Errorf("the lane failed with %v", c.failures[0])
 	}
 }
