@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -10,11 +11,13 @@ import (
 // nothing, so a lane whose full batches all take that long would pass between workers for ever.
 // Any goroutine may use it.
 type batchSizes struct {
-	mu    sync.Mutex
-	lanes map[uint32]batchSize // nil until a call is cut off
+	mu       sync.Mutex
+	lanes    map[uint32]batchSize // those that have a limit of their own
+	others   int                  // the limit of the rest, or 0
+	quickest time.Duration        // of all calls that succeeded
 }
 
-// batchSize is what a lane's calls have shown since then.
+// batchSize is what a lane's calls have shown since it got a limit.
 type batchSize struct {
 	most int
 	// quickest stands for the part of a call's time that fewer events would not save.
@@ -28,38 +31,34 @@ func brief(deadline time.Duration) time.Duration { return deadline / 4 }
 func (s *batchSizes) most(lane uint32) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lanes == nil {
-		return math.MaxInt
-	}
-	return max(s.lanes[lane].most, 1)
+	return cmp.Or(s.lanes[lane].most, s.others, math.MaxInt)
 }
 
-// cutOff has the lane start again from one event, or from half as many if even its quickest call was slow.
+// cutOff has lanes start again from one event. If no call has ever been brief, that may cost much
+// and save nothing, so only this lane's batches are halved.
 func (s *batchSizes) cutOff(lane uint32, events int, deadline time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lanes == nil {
 		s.lanes = map[uint32]batchSize{}
 	}
-	size := s.lanes[lane]
-	if size.most = 1; size.quickest > brief(deadline) {
-		size.most = events / 2
+	if s.quickest > brief(deadline) {
+		s.lanes[lane] = batchSize{max(events/2, 1), s.lanes[lane].quickest}
+	} else {
+		s.lanes[lane], s.others = batchSize{most: 1}, 1
 	}
-	s.lanes[lane] = size
 }
 
 // handled doubles the lane's batches while their events add little to a call's time.
 func (s *batchSizes) handled(lane uint32, events int, took, deadline time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.quickest = min(cmp.Or(s.quickest, took), took)
 	size := s.lanes[lane]
-	if s.lanes == nil || events > max(size.most, 1) { // it began before the cut
+	if size.most = cmp.Or(size.most, s.others); events > size.most { // it has no limit, or had none then
 		return
 	}
-	if size.quickest == 0 || took < size.quickest {
-		size.quickest = took
-	}
-	if took-size.quickest < brief(deadline) {
+	if size.quickest = min(cmp.Or(size.quickest, took), took); took-size.quickest < brief(deadline) {
 		size.most = max(size.most, 2*events)
 	}
 	s.lanes[lane] = size

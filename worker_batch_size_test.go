@@ -6,29 +6,35 @@ import (
 )
 
 func TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls(t *testing.T) {
-	const deadline = 10 * time.Second
+	const deadline, full = 10 * time.Second, defaultMaxBatch
 	for name, c := range map[string]struct {
-		fixed, each     time.Duration
-		settled, second int // the size that it comes to, and that after a second cut
+		fixed, each          time.Duration
+		worked               bool // a full batch has succeeded before the cut
+		first, other, settle int  // the next size, another lane's, and the one that it comes to
 	}{
-		"quick calls":            {time.Millisecond, time.Microsecond, defaultMaxBatch, 1},
-		"slow events":            {time.Millisecond, 100 * time.Millisecond, 32, 1},
-		"very slow events":       {time.Millisecond, 8 * time.Second, 2, 1},
-		"slow whatever its size": {20 * time.Second, time.Microsecond, defaultMaxBatch, defaultMaxBatch / 2},
+		"quick calls":              {time.Millisecond, time.Microsecond, true, 1, 1, full},
+		"slow events":              {time.Millisecond, 100 * time.Millisecond, false, 1, 1, 32},
+		"very slow events":         {time.Millisecond, 8 * time.Second, false, 1, 1, 2},
+		"slow whatever their size": {20 * time.Second, time.Microsecond, true, full / 2, full, full},
+		"that, cut at once":        {20 * time.Second, time.Microsecond, false, 1, 1, full},
 	} {
 		var sizes batchSizes
-		next := func() int { return min(sizes.most(0), defaultMaxBatch) }
-		if sizes.handled(0, 5, time.Hour, deadline); next() != defaultMaxBatch {
-			t.Errorf("%s: %d events before any cut", name, next())
+		next := func(lane uint32) int { return min(sizes.most(lane), full) }
+		call := func() { sizes.handled(0, next(0), c.fixed+time.Duration(next(0))*c.each, deadline) }
+		if c.worked {
+			call()
 		}
-		sizes.cutOff(0, next(), deadline)
+		if next(0) != full {
+			t.Errorf("%s: %d events before any cut", name, next(0))
+		}
+		sizes.cutOff(0, full, deadline)
+		first, other := next(0), next(1)
 		for range 20 {
-			sizes.handled(0, next(), c.fixed+time.Duration(next())*c.each, deadline)
-			sizes.handled(1, min(sizes.most(1), defaultMaxBatch), time.Millisecond, deadline)
+			call()
+			sizes.handled(1, next(1), time.Millisecond, deadline)
 		}
-		settled := next()
-		if sizes.cutOff(0, settled, deadline); settled != c.settled || next() != c.second {
-			t.Errorf("%s: %d events, and %d after a second cut", name, settled, next())
+		if first != c.first || other != c.other || next(0) != c.settle {
+			t.Errorf("%s: %d events, %d in another lane, and %d in the end", name, first, other, next(0))
 		}
 	}
 }

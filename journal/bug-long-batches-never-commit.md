@@ -4,12 +4,12 @@
 
 **Cause.** A call commits all or nothing, and its size took no account of the calls that had been cut off.
 
-**Fix.** Once a worker has had a call cut off at the deadline, each of its lanes goes on with one event a call. A lane's batches then double for as long as their events add less than a quarter of the deadline to the time of its quickest call (`worker_batch_size.go`). A further cut starts that lane from one event again, or halves its batches if even its quickest call was slow.
+**Fix.** Once a worker has had a call cut off at the deadline, each of its lanes goes on with one event a call. A lane's batches then double for as long as their events add less than a quarter of the deadline to the time of its quickest call (`worker_batch_size.go`). A further cut starts that lane from one event again. But if the worker has had calls succeed and all were slow, a cut only halves that lane's batches, since a command that took 20 s whatever its batch nearly stopped without that.
 
 **What else was weighed.** To begin every worker at one event would spare the first cut, but would change the batches of every program that has no such trouble. To go by a call's whole time would hold a command that is slow to start at one event a run.
 
 **Tests.** `TestALaneWhoseBatchesOutlastTheHandoffDeadlineIsCommittedInTheEnd` and `TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls`.
 
-**Cost.** Each worker can still be cut off once, and that batch comes again. Each of its lanes then takes ten calls to come back to full batches. A single event that takes longer than the stall age and the deadline together still needs a group with longer ones.
+**Cost.** Each worker is still cut off before it learns, and that batch comes again. Each of its lanes then takes ten calls to come back to full batches. A single event that takes longer than the stall age and the deadline together still needs a group with longer ones.
 
 **Found by** a tester, a model that did not write the code, on real processes.
