@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -139,31 +140,48 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	// An ordered read names every recovery. Without a quorum, the brokers have named them by the time it fails.
 	reading, cancel := context.WithTimeout(ctx, min(2*time.Second, blocking.TimeLeft(ctx)/3))
-	_, _ = c.conn.Describe(reading)
+	_, unread := c.conn.Describe(reading)
 	cancel()
 	known, changes, err := c.changesOfKeys(ctx, blocking.TimeLeft(ctx))
 	if err != nil {
 		return nil, err
 	}
-	// Either a recovery gave up changes that were kept, or these brokers are behind. An ordered read tells which,
-	// and also whether the file's recovery is true, if they name none so late.
 	core, filed := c.conn.Core, known.Filed().ClusterFile
-	if changes.Cluster.Version() < known.Cluster.Version() || filed.Recovered().Term() > core.KnownRecoveries().Term() {
+	rules, unlisted := c.toldOfRecoveries(ctx, unread == nil)
+	// Either a recovery gave up changes that were kept, or these brokers are behind. An ordered read tells which,
+	// and also whether the file's recoveries are true, if they name none so late.
+	if changes.Cluster.Version() < known.Cluster.Version() || filed.Recovered().Term() > core.KnownRecoveries().Term() || filed.Unlisted > unlisted {
 		if _, err := c.conn.Describe(ctx); err != nil {
 			return nil, client.Unasked(err)
 		}
+		rules, unlisted = c.toldOfRecoveries(ctx, true)
 	}
-	read := core.ReadRecoveries()
-	recoveries, unlisted, file := core.KnownRecoveries(), core.UnlistedRecovery(), filed.With(changes.Proofs)
+	recoveries, file := core.KnownRecoveries(), filed.With(changes.Proofs)
 	if known.Outranks(changes.Cluster.Version(), recoveries) {
 		file = known.ClusterFile
 	}
-	listable, noted := core.Trust.Cluster().Rules() >= identity.FourthRules, recoveries.Term()
-	if !read { // only such a read shows these, and none can hide a recovery
-		listable, noted, unlisted = listable || len(filed.Doubts()) > 0, max(noted, filed.Noted), filed.Unlisted
+	listable, noted := rules >= identity.FourthRules || len(recoveries.Named()) > 0, recoveries.Term()
+	if !core.ReadRecoveries() { // neither can hide a recovery
+		listable, noted = listable || len(filed.Doubts()) > 0, max(noted, filed.Noted)
 	}
 	if !listable {
 		return config.Encode(file.Noting(noted)), nil // earlier releases may have to read it
 	}
 	return config.Encode(file.Noting(0).Listing(recoveries, unlisted)), nil
+}
+
+// toldOfRecoveries returns the rules in force, which say whether a file may list recoveries, and the term of an
+// unlisted one. No cluster file proves either, so without an ordered read it takes the word of f+1 brokers.
+func (c *Client) toldOfRecoveries(ctx context.Context, read bool) (rules identity.Rules, unlisted uint64) {
+	cluster := c.conn.Cluster()
+	if read {
+		return cluster.Rules(), c.conn.Core.UnlistedRecovery()
+	}
+	// Too few may answer this, as when a broker needs the export before it can show its new key.
+	statuses, _ := c.conn.Statuses(ctx)
+	inForce, terms := make([]identity.Rules, cluster.Size()), make([]uint64, cluster.Size())
+	for id, status := range statuses {
+		inForce[id], terms[id] = identity.Rules(status.GetRules()), status.GetUnlisted()
+	}
+	return max(cluster.Rules(), quorum.Reached(cluster.Witnesses(), inForce)), quorum.Reached(cluster.Witnesses(), terms)
 }

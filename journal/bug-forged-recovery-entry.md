@@ -8,6 +8,6 @@
 
 **Tests.** `TestARecoveryThatWasWrittenIntoAFileHidesNoRealOne`, and `TestADraftCannotTellOfAPast`.
 
-**Cost.** An export from a file that lists a later recovery than the brokers name needs a quorum. Offline, `verify` must still take the list of the file that it is given.
+**Cost.** An export from a file that lists a later recovery than the brokers name needs a quorum. A false `unlisted_recovery` was still copied by an export that got no ordered read, and [now needs a quorum too](bug-export-in-a-stall.md). Offline, `verify` must still take the list of the file that it is given.
 
 **Found by** a tester, a model that did not write the code, on real processes.

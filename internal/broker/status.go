@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/release"
 	"github.com/tallyway/tallylog/internal/relay"
@@ -27,6 +28,9 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
 	}
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Broker)
+	if doubts := b.lastRecoveries(); status.Rules >= uint32(identity.FourthRules) && len(doubts.Listed()) < len(doubts) {
+		status.Unlisted = doubts[0].GetTerm()
+	}
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
 	status.MustRejoin, status.Marked = known.MustRejoin && !voting, b.store.Votes.MustRejoin()

@@ -457,6 +457,7 @@ type BrokerStatus struct {
 	Stores             []*StoreCondition      `protobuf:"bytes,100,rep,name=stores,proto3" json:"stores,omitempty"`
 	FormerCa           bool                   `protobuf:"varint,101,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"` // its certificate is from its member's former CA
 	Marked             bool                   `protobuf:"varint,102,opt,name=marked,proto3" json:"marked,omitempty"`                     // its disk has the must-rejoin mark, though a recovery plan may let it vote
+	Unlisted           uint64                 `protobuf:"varint,103,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                 // as in ClusterInfo
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -737,6 +738,13 @@ func (x *BrokerStatus) GetMarked() bool {
 		return x.Marked
 	}
 	return false
+}
+
+func (x *BrokerStatus) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
 }
 
 func (x *BrokerStatus) GetRoundTrip() int64 {
@@ -1043,7 +1051,7 @@ const file_front_proto_rawDesc = "" +
 	"recoveries\x18\x19 \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xc7\t\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xe3\t\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1085,7 +1093,8 @@ const file_front_proto_rawDesc = "" +
 	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x120\n" +
 	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1b\n" +
 	"\tformer_ca\x18e \x01(\bR\bformerCa\x12\x16\n" +
-	"\x06marked\x18f \x01(\bR\x06marked\x12\x1d\n" +
+	"\x06marked\x18f \x01(\bR\x06marked\x12\x1a\n" +
+	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +
