@@ -30,8 +30,11 @@ func TestALaneWhoseBatchesOutlastTheHandoffDeadlineIsCommittedInTheEnd(t *testin
 		return ctx.Err()
 	})
 	must(t, err)
-	ended := make(chan error)
-	go func() { ended <- w.Run(ctx) }()
+	ended := make(chan struct{})
+	go func() {
+		_ = w.Run(ctx) // a call is cut short as it leaves
+		close(ended)
+	}()
 	defer func() { cancel(); <-ended }()
 	<-stuck
 	<-stuck
