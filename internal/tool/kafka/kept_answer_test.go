@@ -1,0 +1,69 @@
+package kafka_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// rejoinedWithAnAnswer returns a consumer that has joined again after a restart, and still holds offset 0 of epoch 1.
+func rejoinedWithAnAnswer(t *testing.T) (*rig, *classic) {
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := r.join("c", group)
+	wantEpoch(t, c.one(0), "1")
+	r.stop()
+	r.start()
+	c.wire = r.dial("c")
+	wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
+	return r, r.join("c", group)
+}
+
+// kafka-python hands out an answer from before it joined again, and goes on from its end.
+func TestConsumerThatGoesOnFromAnAnswerOfAnEarlierEpochIsSentBack(t *testing.T) {
+	for name, goOn := range map[string]func(*classic){
+		"it commits": func(c *classic) { wantCode(c, c.commit(1), kerr.RebalanceInProgress) },
+		"it fetches": func(c *classic) {
+			if records, code := c.fetch(1, 1, time.Second); len(records) > 0 || code != 0 {
+				c.Fatalf("it got %d records, and the error %d", len(records), code)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, c := rejoinedWithAnAnswer(t)
+			goOn(c)
+			r.wantCommitted(0)
+			c.lanes = nil
+			c.awaitLanes()
+			wantEpoch(t, c.one(0), "3")
+			wantCode(t, c.commit(1), nil)
+		})
+	}
+}
+
+func TestConsumerThatInsistsOnSeekingAfterARestartIsRefused(t *testing.T) {
+	t.Parallel()
+	_, c := rejoinedWithAnAnswer(t)
+	eventually(t, "the seek is refused", func() bool {
+		c.lanes = nil
+		c.awaitLanes()
+		_, code := c.fetch(1, 1, fetchWait)
+		return code == kerr.TopicAuthorizationFailed.Code
+	})
+}
+
+// Its client has fetched the record again. A program that has handled that copy sends the same requests.
+func TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing(t *testing.T) {
+	known.Bug(t)
+	r, c := rejoinedWithAnAnswer(t)
+	wantEpoch(t, c.one(0), "2")
+	if c.commit(1); r.group().Lanes[0].Committed != 0 {
+		t.Error("the ledger credits epoch 2 with a record that the program had only in epoch 1")
+	}
+}
