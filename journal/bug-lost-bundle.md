@@ -10,6 +10,8 @@ A block is decided, and then every disk that held one of its bundles is lost. A 
 
 A recovery starts from the last block that is proven, and cannot go back. No broker can execute that block without its bundle, so none executes anything after it. It takes the loss of 2f+1 disks, or lies from their brokers.
 
+A marked broker [no longer shows such a block](bug-live-backups.md), so the bug now takes a survivor that is not marked.
+
 ## An attempt that was undone
 
 A new command took each stopped broker's vote log back to the last block that any broker had executed, and an ordinary recovery then reported the loss. The test below passed with it, and groups kept their offsets. A tester, a model that did not write it, then found two faults on real processes:

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"github.com/tallyway/tallylog/internal/broker/voter/resume"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -12,3 +13,12 @@ func (b *Broker) serveRecovery(l loop.Loop) {
 		Order: b.order, Store: b.store, Status: b.Status, Proven: b.repair.Proven,
 	})
 }
+
+// bundles is an order.Bundles. The stores are started after agreement.
+type bundles struct{ *Broker }
+
+func (b bundles) Has(ref batch.Ref) bool { return b.store.Bundles.Has(ref) }
+
+func (b bundles) Find(l loop.Loop, refs []batch.Ref, done func(bool)) { b.stores.Find(l, refs, done) }
+
+func (b bundles) AllReached() bool { return b.stores.AllReached() }

@@ -71,7 +71,7 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 		return nil, err
 	}
 	in.Checkpoint, in.Floor = s.Latest(), s.History.Floor()
-	if err := errors.Join(in.checkCheckpoints(s), in.checkLoose(s.Bundles.Store), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
+	if err := errors.Join(in.checkCheckpoints(s), in.checkReach(s, folder, names), in.checkLoose(s.Bundles.Store), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
 		return nil, err
 	}
 	lacks := s.lacking(true)
@@ -118,6 +118,38 @@ func (in *Inspection) checkCheckpoints(s *Dir) error {
 		}
 	}
 	return nil
+}
+
+// checkReach tells of history that no recovery or export could use.
+func (in *Inspection) checkReach(s *Dir, folder disk.FS, names []string) error {
+	const cause = "which can happen to a copy of a running broker's folder"
+	votes, err := votelog.OpenView(folder, names)
+	if err != nil {
+		return err
+	}
+	from, top := in.Checkpoint.Height, s.TopChapter()
+	reach := from
+	for r, err := range votes.Scan(from + 1) {
+		if err != nil {
+			return err
+		} else if r.Height == reach+1 {
+			reach++
+		}
+	}
+	aside, err := votes.Aside()
+	switch {
+	case !in.Votes.Lost && in.Votes.Height <= reach: // a chapter above it was fetched for a jump
+	case from == 0 && reach < top && aside == nil:
+		in.problem("there are chapters up to block %d, but no checkpoint, and no votes that lead to them from block 1, %s: "+
+			"a recovery or export can use none of them", top, cause)
+	case reach == from && !s.withProof[from] && len(s.withProof) > 0 && aside == nil:
+		in.problem("nothing here proves %s, since the votes after it are gone, %s: "+
+			"to recover or export from this folder alone, remove that file from a copy of it", checkpointName(from), cause)
+	case reach < top && aside == nil:
+		in.problem("there are chapters up to block %d, but the later checkpoints and the votes that lead to them are gone, %s: "+
+			"a recovery or export from this folder alone goes back to about block %d", top, cause, reach)
+	}
+	return err
 }
 
 // checkStore checks a store's folder. Only its voter knows which bundles it should have.

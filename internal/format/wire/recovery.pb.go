@@ -157,6 +157,9 @@ type RecoveryAccount struct {
 	// With can_reinstate, what the broker would check such changes against.
 	Recoveries    []*Recovery `protobuf:"bytes,16,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	Configuration *Cluster    `protobuf:"bytes,17,opt,name=configuration,proto3" json:"configuration,omitempty"` // at that height, without revocations
+	// The highest block of which a marked folder has a trace, and which it cannot execute for want of a bundle or an earlier block.
+	Withheld      uint64 `protobuf:"varint,18,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Searching     bool   `protobuf:"varint,19,opt,name=searching,proto3" json:"searching,omitempty"` // it may yet find them, for example in a store that it cannot reach now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +311,20 @@ func (x *RecoveryAccount) GetConfiguration() *Cluster {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *RecoveryAccount) GetWithheld() uint64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+func (x *RecoveryAccount) GetSearching() bool {
+	if x != nil {
+		return x.Searching
+	}
+	return false
 }
 
 // RecoveryPlan is the answers that a statement follows from.
@@ -587,7 +604,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryAnswer\x12*\n" +
 	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x92\x05\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xcc\x05\n" +
 	"\x0fRecoveryAccount\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
@@ -608,7 +625,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18\x10 \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\x127\n" +
-	"\rconfiguration\x18\x11 \x01(\v2\x11.tallylog.ClusterR\rconfiguration\"{\n" +
+	"\rconfiguration\x18\x11 \x01(\v2\x11.tallylog.ClusterR\rconfiguration\x12\x1a\n" +
+	"\bwithheld\x18\x12 \x01(\x04R\bwithheld\x12\x1c\n" +
+	"\tsearching\x18\x13 \x01(\bR\tsearching\"{\n" +
 	"\fRecoveryPlan\x122\n" +
 	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\x127\n" +
 	"\n" +

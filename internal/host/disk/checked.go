@@ -42,24 +42,61 @@ func headerOf(section []byte) []byte {
 // ReadChecked returns the section of a checked file, and the offset of what follows it.
 func ReadChecked(folder FS, name string) (section []byte, end int64, err error) {
 	err = With(folder, name, Cached, func(f File) error {
-		size, err := f.Size()
-		if err != nil {
-			return err
-		}
-		header, err := ReadRange(f, 0, checkedHeader)
-		if err != nil {
-			return err
-		}
-		if end = checkedHeader + int64(binary.LittleEndian.Uint32(header)); end > size || end == checkedHeader {
-			return ErrDamaged
-		}
-		section, err = ReadRange(f, checkedHeader, end-checkedHeader)
-		if err == nil && Checksum(0, section) != binary.LittleEndian.Uint32(header[4:]) {
-			return ErrDamaged
-		}
+		section, end, err = readSection(f, 0)
 		return err
 	})
 	return section, end, AsDamage(name, err)
+}
+
+// AppendChecked puts a second section after the first of a checked file, and does not sync it.
+func AppendChecked(folder FS, name string, section []byte) error {
+	return AsDamage(name, With(folder, name, Cached, func(f File) error {
+		_, end, err := readSection(f, 0) // a damaged length must not misplace the write
+		if err == nil {
+			_, err = f.WriteAt(Checked(section), end)
+		}
+		return err
+	}))
+}
+
+// ReadAppended returns that second section. If there is none, the error is ErrDamaged.
+func ReadAppended(folder FS, name string) (section []byte, err error) {
+	err = With(folder, name, Cached, func(f File) error {
+		_, end, err := readHeader(f, 0)
+		if err == nil {
+			section, _, err = readSection(f, end)
+		}
+		return err
+	})
+	return section, AsDamage(name, err)
+}
+
+// readHeader returns the checksum and the end of the section whose header is at an offset.
+func readHeader(f File, at int64) (sum uint32, end int64, err error) {
+	size, err := f.Size()
+	if err != nil {
+		return 0, 0, err
+	}
+	header, err := ReadRange(f, at, checkedHeader)
+	if err != nil {
+		return 0, 0, err
+	}
+	if end = at + checkedHeader + int64(binary.LittleEndian.Uint32(header)); end > size || end == at+checkedHeader {
+		return 0, end, ErrDamaged
+	}
+	return binary.LittleEndian.Uint32(header[4:]), end, nil
+}
+
+func readSection(f File, at int64) (section []byte, end int64, err error) {
+	sum, end, err := readHeader(f, at)
+	if err != nil {
+		return nil, end, err
+	}
+	section, err = ReadRange(f, at+checkedHeader, end-at-checkedHeader)
+	if err == nil && Checksum(0, section) != sum {
+		err = ErrDamaged
+	}
+	return section, end, err
 }
 
 // AsDamage makes ErrDamaged of the ways in which reading a file that should be

@@ -269,6 +269,30 @@ func (p *Plan) Ahead() []wire.MemberID {
 	})
 }
 
+// Withheld returns the marked brokers that have traces of blocks which the plan gives up, and the highest of those.
+func (p *Plan) Withheld() (ids []wire.MemberID, highest uint64) {
+	kept := p.Statement.GetHeight()
+	if p.Statement.GetLock() != nil {
+		kept++
+	}
+	ids = p.brokers(func(a *wire.RecoveryAccount) bool { return a.GetWithheld() > kept })
+	for _, id := range ids {
+		highest = max(highest, p.Accounts[id].GetWithheld())
+	}
+	return ids, highest
+}
+
+// CheckSearches refuses a plan that gives up blocks whose bundles a broker may yet find.
+func (p *Plan) CheckSearches() error {
+	ids, _ := p.Withheld()
+	ids = slices.DeleteFunc(ids, func(id wire.MemberID) bool { return !p.Accounts[id].GetSearching() })
+	if len(ids) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these have later blocks, and are still looking for their events: %s. Start all their stores, on empty folders if those are lost, "+
+		"and plan again in a moment. To give those blocks up, plan with --without", strings.Join(p.Names(ids), ", "))
+}
+
 // Awaiting lists the brokers that say that they took an earlier plan, and still wait for that broker's lock.
 func (p *Plan) Awaiting(whole wire.MemberID) []wire.MemberID {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return slices.Contains(a.GetAwaited(), uint32(whole)) })

@@ -21,7 +21,7 @@ func (a *app) inspect() *cobra.Command {
 damaged or missing. It changes nothing, needs no keys, and exits with 1 if it finds a problem.
 Only a running broker can tell whether its stores together have every bundle.
 
-A broker repairs such problems from its peers once it is started.`,
+A broker repairs such problems from its peers once it is started, if they still have the data.`,
 		Example: "  tallylog inspect bank-a/data",
 		Args:    arguments(1),
 		RunE: a.run(func(ctx context.Context, args []string) error {
@@ -33,7 +33,7 @@ A broker repairs such problems from its peers once it is started.`,
 			if err := a.print(report, report.print); err != nil || len(report.Problems) == 0 {
 				return err
 			}
-			return fmt.Errorf("%s has problems, which the broker repairs from its peers once it is started", args[0])
+			return fmt.Errorf("%s has problems, which the broker repairs from its peers once it is started, if they still have the data", args[0])
 		}),
 	}
 }

@@ -80,6 +80,11 @@ func planRisks(p *recovery.Plan) []string {
 	} else {
 		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
+	if ids, highest := p.Withheld(); len(ids) > 0 {
+		add("BLOCKS UP TO %d ARE GIVEN UP. The folders of these have parts of them, but no broker can execute them: %s. "+
+			"A copy of a running broker's folder may lack their bundles, or the checkpoint and votes that lead to them. "+
+			"If a better folder exists, start its broker and plan again.", highest, names(ids))
+	}
 	if lost := p.Statement.GetReinstated(); len(lost) > 0 {
 		add("Changes of CAs or addresses were lost, which the members need in order to go on. So the plan puts version %d of the configuration in force again, "+
 			"with every change of topics, groups and settings that came before it. "+

@@ -59,6 +59,9 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	case !g.plan.Needed():
 		return nil, unheard, errors.New("no broker that answered must rejoin, so there is nothing to recover from")
 	}
+	if err := g.plan.CheckSearches(); err != nil {
+		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	}
 	if err := g.plan.MendKeys(g.filed.Changes); err != nil {
 		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, recovery.Doubting(err, g.doubt))
 	}

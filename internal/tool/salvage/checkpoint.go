@@ -51,6 +51,9 @@ func (h *History) survey(known *identity.Cluster, all []*held) (backed []*held) 
 				h.noteDecision(f, known, record)
 			}
 		}
+		for _, record := range outsideLog(f) {
+			signers.AddReports(known, record.GetBlock())
+		}
 	}
 	for _, c := range all {
 		holders := quorum.Count(all, func(other *held) bool { return other.Checkpoint == c.Checkpoint })

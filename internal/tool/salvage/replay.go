@@ -2,8 +2,10 @@ package salvage
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -76,7 +78,7 @@ func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 		}
 	}
 	for _, f := range h.folders {
-		for record, err := range order.Certified(f.Votes, h.Height+1) {
+		for record, err := range h.certified(f, h.Height+1) {
 			if err != nil {
 				h.doubt("the vote log of %s cannot be read to its end: %v", h.nameOf(f), err)
 				break
@@ -100,6 +102,30 @@ func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 		}
 	}
 	return records, highest
+}
+
+// certified yields the records outside a folder's vote log, and then those in it from a height on.
+// Those outside may be left from before a recovery that the folder has been through.
+func (h *History) certified(f *datadir.View, from uint64) iter.Seq2[*wire.Agreement, error] {
+	return func(yield func(*wire.Agreement, error) bool) {
+		for _, record := range outsideLog(f) {
+			if claim, err := agree.Peek(record); err == nil && claim.Height >= from && h.keeps(claim) && !yield(record, nil) {
+				return
+			}
+		}
+		order.Certified(f.Votes, from)(yield)
+	}
+}
+
+// outsideLog returns the blocks that prove a folder's checkpoints, and those that it has set aside, as far as they can be read.
+func outsideLog(f *datadir.View) []*wire.Agreement {
+	aside, _ := f.Votes.Aside()
+	records := order.Unpack(aside)
+	for _, height := range f.Checkpoints() {
+		proof, _ := f.Proof(height)
+		records = append(records, order.Unpack(proof)...)
+	}
+	return records
 }
 
 // provenBlock returns the next block if a quorum cast that kind of vote for it. The latest term

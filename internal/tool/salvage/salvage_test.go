@@ -215,18 +215,12 @@ func TestAForgedFolderIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	s, other := run(t, "a", 21, 2), run(t, "b", 31, 2)
 	// A forger has other events under sound checksums and hashes, but not the others' signatures.
-	forged := other.disk(0).Mount()
-	names, _ := forged.List()
-	for _, name := range names {
-		if strings.HasPrefix(name, "votes") && forged.Remove(name) != nil {
-			t.Fatal("cannot remove ", name)
-		}
-	}
-	values, doubts := s.export(other.disk(0), s.disk(1))
+	forged := other.without(other.disk(0), "votes")
+	values, doubts := s.export(forged, s.disk(1))
 	if !slices.Equal(values, s.values) || len(doubts) != 1 || !strings.Contains(doubts[0], "nothing proves") {
 		t.Errorf("got %d events, not the %d that were appended, and the doubts %q", len(values), len(s.values), doubts)
 	}
-	if values, _ := s.export(other.disk(0)); len(values) > 0 {
+	if values, _ := s.export(forged); len(values) > 0 {
 		t.Errorf("the forged folder alone proved %d events", len(values))
 	}
 }

@@ -116,17 +116,23 @@ func (o *Order) replay(done func()) {
 			return
 		}
 		o.seams, o.rejoin.enrolment = seams, stands
-		o.applyAll(blocks, func() {
+		finish := func(before *past) {
 			o.resume(before)
 			done()
 			o.settle()
-		})
+		}
+		if o.cfg.Bundles == nil || !o.cfg.Votes.MustRejoin() {
+			o.applyAll(blocks, nil, func() { finish(before) })
+			return
+		}
+		o.applyAll(blocks, o.lacksBundles, func() { o.withhold(before, finish) })
 	})
 }
 
 // applyAll checks the signatures of many blocks side by side, which is most of a
 // restart's time, and applies each as soon as it can, so that execution starts too.
-func (o *Order) applyAll(encoded [][]byte, done func()) {
+// It stops at the first that must wait, if there is a test of that.
+func (o *Order) applyAll(encoded [][]byte, waits func(*control.Block) bool, done func()) {
 	if len(encoded) == 0 {
 		done()
 		return
@@ -144,11 +150,15 @@ func (o *Order) applyAll(encoded [][]byte, done func()) {
 			}
 			for _, block := range blocks {
 				if block.Height == o.height() { // unless a checkpoint was installed meanwhile
+					if waits != nil && waits(block) {
+						done()
+						return
+					}
 					o.apply(block)
 					o.history.follow(o.state)
 				}
 			}
-			o.applyAll(encoded[n:], done)
+			o.applyAll(encoded[n:], waits, done)
 		})
 	}
 }

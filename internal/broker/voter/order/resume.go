@@ -44,6 +44,7 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 		for _, id := range o.core.Awaited() {
 			account.Awaited = append(account.Awaited, uint32(id))
 		}
+		o.addWithheld(account)
 		lock, skip := o.core.Proofs()
 		if lock != nil {
 			account.Lock = lock.Wire()

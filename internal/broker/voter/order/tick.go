@@ -48,6 +48,7 @@ func (o *Order) tick() {
 	}
 	o.wake()
 	o.clock.tick(tickPeriod)
+	o.tendWithheld()
 	o.tendRejoin()
 	o.tendWatch()
 	o.tendCatchUp()

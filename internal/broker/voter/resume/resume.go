@@ -75,6 +75,9 @@ func (cfg *Config) account(conn transport.Conn, held *holdings, challenge []byte
 		cfg.Loop.Post(func() {
 			status := cfg.Status()
 			account.Challenge, account.Clock, account.Executed, account.MissingBlocks = challenge, status.Clock, status.Executed, status.MissingBlocks
+			if top := cfg.Store.TopChapter(); !account.Whole && top > account.Height { // its blocks may be gone altogether
+				account.Withheld = max(account.Withheld, top)
+			}
 			cfg.Loop.Go(func() { held.addTo(account, cfg.Trust.Cluster()) }, func() {
 				answer := &wire.RecoveryAnswer{Account: cfg.Notary.Sign(recovery.DomainAccount, account)}
 				// The account names the last change, so the caller knows to ask for any that do not fit.

@@ -1,0 +1,367 @@
+package salvage_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// backup is a copy of a running server's folder, which gets the files that it listed at its start.
+type backup struct {
+	t        *testing.T
+	from, to *simhost.Disk
+	left     []string
+}
+
+func (s *stopped) beginBackup(from *simhost.Disk) *backup {
+	names, err := from.Mount().List()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return &backup{s.t, from, simhost.NewDisk(0), names}
+}
+
+// take copies the files that are left, of those whose names start so.
+func (b *backup) take(prefix string) *backup {
+	b.left = slices.DeleteFunc(b.left, func(name string) bool {
+		if !strings.HasPrefix(name, prefix) {
+			return false
+		}
+		content, err := disk.ReadFile(b.from.Mount(), name)
+		if err == nil && !strings.HasSuffix(name, disk.TempSuffix) {
+			err = disk.WriteFile(b.to.Mount(), name, content)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			b.t.Fatal(err)
+		}
+		return true
+	})
+	return b
+}
+
+// skip has those files vanish before the copy comes to them.
+func (b *backup) skip(prefix string) *backup {
+	b.left = slices.DeleteFunc(b.left, func(name string) bool { return strings.HasPrefix(name, prefix) })
+	return b
+}
+
+func (s *stopped) mark(d *simhost.Disk) {
+	if err := disk.WriteFile(d.Mount(), votelog.MarkName); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// restore starts the stopped brokers on marked backups, or on empty disks for nil.
+func (s *stopped) restore(backups ...*backup) {
+	for id, b := range backups {
+		if b == nil {
+			s.disk(id).Wipe()
+		} else {
+			s.disk(id).Restore(b.take("").to.Snapshot())
+			s.mark(s.disk(id))
+		}
+		s.Restart(wire.MemberID(id))
+	}
+	s.RunFor(3 * time.Second)
+}
+
+// expectRecovery wants the cluster to go on with at least so many of the events, and to outlive a restart.
+func (s *stopped) expectRecovery(least int) {
+	s.t.Helper()
+	plan := s.plan()
+	if err := plan.CheckSearches(); err != nil || len(plan.Executed()) == 0 {
+		s.t.Fatalf("brokers %v have executed block %d, and the plan says: %v", plan.Executed(), plan.Statement.GetHeight(), err)
+	}
+	s.apply(plan)
+	s.Await("every broker votes", 20*time.Second, s.AllVoting)
+	old := slices.Clone(s.values)
+	s.produce("b", firstLane)(1)
+	s.stop()
+	for id := range wire.MemberID(len(s.Nodes)) {
+		s.Restart(id)
+	}
+	s.Await("every broker votes again", 20*time.Second, s.AllVoting)
+	s.produce("c", firstLane)(1)
+	s.RunFor(3 * time.Second)
+	s.stop()
+	for id, n := range s.Nodes {
+		disks := []*simhost.Disk{s.disk(id)}
+		for _, p := range n.Stores {
+			disks = append(disks, p.Machine.Disk)
+		}
+		values, doubts := s.export(disks...)
+		kept := len(values) - 2
+		if kept < least || kept > len(old) || !slices.Equal(values, slices.Concat(old[:kept], s.values[len(old):])) || len(doubts) > 0 {
+			s.t.Errorf("broker %d has %d events, not %d or more old ones and 2 new, with the doubts %q", id, len(values), least, doubts)
+		}
+	}
+}
+
+func (s *stopped) problems(d *simhost.Disk) string {
+	in, err := datadir.Inspect(d.Mount(), func(int, int) error { return nil })
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return strings.Join(in.Problems, "\n")
+}
+
+func repeat(n int, add func(int), size int) {
+	for range n {
+		add(size)
+	}
+}
+
+func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
+		s := start(t, uint32(rules))
+		add := s.produce("a", firstLane)
+		repeat(8, add, 40_000)
+		s.RunFor(300 * time.Millisecond)
+		older := s.beginBackup(s.disk(0)).take("")
+		add(1)
+		s.RunFor(300 * time.Millisecond)
+		torn := s.beginBackup(s.disk(3)).take("bundles")
+		repeat(3, add, 1)
+		s.RunFor(300 * time.Millisecond)
+		s.stop()
+		s.restore(older, nil, nil, torn)
+		if ids, _ := s.plan().Withheld(); !slices.Equal(ids, []wire.MemberID{3}) {
+			t.Errorf("the plan says that it gives up blocks of brokers %v", ids)
+		}
+		s.expectRecovery(9)
+	}
+}
+
+// The lock is of a block that the folder had not seen decided, and that a recovery would decide.
+func TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes(t *testing.T) {
+	t.Parallel()
+	for writes, acknowledged := 1, false; !acknowledged; writes++ {
+		s := start(t, uint32(identity.NewestRules))
+		add := s.produce("a", firstLane)
+		add(1)
+		s.RunFor(300 * time.Millisecond)
+		torn := s.beginBackup(s.disk(3)).take("bundles")
+		from := s.disk(3).Syncs()
+		var watch func()
+		watch = func() {
+			if s.disk(3).Syncs() >= from+writes {
+				torn.take("")
+			} else {
+				s.Nodes[3].Loop.After(10*time.Microsecond, watch)
+			}
+		}
+		s.Nodes[3].Loop.Post(watch)
+		add(1)
+		acknowledged = len(torn.left) > 0
+		s.stop()
+		s.restore(nil, nil, nil, torn)
+		s.expectRecovery(1)
+	}
+}
+
+func TestBlocksThatOneBackupLacksTheBundlesOfAreKeptIfAnotherHasThose(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules))
+	add := s.produce("a", firstLane)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	oldVotes, oldBundles := s.beginBackup(s.disk(0)).take("votes"), s.beginBackup(s.disk(3)).take("bundles")
+	repeat(3, add, 1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	// What was set aside outlasts a start without the other folder, and is exported.
+	s.disk(3).Restore(oldBundles.take("").to.Snapshot())
+	s.mark(s.disk(3))
+	s.Restart(3)
+	s.RunFor(3 * time.Second)
+	s.stop()
+	if values, _ := s.export(oldVotes.take("").to, s.disk(3)); !slices.Equal(values, s.values) {
+		t.Errorf("%d of %d events were exported", len(values), len(s.values))
+	}
+	s.Restart(3)
+	s.restore(oldVotes, nil, nil)
+	s.expectRecovery(4)
+}
+
+func TestMarkedBrokersWhoseStoresAreDownGiveNothingUp(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
+	add := s.produce("a", firstLane)
+	repeat(8, add, 40_000)
+	repeat(3, add, 1)
+	s.stop()
+	for id, n := range s.Nodes {
+		n.Stores[0].Kill()
+		s.mark(s.disk(id))
+		s.Restart(wire.MemberID(id))
+	}
+	s.RunFor(10 * time.Second)
+	if err := s.plan().CheckSearches(); err == nil || !strings.Contains(err.Error(), "stores") {
+		t.Fatalf("with the stores down, the plan says: %v", err)
+	}
+	for id := range wire.MemberID(len(s.Nodes)) {
+		s.RestartStore(id, 0)
+	}
+	s.RunFor(5 * time.Second)
+	s.expectRecovery(11)
+}
+
+// slowBackup begins a copy after 60 events and a pause, and ends it after 30 more, which take six checkpoints.
+func slowBackup(t *testing.T, pause time.Duration) (*stopped, *backup) {
+	s := start(t, uint32(identity.NewestRules))
+	add := s.produce("a", firstLane)
+	repeat(60, add, 40_000)
+	s.RunFor(pause)
+	b := s.beginBackup(s.disk(3)).take("bundles")
+	for range 30 {
+		add(40_000)
+		s.RunFor(50 * time.Millisecond)
+	}
+	s.stop()
+	return s, b
+}
+
+func TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered(t *testing.T) {
+	t.Parallel()
+	s, b := slowBackup(t, 300*time.Millisecond)
+	if values, _ := s.export(b.take("").to); len(values) < 60 || !slices.Equal(values, s.values[:len(values)]) {
+		t.Errorf("%d events were exported", len(values))
+	}
+	s.restore(nil, nil, nil, b)
+	s.expectRecovery(60)
+}
+
+func TestABackupThatOutlastsAllItsVotesIsWorthAnEarlierCheckpoint(t *testing.T) {
+	t.Parallel()
+	s, b := slowBackup(t, 3*time.Second)
+	values, _ := s.export(b.skip("votes").take("").to)
+	if len(values) < 20 || !slices.Equal(values, s.values[:len(values)]) {
+		t.Errorf("%d events were exported", len(values))
+	}
+	s.restore(nil, nil, nil, b)
+	s.expectRecovery(len(values))
+}
+
+func TestInspectAndThePlanTellOfABackupWithNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	s, b := slowBackup(t, 3*time.Second)
+	if problems := s.problems(b.skip("votes").skip("checkpoint").take("").to); !strings.Contains(problems, "no checkpoint") {
+		t.Errorf("the problems are %q", problems)
+	}
+	s.restore(nil, nil, nil, b)
+	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.MemberID{3}) || highest < 60 {
+		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
+	}
+}
+
+// unprovedBackup has read its newest checkpoint before the proof was added, and has outlasted its votes.
+func unprovedBackup(t *testing.T) (_ *stopped, _ *backup, newest string) {
+	s := start(t, uint32(identity.NewestRules))
+	add := s.produce("a", firstLane)
+	for range 22 {
+		add(40_000)
+		s.RunFor(50 * time.Millisecond)
+	}
+	s.stop()
+	b := s.beginBackup(s.disk(3)).skip("votes").take("")
+	newest = fmt.Sprintf("checkpoint-%016d", s.Nodes[3].Broker.Status().Checkpoint)
+	s.cutProof(b.to, newest)
+	return s, b, newest
+}
+
+func (s *stopped) cutProof(d *simhost.Disk, checkpoint string) {
+	section, _, err := disk.ReadChecked(d.Mount(), checkpoint)
+	if err != nil || disk.WriteChecked(d.Mount(), checkpoint, section, nil) != nil {
+		s.t.Fatal("cannot cut ", checkpoint)
+	}
+}
+
+func TestABackupWhoseNewestCheckpointHasNoProofIsRecovered(t *testing.T) {
+	known.Bug(t)
+	s, b, _ := unprovedBackup(t)
+	s.restore(nil, nil, nil, b)
+	s.expectRecovery(1)
+}
+
+func TestInspectNamesACheckpointWithNoProofAndTheBackupIsRecoveredWithoutIt(t *testing.T) {
+	t.Parallel()
+	s, b, newest := unprovedBackup(t)
+	if problems := s.problems(b.to); !strings.Contains(problems, "nothing here proves "+newest) {
+		t.Errorf("the problems are %q", problems)
+	}
+	if err := b.to.Mount().Remove(newest); err != nil {
+		t.Fatal(err)
+	}
+	s.restore(nil, nil, nil, b)
+	s.expectRecovery(1)
+}
+
+// The chapters go that the copy has yet to read, and the extracts that replace them are not on its list.
+func TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents(t *testing.T) {
+	known.Bug(t)
+	s := start(t, uint32(identity.NewestRules), func(c *wire.Cluster) {
+		brief := proto.CloneOf(c.Topics[0])
+		brief.Id, brief.Name, brief.RetentionAge = uint32(len(c.Topics)+1), "brief", int64(time.Second)
+		c.Topics, c.Settings.RetentionBytes = append(c.Topics, brief), 16<<20
+	})
+	kept := s.produce("a", firstLane)
+	brief := s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
+	load := func() {
+		for range 20 {
+			kept(10)
+			brief(100_000)
+			s.RunFor(200 * time.Millisecond)
+		}
+	}
+	load()
+	b := s.beginBackup(s.disk(3)).take("bundles")
+	load()
+	s.RunFor(8 * time.Second)
+	s.stop()
+	if values, doubts := s.export(b.skip("votes").take("").to); len(values) < 10 || !slices.Equal(values, s.values[:len(values)]) {
+		t.Errorf("%d events were exported, with the doubts %q", len(values), doubts)
+	}
+}
+
+// The store's copy has filed the voter's last bundles in a chapter that the voter's copy does not know.
+func TestABackupOfAVoterAndALaterOneOfItsStoreAreRecovered(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
+	add := s.produce("a", firstLane)
+	repeat(8, add, 40_000)
+	s.RunFor(300 * time.Millisecond)
+	voter := s.beginBackup(s.disk(3)).take("")
+	repeat(10, add, 40_000)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	for id, n := range s.Nodes {
+		if n.Stores[0].Kill(); id != 3 {
+			n.Stores[0].Machine.Disk.Wipe()
+		}
+	}
+	if values, _ := s.export(voter.to, s.Nodes[3].Stores[0].Machine.Disk); !slices.Equal(values, s.values[:8]) {
+		t.Errorf("%d events were exported", len(values))
+	}
+	for id := range wire.MemberID(len(s.Nodes)) {
+		s.RestartStore(id, 0)
+	}
+	s.restore(nil, nil, nil, voter)
+	s.expectRecovery(8)
+}
