@@ -25,8 +25,8 @@ func changedAt(version uint64) Known {
 func wantExportWins(t *testing.T, export Known) {
 	t.Helper()
 	export.ClusterFile = export.ClusterFile.After(control.Recoveries{{Height: 10, Term: 7, Version: 1}})
-	if changedAt(5).rankAgainst(export) == supersedes {
-		t.Error("the copy with the given-up change outranks the new export")
+	if got := changedAt(5).rankAgainst(export); got != yields {
+		t.Errorf("the copy with the given-up change, which replaced no key, has rank %v and not %v", got, yields)
 	}
 }
 
