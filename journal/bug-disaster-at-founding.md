@@ -6,7 +6,7 @@
 
 The mark is needed. What that broker and its peers see is just what they would see if it had been set up again after voting, and its enrollers had lost their rolls. To call it whole would then let a plan promise that nothing is lost when something is. The mark costs nothing either, since more than f lost disks take a recovery anyway, and a broker that never voted is in no block's quorum.
 
-**Fix.** The admins still wait until every survivor is heard. One may be marked only if it was so before its first vote.
+**Fix.** The admins still wait until every survivor is heard. One may be marked only while its log has yet to be enrolled and it has cast no vote. `TestTheAdminsExcuseOnlyASurvivorThatIsNotEnrolledAndHasNotVoted` holds them to that.
 
 **Tests.** `TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled` brings the case about on purpose, with acknowledged events, and with and without stores. It passed with no change to the product. `TestABrokerThatKeptItsDiskIsWholeAfterADisasterAtTheFounding` plays the seed, which failed before the fix.
 

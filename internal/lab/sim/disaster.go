@@ -84,7 +84,6 @@ type rescuer struct {
 	run       *run
 	admin     *client.Client
 	survivors []*brokerNode
-	newcomers brokerSet       // survivors that were marked before their first vote
 	without   []wire.MemberID // liars that an earlier plan waited for in vain
 	signed    []*recovery.Plan
 }
@@ -138,16 +137,26 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	s.admin.Loop.After(between(r.rand, r.plan.latency.Min, 4*r.plan.latency.Max), func() { s.deliver(plan) })
 }
 
-// hasSurvivors reports whether a plan has heard every survivor, and has each as whole. One whose log was never
-// enrolled is rightly marked once its peers have lost theirs. It is in no block's quorum, so nothing is lost with it.
+// hasSurvivors reports whether a plan has heard every survivor, and has each as whole unless it is a newcomer.
 func (s *rescuer) hasSurvivors(plan *recovery.Plan) bool {
 	return !slices.ContainsFunc(s.survivors, func(b *brokerNode) bool {
 		account := plan.Accounts[b.id]
-		if account != nil && !account.GetWhole() && s.run.witness.voters&(1<<b.id) == 0 {
-			s.newcomers |= 1 << b.id
-		}
-		return account == nil || !account.GetWhole() && s.newcomers&(1<<b.id) == 0
+		return account == nil || !account.GetWhole() && !b.isNewcomer()
 	})
+}
+
+// isNewcomer reports whether a broker's log still waits to be enrolled, and the broker has cast no vote. Such a one
+// is rightly marked once its peers have lost their logs. It is in no block's quorum, so nothing is lost with it.
+func (b *brokerNode) isNewcomer() bool {
+	if b.run.witness.voters&(1<<b.id) != 0 {
+		return false
+	}
+	folder, err := b.open(mountCopy(b.Disk.Snapshot()))
+	if err != nil {
+		return false
+	}
+	enrolment, err := folder.Votes.Enrolment()
+	return err == nil && enrolment.Pending
 }
 
 // handOutClusterFile restarts with the newest file each broker whose own has no survivor's address.
