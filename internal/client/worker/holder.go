@@ -255,7 +255,7 @@ func (h *Holder) goOnAfter(cause wire.Cause) {
 	default:
 		why := "its session ended: " + strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
 		h.Client.Loop.Measures().Changed(h.Client.Loop.Now(), measure.Rejoined, why, "group", h.Group, "worker", h.Name)
-		h.joinLater()
+		h.links.whenInReach(h.joinLater)
 	}
 }
 

@@ -26,6 +26,9 @@ type links struct {
 	watch  loop.Timer
 	// silenced says that the last session ended by silence, so the next begins as slow.
 	silenced bool
+	// rest is how long it stays away then, and stopWaiting is set while it does.
+	rest        time.Duration
+	stopWaiting func()
 }
 
 // newLinks calls shutOut if the brokers will not take the certificate, since no news
@@ -86,7 +89,9 @@ func (ls *links) open(broker int, conn transport.Conn) transport.Handler {
 }
 
 func (ls *links) close() {
-	ls.watch.Stop()
+	if ls.watch.Stop(); ls.stopWaiting != nil {
+		ls.stopWaiting()
+	}
 	for _, link := range ls.links {
 		link.Close()
 	}

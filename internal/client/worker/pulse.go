@@ -35,6 +35,12 @@ type pulse struct {
 	// assigned gets each newer assignment. resumed says that a lapsed lease is good again.
 	assigned func(*wire.Assignment)
 	resumed  func()
+	// served says whether events and commits can pass.
+	served func() bool
+
+	retry     bool // the session before ended by silence
+	ableBeats int  // those at which it was not stranded
+	echoed    bool // some broker has disregarded one
 
 	brokers []brokerWord
 	version uint64 // of the assignment in force
@@ -50,12 +56,13 @@ type brokerWord struct {
 	// answered is when the heartbeat that it last answered was sent. That becomes
 	// promised once the worker has caught up with the broker's assignment.
 	answered, promised time.Time
+	echoed             time.Time // likewise, but it promises nothing
 }
 
-func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func()) *pulse {
+func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func(), served func() bool) *pulse {
 	p := &pulse{
 		links: ls, worker: worker, began: ls.client.Loop.Now(), tenth: timeout / 10,
-		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
+		assigned: assigned, resumed: resumed, served: served, retry: ls.silenced, brokers: make([]brokerWord, len(ls.links)),
 	}
 	if ls.pulse = p; ls.silenced {
 		p.slowFor = slowBeats
@@ -78,7 +85,7 @@ func (p *pulse) leased() bool { return p.lease.Load().Holds(p.links.client.Loop)
 func (p *pulse) heartbeat() *wire.Heartbeat {
 	now := p.now()
 	p.sleep.note(now, p.links.client.Loop.Wall(), p.tenth/4)
-	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(now.Sub(p.began)), Slow: p.slowFor > 0}
+	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(now.Sub(p.began)), Slow: p.slowFor > 0, Reach: p.reach()}
 }
 
 // beat sends the heartbeat that was due then, and sees how soon it is answered.
@@ -86,6 +93,9 @@ func (p *pulse) beat(due time.Time) {
 	l, sent := p.links.client.Loop, p.now()
 	if p.slowFor = max(p.slowFor-1, 0); sent.Sub(due) > slowTenths*p.tenth {
 		p.slowFor = slowBeats
+	}
+	if p.reach() == wire.Heartbeat_ENOUGH {
+		p.ableBeats++
 	}
 	reached := p.send()
 	p.next = sent.Add(periodTenths * p.tenth)
@@ -127,12 +137,18 @@ func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash
 	if wire.WorkerID(update.Answer.GetWorker()) == p.worker {
 		word.answered = p.began.Add(time.Duration(update.Answer.Stamp))
 	}
+	if wire.WorkerID(update.Echo.GetWorker()) == p.worker {
+		word.echoed, p.echoed = p.began.Add(time.Duration(update.Echo.Stamp)), true
+	}
 	if a := update.Assignment; wire.WorkerID(a.GetWorker()) == p.worker {
 		word.version, word.hash = a.Version, hash
 		if a.Version > p.version && p.witnessed(hash) {
 			p.version, p.links.silenced = a.Version, a.Ended == wire.Cause_CAUSE_SILENCE
 			if p.slowFor > 0 {
 				p.send() // until brokers hear from it, a new lane cuts its longer timeout short
+			}
+			if p.links.silenced {
+				p.links.noteSilenced(p)
 			}
 			p.assigned(a)
 		}
@@ -144,7 +160,8 @@ func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash
 
 // hungUp forgets a broker's promise, since it no longer waits out the session timeout.
 func (p *pulse) hungUp(broker int) {
-	p.brokers[broker].answered, p.brokers[broker].promised = time.Time{}, time.Time{}
+	word := &p.brokers[broker]
+	word.answered, word.promised, word.echoed = time.Time{}, time.Time{}, time.Time{}
 	p.renew()
 }
 

@@ -146,11 +146,16 @@ func TestAReleaseThatIsNeverOrderedIsNoOrderlyHandoff(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 4, 200*time.Millisecond)
-			m := c.settle(1)[0]
+			core, process := c.Client(0, identity.Worker)
+			network := &muteNetwork{Network: core.Network}
+			core.Network = network
+			m := c.workOn(core, process)
+			c.Await("it has every lane", 5*time.Second, func() bool { return len(m.held) == lanes })
+			c.RunFor(500 * time.Millisecond)
 			m.handle = func(worker.Call) (time.Duration, error) { return 3 * time.Second, nil }
 			c.RunFor(300 * time.Millisecond)
 			ask(c, m)
-			m.Client.Close() // its heartbeats and deliveries have connections of their own
+			network.mute = true
 			c.RunFor(12 * time.Second)
 			if len(m.losses) == 0 || slices.ContainsFunc(m.losses, func(cause wire.Cause) bool { return cause != wire.Cause_CAUSE_DEADLINE }) {
 				t.Errorf("lanes were lost by %v", m.losses)

@@ -21,12 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Reach is whether the worker has the brokers that it needs for a lease, for events and for commits.
+type Heartbeat_Reach int32
+
+const (
+	Heartbeat_UNSAID   Heartbeat_Reach = 0 // as by an earlier release
+	Heartbeat_ENOUGH   Heartbeat_Reach = 1
+	Heartbeat_STRANDED Heartbeat_Reach = 2
+)
+
+// Enum value maps for Heartbeat_Reach.
+var (
+	Heartbeat_Reach_name = map[int32]string{
+		0: "UNSAID",
+		1: "ENOUGH",
+		2: "STRANDED",
+	}
+	Heartbeat_Reach_value = map[string]int32{
+		"UNSAID":   0,
+		"ENOUGH":   1,
+		"STRANDED": 2,
+	}
+)
+
+func (x Heartbeat_Reach) Enum() *Heartbeat_Reach {
+	p := new(Heartbeat_Reach)
+	*p = x
+	return p
+}
+
+func (x Heartbeat_Reach) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Heartbeat_Reach) Descriptor() protoreflect.EnumDescriptor {
+	return file_presence_proto_enumTypes[0].Descriptor()
+}
+
+func (Heartbeat_Reach) Type() protoreflect.EnumType {
+	return &file_presence_proto_enumTypes[0]
+}
+
+func (x Heartbeat_Reach) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Heartbeat_Reach.Descriptor instead.
+func (Heartbeat_Reach) EnumDescriptor() ([]byte, []int) {
+	return file_presence_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Heartbeat is all that a worker sends on the presence channel.
 type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"` // the worker's own clock, which the answer repeats
 	Slow          bool                   `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`   // its heartbeats have been late, so it asks for more time until the next
+	Reach         Heartbeat_Reach        `protobuf:"varint,4,opt,name=reach,proto3,enum=tallylog.Heartbeat_Reach" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,11 +133,19 @@ func (x *Heartbeat) GetSlow() bool {
 	return false
 }
 
+func (x *Heartbeat) GetReach() Heartbeat_Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return Heartbeat_UNSAID
+}
+
 // PresenceUpdate is all that a broker sends on the presence channel.
 type PresenceUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Assignment    *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"` // if it is new on this connection
 	Answer        *Heartbeat             `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`         // a promise not to call the worker silent for a session timeout
+	Echo          *Heartbeat             `protobuf:"bytes,3,opt,name=echo,proto3" json:"echo,omitempty"`             // in place of that, for a stranded worker: it arrived, but does not count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,20 +194,35 @@ func (x *PresenceUpdate) GetAnswer() *Heartbeat {
 	return nil
 }
 
+func (x *PresenceUpdate) GetEcho() *Heartbeat {
+	if x != nil {
+		return x.Echo
+	}
+	return nil
+}
+
 var File_presence_proto protoreflect.FileDescriptor
 
 const file_presence_proto_rawDesc = "" +
 	"\n" +
-	"\x0epresence.proto\x12\btallylog\x1a\vgroup.proto\"M\n" +
+	"\x0epresence.proto\x12\btallylog\x1a\vgroup.proto\"\xad\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x12\n" +
-	"\x04slow\x18\x03 \x01(\bR\x04slow\"s\n" +
+	"\x04slow\x18\x03 \x01(\bR\x04slow\x12/\n" +
+	"\x05reach\x18\x04 \x01(\x0e2\x19.tallylog.Heartbeat.ReachR\x05reach\"-\n" +
+	"\x05Reach\x12\n" +
+	"\n" +
+	"\x06UNSAID\x10\x00\x12\n" +
+	"\n" +
+	"\x06ENOUGH\x10\x01\x12\f\n" +
+	"\bSTRANDED\x10\x02\"\x9c\x01\n" +
 	"\x0ePresenceUpdate\x124\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x14.tallylog.AssignmentR\n" +
 	"assignment\x12+\n" +
-	"\x06answer\x18\x02 \x01(\v2\x13.tallylog.HeartbeatR\x06answerB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x06answer\x18\x02 \x01(\v2\x13.tallylog.HeartbeatR\x06answer\x12'\n" +
+	"\x04echo\x18\x03 \x01(\v2\x13.tallylog.HeartbeatR\x04echoB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_presence_proto_rawDescOnce sync.Once
@@ -162,20 +236,24 @@ func file_presence_proto_rawDescGZIP() []byte {
 	return file_presence_proto_rawDescData
 }
 
+var file_presence_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_presence_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_presence_proto_goTypes = []any{
-	(*Heartbeat)(nil),      // 0: tallylog.Heartbeat
-	(*PresenceUpdate)(nil), // 1: tallylog.PresenceUpdate
-	(*Assignment)(nil),     // 2: tallylog.Assignment
+	(Heartbeat_Reach)(0),   // 0: tallylog.Heartbeat.Reach
+	(*Heartbeat)(nil),      // 1: tallylog.Heartbeat
+	(*PresenceUpdate)(nil), // 2: tallylog.PresenceUpdate
+	(*Assignment)(nil),     // 3: tallylog.Assignment
 }
 var file_presence_proto_depIdxs = []int32{
-	2, // 0: tallylog.PresenceUpdate.assignment:type_name -> tallylog.Assignment
-	0, // 1: tallylog.PresenceUpdate.answer:type_name -> tallylog.Heartbeat
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 0: tallylog.Heartbeat.reach:type_name -> tallylog.Heartbeat.Reach
+	3, // 1: tallylog.PresenceUpdate.assignment:type_name -> tallylog.Assignment
+	1, // 2: tallylog.PresenceUpdate.answer:type_name -> tallylog.Heartbeat
+	1, // 3: tallylog.PresenceUpdate.echo:type_name -> tallylog.Heartbeat
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_presence_proto_init() }
@@ -189,13 +267,14 @@ func file_presence_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_presence_proto_rawDesc), len(file_presence_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_presence_proto_goTypes,
 		DependencyIndexes: file_presence_proto_depIdxs,
+		EnumInfos:         file_presence_proto_enumTypes,
 		MessageInfos:      file_presence_proto_msgTypes,
 	}.Build()
 	File_presence_proto = out.File

@@ -39,7 +39,9 @@ type Config struct {
 	Submit func(*identity.Request)
 	// Delayed, if set, says whether new events are being held up. It is called on Loop.
 	Delayed func() bool
-	Log     *slog.Logger
+	// Storeless, if set, says whether all of the member's stores are down. It is called on Loop.
+	Storeless func() bool
+	Log       *slog.Logger
 }
 
 // Presence keeps in touch with every worker of every group.
@@ -75,6 +77,7 @@ func (p *Presence) Executed(block *state.Executed) {
 	workers, cluster, steady, recovery := block.Workers, block.Cluster, block.Steady, block.Recoveries.Signed()
 	p.config.Loop.Post(func() {
 		p.silence.tick(p.config.Loop.Now(), steady, p.config.Delayed != nil && p.config.Delayed())
+		p.silence.storeless = p.config.Storeless != nil && p.config.Storeless()
 		changed := !workers.Same(p.workers)
 		p.workers = workers
 		if changed {
@@ -122,10 +125,14 @@ func (p *Presence) refresh() {
 // for a session that this broker has yet to execute waits for it. It returns the cost of a live session's assignment.
 func (p *Presence) update(c *caller) (cost int) {
 	var assignment *wire.Assignment
-	var answer *wire.Heartbeat
+	var answer, echo *wire.Heartbeat
 	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
 		assignment = w.Assignment
-		if c.unanswered != nil && p.silence.heard(c, p.config.Loop.Now()) {
+		switch now := p.config.Loop.Now(); {
+		case c.unanswered == nil:
+		case p.silence.disregards(c, now):
+			echo = c.unanswered
+		case p.silence.heard(c, now):
 			answer = c.unanswered
 		}
 		c.unanswered = nil
@@ -134,12 +141,12 @@ func (p *Presence) update(c *caller) (cost int) {
 	}
 	if assignment.GetVersion() > c.sent {
 		c.sent = assignment.Version
-		transport.Send(c.conn, &wire.PresenceUpdate{Assignment: assignment, Answer: answer})
+		transport.Send(c.conn, &wire.PresenceUpdate{Assignment: assignment, Answer: answer, Echo: echo})
 		if assignment.Version != group.EndedVersion {
 			return grantCost * (1 + len(assignment.Grants))
 		}
-	} else if answer != nil {
-		transport.Send(c.conn, &wire.PresenceUpdate{Answer: answer})
+	} else if answer != nil || echo != nil {
+		transport.Send(c.conn, &wire.PresenceUpdate{Answer: answer, Echo: echo})
 	}
 	return 0
 }

@@ -44,6 +44,7 @@ type silence struct {
 	// The latest outage ended at resumedAt, and its backlog ends at settledAt.
 	resumedAt, settledAt time.Time
 	watches              map[wire.WorkerID]*watch
+	storeless            bool
 }
 
 type watch struct {
@@ -58,6 +59,7 @@ type watch struct {
 	spared       bool      // it has had a fresh start since it was last heard
 	statedAt     time.Time
 	accusedUntil int64 // in steady time
+	reach
 }
 
 func (s *silence) tick(now time.Time, steady int64, delayed bool) {
@@ -152,6 +154,7 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	if s.now.Sub(s.lookedAt) < lookEvery {
 		return nil, nil
 	}
+	s.reviewStranded(cluster, workers, s.now.Sub(s.lookedAt))
 	s.lookedAt = s.now
 	listing := cluster.Rules() >= identity.ThirdRules && s.now.Sub(s.listedAt) >= restateEvery
 	for worker := range workers.All() {
