@@ -4,9 +4,7 @@
 
 It is true, and `TestWhatMayBeTheRetryOfAForgottenProducerIsRefused` shows it. The answer goes only to a batch that may be the retry of a producer whose cursor is gone: its name went to another, and the gateway has since restarted or retired 65,536 more. Nothing is falsely acknowledged. Any bounded memory must forget some producer, and [the gateway's journal](kafka.md#running-out-of-names) has the options that were weighed. It stays open, as the marked test `TestRetryLearnsItsOffsetAfterItsNameWasReusedAndTheGatewayRestarted`. Looking for equal records cannot settle it, since the lost cursor was all that said which sessions were the producer's.
 
-One copy was possible. KafkaJS and older sarama date a retry anew unless the program gave a timestamp, which took it past the horizon. If it was the producer's first batch in its lane, it was stored again. For [a client that may date a retry anew](bug-sarama-redated-retry.md), the horizon now goes by the producer's id alone. The test is `TestRetryThatWasDatedAnewIsNotStoredAgainAfterItsNameWasReusedAndTheGatewayRestarted`.
-
-The cost is open. Such a producer that is older than a forgotten one is refused in a lane that it has not used, until it is replaced, since that is the same request. `TestOldProducerThatMayDateAnewIsServedInANewLaneAfterItsNameWasReusedAndTheGatewayRestarted` is marked for it.
+One copy was possible. KafkaJS and older sarama date a retry anew unless the program gave a timestamp, which took it past the horizon. If it was the producer's first batch in its lane, it was stored again. The gateway now [looks in the lane](bug-old-producers-refused.md) for such a batch. The test is `TestRetryThatWasDatedAnewIsNotStoredAgainAfterItsNameWasReusedAndTheGatewayRestarted`.
 
 ## A program with the owner's client id can be taken for the owner
 

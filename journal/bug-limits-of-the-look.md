@@ -19,7 +19,9 @@ Kafka allows an idempotent producer five in a partition. One that broke that rul
 
 **The fix.** The gateway counts on the window only for a client that names itself as librdkafka, franz-go, sarama or Java's. Any record of another client's earlier epochs may come again, on any connection. The tests are `TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch` and `TestUnknownClientThatLeavesAnswersUnreadHasNothingStoredAgainInANewEpoch`.
 
-**Cost.** Such a client's first records of a new epoch are refused if they equal any that it stored, or if the gateway cannot read all of those. A record that is dated after them all is spared. KafkaJS starts no new epoch.
+**Cost.** Such a client's first records of a new epoch are refused if they equal any that it stored, or if the gateway cannot read all of those. A record that is dated after them all is spared or, if its client may date a retry anew, [looked for only within the window](bug-old-producers-refused.md#a-new-epoch-of-a-client-that-gives-no-known-name).
+
+**What is open.** A client of those four names that broke the rule would still get a copy. `TestKnownClientThatLeavesOverTenAnswersUnreadHasNothingStoredAgainInANewEpoch` is marked for it.
 
 ## A count that wrapped at a released gateway
 
@@ -27,7 +29,7 @@ Its cursor after 16,777,216 records is that of a producer with none, so the look
 
 **The fix.** Every cursor of this build says in its fifth word which counts have wrapped, if any. A released gateway drops that word as it signs the cursor, so every count of a cursor without it is taken to have wrapped. The tests are `TestBatchAtWhoseEndAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch` and `TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch`.
 
-**Cost, which is open.** It falls on a producer that has written through a released gateway, at the start of a later epoch. In a lane where its last ten batches cannot be read, or where it has fewer and the lane's start cannot be, its records are refused until they are dated after its newest one. A client that may date a retry anew is refused there until it is replaced. `TestBackdatedRecordOfAReleasedGatewaysProducerIsStoredInANewLaneAndEpochThoughTheGatewayMayNotRead` is marked for that. A released gateway also knows four of this build's sessions, and not five.
+**Cost, which is open.** It falls on a producer that has written through a released gateway, at the start of a later epoch. In a lane where its last ten batches cannot be read, or where it has fewer and the lane's start cannot be, its records are refused until they are dated after its newest one. `TestBackdatedRecordOfAReleasedGatewaysProducerIsStoredInANewLaneAndEpochThoughTheGatewayMayNotRead` is marked for that. A released gateway also knows four of this build's sessions, and not five.
 
 ## A released gateway beside this build
 

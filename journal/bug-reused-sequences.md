@@ -6,7 +6,7 @@
 
 **The fix.** A batch is acknowledged as a retry only if it has been compared, in memory or in the lane. The comparison covers headers, tells a missing field from an empty one, and no longer lets fields change places. It also covers [timestamps](bug-dated-retry.md). A batch that cannot be compared gets `UNKNOWN_SERVER_ERROR`, so an unreadable retry no longer gets negative offsets.
 
-**Options that lost, on paper.** A cursor has no room for the hashes of five batches in each of 57 lanes. Trusting the sequences of some clients by their names would rest on what their next versions do after an error.
+**Options that lost, on paper.** A cursor has no room for the hashes of five batches in each of 57 lanes. Trusting the sequences of some clients by their names would rest on what their next versions do after an error. It is done only [for what a released gateway stored](bug-upgrade-write-only.md).
 
 **Tests.** Those of `appender/reused_sequence_test.go`. With KafkaJS on real processes, the oversized send and a killed gateway each lost nothing, on readable and unreadable topics. Five tests had wanted an unreadable retry acknowledged. They now want it refused, and the three that kill the gateway want every acknowledged offset true.
 

@@ -6,7 +6,7 @@
 
 **Fix for the records stored twice.** At the start of a new epoch of a client that may date a retry anew, an equal of a record that it stored lately is refused whatever its date. That holds on any connection, since these versions can send a new record before they retry an older one. The tests are those named `TestRetryThatSaramaDatesAnew…IsNotStoredAgain…`.
 
-**Which clients those are.** Any but librdkafka that sends a produce request below version 8. sarama dates retries anew up to 1.47 and has sent version 8 since 1.49, and KafkaJS stops at 7. Two earlier rules failed:
+**Which clients those are.** Any but librdkafka, and aiokafka with its default client id, that sends a produce request below version 8. sarama dates retries anew up to 1.47 and has sent version 8 since 1.49, and KafkaJS stops at 7. Two earlier rules failed:
 
 - Every sarama. After a restart and one failed send, 1.62 then had as many new records refused as it had ever sent to the lane, if the gateway might not read: 2,695 after about 2,650.
 - A sarama that does not give a version from 1.50.3 on. Up to 1.46 it gives its program's version for its own, and by default 1.45 gives no name, so both could still have a record stored twice.

@@ -4,7 +4,7 @@
 
 **The cause.** A retry is found by counting the events of its producer's sessions. The cursor listed five, which 57 lanes share, so the record's session had dropped out.
 
-**The fix, in part.** The cursor's last three words now hold differences between sessions, once four no longer fit plainly. So it lists up to 23, or 11 if the cluster opens thousands of sessions between each two, and never fewer than four. Its size and version are the same, and released gateways can still read and extend it. The refusal now says whether the records could not be read or could not be found.
+**The fix, in part.** The cursor's last three words now hold differences between sessions, once four no longer fit plainly. So it lists up to 23, or 11 if the cluster opens thousands of sessions between each two, and at least five. The fifth word also says which counts have wrapped, so only four are sure once one has, or once a released gateway has signed the cursor. The same holds if two sessions lie 2^49 apart. Its size and version are the same, and released gateways can still read and extend it. The refusal now says whether the records could not be read or could not be found.
 
 **Tests.** Those of `appender/many_sessions_test.go`.
 

@@ -37,7 +37,7 @@ func (c call) library() library {
 }
 
 // mayRedate reports whether the client of a produce request may date a retry anew, as KafkaJS and sarama before 1.48 do.
-// What they say of themselves does not show that, but neither knows the request's version 8.
+// What they say of themselves does not show that, but neither knows the request's version 8. Nor do librdkafka and aiokafka, which keep their dates.
 func (c call) mayRedate(q *kmsg.ProduceRequest) bool {
-	return q.Version < 8 && c.library() != ofLibrdkafka
+	return q.Version < 8 && c.library() != ofLibrdkafka && !strings.HasPrefix(c.caller.ClientID, "aiokafka-")
 }

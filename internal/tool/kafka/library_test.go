@@ -18,3 +18,8 @@ func TestABindingOfLibrdkafkaThatGivesOnlyItsOwnNameIsKnown(t *testing.T) {
 		wantOffset(t, w.append(inEpoch(epoch, 0, 0, "pay 10")), int64(epoch))
 	}
 }
+
+func TestAiokafkaIsKnownToKeepItsDates(t *testing.T) {
+	t.Parallel()
+	wantOffset(t, afterAFailedSend(t, 7, func(r *rig) *wire { return r.dial("aiokafka-producer-1") }), 1)
+}

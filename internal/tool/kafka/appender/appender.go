@@ -96,7 +96,7 @@ func (a *Appender) NewProducer() int64 {
 }
 
 // Append copies a batch to be sent. It blocks only while the buffer is full, a session
-// opens or may yet be fenced, or the start of a half-stored batch is looked for.
+// opens or may yet be fenced, or the lane is read for an earlier try.
 func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
 	switch {
 	case a.fit(b.Events) < len(b.Events):
@@ -212,7 +212,7 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 		if endedFor != s && c.mayRepeat(b) {
 			return errClaimLost
 		}
-		if err = a.admit(&s.cursor, b); err == nil {
+		if err = a.admit(ctx, s, b); err == nil {
 			r, err = s.appendOnce(ctx, b, c, ended, a.finder)
 		}
 		return err
@@ -221,8 +221,8 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 }
 
 // admit refuses a batch whose lane may have had sequences that the cursor lacks.
-func (a *Appender) admit(c *cursor, b records.Batch) error {
-	lane := *b.Events[0].Lane
+func (a *Appender) admit(ctx context.Context, s *session, b records.Batch) error {
+	c, lane := &s.cursor, *b.Events[0].Lane
 	if !c.partial || c.saw(lane) {
 		return nil
 	}
@@ -230,8 +230,12 @@ func (a *Appender) admit(c *cursor, b records.Batch) error {
 		return nil // the count may have just wrapped, which only the lane can show
 	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.memory.admitAsFirst(b)
+	err := a.memory.admitAsFirst(b)
+	a.mu.Unlock()
+	if err != nil || !b.Redated {
+		return err
+	}
+	return a.admitRedated(ctx, s, b)
 }
 
 // inSession calls f with sole use of the session of a batch's owner, which it opens if need be.

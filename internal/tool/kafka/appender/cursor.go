@@ -172,8 +172,13 @@ func (c *cursor) count(lane int) int {
 	return int(c.next[lane%stripeLanes])
 }
 
-// saw reports whether the cursor has surely counted records of a lane. A count that has just wrapped looks like none.
-func (c *cursor) saw(lane int) bool { return c.next[lane%stripeLanes] != 0 }
+// released reports whether a released gateway has signed the cursor. One whose every count has wrapped passes for such.
+func (c *cursor) released() bool { return c.wrapped == everyLane }
+
+// saw reports whether the cursor has surely counted records of a lane. In a released one, a count that has just wrapped looks like none.
+func (c *cursor) saw(lane int) bool {
+	return c.next[lane%stripeLanes] != 0 || !c.released() && c.count(lane) != 0
+}
 
 // unlistedBelow returns a session below which the owner may have had some that the cursor no longer lists, or 0.
 func (c *cursor) unlistedBelow() uint64 {

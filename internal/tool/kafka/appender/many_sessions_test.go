@@ -57,8 +57,11 @@ func TestCursorListsItsLastSessionsWhicheverReleaseSignedIt(t *testing.T) {
 					t.Fatalf("%+v is stored as %+v", c, stored)
 				}
 			}
-			n := c.sessions.count()
-			if n < min(len(signed), mostPlain) || !slices.Equal(c.sessions[:n], signed[:n]) || n < len(signed) && c.unlistedBelow() != signed[n-1] {
+			n, fewest := c.sessions.count(), min(len(signed), c.roomForSessions())
+			if fewest > mostPlain && signed[mostPlain-1]-signed[mostPlain] >= 1<<(7*packedBytes) {
+				fewest = mostPlain // the fifth word is always packed
+			}
+			if n < fewest || !slices.Equal(c.sessions[:n], signed[:n]) || n < len(signed) && c.unlistedBelow() != signed[n-1] {
 				t.Fatalf("of %v it lists %v, and may lack those below %d", signed, c.sessions, c.unlistedBelow())
 			}
 		}

@@ -22,7 +22,7 @@ const (
 )
 
 // horizon covers every batch of some owners whose cursors are gone. A batch that it
-// does not cover is no retry of theirs. That rests on no clock: clocks only keep it tight.
+// does not cover is no retry of theirs, unless it was dated anew. That rests on no clock: clocks only keep it tight.
 type horizon struct {
 	producers uint64 // their ids are below this
 	newest    int64  // and none of their records has a later timestamp
@@ -33,7 +33,7 @@ func (h *horizon) extend(other horizon) {
 }
 
 func (h horizon) covers(b records.Batch) bool {
-	return uint64(b.ProducerID) < h.producers && (b.Redated || b.Events[0].Timestamp.UnixMilli() <= h.newest)
+	return uint64(b.ProducerID) < h.producers && b.Events[0].Timestamp.UnixMilli() <= h.newest
 }
 
 func (c *cursor) horizon() horizon { return horizon{uint64(c.owner.producer) + 1, c.newest} }

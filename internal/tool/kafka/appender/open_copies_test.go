@@ -54,6 +54,28 @@ func TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewE
 	}
 }
 
+// A client that keeps to the limit sends the same for a new payment that equals an acknowledged one.
+func TestKnownClientThatLeavesOverTenAnswersUnreadHasNothingStoredAgainInANewEpoch(t *testing.T) {
+	known.Bug(t)
+	cluster := oneLane(t, "*")
+	a := newAppender(t, cluster, 8, 8)
+	for sequence := range int32(maxUnanswered + 2) {
+		wantTold(t, a, sentOn(1, 0, sequence, 10+int64(sequence)), int64(sequence))
+	}
+	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), a, sentOn(2, 1, 0, 10)) })
+}
+
+// Its dates would never end a refusal of all that it has stored.
+func TestUnknownClientThatLeavesOverTenAnswersUnreadAndDatesAnewHasNothingStoredAgainInANewEpoch(t *testing.T) {
+	known.Bug(t)
+	cluster := oneLane(t, "*")
+	a := newAppender(t, cluster, 8, 8)
+	for i := range maxUnanswered + 2 {
+		wantTold(t, a, unnamed(i, sentOn(1, 0, int32(i), 10)), int64(i))
+	}
+	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), a, unnamed(0, sentOn(2, 1, 0, 20))) })
+}
+
 // sendAsReleased does what a released gateway does with producer 7's batch once it has listed the names, and found
 // none of that producer's. It opens one of its own, and sends with no further look.
 func sendAsReleased(t *testing.T, cluster *tallytest.Cluster, next uint32, events []tallylog.Event) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -66,4 +67,26 @@ func TestBatchJustBehindZeroInALaneThatWasNeverWrittenIsNotAcknowledged(t *testi
 	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 1, 1)
 	wantStored(t, a, movedToLaneOne(batchOf(7, 0, 10)), 0, nil)
 	wantStored(t, a, batchOf(7, 1<<24-1, 10), -1, kerr.UnknownServerError)
+}
+
+// A released gateway leaves its last batches unanswered even at an orderly stop.
+func TestRetryOfWhatAReleasedGatewayStoredIsAcknowledgedThoughItCannotBeRead(t *testing.T) {
+	t.Parallel()
+	cluster, retry := oneLane(t, "bank-1"), batchOf(7, 0, 10)
+	sendAsReleased(t, cluster, 1, retry.Events)
+	unknown := retry
+	unknown.Windowless = true
+	for _, b := range []records.Batch{unknown, redated(retry), batchOf(7, 0, 11)} {
+		wantStored(t, newAppender(t, cluster, 8, 8), b, -1, errUnreadable)
+	}
+	a := newAppender(t, cluster, 8, 8)
+	r, err := a.Append(t.Context(), retry)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if offset, err := r.Wait(t.Context()); offset != -1 || err != nil || r.End() != 1 {
+		t.Fatalf("the retry got offset %d and %v, and ends at %d", offset, err, r.End())
+	}
+	wantStored(t, a, paying("other", batchOf(7, 0, 10)), -1, errUnreadable)
+	wantStored(t, a, batchOf(7, 1, 11), 1, nil)
 }

@@ -68,6 +68,22 @@ func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Even
 	return back, err
 }
 
+// datedAfter reports whether a record is dated after all that some cursors count, and so repeats none of that unless it was dated anew.
+func datedAfter(e *tallylog.Event, cursors []cursor) bool {
+	return !slices.ContainsFunc(cursors, func(c cursor) bool { return c.newest >= e.Timestamp.UnixMilli() })
+}
+
+// asCounted takes released gateways' cursors at their word, though any of their counts may have wrapped.
+func asCounted(cursors []cursor) []cursor {
+	cursors = slices.Clone(cursors)
+	for i := range cursors {
+		if cursors[i].released() {
+			cursors[i].wrapped = 0
+		}
+	}
+	return cursors
+}
+
 // run reads the lane from its end. Whatever of the client's window it cannot read may hold an equal.
 func (l *look) run(ctx context.Context, client *tallylog.Client) (int, error) {
 	e := l.record

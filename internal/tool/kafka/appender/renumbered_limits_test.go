@@ -190,7 +190,7 @@ func TestCursorKeepsWhichCountsHaveWrapped(t *testing.T) {
 		c.sign(2 + session)
 		c = parseCursor(c.appendTo(nil), 0)
 	}
-	if c.count(1) != 0 || c.count(0) != sequenceMask || c.count(stripeLanes-1) <= sequenceMask {
+	if !c.saw(stripeLanes-1) || c.saw(1) || c.count(1) != 0 || c.count(0) != sequenceMask || c.count(stripeLanes-1) <= sequenceMask {
 		t.Errorf("the cursor is %+v", c)
 	}
 }

@@ -134,7 +134,8 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 	h, this := s.lanes[lane], attempt{sequence: b.Sequence, likeness: likenessOf(b.Events)}
 	var earlier *search
 	if stored > 0 {
-		switch known := h.find(b.Sequence); {
+		known := h.find(b.Sequence)
+		switch {
 		case known == nil:
 		case known.likeness.checkRetry(this.likeness) == nil && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
 			r = known.receipt
@@ -143,7 +144,12 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		case known.likeness.contents != this.likeness.contents && known.receipt.earlier.gaveUp():
 			return r, errOtherRecords
 		}
-		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
+		again := b.Events[:min(stored, len(b.Events))]
+		earlier = s.searchFor(again, stored, h)
+		// A released gateway leaves batches unanswered even at an orderly stop. The known clients give no sequence to two records.
+		earlier.vouched = known == nil && !b.Redated && !b.Windowless &&
+			s.earlier.released() && s.earlier.saw(lane) && newestOf(again) <= s.earlier.newest
+		f.start(earlier)
 	}
 	if stored == 0 {
 		repeats := c.match(b.ProducerEpoch, marks)
@@ -152,11 +158,15 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		}
 		fresh := b.Events[earlier.found():]
 		if len(fresh) > 0 {
-			last, sought := c.repeatable(b, marks[0]), fresh[0]
+			last, sought, windowless := c.repeatable(b, marks[0]), fresh[0], b.Windowless
+			if b.Redated && datedAfter(&sought, ended) {
+				// No date would end these refusals, so they are only for what a client may repeat by Kafka's rules.
+				windowless, ended = false, asCounted(ended)
+			}
 			if b.Redated {
 				sought.Timestamp = time.Time{} // which equals any
 			}
-			back, err := farthestCopy(ctx, f.clients.Next(), &sought, c, last, b.Windowless, &s.cursor, ended)
+			back, err := farthestCopy(ctx, f.clients.Next(), &sought, c, last, windowless, &s.cursor, ended)
 			if back == 0 && err == nil && c.isNew() {
 				back, err = c.lane.farthestCopy(ctx, b.ProducerID, marks[earlier.found()], last)
 			}
