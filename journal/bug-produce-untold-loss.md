@@ -6,9 +6,9 @@
 
 **Fix.** At the end of its input, at a bad line and at a signal, the command reports that error and exits with 4. Every report of a loss now says that acknowledged lines may be gone.
 
-**A second fix.** A tester ended the input before the recovery was applied, and the command exited with 0 again. The recovery had voided the waiting request to close, and `Close` took that for a harmless failure. It now asks again, which mends the Go client too.
+**A second fix.** A tester ended the input before the recovery was applied, and the command exited with 0 again. The recovery had voided the waiting request to close, and `Close` took that for a harmless failure. It now asks again, which mends the Go client too. Another tester let the recovery take a minute, and the request expired after 40 s. `Close` now asks until its context's deadline.
 
-**Test.** The script `produce-after-loss`.
+**Test.** The script `produce-after-loss`, and `TestCloseHearsOfARecoveryThatComesAfterItsFirstRequestHasExpired`.
 
 **Cost.** If the cluster stops just after the last acknowledgement, the command waits for `--timeout` and not for a second, and then exits with 0. It cannot hear of a recovery that comes later.
 
