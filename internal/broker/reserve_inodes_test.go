@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Each chapter takes inodes too. A group holds them all, while every member's workers come and go in another.
@@ -64,7 +65,7 @@ func withoutInodes(t *testing.T, stores, chapters int) *loaded {
 	return withoutInodesFor(t, stores, chapters, smallTopics)
 }
 
-func withoutInodesFor(t *testing.T, stores, chapters int, topics uint32) *loaded {
+func withoutInodesFor(t *testing.T, stores, chapters int, topics uint32, changes ...func(*wire.Cluster)) *loaded {
 	var events []lane.Fields
 	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
 		all := c.Topics[0].Readers
@@ -76,7 +77,9 @@ func withoutInodesFor(t *testing.T, stores, chapters int, topics uint32) *loaded
 			events = append(events, lane.Fields{Lane: lane.ID{Topic: wire.TopicID(otherTopic + 1 + id)}})
 		}
 		c.Groups = []*wire.Group{{Name: "audit", Topic: 1, Members: all}, {Name: "other", Topic: otherTopic, Members: all}}
-		identitytest.Stores(stores)(c)
+		for _, change := range append(changes, identitytest.Stores(stores)) {
+			change(c)
+		}
 	})
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetInodes(600)
@@ -183,5 +186,40 @@ func TestAJoinIsLetInAfterManyTopicsHaveTheirExtracts(t *testing.T) {
 		if l.deleteStuckGroup(); !l.joins(0) {
 			t.Errorf("with %d topics, a member's first join is refused", topics)
 		}
+	}
+}
+
+// groupEach gives each small topic a group of its own name.
+func groupEach(c *wire.Cluster) {
+	for _, topic := range c.Topics[otherTopic:] {
+		c.Groups = append(c.Groups, &wire.Group{Name: topic.Name, Topic: topic.Id, Members: topic.Readers})
+	}
+}
+
+// A topic's first record makes it need an extract, and its member pays only for the record's bytes.
+func TestOneMembersJoinsInManyTopicsLeaveTheOthersPartOfTheLastInodes(t *testing.T) {
+	t.Parallel()
+	const topics = 60
+	l := withoutInodesFor(t, 0, 0, topics, groupEach)
+	for range 12 { // while the topics' inodes count as spare, this is within its share
+		if !l.joins(1) {
+			break
+		}
+	}
+	core, _ := l.Client(1, identity.Worker)
+	for id := range topics {
+		core.Submit(joinRequest(&wire.Join{Group: fmt.Sprint("small-", id)}), time.Second, func(*wire.Result, error) {})
+	}
+	if l.RunFor(10 * time.Second); !l.joins(2) {
+		t.Error("a member that has taken nothing is refused")
+	}
+}
+
+// Each topic's inode stays kept, since a join in its group would call for another extract.
+func TestAJoinIsLetInAfterManyTopicsWithGroupsHaveTheirExtracts(t *testing.T) {
+	known.Bug(t)
+	l := withoutInodesFor(t, 1, 1, 60, groupEach)
+	if l.deleteStuckGroup(); !l.joins(0) {
+		t.Error("a member's first join is refused")
 	}
 }

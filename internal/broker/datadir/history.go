@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -22,6 +23,8 @@ type History struct {
 	catalog  *catalog
 	extracts *extracts
 	floor    atomic.Uint64 // of the chapters here; raised with mu held
+
+	cluster atomic.Pointer[identity.Cluster] // nil until a block is added
 
 	mu    sync.Mutex      // never held during a disk call
 	added []chapter.Block // and not yet indexed
@@ -38,6 +41,7 @@ func (h *History) Add(o *state.Outcome) {
 	defer h.mu.Unlock()
 	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
 	h.steps = o.Steps
+	h.cluster.Store(o.Cluster)
 	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes})
 	h.follow(o.Floor, o.Floors)
 }

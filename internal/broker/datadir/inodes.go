@@ -33,26 +33,31 @@ func (b *ballast) lacksInodes() bool {
 	return err == nil && total > 0 && free == 0
 }
 
-// extractsToCome counts the topics that keep something in a chapter here, of which they have no extract yet.
-// It counts every topic while there are inodes to spare, or if the last chapter cannot be read.
-func (s *Dir) extractsToCome() (topics int64) {
-	x, height := s.History.extracts, s.latest().chapter.Height
-	if !s.reserve.lastSeen().fewInodes {
-		return s.reserve.topics.Load()
-	} else if height <= s.History.Floor() {
-		return 0
-	}
-	last, err := s.Summary(0, height)
-	if err != nil {
+// extractsToCome counts the topics that keep something in a chapter here, of which they have no extract yet,
+// and those that have a group. Else one member's joins, which pay for no inode, could raise the count at will.
+// It counts every topic while there are inodes to spare, or if it cannot tell.
+func (s *Dir) extractsToCome() int64 {
+	x, height, cluster := s.History.extracts, s.latest().chapter.Height, s.History.cluster.Load()
+	if !s.reserve.lastSeen().fewInodes || cluster == nil {
 		return s.reserve.topics.Load()
 	}
-	for _, seal := range last.Seals {
-		topic, newest := wire.TopicID(seal.GetTopic()), extract.Last(seal).Height
-		if _, built := x.kept(topic).at(newest); !built && newest > max(s.History.Floor(), s.History.FloorOf(topic)) {
-			topics++
+	toCome := map[wire.TopicID]bool{}
+	for _, g := range cluster.Config.GetGroups() {
+		toCome[wire.TopicID(g.GetTopic())] = true
+	}
+	if height > s.History.Floor() {
+		last, err := s.Summary(0, height)
+		if err != nil {
+			return s.reserve.topics.Load()
+		}
+		for _, seal := range last.Seals {
+			topic, newest := wire.TopicID(seal.GetTopic()), extract.Last(seal).Height
+			if _, built := x.kept(topic).at(newest); !built && newest > max(s.History.Floor(), s.History.FloorOf(topic)) {
+				toCome[topic] = true
+			}
 		}
 	}
-	return topics
+	return min(int64(len(toCome)), s.reserve.topics.Load())
 }
 
 // withinInodes returns a part of the bytes that the reserve has left, which falls to none as its inodes go.
