@@ -6,9 +6,11 @@
 
 To count those blocks as lost for everyone would have stopped every busy consumer at a recovery that lost nothing.
 
-**Tests.** `TestAConsumerStopsIfARecoveryReplacedTheBlockOfItsLastEvents`, `TestAReaderStopsIfARecoveryReplacedTheBlockThatItTookTheEndsFrom` and `TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced`.
+The fix at first stopped a reader that had missed nothing, if it was away until retention had removed its last events. Brokers could then no longer say where the lane had ended. A tester, a model that did not write the code, found that on real processes. Such a consumer now asks for the running hash alone, which brokers keep for a lane's start.
 
-**Cost.** A consumer that was busy at a disaster makes one query after the recovery, and stops with `ErrHistoryLost` if retention has removed the answer.
+**Tests.** `TestAConsumerWhoseLastEventsHaveExpiredStopsOnlyIfARecoveryReplacedThem`, `TestAnEndWithNoRunningHashIsNotTakenForKeptOnceItHasExpired`, `TestAConsumerStopsIfARecoveryReplacedTheBlockOfItsLastEvents`, `TestAReaderStopsIfARecoveryReplacedTheBlockThatItTookTheEndsFrom` and `TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced`.
+
+**Cost.** A consumer that was busy at a disaster makes one query after the recovery, or up to three if retention has removed those blocks. It then still stops with `ErrHistoryLost` where nothing is left to compare: if events that it has not read have expired too, or if it took an end from those blocks and has verified nothing in that lane.
 
 **What is left.** Brokers of the third release give no running hash, so beside them only the ends and dates are compared. To stop instead would stop every busy consumer of those brokers at a recovery that lost nothing. `TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany` is marked as a known bug.
 

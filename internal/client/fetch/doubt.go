@@ -65,14 +65,7 @@ func (h *History) doubted(first *wire.Recovery) (lanes []*wire.LaneRange) {
 // also if too few brokers answered, in which case the lanes stay doubted.
 func (h *History) settleDoubts(c *client.Client, first *wire.Recovery, done func(how string)) (cancel func()) {
 	s := &settling{h, query.NewClient(c), h.doubted(first), maps.Clone(h.lanes), first.GetHeight() - 1, first.GetTerm(), done}
-	s.ask(&wire.Query{Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: uint32(h.topic), Lanes: s.lanes, Chains: true}}}, func(a *wire.QueryAnswer) {
-		if s.reaches(a.Offsets) && s.matches(a.Chains) {
-			for _, r := range s.lanes {
-				s.clear(r)
-			}
-			s.finish("")
-		}
-	})
+	s.askEnds()
 	return s.queries.Close
 }
 
@@ -80,10 +73,10 @@ func (h *History) settleDoubts(c *client.Client, first *wire.Recovery, done func
 type settling struct {
 	history *History
 	queries *query.Client
-	lanes   []*wire.LaneRange
-	seen    map[uint32]reach // when it began
-	kept    uint64           // the height that the cluster went on from
-	term    uint64           // of the recovery
+	lanes   []*wire.LaneRange // that it is asking about
+	seen    map[uint32]reach  // when it began
+	kept    uint64            // the height that the cluster went on from
+	term    uint64            // of the recovery
 	done    func(how string)
 }
 
@@ -95,13 +88,46 @@ func (s *settling) ask(q *wire.Query, answered func(*wire.QueryAnswer)) {
 			s.finish("")
 		case errors.Is(err, client.ErrInvalid) && q.GetEnds() != nil:
 			s.askThirdRelease()
+		case errors.Is(err, client.ErrTrimmed) && q.GetEnds() != nil && slices.ContainsFunc(s.lanes, s.hasHash):
+			s.askHashes()
 		case err != nil:
-			s.finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", s.kept, err))
+			s.cannotSay(err)
 		default:
 			answered(result.Answer)
 		}
 	})
 }
+
+func (s *settling) askEnds() {
+	ends := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: s.lanes, Chains: true}
+	s.ask(&wire.Query{Question: &wire.Query_Ends{Ends: ends}}, func(a *wire.QueryAnswer) {
+		if s.settles(a) {
+			s.finish("")
+		}
+	})
+}
+
+// askHashes is for when retention has removed the blocks. Brokers still have the running hash at a lane's
+// start, and that alone shows whether the events before it are the same. A bare end can be asked about only as before.
+func (s *settling) askHashes() {
+	bare := slices.DeleteFunc(slices.Clone(s.lanes), s.hasHash)
+	s.lanes = slices.DeleteFunc(slices.Clone(s.lanes), func(r *wire.LaneRange) bool { return !s.hasHash(r) })
+	now := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: s.lanes, Time: math.MaxInt64, Chains: true}
+	s.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: now}}, func(a *wire.QueryAnswer) {
+		switch {
+		case len(a.Chains) == 0: // the third release answered
+			s.cannotSay(client.ErrTrimmed)
+		case !s.settles(a):
+		case len(bare) == 0:
+			s.finish("")
+		default:
+			s.lanes = bare
+			s.askEnds()
+		}
+	})
+}
+
+func (s *settling) hasHash(r *wire.LaneRange) bool { return s.seen[r.Lane].verified() }
 
 // askThirdRelease is for brokers that can say only where the lanes end now, and which block has an event.
 // They do not answer for an event that they lack, so the ends come first.
@@ -136,6 +162,17 @@ func (s *settling) askLastEvents(lanes []*wire.LaneRange) {
 	})
 }
 
+// settles clears the lanes if an answer bears them all out, and finishes if it does not.
+func (s *settling) settles(a *wire.QueryAnswer) bool {
+	if !s.reaches(a.Offsets) || !s.matches(a.Chains) {
+		return false
+	}
+	for _, r := range s.lanes {
+		s.clear(r)
+	}
+	return true
+}
+
 // reaches reports whether each lane's end is past what was verified, and finishes if one is not.
 func (s *settling) reaches(ends []uint64) bool {
 	for i, r := range s.lanes {
@@ -166,6 +203,10 @@ func (s *settling) clear(r *wire.LaneRange) {
 
 func (s *settling) lose(r *wire.LaneRange) {
 	s.finish(fmt.Sprintf("it had seen lane %d up to offset %d, and the cluster did not keep all of that", r.Lane, r.To))
+}
+
+func (s *settling) cannotSay(err error) {
+	s.finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", s.kept, err))
 }
 
 func (s *settling) finish(how string) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/queries"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/agree"
@@ -72,9 +73,15 @@ type endsOf struct {
 }
 
 func (h endsOf) EndAt(id lane.ID, height uint64) (uint64, error) {
-	h.rig.asked++
+	if h.rig.asked++; h.rig.expired {
+		return 0, datadir.ErrTrimmed
+	}
 	end, _ := slices.BinarySearch(h.rig.heights[id.Number], height+1)
 	return uint64(end), nil
+}
+
+func (h endsOf) OffsetAt(id lane.ID, _ int64) (uint64, error) {
+	return uint64(len(h.rig.heights[id.Number])), nil
 }
 
 func (h endsOf) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {

@@ -9,12 +9,21 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // The recovery decided the last block again from an old lock, which is dated no earlier than the block that the consumer saw.
 func TestAConsumerStopsIfARecoveryReplacedTheBlockOfItsLastEvents(t *testing.T) {
+	replaceLastEvents(t, false)
+}
+
+func TestAConsumerWhoseLastEventsHaveExpiredStopsOnlyIfARecoveryReplacedThem(t *testing.T) {
+	replaceLastEvents(t, true)
+}
+
+func replaceLastEvents(t *testing.T, expired bool) {
 	for name, test := range map[string]struct {
 		replace func(r *rig)
 		want    error
@@ -29,9 +38,12 @@ func TestAConsumerStopsIfARecoveryReplacedTheBlockOfItsLastEvents(t *testing.T) 
 		c.mustCatchUp(time.Second)
 		r.world.RunFor(2 * time.Second)
 		test.replace(r)
+		r.expired = expired
 		nameRecovery(r.brokers[0].latest.Height+1, r.brokers...)
 		if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], test.want) {
 			t.Errorf("%s: the lane failed with %v", name, c.failures[0])
+		} else if test.want == nil && c.cfg.History.term == 0 {
+			t.Errorf("%s: the consumer has not followed the recovery", name)
 		}
 	}
 }
@@ -48,6 +60,22 @@ func TestAReaderStopsIfARecoveryReplacedTheBlockThatItTookTheEndsFrom(t *testing
 		if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[1], want) {
 			t.Errorf("from the end %d, the lane failed with %v", end, c.failures[1])
 		}
+	}
+}
+
+// The lane may have ended lower down, and the events that filled the gap have expired.
+func TestAnEndWithNoRunningHashIsNotTakenForKeptOnceItHasExpired(t *testing.T) {
+	r := newRig(t, setup{seed: 1})
+	c := r.consume(0, 0)
+	r.append(2, 10, 0)
+	r.append(2, 10, 1)
+	c.mustCatchUp(time.Second)
+	r.world.RunFor(2 * time.Second)
+	height := r.brokers[0].latest.Height
+	c.cfg.History.lanes[1], r.expired = reach{Head: lane.Head{End: 2}, height: height}, true
+	nameRecovery(height+1, r.brokers...)
+	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
+		t.Errorf("the lane failed with %v", c.failures[0])
 	}
 }
 

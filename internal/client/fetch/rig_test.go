@@ -59,6 +59,7 @@ type rig struct {
 	appended  map[uint32][]time.Time
 	heights   map[uint32][]uint64 // of each event
 	asked     int                 // where a lane ended
+	expired   bool                // whether retention has removed the answer to that
 	lying     bool
 	tally     liar.Tally
 	accused   map[wire.MemberID]int // evidence handed in

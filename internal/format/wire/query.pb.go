@@ -388,7 +388,7 @@ type OffsetsQuery struct {
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`    // each answer is moved into its range
-	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"` // with ends, asks for each lane's running hash at its answer too
+	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"` // asks for each lane's running hash at its answer too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

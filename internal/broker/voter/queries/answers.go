@@ -47,18 +47,7 @@ func (s *Server) ends(peer identity.Peer, height uint64, q *wire.OffsetsQuery) (
 	if denial := s.deny(peer, topic, historyRoles); denial != nil && (!writes || q.GetChains() || !s.wentOnFrom(height)) {
 		return denial, nil
 	}
-	answer, err := s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
-	if err != nil || !q.GetChains() {
-		return answer, err
-	}
-	for i, offset := range answer.Offsets {
-		head, err := s.cfg.History.HeadAt(lane.ID{Topic: topic, Number: q.Lanes[i].Lane}, offset)
-		if err != nil {
-			return nil, err
-		}
-		answer.Chains = append(answer.Chains, head.Chain[:])
-	}
-	return answer, nil
+	return s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
 }
 
 // wentOnFrom reports whether a block is the last that some recovery kept.
@@ -74,11 +63,19 @@ func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, err
 		if r.Lane >= lanes || i > 0 && r.Lane <= q.Lanes[i-1].Lane {
 			return refuse(wire.Refusal_INVALID, "the lanes must be the topic's, in rising order"), nil
 		}
-		offset, err := lookUp(lane.ID{Topic: topic, Number: r.Lane})
+		id := lane.ID{Topic: topic, Number: r.Lane}
+		offset, err := lookUp(id)
 		if err != nil {
 			return nil, err
 		}
-		answer.Offsets = append(answer.Offsets, min(max(offset, r.From), r.To))
+		offset = min(max(offset, r.From), r.To)
+		if answer.Offsets = append(answer.Offsets, offset); q.Chains {
+			head, err := s.cfg.History.HeadAt(id, offset)
+			if err != nil {
+				return nil, err
+			}
+			answer.Chains = append(answer.Chains, head.Chain[:])
+		}
 	}
 	return answer, nil
 }
