@@ -128,7 +128,7 @@ func (l *Lane) Reject(reason string) {
 	if l.done < l.finishable() && !l.released {
 		l.rejections = append(l.rejections, Rejection{l.done, clip(reason)})
 		l.countEntry(len(l.rejections) - 1)
-		if l.Finish(l.done + 1); l.fillsACommit() {
+		if l.Finish(l.done + 1); l.pressing() {
 			l.Hurry()
 		}
 	}
@@ -206,8 +206,8 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
 	l.committed, l.troubleKnown = c.Offset, c.Trouble
 	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset < c.Offset })
-	wasClogged := l.clogged()
-	if l.recountEntries(); l.fillsACommit() || l.released && len(c.Rejections) == group.MaxRejections {
+	mayBeWaiting := l.entries > 0 // even if the session has had room since
+	if l.recountEntries(); l.pressing() || l.released && len(c.Rejections) == group.MaxRejections {
 		l.Hurry()
 	}
 	if !l.lost {
@@ -216,7 +216,7 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	if l.OnAccepted != nil {
 		l.OnAccepted()
 	}
-	if wasClogged {
+	if mayBeWaiting {
 		l.session.holder.Client.Loop.Post(l.unclog) // once the whole result is taken in
 	}
 }

@@ -44,3 +44,35 @@ func TestABurstOfRejectionsHoldsUpNoHandoff(t *testing.T) {
 		})
 	}
 }
+
+// No lane has as many as would make it wait alone, and all of a member's commits share one part of each block.
+func TestRejectionsInManyLanesHoldUpNoHandoff(t *testing.T) {
+	const lanes, each, limit = 64, 100, 4 * group.MaxRejections
+	for name, leavesAt := range map[string]uint64{"amid them": lanes * each / 2, "after them": lanes * each} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := brokertest.Start(t, identitytest.New(4, 1, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes }).Cheap(), 1)
+			appendCopies(t, c, 0, lanes, each, 10)
+			var rejected, committed, ahead uint64
+			var outcomes []error
+			observer := worker.Observer{
+				Committed: func(_ *worker.Lane, from, to uint64) { committed += to - from },
+				Stopped:   func(err error) { outcomes = append(outcomes, err) },
+			}
+			core, _ := c.Client(1, identity.Worker)
+			runner := worker.Run(worker.Config{Client: core, Group: identitytest.Group, Observer: observer}, 100, func(call worker.Call, done func(error)) func(wire.Cause) {
+				rejected++
+				ahead = max(ahead, rejected-committed)
+				done(&worker.Rejection{Offset: call.Offset, Reason: fmt.Sprintf("%0*d", group.MaxReasonBytes, call.Offset)})
+				return nil
+			})
+			c.Await("they are rejected", 5*time.Second, func() bool { return rejected >= leavesAt })
+			runner.Leave()
+			c.Await("it has left", time.Second, func() bool { return len(outcomes) > 0 })
+			// Beyond the limit, each lane may finish the call in hand, and may have one if it had none.
+			if !slices.Equal(outcomes, []error{nil}) || committed != rejected || ahead > limit+2*lanes {
+				t.Errorf("it left with %v, and committed %d of %d, of which %d waited at once", outcomes, committed, rejected, ahead)
+			}
+		})
+	}
+}
