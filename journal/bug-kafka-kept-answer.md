@@ -4,9 +4,11 @@
 
 **Cause.** It keeps unread answers when it joins again, hands them out, and fetches on from their end. The new epoch had served nothing, so the gateway took that for a seek.
 
-**Fix.** If a client may have had the lane in an earlier epoch, a fetch or commit beyond what it was served ends the epoch, so it starts again from the committed offset. That holds if the consumer was served that far before, or its client id and host were told within a session timeout that they were no member. It ends once the client goes on from an answer of the new epoch. A client that does the same a third time at one offset is seeking.
+**Fix.** If a client may have had the lane in an earlier epoch, a fetch or commit beyond what it was served ends the epoch, so it starts again from the committed offset. That holds if the consumer was served that far before, if it joins over a connection that has shown a member id, or if its client id and host were told within its poll interval that they were no member. It ends once the client goes on from an answer of the new epoch. A client that does the same a third time at one offset is seeking.
 
-**Tests.** `TestConsumerThatGoesOnFromAnAnswerOfAnEarlierEpochIsSentBack` and `TestConsumerThatInsistsOnSeekingAfterARestartIsRefused`. On real processes, kafka-python 2.3 now committed every event after a restart, a pause and a visiting worker, and none was listed as rejected.
+**An attempt that fell short.** The first fix allowed only a session timeout between being told and joining. But kafka-python joins at its next poll, up to 500 records later, so one that took over 20 ms for an event was still refused. So was one that had left by itself for passing its poll interval.
+
+**Tests.** `TestConsumerThatGoesOnFromAnAnswerOfAnEarlierEpochIsSentBack`, `TestConsumerThatIsSlowToJoinAgainIsSentBack` and `TestConsumerThatInsistsOnSeekingAfterARestartIsRefused`. On real processes, kafka-python 2.3 now committed every event after a restart, a pause and a visiting worker, and none was listed as rejected.
 
 **Cost.** It handled up to twice as many records as there were in those runs. A consumer that seeks at each assignment has two more rebalances after it has joined again, and a single seek just then is undone.
 

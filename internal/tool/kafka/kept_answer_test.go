@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/known"
@@ -43,6 +44,38 @@ func TestConsumerThatGoesOnFromAnAnswerOfAnEarlierEpochIsSentBack(t *testing.T) 
 			c.awaitLanes()
 			wantEpoch(t, c.one(0), "3")
 			wantCode(t, c.commit(1), nil)
+		})
+	}
+}
+
+// It joins again only at its next poll, which may come long after its session has ended.
+func TestConsumerThatIsSlowToJoinAgainIsSentBack(t *testing.T) {
+	const session = 3 * time.Second
+	for name, end := range map[string]func(*rig, *classic){
+		"it left by itself": func(_ *rig, c *classic) {
+			wantCode(c, ask[*kmsg.LeaveGroupResponse](c.wire, &kmsg.LeaveGroupRequest{Group: group, MemberID: c.id}).ErrorCode, nil)
+		},
+		"it heard of a restart on another connection": func(r *rig, c *classic) {
+			r.stop()
+			r.start()
+			c.wire = r.dial("c")
+			wantCode(c, c.heartbeat(), kerr.UnknownMemberID)
+			time.Sleep(session)
+			c.wire = r.dial("c")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r.fill(0, make([]tallylog.Event, 2)...)
+			c := r.join("c", group)
+			c.one(0)
+			end(r, c)
+			request := joinRequest(group, "", topic, nil)
+			request.SessionTimeoutMillis, request.RebalanceTimeoutMillis = int32(session.Milliseconds()), 300_000
+			c.id, c.lanes = ask[*kmsg.JoinGroupResponse](c.wire, request).MemberID, nil
+			c.awaitLanes()
+			wantCode(t, c.commit(1), kerr.RebalanceInProgress)
 		})
 	}
 }

@@ -57,7 +57,7 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 		}
 		return c.join(ctx, spec, q.SubscribedTopicNames)
 	}
-	member, err := c.consumers.Find(c.caller, q.Group, q.MemberID)
+	member, err := c.find(q.Group, q.MemberID)
 	if err == nil && len(q.SubscribedTopicNames) > 0 {
 		err = checkSubscription(member.Spec, q.SubscribedTopicNames)
 	}

@@ -9,7 +9,7 @@ const maxSendBacks = 2
 // handing out an answer that it had kept. Such a client goes back if the epoch ends, and one that seeks does so again.
 // It is safe for concurrent use.
 type carried struct {
-	// returning says that the client was a member just before it joined, and so may have had any lane.
+	// returning says that the client was a member before it joined, and so may have had any lane.
 	returning bool
 
 	mu    sync.Mutex
