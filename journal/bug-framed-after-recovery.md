@@ -31,11 +31,13 @@ A later reading found two such cases, and each was reproduced.
 
 Evidence is now judged against the list of recoveries wherever it is used: by `verify`, by a client that fetches it, and by a broker each time that it shows it. It falls if a root names a history that a recovery ended, unless its height is more than two below that recovery.
 
-A proof of an event in those two blocks is refused too, unless brokers made it after the recovery. Under version 3, where no proof names a recovery, one stands only if its block is below those two and no later in date than what was kept, or if its session or worker has an id from after the recovery. Once version 4 is in force, brokers name an earlier recovery in their answers too, so an event that is refused wrongly can be proved again.
+A proof of an event in those two blocks is refused too, unless brokers made it after the recovery, or the recovery confirms its block as below. Under version 3, where no proof names a recovery, one stands only if its block is below those two and no later in date than what was kept, or if its session or worker has an id from after the recovery. Once version 4 is in force, brokers name an earlier recovery in their answers too, so an event that is refused wrongly can be proved again.
 
 At first dates told these apart, so as to refuse no sound proof. But a hostile leader can give a lost block the date of the lock that replaces it, and clocks can be put back before a plan. Such a proof holds nothing that a sound one lacks, and chapters keep no block's hash that brokers could add to it.
 
-The cost is that some sound proofs must be made again, which works only while retention keeps the event: those of the last two kept blocks, and those from before the vote for version 4 whose producer stayed open through a recovery under version 3. `Client.Verify` refuses the latter until the vote.
+To refuse all proofs of those two blocks refused a sound one in the script `recover-lossy`, whose payment is the last before a backup. But the old terms decide only one block at a height, and the plan has their ACCEPTs for its last. So under version 4 the recovery's first block holds those votes, and every broker checks them against the hashes of the last two blocks, which the state now keeps. The recovery's entry then names that height, and proofs up to it stand. Votes for another block, or from a recovery's terms, confirm nothing. They are optional, since a leader that has restarted has no plan, and to leave them out only refuses more. Evidence and running clients still doubt both blocks. The tests are `TestARecoveryConfirmsOnlyAKeptBlockThatTheOldTermsDecided`, `TestAProofJustBelowARecoveryStandsUpToTheBlockThatTheOldTermsDecided` and that script.
+
+The cost is 70 bytes in a checkpoint, and that some sound proofs must be made again, which works only while retention keeps the event: those of the last two kept blocks that the recovery does not confirm, and those from before the vote for version 4 whose producer stayed open through a recovery under version 3. `Client.Verify` refuses the latter until the vote.
 
 The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery`, `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` and `TestAProofFromBeforeTheVoteStandsOnlyIfItIsWellBelowARecoveryOrHasALaterID`.
 

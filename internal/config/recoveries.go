@@ -17,6 +17,8 @@ type Recovery struct {
 	Steady int64  `toml:"steady"`
 	// KeptUntil is the latest time of a block that it kept.
 	KeptUntil int64 `toml:"kept_until"`
+	// Decided is a height up to which it replaced no block.
+	Decided uint64 `toml:"decided,omitempty"`
 }
 
 // After returns the file with these recoveries, unless it knows of a later one.
@@ -31,7 +33,7 @@ func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
 func (f ClusterFile) Listing(recoveries control.Recoveries, unlisted uint64) ClusterFile {
 	f.Recoveries, f.Unlisted = nil, unlisted
 	for _, r := range recoveries {
-		f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady(), r.GetKeptUntil()})
+		f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady(), r.GetKeptUntil(), r.GetDecided()})
 	}
 	return f
 }
@@ -72,7 +74,7 @@ func (f ClusterFile) Doubts() control.Recoveries { return f.Recovered().WithUnli
 // Recovered returns the recoveries in the file.
 func (f ClusterFile) Recovered() (recoveries control.Recoveries) {
 	for _, r := range f.Recoveries {
-		recoveries = append(recoveries, &wire.Recovery{Height: r.Height, Term: r.Term, Steady: r.Steady, KeptUntil: r.KeptUntil})
+		recoveries = append(recoveries, &wire.Recovery{Height: r.Height, Term: r.Term, Steady: r.Steady, KeptUntil: r.KeptUntil, Decided: r.Decided})
 	}
 	return recoveries
 }

@@ -37,6 +37,8 @@ type governance struct {
 	paidAt    []int64               // elapsed time at which each member's changes stop counting
 	awaited   []uint32              // brokers that have not yet reported under their new keys
 	rooms     revocationRooms
+
+	lastBlocks [][]byte // as in wire.ControlSnapshot, and never changed in place
 }
 
 // proposal is named by the id of its request, which is also its first approval.

@@ -75,7 +75,7 @@ func (s *State) checkOpening(b *Block) error {
 	if s.opensRecovery(b.Term) && (len(b.Requests) > 0 || slices.ContainsFunc(b.Reports, s.fromLostBlocks)) {
 		return errors.New("the first block of a recovery has a request, or a report from a later block")
 	}
-	return nil
+	return s.checkOldDecision(b)
 }
 
 // opening returns a recovery's first block, or nil. Its reports are the brokers' own,
@@ -91,7 +91,11 @@ func (p *Pool) opening(s *State, term uint64) *Block {
 	if _, ok := s.clockAfter(reports); !ok {
 		return nil
 	}
-	return fillBlock(&wire.Block{Height: s.height + 1, Term: term, ClusterVersion: s.cluster.Version(), Reinstated: p.dueAgain(s)}, reports, nil)
+	body := &wire.Block{Height: s.height + 1, Term: term, ClusterVersion: s.cluster.Version(), Reinstated: p.dueAgain(s)}
+	if s.decidedBy(p.oldDecision) > 0 {
+		body.OldDecision = p.oldDecision
+	}
+	return fillBlock(body, reports, nil)
 }
 
 // leaveOldTime ends a recovery's first block.
@@ -111,6 +115,7 @@ func (s *State) noteRecovery(b *Block) {
 	}
 	if s.opensRecovery(b.Term) {
 		recovery.Steady, recovery.Version, recovery.Locked = s.steadyAfterRecovery(b.Term), s.cluster.Version(), s.locked != nil
+		recovery.Decided = s.decidedBy(b.oldDecision)
 		if len(s.recoveries) == 0 {
 			recovery.Unlisted = s.unlisted()
 		}

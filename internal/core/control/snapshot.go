@@ -15,7 +15,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
-		RevocationRooms: s.rooms, Disks: s.disks.snapshot(),
+		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks,
 	}
 	if !s.firstRules() {
 		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
@@ -89,7 +89,7 @@ func (s *State) Clone() *State {
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
 	s.history, s.beacon = slices.Clip(snapshot.GetHistory()), snapshot.GetBeacon()
-	s.rooms = snapshot.GetRevocationRooms()
+	s.rooms, s.lastBlocks = snapshot.GetRevocationRooms(), snapshot.GetLastBlocks()
 	copy(s.paidAt, snapshot.GetChangesPaidAt())
 	for _, signed := range snapshot.GetProposals() {
 		p, err := openProposal(s.cluster, signed)

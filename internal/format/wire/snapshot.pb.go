@@ -137,6 +137,7 @@ type ControlSnapshot struct {
 	Beacon          []byte                 `protobuf:"bytes,31,opt,name=beacon,proto3" json:"beacon,omitempty"`                                          // as in AppliedChange
 	RevocationRooms []*RevocationRoom      `protobuf:"bytes,70,rep,name=revocation_rooms,json=revocationRooms,proto3" json:"revocation_rooms,omitempty"` // of those members that have one, in order
 	Disks           []*DiskReport          `protobuf:"bytes,71,rep,name=disks,proto3" json:"disks,omitempty"`                                            // from the fourth rules, of those brokers that have reported lately, in order
+	LastBlocks      [][]byte               `protobuf:"bytes,72,rep,name=last_blocks,json=lastBlocks,proto3" json:"last_blocks,omitempty"`                // from the fourth rules, the hashes of the last two, oldest first
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -307,6 +308,13 @@ func (x *ControlSnapshot) GetRevocationRooms() []*RevocationRoom {
 func (x *ControlSnapshot) GetDisks() []*DiskReport {
 	if x != nil {
 		return x.Disks
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetLastBlocks() [][]byte {
+	if x != nil {
+		return x.LastBlocks
 	}
 	return nil
 }
@@ -1467,7 +1475,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xc7\x06\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xe8\x06\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1492,7 +1500,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"recoveries\x12\x16\n" +
 	"\x06beacon\x18\x1f \x01(\fR\x06beacon\x12C\n" +
 	"\x10revocation_rooms\x18F \x03(\v2\x18.tallylog.RevocationRoomR\x0frevocationRooms\x12*\n" +
-	"\x05disks\x18G \x03(\v2\x14.tallylog.DiskReportR\x05disks\"v\n" +
+	"\x05disks\x18G \x03(\v2\x14.tallylog.DiskReportR\x05disks\x12\x1f\n" +
+	"\vlast_blocks\x18H \x03(\fR\n" +
+	"lastBlocks\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +

@@ -75,7 +75,7 @@ func (b block) stands(term uint64, recoveries control.Recoveries) error {
 	switch {
 	case recoveries.GaveUp(term, b.height):
 		return errGivenUp
-	case recoveries.MayHaveReplaced(term, b.height):
+	case recoveries.MayHaveReplaced(term, b.height) && !recoveries.Confirms(term, b.height):
 		return errReplaced
 	}
 	return nil

@@ -70,6 +70,16 @@ func TestAProofFromBeforeTheVoteStandsOnlyIfItIsWellBelowARecoveryOrHasALaterID(
 	}
 }
 
+func TestAProofJustBelowARecoveryStandsUpToTheBlockThatTheOldTermsDecided(t *testing.T) {
+	recoveries := control.Recoveries{{Height: 50, Term: 400 * agree.RecoveryGap, KeptUntil: 300, Steady: 1, Decided: 48}}
+	for height, stands := range map[uint64]bool{48: true, 49: false, 50: false} {
+		facts := &wire.EventFacts{Height: height, Time: 300}
+		if err := dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, recoveries); (err == nil) != stands {
+			t.Errorf("block %d: %v", height, err)
+		}
+	}
+}
+
 // A hostile leader built the lost block 49 from the reports of the locked one that the recovery put in its place.
 func TestAProofOfAReplacedBlockIsRefusedWhateverItsDate(t *testing.T) {
 	recoveries := control.Recoveries{{Height: 50, Term: 400 * agree.RecoveryGap, KeptUntil: 300, Steady: 1}}

@@ -41,6 +41,9 @@ func TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst(t *testing.T) {
 	if !recoveries.MayHaveReplaced(0, height) || recoveries.MayHaveReplaced(0, height-2) {
 		t.Errorf("block %d was replaced, which %v does not show", height, recoveries)
 	}
+	if recoveries.Confirms(0, height) || !recoveries.Confirms(0, height-1) {
+		t.Errorf("the old terms decided the kept blocks up to %d, which %v does not show", height-1, recoveries)
+	}
 	if kept := c.stateAt(height).Time(); recoveries[0].GetKeptUntil() != kept {
 		t.Errorf("the recovery %v does not end at the time %d of the block that it kept", recoveries, kept)
 	}

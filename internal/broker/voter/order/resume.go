@@ -173,6 +173,7 @@ func (o *Order) resumeAbove(r Resumption) error {
 	}
 	o.cfg.Log.Warn("the members' admins have let the cluster go on", "above", r.GetHeight(), "term", r.GetTerm(), "awaited", whole)
 	o.pool.Reinstate(r.GetReinstated())
+	o.pool.NoteOldDecision(r.GetDecision())
 	o.core.Resume(r.GetTerm(), lock, whole)
 	if !o.voting {
 		o.startVoting("a recovery plan lets it")
