@@ -223,10 +223,17 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 // admit refuses a batch whose lane may have had sequences that the cursor lacks.
 func (a *Appender) admit(ctx context.Context, s *session, b records.Batch) error {
 	c, lane := &s.cursor, *b.Events[0].Lane
-	if !c.partial || c.saw(lane) {
+	if !c.partial {
 		return nil
 	}
-	if behind, ok := c.stored(lane, b.Sequence); ok && behind > 0 && newestOf(b.Events) <= c.newest {
+	behind, ok := c.stored(lane, b.Sequence)
+	if c.saw(lane) {
+		if ok && behind == 0 && a.mayBeOvertaken(c, b) {
+			return a.admitRedated(ctx, s, b)
+		}
+		return nil
+	}
+	if ok && behind > 0 && newestOf(b.Events) <= c.newest {
 		return nil // the count may have just wrapped, which only the lane can show
 	}
 	a.mu.Lock()

@@ -49,6 +49,14 @@ func (a *Appender) admitRedated(ctx context.Context, s *session, b records.Batch
 	return errForgottenUnread
 }
 
+// mayBeOvertaken reports whether a batch that is not its lane's first may be a forgotten one's retry all the same.
+// KafkaJS takes a failed try's sequence back, and gives it to any record that is sent meanwhile.
+func (a *Appender) mayBeOvertaken(c *cursor, b records.Batch) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return b.Redated && a.memory.mayHaveForgotten(b) && c.newest > a.memory.lost.newest
+}
+
 // storedAfter reports whether the producer of a session that is in use has stored a record with a later date, under any name.
 // Sends that are on their way do not count, since they may be of the same request. The appender must be locked.
 func (a *Appender) storedAfter(own *session, date int64) bool {

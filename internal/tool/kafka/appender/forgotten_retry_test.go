@@ -105,3 +105,29 @@ func TestQuietProducerThatMayDateAnewIsServedByAGatewayThatMayNotReadAfterNamesW
 	wantStored(t, a, batchOf(3, 0, 11), 1, nil)
 	wantStored(t, newAppender(t, cluster, 1, 1), redated(paying("new", batchOf(1, 0, 20))), 2, nil)
 }
+
+// overtakenRetry stores a record whose answer is lost and whose producer is forgotten. KafkaJS takes its sequence
+// back, gives that to a new record, and retries it under the next.
+func overtakenRetry(t *testing.T, date int64) {
+	cluster := oneLane(t, "*")
+	a := newAppender(t, cluster, 1, 1)
+	wantStored(t, a, redated(paying("lost", batchOf(1, 0, 10))), 0, nil)
+	wantStored(t, a, paying("later", batchOf(5, 0, 11)), 1, nil)
+
+	a = newAppender(t, cluster, 8, 8)
+	wantStored(t, a, redated(paying("new", batchOf(1, 0, 20))), 2, nil)
+	wantStored(t, a, redated(paying("lost", batchOf(1, 1, date))), -1, errForgotten)
+	for range 2 {
+		wantStored(t, a, redated(paying("back-dated", batchOf(1, 1, 10))), 3, nil)
+	}
+}
+
+func TestRetryThatANewRecordOvertookIsNotStoredAgainAfterItsNameWasReused(t *testing.T) {
+	t.Parallel()
+	overtakenRetry(t, 10)
+}
+
+func TestRetryThatANewRecordOvertookIsNotStoredAgainThoughItWasDatedAnew(t *testing.T) {
+	known.Bug(t)
+	overtakenRetry(t, 21)
+}

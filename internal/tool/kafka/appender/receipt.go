@@ -54,7 +54,7 @@ func (r Receipt) Push() {
 
 // Wait returns the offset of the batch's first record, once all are stored.
 //
-// A retry's records may be stored apart, or unread. An error would make
+// A retry's records may be stored apart. An error would make
 // clients renumber their later batches, and so store those again. Clients count up from
 // any offset, even -1, so it is then so far below zero that no record gets a real one.
 func (r Receipt) Wait(ctx context.Context) (int64, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -71,7 +72,7 @@ func TestBatchJustBehindZeroInALaneThatWasNeverWrittenIsNotAcknowledged(t *testi
 
 // A released gateway leaves its last batches unanswered even at an orderly stop.
 func TestRetryOfWhatAReleasedGatewayStoredIsAcknowledgedThoughItCannotBeRead(t *testing.T) {
-	t.Parallel()
+	known.Bug(t)
 	cluster, retry := oneLane(t, "bank-1"), batchOf(7, 0, 10)
 	sendAsReleased(t, cluster, 1, retry.Events)
 	unknown := retry
@@ -89,4 +90,12 @@ func TestRetryOfWhatAReleasedGatewayStoredIsAcknowledgedThoughItCannotBeRead(t *
 	}
 	wantStored(t, a, paying("other", batchOf(7, 0, 10)), -1, errUnreadable)
 	wantStored(t, a, batchOf(7, 1, 11), 1, nil)
+}
+
+// franz-go gives a cancelled record's sequence to the next, and a program may date both alike.
+func TestNewRecordUnderASequenceThatAReleasedGatewayStoredIsNotAcknowledgedUnread(t *testing.T) {
+	t.Parallel()
+	cluster := oneLane(t, "bank-1")
+	sendAsReleased(t, cluster, 1, batchOf(7, 0, 10).Events)
+	wantStored(t, newAppender(t, cluster, 8, 8), paying("other", batchOf(7, 0, 10)), -1, errUnreadable)
 }

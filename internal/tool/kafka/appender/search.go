@@ -17,7 +17,7 @@ const maxSearched = 1 << 20
 
 var (
 	// errNoOffsets is never an answer.
-	errNoOffsets  = errors.New("the records are stored, but not side by side, or where the gateway may not read")
+	errNoOffsets  = errors.New("the records are stored, but not side by side")
 	errUnchecked  = fmt.Errorf("other records may be stored under these sequences; look in the topic: %w", kerr.UnknownServerError)
 	errUnreadable = fmt.Errorf("the gateway cannot read the stored records to compare them, for which its profile needs the role reader: %w", errUnchecked)
 	errOutOfReach = fmt.Errorf("the gateway cannot find the stored records to compare them, since they are trimmed, "+
@@ -33,8 +33,6 @@ type search struct {
 	count    int
 	likeness likeness
 	undated  []bool // the gateway dates such a record as it sends it
-	// vouched says that the sequences show the records to be stored, should the gateway not be a reader.
-	vouched  bool
 	sessions sessionIDs
 	// The first record is so many of the sessions' events before the end of the last
 	// send or, without one, of the lane.
@@ -106,9 +104,6 @@ func (s *search) finish(err error) {
 	case isUnreadable(err):
 		err = errUnreadable
 	}
-	if s.vouched && errors.Is(err, errUnreadable) {
-		err = errNoOffsets
-	}
 	s.err, s.round, s.later = err, nil, nil
 	close(s.done)
 }
@@ -123,7 +118,6 @@ func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
 		}
 		s.from = positions[len(positions)-1].Offset + 1
 	}
-	s.end = s.from // until the records are found
 	s.step(kept)
 }
 

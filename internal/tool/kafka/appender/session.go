@@ -134,8 +134,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 	h, this := s.lanes[lane], attempt{sequence: b.Sequence, likeness: likenessOf(b.Events)}
 	var earlier *search
 	if stored > 0 {
-		known := h.find(b.Sequence)
-		switch {
+		switch known := h.find(b.Sequence); {
 		case known == nil:
 		case known.likeness.checkRetry(this.likeness) == nil && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
 			r = known.receipt
@@ -144,12 +143,7 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		case known.likeness.contents != this.likeness.contents && known.receipt.earlier.gaveUp():
 			return r, errOtherRecords
 		}
-		again := b.Events[:min(stored, len(b.Events))]
-		earlier = s.searchFor(again, stored, h)
-		// A released gateway leaves batches unanswered even at an orderly stop. The known clients give no sequence to two records.
-		earlier.vouched = known == nil && !b.Redated && !b.Windowless &&
-			s.earlier.released() && s.earlier.saw(lane) && newestOf(again) <= s.earlier.newest
-		f.start(earlier)
+		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
 	}
 	if stored == 0 {
 		repeats := c.match(b.ProducerEpoch, marks)
