@@ -1,6 +1,6 @@
 # Backups of running brokers could not be recovered
 
-The two faults below are fixed. [Two narrower cases](#what-is-still-open) are open.
+The first fault below is fixed. The second is [open](#what-is-still-open), as are two narrower cases.
 
 ## How it showed
 
@@ -17,11 +17,18 @@ A copy lists the folder, and reads each file later. It loses files that go meanw
 
 **Checkpoints outlast a copy, and prove themselves.** Once f+1 brokers have reported a checkpoint in a block, the decisions up to that block are appended to its file. For each power of two, the first such checkpoint stays in each of the last two spans of that many blocks. So a copy that lasts n blocks finds one that was less than 2n old when it began. Earlier releases read the file as before.
 
-**A marked broker shows a block only once it has found its bundles.** At its start it moves the rest of its log to `blocks-aside`. Each decision or lock comes back, as if from a peer, when the member's stores or another member supply the bundles. A marked log may forget anything, so the argument that a recovery is safe does not change. An earlier release sees an older backup.
+A marked broker takes up the blocks of such a proof that its log lacks, each once its bundles are found. If it cannot ask one of its stores it says so, and `recover plan` then refuses.
 
-This avoids the faults of [the attempt to cut logs by a command](bug-lost-bundle.md#an-attempt-that-was-undone). Nothing is removed until the admins have signed for it, and no folder that is not marked is touched. A broker that cannot ask one of its stores says so, and `recover plan` then refuses. A liar can only withhold a bundle that no honest broker supplies, which used to stop the recovery. It can also claim to be searching, and is then left out with `--without`.
+The plan names the blocks that it gives up. `inspect` names chapters with no checkpoint or votes, and a checkpoint with no proof. The export reads the proofs, and a store's backup that is later than its voter's.
 
-The plan names the blocks that it gives up. `inspect` names chapters with no checkpoint or votes, and a checkpoint with no proof. The export reads both new sources of blocks, and a store's backup that is later than its voter's.
+## An attempt that failed
+
+For the second fault, a marked broker cut its log at the first block whose bundles it lacked, and set the rest aside. Each block came back once the member's stores or another member supplied its bundles, and a plan gave up the others. That took "not found" for "nobody has it", and so lost acknowledged events:
+
+- A tester, a model that did not write it, restored one voter beside three other members' intact stores. The recovery kept 4,620 of 4,835 events, where the build before kept all. A store finds a filed bundle by its ref only near its own voter's checkpoint, and an empty voter gets that checkpoint only after the plan is applied.
+- The model that undid it found the same without stores. A search that had failed stayed failed until the next one succeeded. So a plan could hear a broker that had just started with the bundles, and still give their blocks up. A broker that the admins reach and the searcher does not would do the same.
+
+A stop from which events can be exported is the lesser harm, so the cut was removed for every cluster. A sound fix needs each heard broker to say in its signed account which of those bundles it and its stores have.
 
 ## What was weighed
 
@@ -34,15 +41,16 @@ The plan names the blocks that it gives up. `inspect` names chapters with no che
 
 ## The cost
 
-Each checkpoint is read once more and gains a few blocks, with no sync. About one older checkpoint stays for each doubling of the kept blocks, until the disk is nearly full. A marked voter with stores reads the bundles since its checkpoint twice. `recover plan` refuses for a second after a search has failed, or for six beside a silent broker.
+Each checkpoint is read once more and gains a few blocks, with no sync. About one older checkpoint stays for each doubling of the kept blocks, until the disk is nearly full. `recover plan` refuses for a second after a search has failed, or for six beside a silent broker.
 
 ## What is still open
 
+- **Votes that are later than every backup's bundles.** The recovery stops, as for [any lost bundle](bug-lost-bundle.md). The plan shows it, and the export works. The expected failures are `TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered`, `TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes` and `TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered`. So is `TestMarkedBrokersWhoseStoresAreDownGiveNothingUp`, which wants the refusal that a fix would need. Today nothing is given up there, and the plan does not refuse.
 - **A copy that retention overtakes.** Chapters go that it has yet to read, and the extracts that replace them are not on its list. It then has a gap, or no checkpoint. The broker cannot see a copy, and cannot hold retention back for one of unknown length. `inspect` and the plan name both. `TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents` is an expected failure.
 - **A checkpoint that is copied before its proof,** or before that proof's bundles, by a copy that then outlasts all its votes. The broker starts from it, and cannot prove it. To fall back by itself would take a checkpoint from a broker that has just jumped, which looks the same and may be its last holder. Removing the file works, and the manual says so. `TestABackupWhoseNewestCheckpointHasNoProofIsRecovered` is an expected failure.
 
 ## Tests
 
-`internal/tool/salvage/live_backup_test.go` copies folders file by file on the simulated host, and recovers and exports them. `TestSomeCheckpointOutlastsACopyOfAnyLength` checks which checkpoints stay.
+`internal/tool/salvage/live_backup_test.go` copies folders file by file on the simulated host, and recovers and exports them. `TestSomeCheckpointOutlastsACopyOfAnyLength` checks which checkpoints stay. `TestARecoveryKeepsTheBlocksWhoseBundlesOnlyOtherMembersStoresHave` and `TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas` fail with the attempt that was undone.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -10,7 +10,7 @@ A block is decided, and then every disk that held one of its bundles is lost. A 
 
 A recovery starts from the last block that is proven, and cannot go back. No broker can execute that block without its bundle, so none executes anything after it. It takes the loss of 2f+1 disks, or lies from their brokers.
 
-A marked broker [no longer shows such a block](bug-live-backups.md), so the bug now takes a survivor that is not marked.
+A backup of a running broker can have such a block too. [An attempt to withhold it](bug-live-backups.md#an-attempt-that-failed) lost events, and was undone.
 
 ## An attempt that was undone
 

@@ -17,8 +17,6 @@ func (b *Broker) serveRecovery(l loop.Loop) {
 // bundles is an order.Bundles. The stores are started after agreement.
 type bundles struct{ *Broker }
 
-func (b bundles) Has(ref batch.Ref) bool { return b.store.Bundles.Has(ref) }
-
 func (b bundles) Find(l loop.Loop, refs []batch.Ref, done func(bool)) { b.stores.Find(l, refs, done) }
 
 func (b bundles) AllReached() bool { return b.stores.AllReached() }

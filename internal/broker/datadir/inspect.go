@@ -136,20 +136,19 @@ func (in *Inspection) checkReach(s *Dir, folder disk.FS, names []string) error {
 			reach++
 		}
 	}
-	aside, err := votes.Aside()
 	switch {
 	case !in.Votes.Lost && in.Votes.Height <= reach: // a chapter above it was fetched for a jump
-	case from == 0 && reach < top && aside == nil:
+	case from == 0 && reach < top:
 		in.problem("there are chapters up to block %d, but no checkpoint, and no votes that lead to them from block 1, %s: "+
 			"a recovery or export can use none of them", top, cause)
-	case reach == from && !s.withProof[from] && len(s.withProof) > 0 && aside == nil:
+	case reach == from && !s.withProof[from] && len(s.withProof) > 0:
 		in.problem("nothing here proves %s, since the votes after it are gone, %s: "+
 			"to recover or export from this folder alone, remove that file from a copy of it", checkpointName(from), cause)
-	case reach < top && aside == nil:
+	case reach < top:
 		in.problem("there are chapters up to block %d, but the later checkpoints and the votes that lead to them are gone, %s: "+
 			"a recovery or export from this folder alone goes back to about block %d", top, cause, reach)
 	}
-	return err
+	return nil
 }
 
 // checkStore checks a store's folder. Only its voter knows which bundles it should have.

@@ -23,14 +23,13 @@ func (c *Core) Resume(floor uint64, lock *Message, whole []wire.MemberID) {
 	c.floor, c.resumed = max(c.floor, floor), c.height
 	c.forgetAccepts(floor)
 	if lock != nil {
-		c.Inherit(lock)
+		c.inherit(lock)
 	}
 	c.complain(c.floor - 1)
 	c.advance()
 }
 
-// Inherit takes a certificate of WRITEs with its block for the lock, unless the core has a later one.
-func (c *Core) Inherit(lock *Message) {
+func (c *Core) inherit(lock *Message) {
 	if c.locks(lock) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
 		c.lock = lock
 	}
@@ -50,7 +49,7 @@ func (c *Core) inheritLocks() {
 		return
 	}
 	for _, id := range c.awaited {
-		c.Inherit(c.changes[id])
+		c.inherit(c.changes[id])
 	}
 	c.awaited = nil
 }

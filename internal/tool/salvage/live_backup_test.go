@@ -128,6 +128,7 @@ func repeat(n int, add func(int), size int) {
 }
 
 func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
 		s := start(t, uint32(rules))
@@ -151,6 +152,7 @@ func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
 
 // The lock is of a block that the folder had not seen decided, and that a recovery would decide.
 func TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	for writes, acknowledged := 1, false; !acknowledged; writes++ {
 		s := start(t, uint32(identity.NewestRules))
@@ -186,7 +188,7 @@ func TestBlocksThatOneBackupLacksTheBundlesOfAreKeptIfAnotherHasThose(t *testing
 	repeat(3, add, 1)
 	s.RunFor(300 * time.Millisecond)
 	s.stop()
-	// What was set aside outlasts a start without the other folder, and is exported.
+	// The blocks outlast a start without the other folder, and are exported.
 	s.disk(3).Restore(oldBundles.take("").to.Snapshot())
 	s.mark(s.disk(3))
 	s.Restart(3)
@@ -201,6 +203,7 @@ func TestBlocksThatOneBackupLacksTheBundlesOfAreKeptIfAnotherHasThose(t *testing
 }
 
 func TestMarkedBrokersWhoseStoresAreDownGiveNothingUp(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
 	add := s.produce("a", firstLane)
@@ -239,6 +242,7 @@ func slowBackup(t *testing.T, pause time.Duration) (*stopped, *backup) {
 }
 
 func TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	s, b := slowBackup(t, 300*time.Millisecond)
 	if values, _ := s.export(b.take("").to); len(values) < 60 || !slices.Equal(values, s.values[:len(values)]) {
@@ -246,6 +250,18 @@ func TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered(t *testin
 	}
 	s.restore(nil, nil, nil, b)
 	s.expectRecovery(60)
+}
+
+func TestABackupWhoseVotesAreTooLateIsExportedAndThePlanShowsIt(t *testing.T) {
+	t.Parallel()
+	s, b := slowBackup(t, 300*time.Millisecond)
+	if values, _ := s.export(b.take("").to); len(values) < 60 || !slices.Equal(values, s.values[:len(values)]) {
+		t.Errorf("%d events were exported", len(values))
+	}
+	s.restore(nil, nil, nil, b)
+	if executed := s.plan().Executed(); len(executed) > 0 {
+		t.Fatalf("brokers %v have executed the last block", executed)
+	}
 }
 
 func TestABackupThatOutlastsAllItsVotesIsWorthAnEarlierCheckpoint(t *testing.T) {
@@ -364,4 +380,81 @@ func TestABackupOfAVoterAndALaterOneOfItsStoreAreRecovered(t *testing.T) {
 	}
 	s.restore(nil, nil, nil, voter)
 	s.expectRecovery(8)
+}
+
+// Those stores have filed the backup's last bundles, and find them only once their empty voters have its checkpoint.
+func TestARecoveryKeepsTheBlocksWhoseBundlesOnlyOtherMembersStoresHave(t *testing.T) {
+	t.Parallel()
+	s, voter := voterBackupBesideOthersStores(t)
+	for id := range wire.MemberID(len(s.Nodes)) {
+		s.RestartStore(id, 0)
+	}
+	s.restore(nil, nil, nil, voter)
+	s.RunFor(10 * time.Second)
+	s.apply(s.plan())
+	s.Await("every broker votes", 20*time.Second, s.AllVoting)
+	s.produce("b", firstLane)(1)
+	s.RunFor(3 * time.Second)
+	s.stop()
+	if values, doubts := s.export(s.disk(0), s.Nodes[0].Stores[0].Machine.Disk); !slices.Equal(values, s.values) {
+		t.Errorf("%d of %d events were kept, with the doubts %q", len(values), len(s.values), doubts)
+	}
+}
+
+// voterBackupBesideOthersStores backs up broker 3's voter, goes on past some checkpoints, and loses its store.
+// The values are those of the backup.
+func voterBackupBesideOthersStores(t *testing.T) (*stopped, *backup) {
+	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
+	add := s.produce("a", firstLane)
+	repeat(2100, add, 1) // so that the first votes are trimmed, and an empty voter must jump
+	repeat(28, add, 40_000)
+	s.RunFor(300 * time.Millisecond)
+	repeat(2, add, 1)
+	s.RunFor(300 * time.Millisecond)
+	voter, values := s.beginBackup(s.disk(3)).take(""), slices.Clone(s.values)
+	repeat(10, add, 40_000)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	for _, n := range s.Nodes {
+		n.Stores[0].Kill()
+	}
+	s.Nodes[3].Stores[0].Machine.Disk.Wipe()
+	s.values = values
+	return s, voter
+}
+
+// The broker with the blocks has looked for their bundles in vain, and the one with the bundles has only just started.
+func TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules))
+	add := s.produce("a", firstLane)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	oldVotes, oldBundles := s.beginBackup(s.disk(0)).take("votes"), s.beginBackup(s.disk(3)).take("bundles")
+	repeat(3, add, 1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	s.disk(1).Wipe()
+	s.disk(2).Wipe()
+	for id, b := range []*backup{0: oldVotes, 3: oldBundles} {
+		if b != nil {
+			s.disk(id).Restore(b.take("").to.Snapshot())
+			s.mark(s.disk(id))
+		}
+		if id != 0 {
+			s.Restart(wire.MemberID(id))
+		}
+	}
+	s.RunFor(10 * time.Second)
+	s.Restart(0)
+	plan := s.plan()
+	if ids, _ := plan.Withheld(); len(plan.Accounts) != len(s.Nodes) || plan.Accounts[0] == nil || len(ids) > 0 {
+		t.Fatalf("the plan gives up blocks of brokers %v, or has not heard all. Of searches it says: %v", ids, plan.CheckSearches())
+	}
+	s.apply(plan)
+	s.Await("every broker votes", 20*time.Second, s.AllVoting)
+	s.produce("b", firstLane)(1)
+	s.RunFor(3 * time.Second)
+	s.stop()
+	s.expectAll(s.disk(3))
 }

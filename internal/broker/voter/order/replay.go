@@ -116,23 +116,18 @@ func (o *Order) replay(done func()) {
 			return
 		}
 		o.seams, o.rejoin.enrolment = seams, stands
-		finish := func(before *past) {
+		o.applyAll(blocks, func() {
+			o.withholdProof()
 			o.resume(before)
 			done()
 			o.settle()
-		}
-		if o.cfg.Bundles == nil || !o.cfg.Votes.MustRejoin() {
-			o.applyAll(blocks, nil, func() { finish(before) })
-			return
-		}
-		o.applyAll(blocks, o.lacksBundles, func() { o.withhold(before, finish) })
+		})
 	})
 }
 
 // applyAll checks the signatures of many blocks side by side, which is most of a
 // restart's time, and applies each as soon as it can, so that execution starts too.
-// It stops at the first that must wait, if there is a test of that.
-func (o *Order) applyAll(encoded [][]byte, waits func(*control.Block) bool, done func()) {
+func (o *Order) applyAll(encoded [][]byte, done func()) {
 	if len(encoded) == 0 {
 		done()
 		return
@@ -150,15 +145,11 @@ func (o *Order) applyAll(encoded [][]byte, waits func(*control.Block) bool, done
 			}
 			for _, block := range blocks {
 				if block.Height == o.height() { // unless a checkpoint was installed meanwhile
-					if waits != nil && waits(block) {
-						done()
-						return
-					}
 					o.apply(block)
 					o.history.follow(o.state)
 				}
 			}
-			o.applyAll(encoded[n:], waits, done)
+			o.applyAll(encoded[n:], done)
 		})
 	}
 }
