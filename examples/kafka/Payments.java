@@ -46,14 +46,20 @@ public class Payments {
             consumer.subscribe(List.of(TOPIC));
             while (!stopping) {
                 var settled = new HashMap<TopicPartition, OffsetAndMetadata>();
-                for (var record : consumer.poll(Duration.ofMillis(200))) {
-                    var epoch = record.headers().lastHeader("tallylog-epoch." + GROUP);
-                    if (epoch == null) {
-                        continue; // the lane is no longer ours, and its owner will get this
+                var records = consumer.poll(Duration.ofMillis(200));
+                for (var lane : records.partitions()) {
+                    for (var record : records.records(lane)) {
+                        var epoch = record.headers().lastHeader("tallylog-epoch." + GROUP);
+                        if (epoch == null) {
+                            // The lane may no longer be ours. Go back, or a later commit could pass this payment.
+                            consumer.seek(lane, record.offset());
+                            break;
+                        }
+                        // A payment can come twice. Store the lane's epoch and next offset with its effect, to refuse a repeat.
+                        // If the epoch is lower than the stored one, seek back as above. If the offset is above the next, seek to that.
+                        System.out.printf("%d %s %d %s %s%n", record.partition(), new String(epoch.value()), record.offset(), record.key(), record.value());
+                        settled.put(lane, new OffsetAndMetadata(record.offset() + 1));
                     }
-                    // A payment can come twice. Store the lane, epoch and offset with its effect, to refuse a repeat.
-                    System.out.printf("%d %s %d %s %s%n", record.partition(), new String(epoch.value()), record.offset(), record.key(), record.value());
-                    settled.put(new TopicPartition(TOPIC, record.partition()), new OffsetAndMetadata(record.offset() + 1));
                 }
                 if (!settled.isEmpty()) {
                     consumer.commitAsync(settled, null); // if it fails, the payments come again; closing waits for it

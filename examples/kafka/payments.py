@@ -9,7 +9,7 @@ import signal
 import sys
 import threading
 
-from confluent_kafka import Consumer, KafkaException, Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 TOPIC, GROUP = "payments", "settlement"
 
@@ -50,8 +50,12 @@ def settle(gateway):
                 raise KafkaException(record.error())
             epoch = dict(record.headers()).get("tallylog-epoch." + GROUP)
             if epoch is None:
-                continue  # the lane is no longer ours, and its owner will get this
-            # A payment can come twice. Store the lane, epoch and offset with its effect, to refuse a repeat.
+                # The lane may no longer be ours. Go back, or a later commit could pass this payment.
+                consumer.seek(TopicPartition(TOPIC, record.partition(), record.offset()))
+                stopping.wait(0.2)
+                continue
+            # A payment can come twice. Store the lane's epoch and next offset with its effect, to refuse a repeat.
+            # If the epoch is lower than the stored one, seek back as above. If the offset is above the next, seek to that.
             print(record.partition(), int(epoch), record.offset(), record.key(), record.value(), flush=True)
             consumer.store_offsets(record)
     finally:

@@ -80,6 +80,48 @@ func TestConsumerThatIsSlowToJoinAgainIsSentBack(t *testing.T) {
 	}
 }
 
+// readAhead asks for all of the lane, as a client does before its program has been through a kept answer.
+func (c *classic) readAhead(version int16) (served bool) {
+	const limit = 1 << 20
+	request := &kmsg.FetchRequest{Version: version, MaxBytes: limit, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
+		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: limit}}},
+	}}
+	answer := ask[*kmsg.FetchResponse](c.wire, request).Topics[0].Partitions[0]
+	wantCode(c, answer.ErrorCode, nil)
+	return len(answer.RecordBatches) > 0
+}
+
+// Its program's fence refuses the kept answer, and its client drops the second copies. A later commit would pass them.
+func TestReadAheadDoesNotHideThatAConsumerGoesOnFromAKeptAnswer(t *testing.T) {
+	for name, client := range map[string]struct {
+		version int16
+		kept    int64
+	}{
+		"any client":                             {12, 2},
+		"kafka-python 2.3, with one record":      {10, 1},
+		"an older kafka-python, with one record": {4, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, c := rejoinedWithAnAnswer(t)
+			c.readAhead(client.version)
+			r.fill(0, tallylog.Event{})
+			if records, code := c.fetch(client.kept, 1, time.Second); len(records) > 0 || code != 0 {
+				t.Fatalf("it got %d records, and the error %d", len(records), code)
+			}
+			wantCode(t, c.commit(client.kept), kerr.RebalanceInProgress)
+			c.lanes = nil
+			c.awaitLanes()
+			c.readAhead(client.version)
+			if !c.readAhead(client.version) {
+				t.Fatal("it is not served when it asks again")
+			}
+			wantEpoch(t, c.one(0), "3")
+			wantCode(t, c.commit(1), nil)
+		})
+	}
+}
+
 func TestConsumerThatInsistsOnSeekingAfterARestartIsRefused(t *testing.T) {
 	t.Parallel()
 	_, c := rejoinedWithAnAnswer(t)

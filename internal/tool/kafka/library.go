@@ -41,3 +41,9 @@ func (c call) library() library {
 func (c call) mayRedate(q *kmsg.ProduceRequest) bool {
 	return q.Version < 8 && c.library() != ofLibrdkafka && !strings.HasPrefix(c.caller.ClientID, "aiokafka-")
 }
+
+// mayBeKafkaPython judges by a fetch, since that client gives its name on one connection at most. It knows no
+// version after 10, in which it asks for a session. kafka-go does not, and must not get an early, empty answer.
+func mayBeKafkaPython(q *kmsg.FetchRequest) bool {
+	return q.Version < 10 || q.Version == 10 && q.SessionEpoch == 0
+}

@@ -30,7 +30,8 @@ type bar struct {
 
 // barred is the events that went with no epoch to a client which took itself for a member. Its program may have
 // skipped one, and may try to commit it for ever, while its client fetches it again with the epoch. So no commit of that
-// caller may end among them. One that goes beyond shows that the program has had them again. It is safe for concurrent use.
+// caller may end among them. One that goes beyond shows that the program has had them again, as far as
+// Grant.Ration can tell. It is safe for concurrent use.
 type barred struct {
 	mu      sync.Mutex
 	file    kept.File[[]bar]

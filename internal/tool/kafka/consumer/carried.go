@@ -41,6 +41,22 @@ func (c *carried) serve(lane int, to uint64) {
 	trail.reached = max(trail.reached, to)
 }
 
+// Ration returns how many of the events at hand from an offset may be sent. A client may fetch them while its program
+// is still on a kept answer, and then drop them. An epoch's first answer is therefore short, so that going on
+// from the kept one passes it. If mayProbe it is empty, which shows even a kept answer of one event.
+func (g *Grant) Ration(offset uint64, atHand int, mayProbe bool) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case offset > g.start || g.served.end > g.start+1:
+		return atHand
+	case mayProbe && !g.probed && g.served.end == g.start:
+		g.probed = true
+		return 0
+	}
+	return int(min(uint64(atHand), g.start+1-offset))
+}
+
 // sendBack ends the epoch of a grant whose client is at an offset beyond what that has served, and
 // reports whether it has. It does not if that must be a seek. It needs the grant's lock.
 func (c *carried) sendBack(g *Grant, offset uint64) bool {
