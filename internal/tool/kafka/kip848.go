@@ -20,6 +20,7 @@ const (
 func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatRequest, r *kmsg.ConsumerGroupHeartbeatResponse) error {
 	if q.MemberEpoch < 0 {
 		r.MemberID, r.MemberEpoch = &q.MemberID, q.MemberEpoch
+		c.abandonJoin()
 		return c.leave(q.Group, q.MemberID)
 	}
 	member, err := c.heartbeater(ctx, q)
@@ -54,6 +55,7 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 		if c.library() == ofLibrdkafka {
 			// It would retry the other for 45 s, and hand over no lane meanwhile.
 			spec.Lost = kerr.RebalanceInProgress
+			return c.joinSlowly(spec, q.SubscribedTopicNames)
 		}
 		return c.join(ctx, spec, q.SubscribedTopicNames)
 	}

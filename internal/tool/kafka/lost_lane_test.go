@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -15,7 +14,6 @@ func TestLibrdkafkaIsNotToldToRetryACommitOfALaneThatItHasLost(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	r.join("owner", group)
 	c := &classic{wire: r.dialWith("confluent-kafka-python", "2.14.0-rdkafka-2.14.1"), group: group, id: "m"}
-	join := &kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: group, MemberID: c.id, SubscribedTopicNames: []string{topic}}
-	wantCode(t, ask[*kmsg.ConsumerGroupHeartbeatResponse](c.wire, join).ErrorCode, nil)
+	wantCode(t, c.awaitJoin(), nil)
 	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
 }
