@@ -6,7 +6,7 @@
 
 **Fix.** Keys, certificates, requests, plans, proofs and the gateway's certificate and key are tidied from the bytes as they were saved. Tidying also mends CR and Ctrl-Z.
 
-**A new fault, mended.** Tidying put every BEGIN on a line of its own, so a tester's gateway trusted a client CA whose first line was commented out. A line is now broken only after an END or an SSH key, and the file of client CAs is not tidied at all. `TestAKeyThatWasCommentedOutStaysOut` shows it.
+**A new fault, mended.** Tidying put every BEGIN on a line of its own, so a tester's gateway trusted a client CA whose first line was commented out. A line is now broken only after an END or an SSH key, and the file of client CAs loses only its byte-order marks, one of which had hidden a second CA from another tester. `TestAKeyThatWasCommentedOutStaysOut` and `TestAClientCAThatWasJoinedWithItsMarkIsTrusted` show both.
 
 **Tests.** `TestAReadingKeyIsFoundAfterAKeyInUTF16`, `TestAKeyFileIsWholeWhateverEachPartWasSavedAs` and the script `recover`.
 

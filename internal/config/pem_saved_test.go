@@ -58,7 +58,7 @@ func TestAKeyThatWasCommentedOutStaysOut(t *testing.T) {
 	first, _ := encodeKey(old)
 	second, _ := encodeKey(own)
 	path := filepath.Join(t.TempDir(), "key")
-	for _, mark := range []string{"#", "# ", "; ", "old: "} {
+	for _, mark := range []string{"#", "# ", "; ", "old: ", "-----END CERTIFICATE-----# "} {
 		if err := os.WriteFile(path, []byte(mark+string(first)+string(second)), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -13,7 +13,7 @@ var unmarked = strings.NewReplacer("\ufeff", "", "\xff\xfe", "", "\xfe\xff", "",
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // A block is joined to the end of another, or to an SSH key. After anything else it is commented out.
-var beginsInALine = regexp.MustCompile(`^(-----END .*|ssh-.*)(-----BEGIN )`)
+var beginsInALine = regexp.MustCompile(`^(-----END [^-]*-----\s*|ssh-.*)(-----BEGIN )`)
 
 // Tidy undoes each part's byte-order mark, UTF-16, line ends, indentation and lack of a last newline.
 // It takes the bytes as they were saved, since to decode them by the first part's mark would garble the others.

@@ -110,6 +110,17 @@ func TestTLSFilesSavedOnWindowsLoad(t *testing.T) {
 	must(0, must(kafka.Listen("127.0.0.1:0", files))(t).Close())(t)
 }
 
+func TestAClientCAThatWasJoinedWithItsMarkIsTrusted(t *testing.T) {
+	t.Parallel()
+	files, _ := selfSigned(t)
+	second, client := selfSigned(t)
+	joined := string(must(os.ReadFile(files.ClientCA))(t)) + "\ufeff" + string(must(os.ReadFile(second.ClientCA))(t))
+	files.ClientCA = filepath.Join(t.TempDir(), "joined.pem")
+	must(0, os.WriteFile(files.ClientCA, []byte(joined), 0o600))(t)
+	r := newRig(t, tallytest.Config{}, func(r *rig) { r.tls = files })
+	must(0, r.franz(kgo.DialTLSConfig(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{client}})).Ping(t.Context()))(t)
+}
+
 func TestTransactionsAreRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{})
