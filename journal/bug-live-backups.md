@@ -19,7 +19,9 @@ A copy lists the folder, and reads each file later. It loses files that go meanw
 
 A marked broker takes up the blocks of such a proof that its log lacks, each once its bundles are found. If it cannot ask one of its stores it says so, and `recover plan` then refuses.
 
-The plan names the blocks that it gives up. `inspect` names chapters with no checkpoint or votes, and a checkpoint with no proof. The export reads the proofs, and a store's backup that is later than its voter's.
+The plan names the blocks that it gives up. `inspect` names chapters with no checkpoint or votes, and a checkpoint with no proof. The export reads the proofs, and looks for a block's bundles in the chapter of any store that covers its height. At first it did so only in a store whose own voter's folder was given, and a tester showed that it then missed bundles that three given folders had.
+
+**A store ignores a `restart` file that is later than its places.** The same tester copied running stores for 16 s, and 460 of 1,490 acknowledged events were neither exported nor recovered. The copy got a late `restart` file, by which their bundles were no longer loose, and not the new `places-*` that named them. The file now names the top chapter that it follows. If that is absent, the store scans its last 4 GiB of bundles, as it does without the file. So does a store whose chapters have all expired. Earlier releases pass over the new field, and copies of their stores still have the fault.
 
 ## An attempt that failed
 

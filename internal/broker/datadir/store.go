@@ -107,6 +107,10 @@ func loadStore(folder disk.FS, names []string) (*Store, error) {
 	s := &Store{reserve: newReserve(folder, false)}
 	s.places = newPlaceFiles(s.reserve, names, true, s.noteDamaged)
 	s.scrub.done.Store(restart.GetScrubbed())
+	if restart.GetFiled() > s.places.known.top() {
+		// A copy of a running store gets a restart file that is later than its places, and only a scan finds the bundles between.
+		restart = nil
+	}
 	return s, s.openLog(names, restart.GetManifest(), 0)
 }
 
@@ -231,6 +235,7 @@ func (s *Store) saveRestart() error {
 	defer s.filing.Unlock()
 	// Damage is noted only in memory, so after a restart the scrub must come to it again.
 	restart := &wire.StoredRestart{Manifest: s.log.Manifest(nil), Scrubbed: s.places.beforeLoss(s.scrub.done.Load())}
+	restart.Filed = s.places.present().top()
 	return disk.WriteChecked(s.reserve, restartName, wire.Encode(restart), nil)
 }
 

@@ -410,6 +410,7 @@ type StoredRestart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifest      *BundleManifest        `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Scrubbed      uint64                 `protobuf:"varint,2,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"` // height that the scrub has reached
+	Filed         uint64                 `protobuf:"varint,3,opt,name=filed,proto3" json:"filed,omitempty"`       // height of the top chapter with places here. The manifest holds only beside those
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *StoredRestart) GetManifest() *BundleManifest {
 func (x *StoredRestart) GetScrubbed() uint64 {
 	if x != nil {
 		return x.Scrubbed
+	}
+	return 0
+}
+
+func (x *StoredRestart) GetFiled() uint64 {
+	if x != nil {
+		return x.Filed
 	}
 	return 0
 }
@@ -799,10 +807,11 @@ const file_store_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01\x12\x14\n" +
 	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x18\n" +
 	"\achapter\x18\x05 \x01(\fR\achapterB\b\n" +
-	"\x06_count\"a\n" +
+	"\x06_count\"w\n" +
 	"\rStoredRestart\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x1a\n" +
-	"\bscrubbed\x18\x02 \x01(\x04R\bscrubbed\"C\n" +
+	"\bscrubbed\x18\x02 \x01(\x04R\bscrubbed\x12\x14\n" +
+	"\x05filed\x18\x03 \x01(\x04R\x05filed\"C\n" +
 	"\x11CheckpointContent\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\fR\asummary\"\x91\x02\n" +

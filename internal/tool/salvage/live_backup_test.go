@@ -385,7 +385,7 @@ func TestABackupOfAVoterAndALaterOneOfItsStoreAreRecovered(t *testing.T) {
 // Those stores have filed the backup's last bundles, and find them only once their empty voters have its checkpoint.
 func TestARecoveryKeepsTheBlocksWhoseBundlesOnlyOtherMembersStoresHave(t *testing.T) {
 	t.Parallel()
-	s, voter := voterBackupBesideOthersStores(t)
+	s, voter := voterBackupBesideOthersStores(t, 2100) // the first votes are trimmed, so an empty voter must jump
 	for id := range wire.MemberID(len(s.Nodes)) {
 		s.RestartStore(id, 0)
 	}
@@ -403,10 +403,10 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesOnlyOtherMembersStoresHave(t *testin
 
 // voterBackupBesideOthersStores backs up broker 3's voter, goes on past some checkpoints, and loses its store.
 // The values are those of the backup.
-func voterBackupBesideOthersStores(t *testing.T) (*stopped, *backup) {
+func voterBackupBesideOthersStores(t *testing.T, early int) (*stopped, *backup) {
 	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
 	add := s.produce("a", firstLane)
-	repeat(2100, add, 1) // so that the first votes are trimmed, and an empty voter must jump
+	repeat(early, add, 1)
 	repeat(28, add, 40_000)
 	s.RunFor(300 * time.Millisecond)
 	repeat(2, add, 1)
@@ -457,4 +457,53 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas(t *testing.T) {
 	s.RunFor(3 * time.Second)
 	s.stop()
 	s.expectAll(s.disk(3))
+}
+
+func TestAVotersBackupIsExportedFromOtherMembersLaterStores(t *testing.T) {
+	t.Parallel()
+	s, voter := voterBackupBesideOthersStores(t, 0)
+	if values, doubts := s.export(voter.to, s.Nodes[0].Stores[0].Machine.Disk); !slices.Equal(values, s.values) {
+		t.Errorf("%d of %d events were exported, with the doubts %q", len(values), len(s.values), doubts)
+	}
+}
+
+// The copy gets a late restart file, and not the places of the chapters that were filed meanwhile.
+func TestABackupOfAStoreThatOutlastsACheckpointIsExportedAndRecovered(t *testing.T) {
+	t.Parallel()
+	for _, events := range []int{1, 8} { // before and after the first chapter
+		s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
+		add := s.produce("a", firstLane)
+		repeat(events, add, 40_000)
+		s.RunFor(300 * time.Millisecond)
+		own := s.Nodes[3].Stores[0].Machine.Disk
+		voter, store := s.beginBackup(s.disk(3)).take(""), s.beginBackup(own).take("bundles")
+		store.skip("restart")
+		store.left = append(store.left, "restart") // even if it is yet to be made
+		repeat(10, add, 40_000)
+		s.RunFor(300 * time.Millisecond)
+		s.stop()
+		if values, _ := s.export(voter.to, store.take("").to); !slices.Equal(values, s.values[:events]) {
+			t.Fatalf("%d of %d events were exported", len(values), events)
+		}
+		for _, n := range s.Nodes {
+			n.Stores[0].Kill()
+			n.Stores[0].Machine.Disk.Wipe()
+		}
+		own.Restore(store.to.Snapshot())
+		for id := range wire.MemberID(len(s.Nodes)) {
+			s.RestartStore(id, 0)
+		}
+		s.restore(nil, nil, nil, voter)
+		s.expectRecovery(events)
+	}
+}
+
+func TestAPlanWaitsForTheStoresThatMayHaveTheBundlesOfACheckpointsProof(t *testing.T) {
+	t.Parallel()
+	s, voter := voterBackupBesideOthersStores(t, 0)
+	s.restore(nil, nil, nil, s.beginBackup(voter.to).skip("votes"))
+	s.RunFor(10 * time.Second)
+	if err := s.plan().CheckSearches(); err == nil || !strings.Contains(err.Error(), "stores") {
+		t.Errorf("with the stores down, the plan says: %v", err)
+	}
 }

@@ -24,6 +24,9 @@ type stored struct {
 func (h *History) replay(machine *state.Machine, ordering *control.State, topic string) {
 	records, highest := h.storedBlocks()
 	for {
+		for _, s := range h.stores {
+			s.Store.VoterAt(h.Height) // it may have filed the next block in a chapter that no broker's folder has
+		}
 		height := h.Height + 1
 		block := provenBlock(ordering, records[height], agree.Accept)
 		if block == nil {

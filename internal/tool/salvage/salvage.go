@@ -108,7 +108,6 @@ func (h *History) take(folders []*datadir.View) error {
 		var others []*datadir.Store
 		for _, s := range h.stores {
 			if s.Label.Member == f.Label.Member {
-				s.Store.VoterAt(f.Latest().Height) // a store's backup may be the later one
 				f.Attach(s.Store)
 			} else {
 				others = append(others, s.Store)
