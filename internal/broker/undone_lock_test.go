@@ -1,0 +1,133 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/client/query"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+)
+
+// losingVotes is a network that loses some of the votes that its broker sends.
+type losingVotes struct {
+	transport.Network
+	lose func(to wire.MemberID, claim agree.Claim) bool
+}
+
+func (n losingVotes) opener(ch transport.Channel, open transport.Opener) transport.Opener {
+	if ch.Name != order.Channel.Name {
+		return open
+	}
+	return func(c transport.Conn) transport.Handler { return open(&losingVotesConn{c, n}) }
+}
+
+func (n losingVotes) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, n.opener(ch, open))
+}
+
+func (n losingVotes) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	n.Network.Dial(l, ch, to, n.opener(ch, open), failed)
+}
+
+type losingVotesConn struct {
+	transport.Conn
+	network losingVotes
+}
+
+func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
+	var frame wire.OrderFrame
+	if wire.Decode(head, &frame) == nil {
+		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && c.network.lose(c.Peer().Member, claim) {
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+			head, body = wire.Encode(&frame), nil
+		}
+	}
+	c.Conn.Send(head, body...)
+}
+
+// One broker alone locks a block, and the others decide another in its place. A recovery from its disk decides the lock, and
+// brokers answer a query before the next block names that recovery. A second recovery goes on from the others' disks.
+func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
+	known.Bug(t)
+	l := startLoaded(t, 4, keepAll())
+	lose := func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
+	start := func(ids ...wire.MemberID) {
+		for _, id := range ids {
+			l.Restart(id, func(c *broker.Config) {
+				c.Network = losingVotes{c.Network, func(to wire.MemberID, claim agree.Claim) bool { return lose(id, to, claim) }}
+			})
+		}
+		l.RunFor(2 * time.Second)
+	}
+	prove := func(height uint64) (event *wire.Attested) {
+		core, _ := l.Client(1, identity.Reader)
+		asked := &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
+		query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { event = a })
+		l.RunFor(3 * time.Second)
+		return event
+	}
+	for _, n := range l.Nodes {
+		n.Kill()
+	}
+	start(0, 1, 2, 3)
+	l.append(1, 20*time.Second)
+
+	old := l.status(0)
+	height, leader, lone := old.Height+1, wire.MemberID(old.Leader), wire.MemberID(old.Leader+3)%4
+	others := []wire.MemberID{leader, (leader + 1) % 4, (leader + 2) % 4}
+	lose = func(from, to wire.MemberID, claim agree.Claim) bool {
+		return claim.Height == height && claim.Term == old.Term && claim.NamesBlock() && from != leader && to != lone
+	}
+	l.append(2, 50*time.Millisecond)
+	l.Nodes[lone].Kill()
+	l.RunFor(3 * time.Second)
+	newer := map[wire.MemberID]simhost.Snapshot{}
+	for _, id := range others {
+		newer[id] = l.Nodes[id].Machine.Disk.Snapshot()
+	}
+
+	for _, id := range others {
+		l.Nodes[id].Machine.Disk.Wipe()
+	}
+	lose = func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Height > height }
+	start(0, 1, 2, 3)
+	l.apply(l.plan(3))
+	l.Await("the lock is decided", 10*time.Second, func() bool { return l.status(int(lone)).Height == height })
+	undone := prove(height)
+
+	l.Nodes[lone].Machine.Disk.Wipe()
+	for _, id := range others {
+		disk := l.Nodes[id].Machine.Disk
+		disk.Restore(newer[id])
+		if folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id); err != nil || folder.Votes.SetMustRejoin(true) != nil {
+			t.Fatal("cannot mark the folder: ", err)
+		}
+	}
+	lose = func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
+	start(0, 1, 2, 3)
+	l.apply(l.plan(3))
+	l.Await("every broker votes", 20*time.Second, l.AllVoting)
+	var info *wire.ClusterInfo
+	core, _ := l.Client(1, identity.Reader)
+	core.Describe(10*time.Second, func(described *wire.ClusterInfo, _ error) { info = described })
+	l.Await("the cluster answers", 10*time.Second, func() bool { return info != nil })
+
+	p, kept := &wire.EventProof{Event: undone}, prove(height).GetAnswer().GetEvent()
+	e, err := dispute.VerifyEvent(l.Keys.Cluster, p)
+	if err == nil && dispute.Stands(p, core.KnownRecoveries()) == nil && !proto.Equal(e.Facts, kept) {
+		t.Errorf("after the recovery %v, a proof stands that dates the event %d, in block %d, though the log says %d, in block %d",
+			core.KnownRecoveries(), e.Facts.Time, e.Facts.Height, kept.GetTime(), kept.GetHeight())
+	}
+}
