@@ -56,7 +56,7 @@ The Java example commits only what it has settled.
 
 **Tests.** Those of `whose_epoch_test.go` and `unfenced_test.go`.
 
-**Cost.** On an idle lane, such a consumer cannot commit those records until another event comes, or it has another client id, or another worker gets the lane. A program that retries one commit for ever needs one of the last two. This also befalls a consumer that skipped nothing, if a reader with its client id and host got the records.
+**Cost.** On an idle lane, such a consumer cannot commit those records until another event comes, or it has another client id, or another worker gets the lane. A program that retries one commit for ever needs one of the last two. This also befalls a consumer that skipped nothing, if a reader with its client id and host got the records. A tester, a model that did not write the code, showed on real processes that one `kcat -C` so kept a group from committing a backlog of 1,200. That is open: librdkafka fetches over a connection that carries no member id, so the reader's requests are also those of the consumer, and to bar less would lose what that one skipped. `TestReaderWithItsClientIDDoesNotKeepAConsumerFromCommitting` is marked, and the examples now set a client id.
 
 ## What no fix can change
 

@@ -41,7 +41,8 @@ public class Payments {
             }
         }));
         // An automatic commit would also cover a payment that was skipped, or whose settling threw.
-        var settings = Map.<String, Object>of("bootstrap.servers", gateway, "group.id", GROUP, "enable.auto.commit", false);
+        var settings = Map.<String, Object>of("bootstrap.servers", gateway, "group.id", GROUP, "enable.auto.commit", false,
+                "client.id", "settle-" + ProcessHandle.current().pid()); // tells its fetches from other programs'
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(TOPIC));
             while (!stopping) {

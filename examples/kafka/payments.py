@@ -5,6 +5,7 @@
     python3 payments.py 127.0.0.1:9092 settle
 """
 
+import os
 import signal
 import sys
 import threading
@@ -37,6 +38,7 @@ def settle(gateway):
     consumer = Consumer({
         "bootstrap.servers": gateway,
         "group.id": GROUP,
+        "client.id": f"settle-{os.getpid()}",  # tells its fetches from other programs'
         "enable.auto.offset.store": False,  # commits only what has been settled
         "auto.commit.interval.ms": 1000,  # well within the group's stall age
     })
