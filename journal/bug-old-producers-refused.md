@@ -18,7 +18,7 @@ Both causes were fixes that ruled out a copy by refusing more. The rule for what
 
 **The copies that are left.** Each takes a program that gives no timestamps, against the manual, and a lane's first batch whose answer is lost and whose retry comes only after its name was reused and the gateway restarted. Besides, the first try must have been trimmed, or be out of reach while the producer has stored a later record, as it can with sends side by side. Refusing on every trimmed topic would refuse each quiet producer there. Kafka too stores a first batch again once it has forgotten the producer.
 
-**A copy that this fix brought, mended in part.** A tester had KafkaJS send a second record while the first was waiting for its retry. The second took the first's sequence and was let in, and the retry then came as the next batch and was stored again, even with a timestamp. The look is now also made for a later batch that is dated within the horizon, once its producer has stored one beyond it. `TestRetryThatANewRecordOvertookIsNotStoredAgainAfterItsNameWasReused` shows that. With no timestamps, nothing sets the retry apart from every other batch, and to look before each would refuse every equal of an old record for good. `TestRetryThatANewRecordOvertookIsNotStoredAgainThoughItWasDatedAnew` is marked.
+**A copy that this fix brought, mended in part.** A tester had KafkaJS send a second record while the first was waiting for its retry. The second took the first's sequence and was let in, and the retry then came as the next batch and was stored again, even with a timestamp. The look is now also made for a later batch that is dated within the horizon, once its producer has stored one beyond it. `TestRetryThatANewRecordOvertookIsNotStoredAgainAfterItsNameWasReused` shows that. The next tester put 70,000 events between the two tries, and the overtaking record passed for a sign that the producer had gone on. Such a batch is now refused unless the whole lane can be read, as `TestRetryThatANewRecordOvertookIsNotStoredAgainInABusyLane` shows. With no timestamps, nothing sets the retry apart from every other batch, and to look before each would refuse every equal of an old record for good. `TestRetryThatANewRecordOvertookIsNotStoredAgainThoughItWasDatedAnew` is marked.
 
 ## A new epoch of a client that gives no known name
 

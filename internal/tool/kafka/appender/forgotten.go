@@ -18,7 +18,8 @@ var errForgottenUnread = fmt.Errorf("the gateway may not read the lane, or not s
 func (a *Appender) admitRedated(ctx context.Context, s *session, b records.Batch) error {
 	a.mu.Lock()
 	lost, suspect := a.memory.lost, a.memory.mayLackCursorOf(b.ProducerID)
-	wentOn := suspect && a.storedAfter(s, lost.newest)
+	// A batch within the horizon gets here only if it may have been overtaken, and then the later record shows nothing.
+	wentOn := suspect && !lost.covers(b) && a.storedAfter(s, lost.newest)
 	a.mu.Unlock()
 	if !suspect {
 		return nil

@@ -131,3 +131,18 @@ func TestRetryThatANewRecordOvertookIsNotStoredAgainThoughItWasDatedAnew(t *test
 	known.Bug(t)
 	overtakenRetry(t, 21)
 }
+
+// The record that overtook it is no sign that its producer has gone on.
+func TestRetryThatANewRecordOvertookIsNotStoredAgainInABusyLane(t *testing.T) {
+	t.Parallel()
+	cluster := oneLane(t, "*")
+	a, others := newAppender(t, cluster, 1, 1), paying("other", batchOf(-1, 0, 10))
+	wantStored(t, a, redated(paying("lost", batchOf(1, 0, 10))), 0, nil)
+	wantStored(t, a, paying("later", batchOf(5, 0, 11)), 1, nil)
+	others.Events = slices.Repeat(others.Events, maxSearchedPastWindow)
+	wantStored(t, a, others, 2, nil)
+
+	a = newAppender(t, cluster, 8, 8)
+	wantStored(t, a, redated(paying("new", batchOf(1, 0, 20))), 2+maxSearchedPastWindow, nil)
+	wantStored(t, a, redated(paying("lost", batchOf(1, 1, 10))), -1, errForgotten)
+}
