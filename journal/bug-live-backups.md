@@ -28,6 +28,7 @@ The plan names the blocks that it gives up. `inspect` names chapters with no che
 For the second fault, a marked broker cut its log at the first block whose bundles it lacked, and set the rest aside. Each block came back once the member's stores or another member supplied its bundles, and a plan gave up the others. That took "not found" for "nobody has it", and so lost acknowledged events:
 
 - A tester, a model that did not write it, restored one voter beside three other members' intact stores. The recovery kept 4,620 of 4,835 events, where the build before kept all. A store finds a filed bundle by its ref only near its own voter's checkpoint, and an empty voter gets that checkpoint only after the plan is applied.
+- The same tester restored one slow copy of a voter beside its own whole stores, and the recovery kept 3,184 of 4,560 events. The search saw only three chapters past the checkpoint, as did the export.
 - The model that undid it found the same without stores. A search that had failed stayed failed until the next one succeeded. So a plan could hear a broker that had just started with the bundles, and still give their blocks up. A broker that the admins reach and the searcher does not would do the same.
 
 A stop from which events can be exported is the lesser harm, so the cut was removed for every cluster. A sound fix needs each heard broker to say in its signed account which of those bundles it and its stores have.
@@ -47,7 +48,7 @@ Each checkpoint is read once more and gains a few blocks, with no sync. About on
 
 ## What is still open
 
-- **Votes that are later than every backup's bundles.** The recovery stops, as for [any lost bundle](bug-lost-bundle.md). The plan shows it, and the export works. The expected failures are `TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered`, `TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes` and `TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered`. So is `TestMarkedBrokersWhoseStoresAreDownGiveNothingUp`, which wants the refusal that a fix would need. Today nothing is given up there, and the plan does not refuse.
+- **Votes that are later than every backup's bundles.** The recovery stops, as for [any lost bundle](bug-lost-bundle.md). The plan shows it, unless only the kept lock lacks a bundle, and the export works. The expected failures are `TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered`, `TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes` and `TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered`. So is `TestMarkedBrokersWhoseStoresAreDownGiveNothingUp`, which wants the refusal that a fix would need. Today nothing is given up there, and the plan does not refuse.
 - **A copy that retention overtakes.** Chapters go that it has yet to read, and the extracts that replace them are not on its list. It then has a gap, or no checkpoint. The broker cannot see a copy, and cannot hold retention back for one of unknown length. `inspect` and the plan name both. `TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents` is an expected failure.
 - **A checkpoint that is copied before its proof,** or before that proof's bundles, by a copy that then outlasts all its votes. The broker starts from it, and cannot prove it. To fall back by itself would take a checkpoint from a broker that has just jumped, which looks the same and may be its last holder. Removing the file works, and the manual says so. `TestABackupWhoseNewestCheckpointHasNoProofIsRecovered` is an expected failure.
 
