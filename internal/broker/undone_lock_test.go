@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -18,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
 // losingVotes is a network that loses some of the votes that its broker sends.
@@ -57,11 +59,11 @@ func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
 	c.Conn.Send(head, body...)
 }
 
-// One broker alone locks a block, and the others decide another in its place. A recovery from its disk decides the lock, and
-// brokers answer a query before the next block names that recovery. A second recovery goes on from the others' disks.
-func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
-	known.Bug(t)
-	l := startLoaded(t, 4, keepAll())
+// undoLock has one broker alone lock a block of what fill sends, and the others decide another in its place. A recovery from
+// its disk decides the lock, and meanwhile runs before the next block names that recovery. A second recovery goes on from the
+// others' disks. It returns the lock's height, and a client that knows of the second recovery.
+func (l *loaded) undoLock(t *testing.T, fill func(), meanwhile func(height uint64)) (uint64, *client.Client) {
+	t.Helper()
 	lose := func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
 	start := func(ids ...wire.MemberID) {
 		for _, id := range ids {
@@ -70,13 +72,6 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 			})
 		}
 		l.RunFor(2 * time.Second)
-	}
-	prove := func(height uint64) (event *wire.Attested) {
-		core, _ := l.Client(1, identity.Reader)
-		asked := &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
-		query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { event = a })
-		l.RunFor(3 * time.Second)
-		return event
 	}
 	for _, n := range l.Nodes {
 		n.Kill()
@@ -90,7 +85,7 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 	lose = func(from, to wire.MemberID, claim agree.Claim) bool {
 		return claim.Height == height && claim.Term == old.Term && claim.NamesBlock() && from != leader && to != lone
 	}
-	l.append(2, 50*time.Millisecond)
+	fill()
 	l.Nodes[lone].Kill()
 	l.RunFor(3 * time.Second)
 	newer := map[wire.MemberID]simhost.Snapshot{}
@@ -105,7 +100,7 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 	start(0, 1, 2, 3)
 	l.apply(l.plan(3))
 	l.Await("the lock is decided", 10*time.Second, func() bool { return l.status(int(lone)).Height == height })
-	undone := prove(height)
+	meanwhile(height)
 
 	l.Nodes[lone].Machine.Disk.Wipe()
 	for _, id := range others {
@@ -123,11 +118,59 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 	core, _ := l.Client(1, identity.Reader)
 	core.Describe(10*time.Second, func(described *wire.ClusterInfo, _ error) { info = described })
 	l.Await("the cluster answers", 10*time.Second, func() bool { return info != nil })
+	return height, core
+}
+
+func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
+	known.Bug(t)
+	l := startLoaded(t, 4, keepAll())
+	prove := func(height uint64) (event *wire.Attested) {
+		core, _ := l.Client(1, identity.Reader)
+		asked := &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
+		query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { event = a })
+		l.RunFor(3 * time.Second)
+		return event
+	}
+	var undone *wire.Attested
+	height, core := l.undoLock(t, func() { l.append(2, 50*time.Millisecond) }, func(height uint64) { undone = prove(height) })
 
 	p, kept := &wire.EventProof{Event: undone}, prove(height).GetAnswer().GetEvent()
 	e, err := dispute.VerifyEvent(l.Keys.Cluster, p)
 	if err == nil && dispute.Stands(p, core.KnownRecoveries()) == nil && !proto.Equal(e.Facts, kept) {
 		t.Errorf("after the recovery %v, a proof stands that dates the event %d, in block %d, though the log says %d, in block %d",
 			core.KnownRecoveries(), e.Facts.Time, e.Facts.Height, kept.GetTime(), kept.GetHeight())
+	}
+}
+
+// No broker lies here. A client's ping is in both blocks, and it asks for the result in both histories.
+func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testing.T) {
+	known.Bug(t)
+	l := startLoaded(t, 4, keepAll())
+	hostile, _ := l.Client(3, identity.Reader)
+	h := newHoarder(hostile)
+	height, core := l.undoLock(t, func() {
+		ping := h.newPing()
+		h.submit(ping)
+		loop.Every(hostile.Loop, 200*time.Millisecond, func() { h.submit(ping) })
+		l.RunFor(50 * time.Millisecond)
+	}, func(uint64) { l.RunFor(3 * time.Second) })
+	if core.KnownRecoveries().MayHaveReplaced(0, height) {
+		t.Fatalf("block %d is so near the recovery %v that its roots are doubted anyway", height, core.KnownRecoveries())
+	}
+	roots := h.roots[height]
+	if len(roots) < l.Keys.Cluster.Witnesses() {
+		t.Fatalf("the ping brought %d roots of block %d", len(roots), height)
+	}
+
+	// FalseRoots believes the first history that it meets, so this accuses the signers of the lock.
+	for _, e := range evidence.FalseRoots(l.Keys.Cluster, roots) {
+		if evidence.Stands(e, core.KnownRecoveries()) == nil {
+			t.Errorf("evidence stands that the honest broker %d signed a false root for block %d", e.Broker, height)
+		}
+		hostile.Accuse(wire.MemberID(e.Broker), e)
+	}
+	l.RunFor(5 * time.Second)
+	if liars := l.status(0).GetLiars(); len(liars) > 0 {
+		t.Errorf("status marks the honest brokers %v as LIED", liars)
 	}
 }
