@@ -41,9 +41,7 @@ The cost is 70 bytes in a checkpoint, and that some sound proofs must be made ag
 
 The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery`, `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` and `TestAProofFromBeforeTheVoteStandsOnlyIfItIsWellBelowARecoveryOrHasALaterID`.
 
-## Open: a lock that an undone recovery decided
-
-A recovery decides an old lock before its own first block, so until that block brokers attest the lock's events under the old history's name. If a second recovery then goes on from newer disks, which hold another block of that height, nothing lists the first, and such a proof passes `verify` though the log has another event at its offset. A tester showed it on real processes, with a `prove` that had waited through the outage and links that stalled between the two blocks. It passed before `decided` too, if the newer disks were two or more blocks further on, and `decided` now lets it pass when they are not. A proof that is made after the first block is refused. Brokers could attest nothing of a block that a recovery's terms decided until that recovery is listed, but that is not built. `TestAProofOfALockThatAnUndoneRecoveryDecidedFalls` is marked as a known bug.
+All this holds only for a recovery that is listed. [One that a second recovery undid](bug-undone-lock.md) is not, and that bug is open.
 
 ## A recovery under version 2
 

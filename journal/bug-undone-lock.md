@@ -1,0 +1,58 @@
+# A lock that an undone recovery decided gives a false proof, and frames honest brokers
+
+Both bugs are open. They break the promise that no false proof passes `verify` and that no f members can frame an honest broker.
+
+## How they showed
+
+Both come of one history, under version 4 of the rules, with honest brokers and right clocks.
+
+1. One broker alone locks a block at some height, and the others decide another block there.
+2. A recovery goes on from the lone broker's disk, and decides the lock. Its own first block is the next.
+3. A second recovery goes on from the others' newer disks, which hold the other block.
+
+**The false proof.** A `tallylog prove event` that had waited through the outage got its answer between the lock and the first recovery's first block, while the brokers' links were stalled. After the second recovery `verify` accepted that proof with a new export, though the log had another event at its offset. That happened in 5 of 9 runs, and in none of 11 in which the proof was made after the first block.
+
+**The framing.** One member's reader had a ping in the lock, and kept the other block's roots. After the first recovery it sent the ping again, and got the lock's roots. After the second, from disks that were two or more blocks further on, it handed both in. `verify` said of all four brokers that they had signed a false root, and `status` marked them all `LIED`. That happened in 3 of 3 runs in which the two blocks differed. It takes a reader that is written for the purpose, but no stall or race in the recovery.
+
+## The cause
+
+A lock that a recovery decides comes before the block that names the recovery. So the lock's root names the old history for good, and answers about its events do until that block. The block that it replaced has the same name and height. `dispute.Stands` and `evidence.Stands` allow for that [in the two blocks below a listed recovery](bug-framed-after-recovery.md#statements-that-name-one-history-and-are-of-two). But the second recovery knows nothing of the first, so no list has it, and the lock may lie at any depth below the second.
+
+## `decided` widened the false proof
+
+Commit `cb5ab8ac` let a recovery record, as `decided`, the height up to which the old terms decided its blocks, and let proofs up to that height stand. That made this bug wider. The votes show that the kept block is the old terms' own, but not that a proof speaks of that block.
+
+| The newer disks end | Before `decided` | With `decided` |
+|---|---|---|
+| At the lock's height | The false proof was refused, in 2 of 2 runs | It passed, in 2 of 3 |
+| Two or more blocks further on | It passed, in 1 of 2 | It passes |
+
+So to revert the commit would narrow the bug and not close it. The framing is older than `decided` and is the same with it, since evidence does not go by `decided`.
+
+## Tests
+
+`TestAProofOfALockThatAnUndoneRecoveryDecidedFalls` and `TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided` are marked as known bugs. They share a scenario in `internal/broker/undone_lock_test.go`. Its newer disks are several blocks further on, so neither tests the case that `decided` added.
+
+## The way that is yet to be tried
+
+This was worked out from the code, and none of it has been built or run. It has two parts, and neither changes execution, a message or anything on disk.
+
+**A broker attests a block only once it has executed two more.** A recovery decides at most `control.Redecided` old locks ahead of its own first block. So two blocks above any such lock the recovery is listed, and the answer names it. If a second recovery undoes that one, `GaveUp` already refuses the proof, because the kept history does not pass through the term that it names. A proof that names the old history is then always of a block that the old terms decided, which is what `decided` assumes.
+
+The wait needs no record of which terms decided a block, so it holds after a restart or a jump to a checkpoint too. It must go by the event's own height as well as the query's, since the asker chooses the latter. The broker must read its executed height before its recoveries. Until then it sends the empty reply of a broker that is behind, and the client asks again. Outlines are in no proof and are asked for when ordering stalls, so they must not wait. Nor need anything before version 4, when answers name no recovery.
+
+**A recovery ends all evidence of false roots from before it.** Roots cannot be mended by a wait, since execution fixes the history that they name. But a root can be judged as a head is already, whatever its height: it proves no lie once a recovery has ended its history. Two honest roots of one name and height differ only if a recovery has ended that history, and whichever recovery is kept in the end is listed.
+
+| File | Change |
+|---|---|
+| `internal/broker/voter/queries/server.go` | `reply` waits for the two blocks. |
+| `internal/protocol/evidence/evidence.go` | `Stands` takes `anyHeight` for every root. Brokers, clients and `verify` all go by it. |
+| `internal/protocol/evidence/recovered_test.go` | Roots of a kept block no longer stand. Other tests that expect that, or an attestation of the newest block, change likewise. |
+| `internal/broker/undone_lock_test.go` | The marks go, and a case is added whose newer disks end at the lock's height. |
+| `docs/disputes.md`, `README.md` | Only double votes outlast a recovery, and the known issues go. |
+
+**The cost** would be that `prove` waits for two more blocks, which an idle cluster makes too, and that a true liar's false roots prove nothing after a recovery. To keep that evidence, a broker would have to sign no root of a lock that a recovery's terms decided. That means carrying the deciding term through ordering, replay and execution, and leaves clients without results for that block.
+
+**What it would leave.** Until a recovery's first block is executed nothing lists it, so roots of the two blocks would still mark honest brokers for that long, and for good to a verifier with an older cluster file. Also, results and deliveries from the lock name the old history as its root does. By a reading of `Basis.LostBy`, a client that took them, and never heard of the first recovery, would not be told of the loss by the second's height. That has not been provoked.
+
+**Found by** a tester, a model that did not write the code, on real processes.
