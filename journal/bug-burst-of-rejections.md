@@ -8,6 +8,6 @@
 
 **Test.** `TestABurstOfRejectionsHoldsUpNoHandoff` and `TestRejectionsInManyLanesHoldUpNoHandoff`.
 
-**Cost.** A lane's handler rejects at most 256 events with their own reasons for each trip to the cluster. A whole worker rejects about 1,024 for each trip: with 300 lanes and 20 ms each way, 51,000 were committed in 25 s, where 164,000 had been by the end of the failed leave. Each lane may pass the bounds by what one call rejects. A `Holder` makes no calls, so its user's rejections are hurried but not bounded.
+**Cost.** With 1,500 lanes and one shared reason, a tester's backlog took 45 s, where it had taken 7 to 14 s. A lane's handler rejects at most 256 events with their own reasons for each trip to the cluster. A whole worker rejects about 1,024 for each trip: with 300 lanes and 20 ms each way, 51,000 were committed in 25 s, where 164,000 had been by the end of the failed leave. Each lane may pass the bounds by what one call rejects. A `Holder` makes no calls, so its user's rejections are hurried but not bounded.
 
 **Found by** a tester, a model that did not write the code, on real processes.

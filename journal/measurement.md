@@ -272,3 +272,14 @@ Build `0e6029f`, which has most of the fixes, and the third release ran three ti
 | Two liars | 88, 83, 88 | 138, 133, 138 | 85, 83, 79 | 169, 154, 131 |
 | With stores, healthy | 37, 35, 36 | 58, 58, 58 | 36, 35, 32 | 54, 56, 53 |
 | With stores, two liars | 42, 37, 38 | 65, 60, 72 | 34, 35, 33 | 54, 58, 55 |
+
+## What the fixes cost on a busy host
+
+Build `0d01041` ran in the same way, while the processors waited for their host for 300 to 740 s in each round of 94 s. No run broke a promise or lost a lane. Beside liars and without stores, p99 was higher in every run, by about half. That was not traced, and a later build on a quiet host did not show it.
+
+| Run | p50 | p99 | The third release's p50 | Its p99 |
+|---|---|---|---|---|
+| Healthy | 184, 202, 138 | 410, 420, 305 | behind, 136, 166 | behind, 289, 374 |
+| Two liars | 195, 236, 202 | 445, 456, 507 | 100, 166, 134 | 205, 369, 312 |
+| With stores, healthy | 79, 81, 67 | 131, 152, 101 | 118, 42, 59 | 246, 72, 95 |
+| With stores, two liars | 66, 72, 65 | 99, 116, 100 | 48, 32, 75 | 75, 62, 125 |

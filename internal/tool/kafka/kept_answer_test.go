@@ -142,3 +142,24 @@ func TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing(t *testing.
 		t.Error("the ledger credits epoch 2 with a record that the program had only in epoch 1")
 	}
 }
+
+func TestConsumerThatHeardItWasNoMemberBeforeARestartIsSentBack(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := r.join("c", group)
+	c.one(0)
+	restart := func() {
+		r.stop()
+		r.start()
+		c.wire = r.dial("c")
+	}
+	restart()
+	wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
+	restart()
+	request := joinRequest(group, "", topic, nil)
+	request.RebalanceTimeoutMillis = 300_000
+	c.id, c.lanes = ask[*kmsg.JoinGroupResponse](c.wire, request).MemberID, nil
+	c.awaitLanes()
+	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+}
