@@ -1,43 +1,60 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 12 held, 65 held in the part that a check judges, 5 broke, and 21 were not exercised. All five that broke did so through one failure of a Kafka producer, which is described below. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
+[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
 
-**A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs.
+**A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
 
-They were made five at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. A second checker ran beside them throughout, and the load average passed 200.
+They were made four at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. CI ran beside them, and the load average was 53 to 277.
 
 | Commit | Command | Result |
 |---|---|---|
-| fefa3e6 | `JOBS=5 .ci/promises`, 326 s | 13 runs held, and `kafka` broke |
+| 09ac912 | `JOBS=4 .ci/promises`, 429 s | All 14 runs held |
 
-**The `kafka` run broke `stored-once-in-order` and `refused-is-final`.** Its command is `tallylab audit --with clocks,kafka --duration 15s --rate 1000 --from 4`. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, saying that the broker had closed the connection at once. The next record was then the first to be stored. None of the failed ones had been acknowledged, and `acknowledged-is-stored` held. From reading its source, franz-go does not retry that error until a broker has once answered it, unless `AlwaysRetryEOF` is set. Neither the audit nor the manual sets it. Why three gateway processes acknowledged nothing in those 18 s was not traced. There were outages, but Go producers had acknowledgements in about ten of those seconds. By the rule below, this breaks P4, P5, P7, P13 and P99, though the breaches that were printed all name the Kafka producer.
+Three checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss` and `stores`; `catch-up-first` in `loss` and `kcat`; and `no-quorum-no-write` in `siblings`.
 
-Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss` and `stores`; and `catch-up-first` in `loss` and `kcat`.
-
-The second checker was written by a model that did not write the code, and is not kept in the repository. At 7e5caf4 it found that 78 promises held, 23 were broken and 2 were not exercised (P101 and P103). Nine of the 23 were counted for a marked test that still failed, and were not provoked on real processes.
-
-At fefa3e6 its main part was run once, and was stopped for lack of time after 14 of its 22 jobs. Those were three loads under faults, with 13,287 acknowledged sends, and 11 directed cases. Its five runs of the lab's liars and three other cases were not reached, or did not finish. In them 93 verdicts held, and three known bugs showed again, as the table says. One other verdict failed, for P41 and P42: seven lanes moved for `balance` around an outage of three killed brokers, where the checker allows no move. Those rows forbid moves for `silence`, `deadline` and `stall`, and there were none. They were the share of [a woken worker that joined late](bug-paused-client-never-returns.md#a-woken-worker-joined-10-s-late), which is fixed. Three further outages moved no lane. Where a case was not run again, the last column gives the word of the bug files.
-
-| Broken at 7e5caf4 | What it saw | Now |
-|---|---|---|
-| P2, P12, P53 | Two payments were acknowledged at one offset, after [an unmarked rollback of a whole machine](bug-unmarked-disk-fork.md) beside two liars | Open. It broke again |
-| P9, P50, P94 | A producer that was [cut off for over 10 minutes](bug-long-cut-ends-producer.md) never went on, and `produce` exited with 2. This was new | Fixed, under rules 4. The case takes 12 minutes, and was not run again |
-| P50 | A broker that first started 290 s late made up no quorum | Replaced by [enrolment](bug-unmarked-disk-fork.md), under which one that was set up from its keys can still wait while f others are down. It was not run again |
-| P94 | `produce` appended [UTF-16 with no mark](bug-marked-input.md) | Fixed in part. The checker's input is now refused, but one with no line ending, or that is also valid UTF-8, is not |
-| P19 | 69 [hung calls on events of 900 KB](bug-slow-calls-block-others.md) stopped ten other lanes | Open. It was not run again |
-| P41 | Workers that were [short of processors](bug-lanes-lost-with-stores.md) lost 71 lanes | Open, and not run again |
-| P52 | Servers stopped, with a clear message and no loss, at faults that the promise does not list | A [used-up quota](bug-refused-votes.md) no longer stops one. An I/O error still does, which the manual now says, so the row is still broken by its letter. It was not run again |
-| P57 | A link through [a silent proxy](bug-silent-proxy.md) was closed after 33.9 s | Open. It broke again, with 34.0 s |
-| P83 | A revoked holder of [the reading key](bug-reading-key-beyond-limits.md) opened a later event from a disk | Open. It broke again |
-| P98, P99 | KafkaJS had a record [acknowledged and lost](bug-dated-retry.md) | Fixed unless the two records have one timestamp. Other [known issues](../README.md#known-issues) still break P99. It was not run again |
-| P17, P37, P70 | Only marked tests failed: [a look-up by time](bug-forgotten-step.md), [a leave over a narrow link](bug-narrow-close.md), and [a gateway that missed a recovery](bug-kafka-untold-loss.md) | Fixed, and those tests are no longer marked |
-| P55 | Only marked tests failed | Fixed for [joins that use up the reserve](bug-stuck-group-stops-other-topics.md). Open for [a burst on small disks](bug-cut-below-size.md), and for many topics on disks with no inodes |
-| P45, P66, P74, P81, P100 | Only marked tests failed: [a flood of half the lanes](bug-hostile-writer.md), [a lost bundle](bug-lost-bundle.md), [large events in many topics](bug-topics-fill-disks.md), [a replaced key](bug-leaked-replaced-key.md), and [a record with no epoch](bug-commit-without-epoch.md) | Open, and those tests are still marked |
-| P33 | It was counted as broken for a known issue of [the settlement example](bug-finalise-deleted-group.md), which was not reproduced | Fixed, and not run again |
+At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bug-franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
 To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
+
+## A second checker
+
+It was written by a model that did not write the code, and is not kept in the repository. It runs loads under faults and directed cases, on real processes at a light load. It counted some rows as held though a known issue that it did not provoke breaks them. Its results are not counted in the table of promises below.
+
+| Commit | Held | Broken | Not exercised |
+|---|---|---|---|
+| 3db021b | 77 | 21: ten by new bugs, ten by known issues, and P52 by its letter | 5 |
+| fd7cfe2 | 81 | 9, all by known issues | 13 |
+
+**At 3db021b it found four bugs, which are now fixed.** They broke P9, P29, P34, P36, P37, P39, P41, P43, P46 and P50:
+
+- [A worker that reached only some brokers](bug-stranded-worker.md) kept its lanes and did no work.
+- [A burst of rejections](bug-burst-of-rejections.md) made an orderly handoff fail.
+- [A join that waited out an outage](bug-join-in-outage.md) was executed twice.
+- [A producer that was cut off for seconds](bug-short-cut-forgets-results.md) was ended by its member's other producers.
+
+The audit was also run at that commit, with `RATE=300 SEED=8100` on 5 cores. Of its 14 runs, 12 held and two broke:
+
+- **`recovery` broke `progress`, with seed 8102.** The cause was the audit's own schedule. One liar's stores forged manifests, so its voter stopped as diverged, as that lie intends. The audit then wiped an honest member beside the other liar, which garbles. [A lost disk beside f silent members stops the cluster](../docs/guarantees.md#faults-cost-only-time). It was not run again.
+- **`siblings` broke `lanes-keep-flowing`, with seed 8113.** Events took 4 s with ten stores cut apart, while two more clusters ran on the same cores. The same seed held alone. Overload is the likely cause, but that is not proved.
+
+One of the checker's own loads also broke P41, very likely because its proxy stalled other connections at a cut. With a quicker proxy the same seed held.
+
+**At fd7cfe2 it found no new bug.** Its main part and the cases of those four bugs were run once each, at a load average of 89 to 228 on 32 cores, and none of the four came back. The audit, KafkaJS, and the further loads and cases of 3db021b were not run. No load drew a random cut, split, damaged file or old disk.
+
+These rows were broken by what is still open:
+
+| Rows | What it saw | At |
+|---|---|---|
+| P2, P12, P53 | Two payments were acknowledged at one offset, after [an unmarked rollback of a whole machine](bug-unmarked-disk-fork.md) beside two liars | Both |
+| P19 | 69 [hung calls on events of 900 KB](bug-slow-calls-block-others.md) stopped ten other lanes | Both |
+| P52 | A broker stopped at an I/O error from a write, with a clear message and no loss. The manual says that it does, but the promise does not list that fault | 3db021b. Not provoked at fd7cfe2 |
+| P57 | Idle links through [a silent proxy](bug-silent-proxy.md) were closed after about 34 s | Both |
+| P74 | [40 topics with one event of 1 MB each](bug-topics-fill-disks.md) kept 38 MiB, where 16 were allowed | Both |
+| P78, P83 | A revoked holder of [the reading key](bug-reading-key-beyond-limits.md) opened a later event from a disk | Both, but counted for P78 only at fd7cfe2 |
+| P94 | `produce` appended [UTF-16 with no mark](bug-marked-input.md) and no line ending | Both |
+| P98, P99 | KafkaJS had a record that equalled a stored one [acknowledged and lost](bug-dated-retry.md) | 3db021b. Not run at fd7cfe2 |
 
 ## Each promise
 
@@ -48,16 +65,16 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P1 | held in part | `no-quorum-no-write` | all | Only against dead and frozen voters. A missing sync is not seen |
 | P2 | held in part | `acknowledged-is-stored` | all | Kills, wipes and rollbacks, but no power loss |
 | P3 | held in part | `acknowledged-is-stored`, `enough-copies` | all | Each honest member is read as one of f+1, and all report no missing block |
-| P4 | broken | `stored-once-in-order` | all | Only in the `kafka` run. Not `Flush` |
-| P5 | broken | `stored-once-in-order`, `sends-span-topics` | all, `commands` | Only in the `kafka` run |
+| P4 | held in part | `stored-once-in-order` | all | Not `Flush` |
+| P5 | held | `stored-once-in-order`, `sends-span-topics` | all, `commands` |  |
 | P6 | held in part | `lane-by-key`, `acknowledged-is-stored` | all | Keys and positions, but not that a pinned event is in its `Lane` |
-| P7 | broken | `refused-is-final`, `stored-once-in-order` | all | Only in the `kafka` run. Sends, and no other write |
+| P7 | held in part | `refused-is-final`, `stored-once-in-order` | all | Sends, and no other write |
 | P8 | held in part | `exact-cursor` | all | The cursor and the fencing, but not forgetting or session ids |
 | P9 | held in part | `progress`, `clients-come-back` | all, `siblings` | That work ends once faults stop, and beside f dead members. No bound under a hostile relay or leader |
 | P10 | held in part | `sends-span-topics` | `commands` | A send past each size and date, and an event of 1 MiB. Not the other largest sends, nor `max_producers` |
 | P11 | not exercised | | | No overload |
 | P12 | held | `one-order` | all |  |
-| P13 | broken | `only-what-was-sent`, `stored-once-in-order` | all | Only `stored-once-in-order`, in the `kafka` run |
+| P13 | held | `only-what-was-sent`, `stored-once-in-order` | all |  |
 | P14 | held in part | `one-order`, `resume-at-commit` | all | Not the order in real time between producers |
 | P15 | held in part | `enough-copies` | all | Events, but not results, descriptions or history |
 | P16 | held in part | `enough-copies` | all | f+1 sources, but while a quorum runs |
@@ -143,7 +160,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P96 | held in part | `commands-keep-lines-whole` | `commands` | A pipe, but not `--exec` |
 | P97 | held in part | `progress` | `stores`, `keys`, `recovery` | The steps for stores, keys and recovery |
 | P98 | held in part | `kafka-gets-the-log`, `acknowledged-is-stored` | `kafka` | franz-go's offsets and acknowledgements. No stray key or forged header |
-| P99 | broken | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | In the `kafka` run. franz-go and librdkafka, through one gateway |
+| P99 | held in part | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | franz-go and librdkafka, through one gateway |
 | P100 | held in part | `kafka-gets-the-log` | `kafka` | That commits pass only what was fetched. No seeks or epochs |
 | P101 | not exercised | | | At most 9,000 events a second |
 | P102 | not exercised | | | Bytes and signatures are not counted |
