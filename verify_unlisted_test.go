@@ -61,7 +61,7 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 			for broker, tree := range []string{"lost", "new", "new"} {
 				roots = append(roots, keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, &wire.Root{Height: old.Height, Tree: []byte(tree)}))
 			}
-			if err := evidence.Stands(evidence.FalseRoots(keys.Cluster, roots)[0], doubts); (err == nil) != stands {
+			if err := evidence.Stands(evidence.FalseRoots(keys.Cluster, roots)[0], doubts); (err == nil) != (steps == "4") {
 				t.Errorf("the evidence: %v", err)
 			}
 		})

@@ -16,7 +16,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -61,8 +60,8 @@ func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
 
 // undoLock has one broker alone lock a block of what fill sends, and the others decide another in its place. A recovery from
 // its disk decides the lock, and meanwhile runs before the next block names that recovery. A second recovery goes on from the
-// others' disks. It returns the lock's height, and a client that knows of the second recovery.
-func (l *loaded) undoLock(t *testing.T, fill func(), meanwhile func(height uint64)) (uint64, *client.Client) {
+// others' disks, which end at that other block unless they went further. It returns the lock's height, and a client that knows of the second recovery.
+func (l *loaded) undoLock(t *testing.T, further bool, fill func(), meanwhile func(height uint64)) (uint64, *client.Client) {
 	t.Helper()
 	lose := func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
 	start := func(ids ...wire.MemberID) {
@@ -83,7 +82,8 @@ func (l *loaded) undoLock(t *testing.T, fill func(), meanwhile func(height uint6
 	height, leader, lone := old.Height+1, wire.MemberID(old.Leader), wire.MemberID(old.Leader+3)%4
 	others := []wire.MemberID{leader, (leader + 1) % 4, (leader + 2) % 4}
 	lose = func(from, to wire.MemberID, claim agree.Claim) bool {
-		return claim.Height == height && claim.Term == old.Term && claim.NamesBlock() && from != leader && to != lone
+		return claim.Height == height && claim.Term == old.Term && claim.NamesBlock() && from != leader && to != lone ||
+			claim.Height > height && !further
 	}
 	fill()
 	l.Nodes[lone].Kill()
@@ -122,7 +122,11 @@ func (l *loaded) undoLock(t *testing.T, fill func(), meanwhile func(height uint6
 }
 
 func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
-	known.Bug(t)
+	t.Run("the newer disks go further", func(t *testing.T) { proveUndoneLock(t, true) })
+	t.Run("they end at its height", func(t *testing.T) { proveUndoneLock(t, false) })
+}
+
+func proveUndoneLock(t *testing.T, further bool) {
 	l := startLoaded(t, 4, keepAll())
 	prove := func(height uint64) (event *wire.Attested) {
 		core, _ := l.Client(1, identity.Reader)
@@ -132,9 +136,13 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 		return event
 	}
 	var undone *wire.Attested
-	height, core := l.undoLock(t, func() { l.append(2, 50*time.Millisecond) }, func(height uint64) { undone = prove(height) })
+	height, core := l.undoLock(t, further, func() { l.append(2, 50*time.Millisecond) }, func(height uint64) { undone = prove(height) })
 
-	p, kept := &wire.EventProof{Event: undone}, prove(height).GetAnswer().GetEvent()
+	again := &wire.EventProof{Event: prove(height)}
+	if _, err := dispute.VerifyEvent(l.Keys.Cluster, again); err != nil || dispute.Stands(again, core.KnownRecoveries()) != nil {
+		t.Fatalf("the event that was kept cannot be proved: %v", err)
+	}
+	p, kept := &wire.EventProof{Event: undone}, again.Event.Answer.Event
 	e, err := dispute.VerifyEvent(l.Keys.Cluster, p)
 	if err == nil && dispute.Stands(p, core.KnownRecoveries()) == nil && !proto.Equal(e.Facts, kept) {
 		t.Errorf("after the recovery %v, a proof stands that dates the event %d, in block %d, though the log says %d, in block %d",
@@ -144,11 +152,10 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 
 // No broker lies here. A client's ping is in both blocks, and it asks for the result in both histories.
 func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testing.T) {
-	known.Bug(t)
 	l := startLoaded(t, 4, keepAll())
 	hostile, _ := l.Client(3, identity.Reader)
 	h := newHoarder(hostile)
-	height, core := l.undoLock(t, func() {
+	height, core := l.undoLock(t, true, func() {
 		ping := h.newPing()
 		h.submit(ping)
 		loop.Every(hostile.Loop, 200*time.Millisecond, func() { h.submit(ping) })

@@ -37,6 +37,23 @@ func Stands(p *wire.EventProof, recoveries control.Recoveries) error {
 	return nil
 }
 
+// AttestableAt returns the height that a broker must have executed before it signs an answer. A recovery
+// that decides an old lock is listed only some blocks later, and an answer about that lock must name it.
+func AttestableAt(q *wire.Query, answer *wire.QueryAnswer) (height uint64) {
+	blocks := blocksOf(answer)
+	if showsNoRejection(q, answer) {
+		blocks = []block{{height: q.GetHeight()}}
+	}
+	for _, b := range blocks {
+		height = max(height, b.height+control.Redecided)
+	}
+	return height
+}
+
+func showsNoRejection(q *wire.Query, answer *wire.QueryAnswer) bool {
+	return q.GetRecords().GetKind() == wire.GroupRecord_REJECTION && len(answer.GetRecords()) == 0
+}
+
 func blocksOf(answer *wire.QueryAnswer) (blocks []block) {
 	if e := answer.GetEvent(); e != nil {
 		blocks = append(blocks, block{e.Height, e.Time, e.Session})

@@ -4,10 +4,8 @@ package evidence
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -25,9 +23,6 @@ import (
 const MaxSize = 768 << 10
 
 const linkSize = delivery.OriginSize + proof.Size
-
-// anyHeight is above that of every block.
-const anyHeight = math.MaxInt64
 
 var errOtherSigner = errors.New("the false statement is not the accused broker's")
 
@@ -80,13 +75,11 @@ func roots(e *wire.Evidence) (all []*wire.Signed) {
 }
 
 // Stands says if a recovery may lie between the roots of evidence. Verify wants them to name one history, but
-// so do those from both sides of a recovery before the fourth rules, and those of a block that any recovery replaced.
+// so do those from both sides of a recovery before the fourth rules, and those of an old lock that a recovery decided.
+// A later recovery may have undone that one, so that no list has it, and the lock may then be at any height.
 func Stands(e *wire.Evidence, recoveries control.Recoveries) error {
 	for _, signed := range roots(e) {
-		var root wire.Root
-		_ = wire.Decode(signed.GetBody(), &root) // a malformed one fails Verify
-		height := cmp.Or(root.Height, anyHeight) // heads that were signed on demand name none
-		if recoveries.MayHaveReplaced(root.Recovery, height) || recoveries.Forgets(root.Recovery) {
+		if delivery.RecoveryOf(signed) < recoveries.Term() {
 			return errors.New("a recovery may lie between the statements, so each may have been true in its time")
 		}
 	}

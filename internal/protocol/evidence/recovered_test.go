@@ -26,7 +26,8 @@ func TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots(t *testing.T) {
 	}{
 		"heads, and no recovery":             {falseHead(), nil, true},
 		"heads, which name no height":        {falseHead(), fourth, false},
-		"roots of a kept block":              {falseRoot(0, 17), fourth, true},
+		"roots, and no recovery":             {falseRoot(0, 17), nil, true},
+		"roots far below a recovery":         {falseRoot(0, 17), fourth, false},
 		"roots where an old lock may stand":  {falseRoot(0, 18), fourth, false},
 		"roots of the new history":           {falseRoot(5, 25), fourth, true},
 		"roots that name neither of the two": {falseRoot(0, 25), third, false},

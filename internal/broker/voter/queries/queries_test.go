@@ -76,7 +76,7 @@ func newRig(heights ...uint64) *rig {
 			Loop: p.Loop, Network: p.Network, Trust: trust, Notary: keys.Notary(id), History: h,
 			Evidence: evidence.NewKeeper(evidence.Config{Loop: p.Loop, Trust: trust, Disk: p.Disk, Log: p.Log}),
 		})
-		s.Executed(height)
+		s.Executed(height + control.Redecided)
 		r.histories, r.servers = append(r.histories, h), append(r.servers, s)
 	}
 	return r
@@ -132,6 +132,31 @@ func TestAnAttestedAnswerHasSignaturesToSpare(t *testing.T) {
 	r := newRig(1)
 	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Attestations) != r.keys.Cluster.Quorum() {
 		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
+// Until then the block may be an old lock, which a recovery has decided that nothing lists yet.
+func TestABlockIsAttestedOnlyOnceTwoMoreAreExecuted(t *testing.T) {
+	noRejection, unsigned := commits(nil), commits(&wire.RecordsPlace{Height: height})
+	noRejection.GetRecords().Kind, unsigned.Attest = wire.GroupRecord_REJECTION, false
+	for name, c := range map[string]struct {
+		query *wire.Query
+		from  uint64
+	}{
+		"an old commit":       {commits(nil), height},
+		"a new commit":        {commits(&wire.RecordsPlace{Height: height}), height + 2},
+		"that, not attested":  {unsigned, height},
+		"a lack of rejection": {noRejection, height + 2},
+	} {
+		for executed := uint64(height); executed <= height+2; executed++ {
+			r := newRig(1, height)
+			for _, s := range r.servers {
+				s.Executed(executed)
+			}
+			if page, err := r.ask(0, identity.Reader, c.query); (err == nil) != (executed >= c.from) {
+				t.Errorf("%s, at height %d: %d records, %v", name, executed, len(page.GetAnswer().GetRecords()), err)
+			}
+		}
 	}
 }
 

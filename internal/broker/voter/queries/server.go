@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
@@ -157,6 +158,10 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	}
 	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
 	if q.GetAttest() {
+		// The height is read before the recoveries, which are then at least as new.
+		if s.executed.Load() < dispute.AttestableAt(q, answer) {
+			return &wire.QueryReply{Id: j.call.Id}
+		}
 		if s.cfg.Recoveries != nil {
 			recoveries := s.cfg.Recoveries()
 			if _, outline := q.GetQuestion().(*wire.Query_Outline); outline {
