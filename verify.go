@@ -48,6 +48,7 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries co
 	p, e, err := dispute.Decode(file)
 	if err == nil && p != nil {
 		err = dispute.Stands(p, recoveries)
+		dispute.DropDoubtfulLists(p, recoveries, foundingRules(latest, earlier))
 	} else if err == nil {
 		err = evidence.Stands(e, recoveries)
 	}
@@ -78,6 +79,15 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries co
 		}
 	}
 	return Finding{}, fmt.Errorf("%w; if it was made after members' keys were replaced, use a newer cluster file, from tallylog cluster export", err)
+}
+
+// foundingRules relies on a cluster file beginning with the first configuration.
+func foundingRules(latest *identity.Cluster, earlier []*identity.Cluster) identity.Rules {
+	rules := latest.Rules()
+	for _, then := range earlier {
+		rules = min(rules, then.Rules())
+	}
+	return rules
 }
 
 func certified(c *identity.Cluster, d *wire.Disclosure) bool {

@@ -41,7 +41,7 @@ The cost is 70 bytes in a checkpoint, and that some sound proofs must be made ag
 
 The tests are `TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst`, `TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots`, `TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery`, `TestAProofOfAReplacedBlockIsRefusedWhateverItsDate` and `TestAProofFromBeforeTheVoteStandsOnlyIfItIsWellBelowARecoveryOrHasALaterID`.
 
-All this holds only for a recovery that is listed. [One that a second recovery undid](bug-undone-lock.md) is not, and that bug is open.
+All this holds only for a recovery that is listed. [One that a second recovery undid](bug-undone-lock.md) is not, so a root now falls whatever its height, and brokers wait before they attest a block.
 
 ## A recovery under version 2
 

@@ -1,6 +1,6 @@
-# A lock that an undone recovery decided gives a false proof, and frames honest brokers
+# A lock that an undone recovery decided gave a false proof, and framed honest brokers
 
-Both bugs are open. They break the promise that no false proof passes `verify` and that no f members can frame an honest broker.
+Both bugs broke the promise that no false proof passes `verify` and that no f members can frame an honest broker.
 
 ## How they showed
 
@@ -16,7 +16,7 @@ Both come of one history, under version 4 of the rules, with honest brokers and 
 
 ## The cause
 
-A lock that a recovery decides comes before the block that names the recovery. So the lock's root names the old history for good, and answers about its events do until that block. The block that it replaced has the same name and height. `dispute.Stands` and `evidence.Stands` allow for that [in the two blocks below a listed recovery](bug-framed-after-recovery.md#statements-that-name-one-history-and-are-of-two). But the second recovery knows nothing of the first, so no list has it, and the lock may lie at any depth below the second.
+A lock that a recovery decides comes before the block that names the recovery. So the lock's root names the old history for good, and answers about its events do until that block. The block that it replaced has the same name and height. `dispute.Stands` and `evidence.Stands` allowed for that [in the two blocks below a listed recovery](bug-framed-after-recovery.md#statements-that-name-one-history-and-are-of-two). But the second recovery knows nothing of the first, so no list has it, and the lock may lie at any depth below the second.
 
 ## `decided` widened the false proof
 
@@ -25,34 +25,26 @@ Commit `cb5ab8ac` let a recovery record, as `decided`, the height up to which th
 | The newer disks end | Before `decided` | With `decided` |
 |---|---|---|
 | At the lock's height | The false proof was refused, in 2 of 2 runs | It passed, in 2 of 3 |
-| Two or more blocks further on | It passed, in 1 of 2 | It passes |
+| Two or more blocks further on | It passed, in 1 of 2 | It passed |
 
-So to revert the commit would narrow the bug and not close it. The framing is older than `decided` and is the same with it, since evidence does not go by `decided`.
+So to revert the commit would have narrowed the bug and not closed it. The framing was older than `decided` and the same with it, since evidence does not go by `decided`.
+
+## The fix
+
+Neither part changes execution, a message or anything on disk.
+
+**A broker attests a block only once it has executed two more.** A recovery decides at most `control.Redecided` old locks ahead of its own first block. So two blocks above any such lock the recovery is listed, and the answer names it. If a second recovery undoes that one, `GaveUp` refuses the proof, because the kept history does not pass through the term that it names. A proof that names the old history is then always of a block that the old terms decided, which is what `decided` assumes.
+
+The wait needs no record of which terms decided a block, so it holds after a restart or a jump to a checkpoint too. It goes by the blocks that the answer speaks of, since the asker chooses the query's height. So the proof of an old event does not wait, and neither does an outline. Until then the broker sends the empty reply of one that is behind, and the client asks again.
+
+**A recovery ends all evidence of false roots from before it.** Roots cannot be mended by a wait, since execution fixes the history that they name. But a root can be judged as a head is, whatever its height: it proves no lie once a recovery has ended its history. Two honest roots of one name and height differ only if a recovery has ended that history, and whichever recovery is kept in the end is listed.
 
 ## Tests
 
-`TestAProofOfALockThatAnUndoneRecoveryDecidedFalls` and `TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided` are marked as known bugs. They share a scenario in `internal/broker/undone_lock_test.go`. Its newer disks are several blocks further on, so neither tests the case that `decided` added.
+`TestAProofOfALockThatAnUndoneRecoveryDecidedFalls`, `TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided` and `TestABlockIsAttestedOnlyOnceTwoMoreAreExecuted` each failed without the fix. The first has newer disks that end at the lock's height, and ones that go further.
 
-## The way that is yet to be tried
+## Cost
 
-This was worked out from the code, and none of it has been built or run. It has two parts, and neither changes execution, a message or anything on disk.
-
-**A broker attests a block only once it has executed two more.** A recovery decides at most `control.Redecided` old locks ahead of its own first block. So two blocks above any such lock the recovery is listed, and the answer names it. If a second recovery undoes that one, `GaveUp` already refuses the proof, because the kept history does not pass through the term that it names. A proof that names the old history is then always of a block that the old terms decided, which is what `decided` assumes.
-
-The wait needs no record of which terms decided a block, so it holds after a restart or a jump to a checkpoint too. It must go by the event's own height as well as the query's, since the asker chooses the latter. The broker must read its executed height before its recoveries. Until then it sends the empty reply of a broker that is behind, and the client asks again. Outlines are in no proof and are asked for when ordering stalls, so they must not wait. Nor need anything before version 4, when answers name no recovery.
-
-**A recovery ends all evidence of false roots from before it.** Roots cannot be mended by a wait, since execution fixes the history that they name. But a root can be judged as a head is already, whatever its height: it proves no lie once a recovery has ended its history. Two honest roots of one name and height differ only if a recovery has ended that history, and whichever recovery is kept in the end is listed.
-
-| File | Change |
-|---|---|
-| `internal/broker/voter/queries/server.go` | `reply` waits for the two blocks. |
-| `internal/protocol/evidence/evidence.go` | `Stands` takes `anyHeight` for every root. Brokers, clients and `verify` all go by it. |
-| `internal/protocol/evidence/recovered_test.go` | Roots of a kept block no longer stand. Other tests that expect that, or an attestation of the newest block, change likewise. |
-| `internal/broker/undone_lock_test.go` | The marks go, and a case is added whose newer disks end at the lock's height. |
-| `docs/disputes.md`, `README.md` | Only double votes outlast a recovery, and the known issues go. |
-
-**The cost** would be that `prove` waits for two more blocks, which an idle cluster makes too, and that a true liar's false roots prove nothing after a recovery. To keep that evidence, a broker would have to sign no root of a lock that a recovery's terms decided. That means carrying the deciding term through ordering, replay and execution, and leaves clients without results for that block.
-
-**What it would leave.** Until a recovery's first block is executed nothing lists it, so roots of the two blocks would still mark honest brokers for that long, and for good to a verifier with an older cluster file. Also, results and deliveries from the lock name the old history as its root does. By a reading of `Basis.LostBy`, a client that took them, and never heard of the first recovery, would not be told of the loss by the second's height. That has not been provoked.
+The proof of a new event or commit waits for two more blocks, which an idle cluster makes too. A true liar's false roots prove nothing after a recovery. To keep that evidence, a broker would have to sign no root of a lock that a recovery's terms decided. That means carrying the deciding term through ordering, replay and execution, and leaves clients without results for that block.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -48,6 +49,17 @@ func AttestableAt(q *wire.Query, answer *wire.QueryAnswer) (height uint64) {
 		height = max(height, b.height+control.Redecided)
 	}
 	return height
+}
+
+// DropDoubtfulLists takes out each empty list of rejections that may be of another history than its commit, so that
+// the worker's request must show that there was none. Such a list has no date or id for Stands to judge, but only a term.
+func DropDoubtfulLists(p *wire.EventProof, recoveries control.Recoveries, founded identity.Rules) {
+	term := p.GetEvent().GetAnswer().GetRecovery()
+	mixed := slices.ContainsFunc(p.GetRecords(), func(page *wire.Attested) bool { return page.GetAnswer().GetRecovery() != term })
+	// Before the fourth rules all histories have the same name, even those that no list has.
+	if mixed || term == 0 && len(recoveries) > 0 && founded < identity.FourthRules {
+		p.Records = slices.DeleteFunc(p.Records, func(page *wire.Attested) bool { return showsNoRejection(page.GetQuery(), page.GetAnswer()) })
+	}
 }
 
 func showsNoRejection(q *wire.Query, answer *wire.QueryAnswer) bool {
@@ -94,6 +106,8 @@ func (b block) stands(term uint64, recoveries control.Recoveries) error {
 		return errGivenUp
 	case recoveries.MayHaveReplaced(term, b.height) && !recoveries.Confirms(term, b.height):
 		return errReplaced
+	case term == 0 && len(recoveries) > 0 && b.time > recoveries[0].GetKeptUntil():
+		return errGivenUp // it is of a recovery under earlier rules, which this one undid
 	}
 	return nil
 }

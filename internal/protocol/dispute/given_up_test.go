@@ -107,3 +107,14 @@ func TestAProofFromBeforeTheListedRecoveriesIsNotJudgedByThem(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The first recovery went on from a backup that was older than the vote, and the second from newer disks.
+func TestAProofOfARecoveryUnderTheThirdRulesFallsIfOneUnderTheFourthUndidIt(t *testing.T) {
+	recoveries := control.Recoveries{{Height: 50, Term: 400 * agree.RecoveryGap, KeptUntil: 300, Steady: 1, Decided: 49}}
+	for date, stands := range map[int64]bool{300: true, 301: false} {
+		facts := &wire.EventFacts{Height: 15, Time: date}
+		if err := dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, recoveries); (err == nil) != stands {
+			t.Errorf("with the date %d: %v", date, err)
+		}
+	}
+}
