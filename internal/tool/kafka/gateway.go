@@ -120,7 +120,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	upkeep.Go(func() { g.catalog.date(appending) })
 
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	upkeep.Go(func() { // Accept may fail before Close has freed the port
+		<-ctx.Done()
+		_ = listener.Close()
+	})
 	finishing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	g.accept(listener, func(socket net.Conn) { connections.Go(func() { g.serve(finishing, ctx, socket) }) })

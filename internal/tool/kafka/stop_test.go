@@ -1,13 +1,18 @@
 package kafka_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka"
+	"github.com/tallyway/tallylog/tallytest"
 )
 
 // The next process may not read, and so would have to refuse the retry of a stored batch.
@@ -40,4 +45,34 @@ func TestOrderlyStopAnswersEveryBatchThatItHasSentOn(t *testing.T) {
 	r.start()
 	wantOffset(t, r.dial("p").produce(7, 0, 2, "late"), 2)
 	r.wantStored("before", "sent on", "late")
+}
+
+// slowToClose is a listener whose Accept fails before its Close has let go of the port, as Go's own can.
+type slowToClose struct {
+	net.Listener
+	release chan struct{}
+}
+
+func (l slowToClose) Close() error {
+	defer func() { <-l.release }()
+	return l.Listener.Close()
+}
+
+func TestServeReturnsOnlyOnceItsPortIsFree(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{})
+	config := r.config
+	config.Name = "second"
+	gateway := must(kafka.New(t.Context(), config))(t)
+	listener := slowToClose{must(kafka.Listen("127.0.0.1:0", kafka.TLSFiles{}))(t), make(chan struct{})}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	// The delay only gives a wrong Serve its chance to return.
+	time.AfterFunc(time.Second, func() { close(listener.release) })
+	gateway.Serve(stopped, listener)
+	select {
+	case <-listener.release:
+	default:
+		t.Error("it returned while the listener was still closing")
+	}
 }
