@@ -36,7 +36,7 @@ func TestSaramaConsumerOutlastsAnOutage(t *testing.T) {
 
 func TestKafkaGoReaderOutlastsAnOutageWithNoError(t *testing.T) {
 	outlastsOutage(t, func(r *rig, got func(int64)) {
-		reader := kafkago.NewReader(kafkago.ReaderConfig{Brokers: []string{r.address}, GroupID: group, Topic: topic, MaxWait: time.Second})
+		reader := r.kafkaGoReader(kafkago.ReaderConfig{MaxWait: time.Second})
 		done := make(chan struct{})
 		go func() {
 			defer close(done)

@@ -83,24 +83,47 @@ func (c *classic) commit(offset int64) int16 {
 func (w *wire) one(offset int64) *kgo.Record {
 	w.Helper()
 	records, code := w.fetch(offset, 1, patience)
-	if wantCode(w, code, nil); len(records) != 1 || records[0].Offset != offset {
+	wantCode(w, code, nil)
+	return w.only(offset, records)
+}
+
+func (w *wire) only(offset int64, records []*kgo.Record) *kgo.Record {
+	if w.Helper(); len(records) != 1 || records[0].Offset != offset {
 		w.Fatalf("asked for the event at %d, and got %v", offset, records)
 	}
 	return records[0]
 }
 
-// second is one for a connection on probation, whose first fetch must wait that out and get nothing.
-// Consumers with its client id then send the heartbeats that it also waits for.
+// second is one for a connection on probation, whose first fetch must get nothing however long it waits.
+// Consumers with its client id then send the heartbeats that it also waits for. Time in which the
+// gateway stood still does not count, and only a new fetch ends a probation, so it may need several.
 func (w *wire) second(offset int64, alike ...*classic) *kgo.Record {
 	w.Helper()
 	records, code := w.fetch(offset, 1, 7*time.Second)
 	if wantCode(w, code, nil); len(records) > 0 {
 		w.Fatal("it was served during its probation")
 	}
-	for _, c := range alike {
-		wantCode(w, c.heartbeat(), nil)
-	}
-	return w.one(offset)
+	eventually(w, "its probation ends", func() bool {
+		for _, c := range alike {
+			wantCode(w, c.heartbeat(), nil)
+		}
+		records, code = w.fetch(offset, 1, fetchWait)
+		wantCode(w, code, nil)
+		return len(records) > 0
+	})
+	return w.only(offset, records)
+}
+
+// insistUntilEpoch asks for an offset that must not be served, until that has cost the lane its epoch. The
+// gateway does not look at a fetch while it has no lease, so a single one may change nothing.
+func (r *rig) insistUntilEpoch(c *classic, offset int64, epoch uint64) {
+	r.Helper()
+	eventually(r, "the lane has a new epoch", func() bool {
+		if records, code := c.fetch(offset, 1, 100*time.Millisecond); len(records) > 0 || code != 0 {
+			r.Fatalf("it went on at offset %d, with %d records and the error %d", offset, len(records), code)
+		}
+		return r.group().Lanes[0].Epoch == epoch
+	})
 }
 
 func wantEpoch(t testing.TB, r *kgo.Record, want ...string) {
@@ -265,8 +288,15 @@ func TestOutageGivesNoOffsetAndAcceptsNoCommit(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, func(r *rig) { r.config.Timeout = 3 * time.Second })
 	r.fill(0, make([]tallylog.Event, 2)...)
-	c := r.join("c", group)
-	c.one(0)
+	// The short timeout is for the outage, but a slow cluster can pass it before.
+	c := &classic{wire: r.dial("c"), group: group}
+	eventually(t, "it has joined", func() bool {
+		joined := ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, "", topic, nil))
+		c.id = joined.MemberID
+		return joined.ErrorCode != kerr.CoordinatorLoadInProgress.Code
+	})
+	c.awaitLanes()
+	wantCode(t, c.verdict(0), nil)
 	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
 	tool, offsets := r.dial("tool"), &kmsg.OffsetFetchResponse{Version: 7}
 	tool.send(&kmsg.OffsetFetchRequest{Version: 7, Group: group, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic, Partitions: []int32{0}}}})

@@ -96,11 +96,17 @@ func TestSkippingNeedsTheGroupsLeave(t *testing.T) {
 	r.wantCommitted(0)
 
 	r.allowSkips()
-	eventually(t, "the gateway knows of the leave", func() bool {
-		_, code := c.fetch(100, 1, 0)
-		return code == 0
+	c.skipToEnd(100)
+}
+
+// skipToEnd seeks to the end of lane 0 and commits there. An empty answer does not show that the
+// gateway has noted the seek, which it does only while it has a lease.
+func (c *classic) skipToEnd(end int64) {
+	c.Helper()
+	eventually(c, "the lane's end is committed", func() bool {
+		_, code := c.fetch(end, 1, 0)
+		return code == 0 && c.commit(end) == 0
 	})
-	wantCode(t, c.commit(100), nil)
 }
 
 func TestEventsThatASeekPassesAreListedAsRejected(t *testing.T) {
@@ -115,8 +121,7 @@ func TestEventsThatASeekPassesAreListedAsRejected(t *testing.T) {
 	wantEpoch(t, c.one(3), "1")
 	wantCode(t, c.commit(502), kerr.PolicyViolation)
 	wantCode(t, c.commit(501), nil)
-	c.fetch(600, 1, 0) // as after seeking to the end
-	wantCode(t, c.commit(600), nil)
+	c.skipToEnd(600)
 	r.wantCommitted(600)
 
 	rejected := map[uint64]bool{}
@@ -182,10 +187,7 @@ func TestConsumerThatReadWithoutEpochsIsMadeToStartAgain(t *testing.T) {
 	c := &classic{wire: r.dial("c"), group: group}
 	wantEpoch(t, c.one(0))
 	c.awaitLanes()
-	if records, _ := c.fetch(1, 1, 100*time.Millisecond); len(records) > 0 {
-		t.Fatal("it went on past an event that it had only without an epoch")
-	}
-	eventually(t, "the lane has a new epoch", func() bool { return r.group().Lanes[0].Epoch == 2 })
+	r.insistUntilEpoch(c, 1, 2)
 	c.lanes = nil
 	if c.rejoin(); len(c.lanes) > 0 {
 		t.Fatal("it kept the lane, and so its position")
@@ -219,10 +221,7 @@ func TestPositionKeptFromAClosedConnectionIsNoSeek(t *testing.T) {
 	must(0, first.Conn.(*net.TCPConn).CloseWrite())(t)
 	must(io.ReadAll(first))(t) // until the gateway has hung up too
 	c := r.join("c", group)
-	if records, _ := c.fetch(1, 1, time.Second); len(records) > 0 {
-		t.Fatal("it went on past an event that it had only without an epoch")
-	}
-	eventually(t, "the lane has a new epoch", func() bool { return r.group().Lanes[0].Epoch == 2 })
+	r.insistUntilEpoch(c, 1, 2)
 	c.lanes = nil
 	c.rejoin()
 	c.awaitLanes()

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +73,7 @@ func TestKafkaGoDefaultReaderCommitsEachEventAndIsToldWhyItIsSlow(t *testing.T) 
 	p := must(r.client.OpenProducer(t.Context(), ""))(t)
 	must(p.Send(t.Context(), nil, slices.Repeat([]tallylog.Event{{Topic: topic}}, events)...))(t)
 	must(0, p.Close(t.Context()))(t)
-	reader := kafkago.NewReader(kafkago.ReaderConfig{Brokers: []string{r.address}, GroupID: group, Topic: topic, MaxWait: time.Second})
+	reader := r.kafkaGoReader(kafkago.ReaderConfig{MaxWait: time.Second})
 	defer func() { _ = reader.Close() }() // it never fails
 	for i := range events {
 		if m := must(reader.ReadMessage(t.Context()))(t); m.Offset != int64(i) || i < 90 && advised.Load() != 0 {
@@ -82,6 +84,30 @@ func TestKafkaGoDefaultReaderCommitsEachEventAndIsToldWhyItIsSlow(t *testing.T) 
 		t.Errorf("%d are committed, after %d warnings", committed, advised.Load())
 	}
 }
+
+// untilRestarted is a reader's MaxAttempts. With the default, its program gets an error if a restart takes 1.4 s.
+const untilRestarted = math.MaxInt32
+
+// kafkaGoReader joins the group, and waits for every answer. Left to itself, it hangs up on one that
+// comes a quarter of MaxWait late, and so judges the machine's speed.
+func (r *rig) kafkaGoReader(config kafkago.ReaderConfig) *kafkago.Reader {
+	config.Brokers, config.GroupID, config.Topic = []string{r.address}, group, topic
+	config.Dialer = &kafkago.Dialer{DialFunc: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return timeless{conn}, nil
+	}}
+	return kafkago.NewReader(config)
+}
+
+// timeless is a connection that ignores deadlines.
+type timeless struct{ net.Conn }
+
+func (timeless) SetDeadline(time.Time) error      { return nil }
+func (timeless) SetReadDeadline(time.Time) error  { return nil }
+func (timeless) SetWriteDeadline(time.Time) error { return nil }
 
 // kafkaGoTransport is like the default, which tests would share.
 func (r *rig) kafkaGoTransport() *kafkago.Transport {

@@ -18,9 +18,7 @@ func TestKafkaGoThatRetriesItsCommitsLosesNoPaymentToARestart(t *testing.T) {
 	var reader *kafkago.Reader
 	t.Cleanup(func() { _ = reader.Close() }) // after the gateway has stopped, or it would wait out a fetch
 	r := newRig(t, tallytest.Config{Lanes: 1})
-	reader = kafkago.NewReader(kafkago.ReaderConfig{
-		Brokers: []string{r.address}, GroupID: group, Topic: topic, HeartbeatInterval: 2 * time.Second, JoinGroupBackoff: 100 * time.Millisecond,
-	})
+	reader = r.kafkaGoReader(kafkago.ReaderConfig{HeartbeatInterval: 2 * time.Second, JoinGroupBackoff: 100 * time.Millisecond, MaxAttempts: untilRestarted})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	r.fill(0, tallylog.Event{})
@@ -67,12 +65,15 @@ func TestReadersGetWhatAStoppedGroupHasNotCommitted(t *testing.T) {
 	r := halfCommitted(t)
 	steady := r.dial("steady")
 	var steadyHas, redialerHas bool
+	wait := fetchWait
 	eventually(t, "both readers have it", func() bool {
 		records, _ := steady.fetch(1, 1, 200*time.Millisecond)
-		steadyHas = len(records) > 0
+		steadyHas = steadyHas || len(records) > 0
 		if !redialerHas {
 			w := r.dial("dials for each fetch")
-			records, _ = w.fetch(1, 1, 500*time.Millisecond)
+			// Each connection must ask the cluster for the event afresh, within the wait.
+			records, _ = w.fetch(1, 1, wait)
+			wait += fetchWait
 			redialerHas = len(records) > 0
 			must(0, w.Close())(t)
 		}

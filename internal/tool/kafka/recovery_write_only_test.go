@@ -11,7 +11,7 @@ import (
 
 func TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, writeOnly(1))
+	r := newRig(t, writeOnly(2))
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "first")), 0)
 	// This is stored before the backup and acknowledged after it, so the gateway can never date it by a block that is kept.
@@ -20,17 +20,18 @@ func TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing(t *te
 		hasty.TimeoutMillis = 1
 		wantCode(t, w.append(hasty).ErrorCode, kerr.RequestTimedOut)
 	})
-	eventually(t, "it is stored", func() bool { return len(r.stored()) == 2 })
+	// They share a session, so the gateway has then heard that it is stored.
+	wantOffset(t, w.insist(inEpoch(0, 1, 0, "witness")), 0)
 	backup := recoverytest.BackUp(t, r.cluster)
 	wantOffset(t, w.insist(inEpoch(0, 0, 1, "second")), 1)
 
 	backup.Recover()
 	answer := w.insist(inEpoch(0, 0, 2, "third"))
 	if answer.ErrorCode != 0 {
-		r.wantStored("first", "second")
+		r.wantStored("first", "second", "witness")
 		t.Fatalf("the producer lost nothing, and its next record gets %v", kerr.ErrorForCode(answer.ErrorCode))
 	}
-	r.wantStored("first", "second", "third")
+	r.wantStored("first", "second", "witness", "third")
 }
 
 func TestAProducerThatMayNotReadIsToldOfARealLoss(t *testing.T) {
