@@ -18,6 +18,8 @@ type fetches struct {
 	room    *backlogRoom
 	wake    func()
 	began   map[*topic]time.Time // of the first fetch
+	// due is when a fetch came whose ends have yet to. The next takes it over, or a client that waits for less than a block would never be served.
+	due map[*topic]time.Time
 
 	// mu is held during a fetch, and by idle, which tidies after a client that has stopped fetching.
 	mu      sync.Mutex
@@ -42,19 +44,23 @@ type stream struct {
 
 func newFetches(clients *pool.Pool, room *backlogRoom, wake func()) *fetches {
 	f := &fetches{
-		clients: clients, room: room, wake: wake, began: map[*topic]time.Time{},
+		clients: clients, room: room, wake: wake, began: map[*topic]time.Time{}, due: map[*topic]time.Time{},
 		readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
 	}
 	f.idle = time.AfterFunc(streamIdle, f.close)
 	return f
 }
 
-// ranges waits the first time, so that a client that reads to the end gets all that was
-// acknowledged before it began. After that it waits only if nobody has asked for a while.
+// ranges gives ends that the cluster was asked for after the fetch came, so that a client that reads to the end gets all that
+// was acknowledged before it began. Any fetch may be such a beginning, unless it is a consumer's for lanes that it held
+// already, which gets recent ends.
 // If the cluster does not answer in time, it returns the last that it had, as stale.
-func (f *fetches) ranges(ctx context.Context, t *topic, patience time.Duration) (_ []tallylog.LaneRange, stale bool, err error) {
+func (f *fetches) ranges(ctx context.Context, t *topic, held bool, patience time.Duration) (_ []tallylog.LaneRange, stale bool, err error) {
 	if f.began[t].IsZero() {
 		f.began[t] = time.Now()
+		f.due[t] = f.began[t]
+	} else if !held && f.due[t].IsZero() {
+		f.due[t] = time.Now()
 	}
 	t.ranges.latest(time.Now().Add(-rangesRenewal))
 	if _, err := t.ranges.since(ctx, f.began[t]); err != nil {
@@ -62,7 +68,11 @@ func (f *fetches) ranges(ctx context.Context, t *topic, patience time.Duration) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	ranges, err := t.ranges.recent(ctx, rangesMaxAge)
+	ranges, err := t.ranges.since(ctx, f.due[t])
+	if err == nil {
+		delete(f.due, t)
+		ranges, err = t.ranges.recent(ctx, rangesMaxAge)
+	}
 	if err != nil && ofTopics.of(err) == ofTopics.trouble {
 		return ranges, true, nil
 	}
