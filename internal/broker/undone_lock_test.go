@@ -1,6 +1,8 @@
 package broker_test
 
 import (
+	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -179,5 +182,30 @@ func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testi
 	l.RunFor(5 * time.Second)
 	if liars := l.status(0).GetLiars(); len(liars) > 0 {
 		t.Errorf("status marks the honest brokers %v as LIED", liars)
+	}
+}
+
+// The reader never hears of the first recovery, and the second goes on from well above all that it saw.
+func TestAReaderThatTookAnEventFromALockThatAnUndoneRecoveryDecidedIsTold(t *testing.T) {
+	l := startLoaded(t, 4, keepAll())
+	var taken []fetch.Event
+	var failure error
+	l.undoLock(t, true, func() { l.append(2, 50*time.Millisecond) }, func(uint64) {
+		core, _ := l.Client(1, identity.Reader)
+		reader := fetch.NewReader(core, 1, []fetch.Span{{From: 1, To: math.MaxUint64}})
+		var next func([]fetch.Batch, error)
+		next = func(batches []fetch.Batch, err error) {
+			for _, b := range batches {
+				taken = append(taken, b.Events...)
+			}
+			if failure = err; err == nil {
+				reader.Next(next)
+			}
+		}
+		reader.Next(next)
+		l.Await("the lock's event is read", 3*time.Second, func() bool { return len(taken) == 1 })
+	})
+	if l.RunFor(10 * time.Second); !errors.Is(failure, client.ErrHistoryLost) {
+		t.Errorf("the reader has %d events, and the error %v", len(taken), failure)
 	}
 }

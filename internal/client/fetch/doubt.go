@@ -17,10 +17,9 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// An event does not show its height, and its time shows nothing once block time has stepped back. One of the
-// sources that vouched for it is honest, so it is no higher than the highest of them said. But that one may be
-// the liar, so if a recovery went on from lower down, the brokers are asked where the lane ended there.
-// A recovery may also have replaced the last blocks that it kept, so they are asked for the running hash too.
+// A recovery's height does not show that it kept an event. The sources may have misstated the event's height, and its block
+// may have been an old lock, decided by an earlier recovery that no list has since this one undid it. So after any
+// recovery the brokers are asked where each lane ended, and for its running hash there.
 
 // askFor bounds one try at asking.
 const askFor = 10 * time.Second
@@ -40,6 +39,7 @@ func (h *History) noteVerified(c *cursor) {
 	if topic := c.fetcher.cfg.Topic; h.lanes == nil || h.topic != topic {
 		h.topic, h.lanes = topic, map[uint32]reach{}
 	}
+	h.group = c.fetcher.cfg.Group
 	r := h.lanes[c.number]
 	if !r.verified() || c.end() > r.End {
 		r.Head, r.keptBy = c.verifier.Verified(), 0
@@ -51,32 +51,39 @@ func (h *History) noteVerified(c *cursor) {
 	h.time = max(h.time, c.ready[len(c.ready)-1].Origin.Time)
 }
 
-// doubted lists the lanes whose verified events may not all have been kept by a recovery, which may be nil.
+// doubted lists the lanes that a recovery, which may be nil, is not yet known to have kept.
 func (h *History) doubted(first *wire.Recovery) (lanes []*wire.LaneRange) {
 	for _, number := range slices.Sorted(maps.Keys(h.lanes)) {
-		if r := h.lanes[number]; first != nil && r.keptBy != first.GetTerm() && (control.Recoveries{first}).MayHaveReplaced(0, r.height) {
+		if r := h.lanes[number]; first != nil && r.keptBy != first.GetTerm() {
 			lanes = append(lanes, &wire.LaneRange{Lane: number, To: r.End})
 		}
 	}
 	return lanes
 }
 
-// settleDoubts gives done what a recovery lost of the doubted lanes. That is empty if it lost nothing, and
+// settleDoubts gives done what a later history lacks of the doubted lanes. That is empty if it lacks nothing, and
 // also if too few brokers answered, in which case the lanes stay doubted.
-func (h *History) settleDoubts(c *client.Client, first *wire.Recovery, done func(how string)) (cancel func()) {
-	s := &settling{h, query.NewClient(c), h.doubted(first), maps.Clone(h.lanes), first.GetHeight() - 1, first.GetTerm(), done}
+func (h *History) settleDoubts(c *client.Client, later control.Recoveries, done func(how string)) (cancel func()) {
+	first, _ := later.After(h.term)
+	s := &settling{
+		history: h, client: c, queries: query.NewClient(c), lanes: h.doubted(first), seen: maps.Clone(h.lanes),
+		kept: first.GetHeight() - 1, term: first.GetTerm(), latest: later.Term(), done: done,
+	}
 	s.askEnds()
-	return s.queries.Close
+	return s.close
 }
 
 // settling is one try at asking about some lanes.
 type settling struct {
 	history *History
+	client  *client.Client
 	queries *query.Client
+	fetcher *Fetcher          // set while it fetches the last events again
 	lanes   []*wire.LaneRange // that it is asking about
 	seen    map[uint32]reach  // when it began
 	kept    uint64            // the height that the cluster went on from
 	term    uint64            // of the recovery
+	latest  uint64            // the term of the last one
 	done    func(how string)
 }
 
@@ -88,10 +95,12 @@ func (s *settling) ask(q *wire.Query, answered func(*wire.QueryAnswer)) {
 			s.finish("")
 		case errors.Is(err, client.ErrInvalid) && q.GetEnds() != nil:
 			s.askThirdRelease()
-		case errors.Is(err, client.ErrTrimmed) && q.GetEnds() != nil && slices.ContainsFunc(s.lanes, s.hasHash):
-			s.askHashes()
+		case errors.Is(err, client.ErrTrimmed):
+			s.askStarts(q.GetEnds() != nil)
 		case err != nil:
-			s.cannotSay(err)
+			if s.excuses(s.lanes, err) {
+				s.finish("")
+			}
 		default:
 			answered(result.Answer)
 		}
@@ -107,20 +116,44 @@ func (s *settling) askEnds() {
 	})
 }
 
-// askHashes is for when retention has removed the blocks. Brokers still have the running hash at a lane's
-// start, and that alone shows whether the events before it are the same. A bare end can be asked about only as before.
+// askStarts is for when retention has removed an answer. It finds the lanes that can still be compared, which
+// are those with a running hash at or past their start. first is false if that was tried, and more has expired since.
+func (s *settling) askStarts(first bool) {
+	starts := &wire.OffsetsQuery{Topic: uint32(s.history.topic)}
+	for _, r := range s.lanes {
+		starts.Lanes = append(starts.Lanes, &wire.LaneRange{Lane: r.Lane, From: r.To, To: r.To + 1})
+	}
+	s.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: starts}}, func(a *wire.QueryAnswer) {
+		var gone, left []*wire.LaneRange
+		for i, r := range s.lanes {
+			if i >= len(a.Offsets) || a.Offsets[i] > r.To || !s.hasHash(r) && s.passed(r) {
+				gone = append(gone, r)
+			} else {
+				left = append(left, r)
+			}
+		}
+		if worthAsking := len(gone) > 0 || first && slices.ContainsFunc(left, s.hasHash); !worthAsking {
+			gone, left = left, nil
+		}
+		if s.excuses(gone, client.ErrTrimmed) {
+			s.lanes = left
+			s.askHashes()
+		}
+	})
+}
+
+// askHashes needs no block. The running hash alone shows whether the events before it are the same.
+// A bare end can be asked about only as before.
 func (s *settling) askHashes() {
 	bare := slices.DeleteFunc(slices.Clone(s.lanes), s.hasHash)
-	s.lanes = slices.DeleteFunc(slices.Clone(s.lanes), func(r *wire.LaneRange) bool { return !s.hasHash(r) })
-	now := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: s.lanes, Time: math.MaxInt64, Chains: true}
+	hashed := slices.DeleteFunc(slices.Clone(s.lanes), func(r *wire.LaneRange) bool { return !s.hasHash(r) })
+	now := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: hashed, Time: math.MaxInt64, Chains: true}
 	s.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: now}}, func(a *wire.QueryAnswer) {
-		switch {
-		case len(a.Chains) == 0: // the third release answered
-			s.cannotSay(client.ErrTrimmed)
-		case !s.settles(a):
-		case len(bare) == 0:
-			s.finish("")
-		default:
+		if len(a.Chains) < len(hashed) {
+			s.askThirdRelease()
+			return
+		}
+		if s.lanes = hashed; s.settles(a) {
 			s.lanes = bare
 			s.askEnds()
 		}
@@ -129,37 +162,22 @@ func (s *settling) askHashes() {
 
 func (s *settling) hasHash(r *wire.LaneRange) bool { return s.seen[r.Lane].verified() }
 
-// askThirdRelease is for brokers that can say only where the lanes end now, and which block has an event.
-// They do not answer for an event that they lack, so the ends come first.
-func (s *settling) askThirdRelease() {
-	ends := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: s.lanes, Time: math.MaxInt64}
-	s.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: ends}}, func(a *wire.QueryAnswer) {
-		if s.reaches(a.Offsets) {
-			s.askLastEvents(s.lanes)
-		}
-	})
+// passed reports whether the sources went so far past a lane's events, in one history, that those were in no old lock.
+func (s *settling) passed(r *wire.LaneRange) bool {
+	height, reached := s.seen[r.Lane].height, s.history.height
+	return height < reached && reached-height >= control.Redecided
 }
 
-func (s *settling) askLastEvents(lanes []*wire.LaneRange) {
-	if len(lanes) == 0 {
-		s.finish("")
-		return
-	}
-	r := lanes[0]
-	if s.seen[r.Lane].height <= s.kept { // its block would tell nothing more
-		s.clear(r)
-		s.askLastEvents(lanes[1:])
-		return
-	}
-	last := &wire.EventQuery{Topic: uint32(s.history.topic), Lane: r.Lane, Offset: r.To - 1}
-	s.ask(&wire.Query{Question: &wire.Query_Event{Event: last}}, func(a *wire.QueryAnswer) {
-		if a.Event == nil || a.Event.Height > s.kept {
-			s.lose(r)
-			return
+// excuses clears lanes that the brokers cannot compare if the sources had passed them all, and finishes if not.
+func (s *settling) excuses(lanes []*wire.LaneRange, why error) bool {
+	for _, r := range lanes {
+		if !s.passed(r) {
+			s.finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", s.kept, why))
+			return false
 		}
 		s.clear(r)
-		s.askLastEvents(lanes[1:])
-	})
+	}
+	return true
 }
 
 // settles clears the lanes if an answer bears them all out, and finishes if it does not.
@@ -205,11 +223,15 @@ func (s *settling) lose(r *wire.LaneRange) {
 	s.finish(fmt.Sprintf("it had seen lane %d up to offset %d, and the cluster did not keep all of that", r.Lane, r.To))
 }
 
-func (s *settling) cannotSay(err error) {
-	s.finish(fmt.Sprintf("the cluster went on from block %d, and the brokers cannot say whether its last events were kept (%v)", s.kept, err))
+func (s *settling) finish(how string) {
+	s.close()
+	s.done(how)
 }
 
-func (s *settling) finish(how string) {
+func (s *settling) close() {
 	s.queries.Close()
-	s.done(how)
+	if s.fetcher != nil {
+		s.fetcher.Close()
+		s.fetcher = nil
+	}
 }

@@ -38,6 +38,12 @@ func hideALoss(t *testing.T, r *rig) {
 	r.log.Advance(blockTime)
 	r.append(2, 10, 0)
 	c.mustCatchUp(time.Second)
+	r.startOver()
+	for range time.Second / blockTime {
+		r.append(2, 100, 0)
+	}
+	r.log.Advance(blockTime)
+	r.append(2, 11, 0)
 	for _, b := range r.brokers {
 		b.misstate = func(s *wire.FeedStatus) {
 			s.Recoveries = []*wire.Recovery{{Height: kept.Height + 1, Term: agree.RecoveryGap, KeptUntil: kept.Time + int64(time.Hour)}}
@@ -80,11 +86,17 @@ func (h endsOf) EndAt(id lane.ID, height uint64) (uint64, error) {
 	return uint64(end), nil
 }
 
-func (h endsOf) OffsetAt(id lane.ID, _ int64) (uint64, error) {
+func (h endsOf) OffsetAt(id lane.ID, time int64) (uint64, error) {
+	if time == 0 {
+		return h.rig.starts[id.Number], nil
+	}
 	return uint64(len(h.rig.heights[id.Number])), nil
 }
 
 func (h endsOf) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
+	if offset < h.rig.starts[id.Number] {
+		return lane.Head{}, datadir.ErrTrimmed
+	}
 	return (&lane.Run{Entries: h.rig.truth[id.Number]}).Head(int(offset)), nil
 }
 
@@ -98,8 +110,6 @@ func (r *rig) answerAsThirdRelease(conn transport.Conn) transport.Handler {
 				for _, asked := range q.Offsets.Lanes {
 					answer.Offsets = append(answer.Offsets, min(asked.To, uint64(len(r.heights[asked.Lane]))))
 				}
-			case *wire.Query_Event:
-				answer.Event = &wire.EventFacts{Height: r.heights[q.Event.Lane][q.Event.Offset]}
 			default:
 				answer.Refusal = wire.Refuse(wire.Refusal_INVALID, "the broker does not know this question")
 			}

@@ -24,6 +24,7 @@ type History struct {
 	height uint64 // that f+1 sources have executed since
 	time   int64  // of the latest event that it has verified, which no source can understate
 	topic  wire.TopicID
+	group  string // or empty for a reader
 	lanes  map[uint32]reach
 	err    error
 }
@@ -67,7 +68,7 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		return
 	}
 	if first, _ := named.After(h.term); len(h.doubted(first)) > 0 {
-		f.askBeforeFollowing(first)
+		f.askBeforeFollowing(named)
 		return
 	}
 	h.term = named.Term()
@@ -80,11 +81,11 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 }
 
 // askBeforeFollowing leaves the consumer in its old history, and so waiting, until the brokers have answered.
-func (f *Fetcher) askBeforeFollowing(first *wire.Recovery) {
+func (f *Fetcher) askBeforeFollowing(later control.Recoveries) {
 	if f.stopAsking != nil || f.cfg.History.err != nil {
 		return
 	}
-	f.stopAsking = f.cfg.History.settleDoubts(f.cfg.Client, first, func(how string) {
+	f.stopAsking = f.cfg.History.settleDoubts(f.cfg.Client, later, func(how string) {
 		if f.stopAsking = nil; how != "" {
 			f.loseHistory(how)
 			return
@@ -113,7 +114,7 @@ func (h *History) Check(c *client.Client, done func(error)) (cancel func()) {
 	later := c.Recoveries()
 	how := h.lostBy(later)
 	if first, _ := later.After(h.term); how == "" && len(h.doubted(first)) > 0 {
-		return h.settleDoubts(c, first, func(how string) { done(historyLost(how)) })
+		return h.settleDoubts(c, later, func(how string) { done(historyLost(how)) })
 	}
 	return c.Loop.After(0, func() { done(historyLost(how)) }).Stop
 }

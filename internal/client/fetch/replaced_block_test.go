@@ -9,9 +9,9 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // The recovery decided the last block again from an old lock, which is dated no earlier than the block that the consumer saw.
@@ -89,17 +89,24 @@ func TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced(t *testing.T
 	}
 }
 
-// Those brokers give no running hash, and the lane's end and date are as they were.
+// Those brokers give no running hash, and the lane's end, date and last event are as they were.
 func TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany(t *testing.T) {
-	known.Bug(t)
-	r := newRig(t, setup{seed: 1, thirdRelease: true})
-	c := r.consume(0, 0)
-	r.append(2, 10, 0)
-	c.mustCatchUp(time.Second)
-	r.world.RunFor(2 * time.Second)
-	r.truth[0][1].Chain[0]++
-	nameRecovery(r.brokers[0].latest.Height+1, r.brokers...)
-	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
-		t.Errorf("the lane failed with %v", c.failures[0])
+	for first, want := range map[string]error{"pay 10": nil, "pay 99": client.ErrHistoryLost} {
+		for _, later := range []int{0, 3} {
+			r := newRig(t, setup{seed: 1, thirdRelease: true})
+			c := r.consume(0, 0)
+			r.log.Append(statetest.Event(0, "pay 10"), statetest.Event(0, "pay 20"))
+			c.mustCatchUp(time.Second)
+			r.world.RunFor(2 * time.Second)
+			r.startOver()
+			r.log.Append(statetest.Event(0, first), statetest.Event(0, "pay 20"))
+			nameRecovery(r.brokers[0].latest.Height+1, r.brokers...)
+			for range later {
+				r.append(1, 10, 0)
+			}
+			if r.world.RunFor(5 * time.Second); !errors.Is(c.failures[0], want) || want == nil && (!c.caughtUp() || c.cfg.History.term == 0) {
+				t.Errorf("with %q and %d later events, the lane failed with %v at offset %d", first, later, c.failures[0], c.next[0])
+			}
+		}
 	}
 }

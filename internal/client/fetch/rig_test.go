@@ -60,6 +60,7 @@ type rig struct {
 	heights   map[uint32][]uint64 // of each event
 	asked     int                 // where a lane ended
 	expired   bool                // whether retention has removed the answer to that
+	starts    map[uint32]uint64   // of the lanes, for queries
 	lying     bool
 	tally     liar.Tally
 	accused   map[wire.MemberID]int // evidence handed in
@@ -140,6 +141,20 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		MembersChanges: func() []*wire.MembersChange { return nil },
 	})
 	return b
+}
+
+// startOver restarts every broker on an empty log. The same calls as before give the same blocks.
+func (r *rig) startOver() {
+	clear(r.truth)
+	clear(r.heights)
+	clear(r.appended)
+	for id, b := range r.brokers {
+		b.process.Kill()
+		r.brokers[id] = r.startBroker(wire.MemberID(id))
+	}
+	r.log = statetest.New(r.keys)
+	r.log.Executed = r.executed
+	r.log.Advance(blockTime)
 }
 
 func (r *rig) judge(_ wire.MemberID, e *wire.Evidence) {
