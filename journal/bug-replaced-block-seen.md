@@ -12,6 +12,8 @@ The fix at first stopped a reader that had missed nothing, if it was away until 
 
 **Cost.** A consumer that was busy at a disaster makes one query after the recovery, or up to three if retention has removed those blocks. It then still stops with `ErrHistoryLost` where nothing is left to compare: if events that it has not read have expired too, or if it took an end from those blocks and has verified nothing in that lane.
 
-**What is left.** Brokers of the third release give no running hash, so beside them only the ends and dates are compared. To stop instead would stop every busy consumer of those brokers at a recovery that lost nothing. `TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany` is marked as a known bug.
+**Beside brokers of the third release.** They give no running hash in an answer, so at first only the ends and dates were compared. A consumer now fetches each lane again from its last verified event, as a worker of its group if it is one, and checks that the later events lead from its own running hash to the brokers'. It waits for as long as they cannot send those. `TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany` failed without that. The cost is one more connection to each broker, and some events of each lane fetched twice.
+
+[An undone recovery](bug-undone-lock-delivered.md) showed that the last two blocks are not the only ones to compare.
 
 **Found by** a model that read the code.

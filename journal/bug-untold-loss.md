@@ -32,7 +32,7 @@ A lost event can then be dated before a kept block, so one source that understat
 
 One of the f+1 sources that vouch for an event is honest, so the event is no higher than the highest of them said. A consumer now keeps that height for each lane. If a recovery went on from below it, the consumer waits, and asks the brokers where those lanes ended at the last kept block. It stops if f+1 say that one ended short of what it verified. So a liar that overstates its height costs one query, and stops nobody. This needs no vote.
 
-Brokers of the third release do not know that question, which at first ended a consumer that had lost nothing. They are now asked where each lane ends, and then which block has its last verified event. That takes the role `reader`. If the brokers cannot say, because the consumer lacks that role or they have trimmed that history, the consumer stops with `ErrHistoryLost` and says so. To put the height in each event's hash would have changed every proof.
+Brokers of the third release do not know that question, which at first ended a consumer that had lost nothing. They are now asked where each lane ends, and then [for its last events](bug-replaced-block-seen.md). If the brokers cannot say, because they have trimmed that history, the consumer stops with `ErrHistoryLost` and says so. To put the height in each event's hash would have changed every proof.
 
 The tests are `TestASourceCannotHideALossAfterBlockTimeSteppedBack` and `TestASourceThatOverstatesItsHeightStopsNoConsumerAtARecoveryThatLostNothing`.
 
