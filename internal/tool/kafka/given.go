@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tallyway/tallylog"
 )
@@ -83,4 +84,17 @@ func (c *catalog) settle(ctx context.Context, t, now *topic) error {
 	defer t.given.mu.Unlock()
 	t.given.reach, t.given.lost = reach{}, lost
 	return nil
+}
+
+// excuseReader returns the error to answer a fetch with, given any that the gateway's own reader of a topic had.
+// A reader fails once a recovery gives up any block that it has seen. If the catalog has been through that
+// recovery, it has judged what clients had of the topic, and the next fetch gets its verdict.
+func (c *catalog) excuseReader(ctx context.Context, t *topic, err error) error {
+	if errors.Is(err, tallylog.ErrHistoryLost) {
+		_, _ = c.info.since(ctx, time.Now()) // if that fails, the reader's word stands
+		if c.recovery.Load() > t.recovery {
+			return errRecovering
+		}
+	}
+	return err
 }

@@ -127,3 +127,28 @@ func TestTheGatewayKeepsNoTopicThatARecoveryGaveUp(t *testing.T) {
 	}})
 	wantCode(t, ends.Topics[0].Partitions[0].ErrorCode, kerr.UnknownTopicOrPartition)
 }
+
+// The gateway's own reader of the lane has seen the blocks that were given up, though they had nothing for it.
+func TestAFetchThatWaitsThroughARecoveryIsNotRefusedATopicThatLostNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, withForbiddenTopic(), quietly)
+	r.fill(0, tallylog.Event{})
+	w := r.dial("c")
+	w.soon(0)
+	eventually(t, "the gateway is idle", func() bool { return r.gateway.HasDated(topic) })
+	backup := recoverytest.BackUp(t, r.cluster)
+	w.send(&kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
+		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 1, PartitionMaxBytes: 1}}},
+	}})
+	for range 10 {
+		backup.Send("theirs", "lost")
+	}
+	backup.Recover()
+	backup.Send(topic, "later")
+	answer := &kmsg.FetchResponse{Version: 12}
+	w.receive(answer)
+	if code := answer.Topics[0].Partitions[0].ErrorCode; !kerr.IsRetriable(kerr.ErrorForCode(code)) {
+		wantCode(t, code, nil)
+	}
+	wantCode(t, w.verdict(1), nil)
+}
