@@ -225,7 +225,14 @@ func (j *journal) creditDropped(worker string) {
 // a Go worker and with two lying brokers, and has the checker judge what it saw.
 func churn(t *testing.T, f family) {
 	t.Parallel()
-	j := &journal{rig: newRig(t, tallytest.Config{Members: 7}), began: time.Now(), history: check.New(1)}
+	// On a slow machine the stall rules would hold the gateway's member back, and leave a consumer with no lane.
+	all := []string{"*"}
+	r := newRig(t, tallytest.Config{
+		Members: 7,
+		Topics:  []tallylog.TopicConfig{{Name: topic, Lanes: 8, Writers: all, Readers: all}},
+		Groups:  []tallylog.GroupConfig{{Name: group, Topic: topic, Members: all, StallAge: tallylog.Duration{Duration: time.Hour}}},
+	})
+	j := &journal{rig: r, began: time.Now(), history: check.New(1)}
 	j.outcomes, j.tenures = j.history.Producer("kafka"), map[check.Owner]*check.Tenure{}
 	j.handled, j.reached = map[string]int{}, map[uint32]uint64{}
 	lies := j.corrupt("forge", "reorder", "mislead-workers", "report-unstored", "vouch-for-anyone", "call-silent")

@@ -92,8 +92,12 @@ const untilRestarted = math.MaxInt32
 // comes a quarter of MaxWait late, and so judges the machine's speed.
 func (r *rig) kafkaGoReader(config kafkago.ReaderConfig) *kafkago.Reader {
 	config.Brokers, config.GroupID, config.Topic = []string{r.address}, group, topic
+	dial := new(net.Dialer).DialContext
+	if config.Dialer != nil {
+		dial = config.Dialer.DialFunc
+	}
 	config.Dialer = &kafkago.Dialer{DialFunc: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -142,8 +146,8 @@ func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
 	churn(t, family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		const often = 200 * time.Millisecond
 		alive, die := context.WithCancel(j.Context())
-		reader := kafkago.NewReader(kafkago.ReaderConfig{
-			Brokers: []string{j.address}, GroupID: group, Topic: topic, Dialer: &kafkago.Dialer{DialFunc: mortal{alive}.dialContext},
+		reader := j.kafkaGoReader(kafkago.ReaderConfig{
+			Dialer:            &kafkago.Dialer{DialFunc: mortal{alive}.dialContext},
 			HeartbeatInterval: often, CommitInterval: often, JoinGroupBackoff: often, MaxWait: time.Second,
 		})
 		reading, stop := context.WithCancel(alive)
