@@ -52,8 +52,12 @@ func (p takenPipe) Write(b []byte) (int, error) {
 
 type syncedFile struct{ lineFile }
 
-func (f syncedFile) Write(b []byte) (int, error) {
-	n, err := f.lineFile.Write(b)
+func (f syncedFile) Write(b []byte) (n int, err error) {
+	// A worker that shares the file may be killed at any time.
+	err = afterWholeLine(f.file, func() error {
+		n, err = f.lineFile.Write(b)
+		return err
+	})
 	if err == nil {
 		err = f.file.Sync()
 	}

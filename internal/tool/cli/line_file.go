@@ -9,7 +9,11 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+var errPartOfALine = errors.New("the output file ends in part of a line, as after a kill or a power loss: remove that part, whose event will come again")
 
 // insideLine is held through a write that could leave part of a line, so that the process does not exit in it.
 var insideLine sync.Mutex
@@ -60,29 +64,46 @@ func (f lineFile) takeBack(n int64) error {
 	return f.file.Truncate(start)
 }
 
-// checkEndsInWholeLine refuses a file in which a kill or a power loss left part of a line, since the
-// next event would be joined to that. It passes any that it may not read.
+// checkEndsInWholeLine lets a worker refuse its output before it joins its group.
 func checkEndsInWholeLine(file *os.File) error {
-	size := fileSize(file)
-	if size == 0 || !endsInsideLine(file, size) {
+	if fileSize(file) == 0 {
 		return nil
 	}
-	// Another worker may share the file, and be in the middle of a write.
-	time.Sleep(time.Second)
-	if fileSize(file) != size {
-		return nil
-	}
-	return errors.New("the output file ends in part of a line, as after a kill or a power loss: remove that part, whose event will come again")
+	return afterWholeLine(file, func() error { return nil })
 }
 
-func endsInsideLine(file *os.File, size int64) bool {
+// afterWholeLine refuses a file in which a kill or a power loss left part of a line, since the next event would be
+// joined to that. Otherwise it calls write, and keeps out other workers until then. It passes any that it may not read.
+func afterWholeLine(file *os.File, write func() error) error {
+	lock(file, unix.F_WRLCK)
+	defer lock(file, unix.F_UNLCK)
 	// A shell opens it only for writing.
 	readable, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd()))
 	if err != nil {
-		return false
+		return write()
 	}
-	defer func() { _ = readable.Close() }()
+	defer func() { _ = readable.Close() }() // no earlier, since that frees the lock
+	for size := fileSize(file); endsInsideLine(readable, size); {
+		// Another kind of program may share the file, and be in the middle of a write.
+		time.Sleep(time.Second)
+		before := size
+		if size = fileSize(file); size == before {
+			return badInput(errPartOfALine)
+		}
+	}
+	return write()
+}
+
+func endsInsideLine(readable *os.File, size int64) bool {
 	var last [1]byte
-	_, err = readable.ReadAt(last[:], size-1)
+	_, err := readable.ReadAt(last[:], size-1)
 	return err == nil && last[0] != '\n'
+}
+
+// lock takes or frees a lock of the process, since those that share an output may also share its open file.
+func lock(file *os.File, kind int16) {
+	// It fails only where the system has no locks on such a file.
+	for errors.Is(unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: kind}), unix.EINTR) {
+		continue
+	}
 }

@@ -19,8 +19,8 @@ type pipe struct {
 // Write gives the kernel no more at a time than it takes whole or not at all.
 func (p pipe) Write(lines []byte) (written int, err error) {
 	// Other commands may share the pipe, and their lines must not land inside a long one.
-	p.lock(unix.F_WRLCK)
-	defer p.lock(unix.F_UNLCK)
+	lock(p.file, unix.F_WRLCK)
+	defer lock(p.file, unix.F_UNLCK)
 	for err == nil && written < len(lines) {
 		p.awaitRoom()
 		rest, n := lines[written:], 0
@@ -37,14 +37,6 @@ func (p pipe) Write(lines []byte) (written int, err error) {
 	return written, err
 }
 
-// lock takes or frees a lock of the process, since those that share a pipe also share its open file.
-func (p pipe) lock(kind int16) {
-	// It fails only where the system has no locks on pipes.
-	for errors.Is(unix.FcntlFlock(p.file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: kind}), unix.EINTR) {
-		continue
-	}
-}
-
 // awaitRoom frees the lock while it waits, so that a pause of this process there holds up no other.
 // It leaves a socket to the write, since poll calls one full too early, and misses a reader that shuts its half.
 func (p pipe) awaitRoom() {
@@ -53,9 +45,9 @@ func (p pipe) awaitRoom() {
 		if ready, err := unix.Poll(state, 0); ready > 0 || err != nil && !errors.Is(err, unix.EINTR) {
 			return // the write reports any fault
 		}
-		p.lock(unix.F_UNLCK)
+		lock(p.file, unix.F_UNLCK)
 		_, _ = unix.Poll(state, -1) // if it is interrupted, the next round asks again
-		p.lock(unix.F_WRLCK)
+		lock(p.file, unix.F_WRLCK)
 	}
 }
 
