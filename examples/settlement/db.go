@@ -27,6 +27,8 @@ var session = map[string]string{
 	"synchronous_commit": "on",
 	// The recipes lock a row, and then expect to see what its last holder wrote.
 	"default_transaction_isolation": "read committed",
+	// Go's text is UTF-8, and a database or a role may have another default for its clients.
+	"client_encoding": "UTF8",
 }
 
 var errEncoding = errors.New("it could not hold every name, so make one with createdb -E UTF8 -T template0")

@@ -3,6 +3,7 @@ module github.com/tallyway/tallylog/examples/settlement
 go 1.26.0
 
 require (
+	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875
 	github.com/jackc/pgx/v5 v5.13.0
 	github.com/spf13/cobra v1.10.2
 	github.com/tallyway/tallylog v0.0.0

@@ -1,11 +1,13 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"unicode/utf8"
+
+	// The standard decoder puts U+FFFD for what is not Unicode, which would give different names one account.
+	"github.com/go-json-experiment/json"
 
 	"github.com/tallyway/tallylog"
 )
@@ -27,8 +29,10 @@ func (p payment) check() error {
 		return fmt.Errorf("a payment needs a payer and a payee of up to %d bytes, and from 1 to %d cents", maxAccount, int64(maxCents))
 	}
 	// PostgreSQL's text cannot hold these, and a payment that it refused would be retried for ever.
-	if text := p.ID + p.Payer + p.Payee; strings.Contains(text, "\x00") || !utf8.ValidString(text) {
-		return errors.New("a payment's text must be UTF-8, with no NUL")
+	for _, text := range []string{p.ID, p.Payer, p.Payee} {
+		if strings.Contains(text, "\x00") || !utf8.ValidString(text) {
+			return errors.New("a payment's text must be UTF-8, with no NUL")
+		}
 	}
 	return nil
 }
@@ -38,8 +42,8 @@ func (p payment) check() error {
 func decode(batch tallylog.Batch) ([]payment, error) {
 	payments := make([]payment, len(batch.Events))
 	for i, event := range batch.Events {
-		if json.Unmarshal(event.Value, &payments[i]) != nil {
-			return nil, tallylog.Reject(event.Offset, "not a payment in JSON")
+		if json.Unmarshal(event.Value, &payments[i], json.MatchCaseInsensitiveNames(true)) != nil {
+			return nil, tallylog.Reject(event.Offset, "not a payment in JSON, in UTF-8 and with each field once")
 		}
 		if err := payments[i].check(); err != nil {
 			return nil, tallylog.Reject(event.Offset, err.Error())
