@@ -21,10 +21,13 @@ func Cause(err error) string {
 	return strings.TrimPrefix(strings.TrimPrefix(err.Error(), ErrUnknown.Error()+": "), ErrRefused.Error()+": ")
 }
 
+// ErrUnanswered marks what Unasked returns, whose cause is only text.
+var ErrUnanswered = errors.New("the cluster did not answer")
+
 // Unasked is for a failed read before a write: whatever became of it, nothing was written.
 func Unasked(err error) error {
 	if errors.Is(err, ErrUnknown) {
-		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, Cause(err))
+		return fmt.Errorf("%w: %w: %s", ErrRefused, ErrUnanswered, Cause(err))
 	}
 	return err
 }

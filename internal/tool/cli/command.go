@@ -37,7 +37,11 @@ type action func(ctx context.Context, args []string) error
 func (a *app) run(do action) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		a.started = true
-		return do(cmd.Context(), args)
+		err := do(cmd.Context(), args)
+		if calledOff(cmd.Context(), err) {
+			return errInterrupted
+		}
+		return err
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,9 +66,16 @@ func exitCode(err error) int {
 // unwritten is for an error of something that writes nothing, so that no outcome is unknown.
 func unwritten(err error) error {
 	if _, chosen := errors.AsType[exitError](err); !chosen && errors.Is(err, tallylog.ErrUnknown) {
-		return fmt.Errorf("%w: the cluster did not answer (try tallylog status): %s", tallylog.ErrRefused, client.Cause(err))
+		return fmt.Errorf("%w: %w (try tallylog status): %s", tallylog.ErrRefused, client.ErrUnanswered, client.Cause(err))
 	}
 	return err
+}
+
+var errInterrupted = errors.New("interrupted: nothing more was written")
+
+// calledOff reports whether a call was refused only because a signal ended its wait.
+func calledOff(ctx context.Context, err error) bool {
+	return ctx.Err() != nil && exitCode(err) == exitRefused && (errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnanswered))
 }
 
 // ignore returns nil for an error that only marks an expected end.

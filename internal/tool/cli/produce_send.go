@@ -72,6 +72,9 @@ func (p *production) run(ctx context.Context, acknowledged func(line uint64, at 
 
 	var last uint64
 	for s := range sends {
+		if calledOff(ctx, s.err) {
+			break
+		}
 		if s.err != nil {
 			return cmp.Or(p.close(ctx), ignore(s.err, io.EOF))
 		}
