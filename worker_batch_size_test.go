@@ -38,3 +38,25 @@ func TestBatchesShrinkAfterACutOnlyAsFarAsThatShortensCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesGrowAgainThoughCallsAreNoLongerAsQuickAsTheQuickest(t *testing.T) {
+	const deadline, full = 10 * time.Second, defaultMaxBatch
+	var sizes batchSizes
+	calls := func(n int, fixed, each time.Duration) (largest, total int) {
+		for range n {
+			events := min(sizes.most(0), full)
+			sizes.handled(0, events, fixed+time.Duration(events)*each, deadline)
+			largest, total = max(largest, events), total+events
+		}
+		return largest, total
+	}
+	sizes.cutOff(0, full, deadline)
+	calls(1, time.Millisecond, 0)
+	if largest, total := calls(900, time.Millisecond, 3*time.Second); largest != 2 || total < 1700 {
+		t.Errorf("while each event was slow, calls had up to %d events, and %d in all", largest, total)
+	}
+	calls(20, 3*time.Second, time.Microsecond)
+	if _, total := calls(100, 3*time.Second, time.Microsecond); total != 100*full {
+		t.Errorf("once more events cost nothing, 100 calls had %d", total)
+	}
+}
