@@ -35,12 +35,17 @@ func (c Credentials) Profile() (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
+	certificate, certificateErr := pemtext.Tidy(c.Certificate)
+	readingKeys, keysErr := pemtext.Tidy(c.ReadingKeys)
+	if err := cmp.Or(in("Certificate", certificateErr), in("ReadingKeys", keysErr)); err != nil {
+		return nil, err
+	}
 	der := c.Certificate
-	if block, _ := pem.Decode(pemtext.Tidy(der)); block != nil {
+	if block, _ := pem.Decode(certificate); block != nil {
 		der = block.Bytes
 	}
 	credential, err := newCredential(known.Cluster, c.Member, der, c.Signer, identity.Clients)
-	keys := readingKeysIn(pemtext.Tidy(c.ReadingKeys))
+	keys := readingKeysIn(readingKeys)
 	if len(keys) == 0 && len(c.ReadingKeys) > 0 {
 		err = cmp.Or(err, errors.New("ReadingKeys holds no X25519 key in PEM form"))
 	}

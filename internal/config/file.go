@@ -34,7 +34,7 @@ const maxFile = 16 << 20
 
 // ReadText reads a file of bounded size, without its byte-order mark.
 func ReadText(path string) ([]byte, error) {
-	saved, err := readBounded(path)
+	saved, err := ReadSaved(path)
 	if err != nil {
 		return nil, err
 	}
@@ -44,11 +44,16 @@ func ReadText(path string) ([]byte, error) {
 
 // ReadPEM reads a PEM file of bounded size, whose parts may each have been saved in another way.
 func ReadPEM(path string) ([]byte, error) {
-	saved, err := readBounded(path)
-	return pemtext.Tidy(saved), err
+	saved, err := ReadSaved(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := pemtext.Tidy(saved)
+	return text, in(path, err)
 }
 
-func readBounded(path string) ([]byte, error) {
+// ReadSaved reads a file of bounded size, byte for byte.
+func ReadSaved(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err

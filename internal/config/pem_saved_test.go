@@ -67,3 +67,27 @@ func TestAKeyThatWasCommentedOutStaysOut(t *testing.T) {
 		}
 	}
 }
+
+func TestNoKeyOfAFileIsPassedOverInSilence(t *testing.T) {
+	var parts [2]string
+	for i := range parts {
+		key, _ := ecdh.X25519().GenerateKey(rand.Reader)
+		text, _ := encodeKey(key)
+		parts[i] = string(text)
+	}
+	path := filepath.Join(t.TempDir(), "key")
+	for text, refusal := range map[string]string{
+		strings.TrimSpace(parts[0]) + "# since May\n" + parts[1]: "",
+		parts[0] + "# since May" + parts[1]:                      "block 2 does not begin its line",
+		parts[0][:50] + "\n" + parts[1]:                          "block 1 is cut short or damaged",
+		parts[0] + parts[1][:50]:                                 "block 2 is cut short or damaged",
+	} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		keys, err := ReadReadingKeys(path)
+		if err == nil && (refusal != "" || len(keys) != 2) || err != nil && (refusal == "" || !strings.Contains(err.Error(), refusal)) {
+			t.Errorf("%d keys and %v, from\n%s", len(keys), err, text)
+		}
+	}
+}

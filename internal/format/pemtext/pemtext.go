@@ -1,7 +1,9 @@
-// Package pemtext mends PEM files that people have joined, whose blocks pem.Decode would pass over in silence.
+// Package pemtext mends or refuses PEM files that people have joined, whose blocks pem.Decode would pass over in silence.
 package pemtext
 
 import (
+	"encoding/pem"
+	"fmt"
 	"regexp"
 	"strings"
 )
@@ -12,14 +14,35 @@ var unmarked = strings.NewReplacer("\ufeff", "", "\xff\xfe", "", "\xfe\xff", "",
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
-// A block is joined to the end of another, or to an SSH key. After anything else it is commented out.
-var beginsInALine = regexp.MustCompile(`^(-----END [^-]*-----\s*|ssh-.*)(-----BEGIN )`)
+var (
+	// Anything may be joined to the end of a block, and a block to an SSH key.
+	joint  = regexp.MustCompile(`(?m)^([ \t]*-----END [^-\n]*-----)[ \t]*(\S)|^([ \t]*ssh-.*)(-----BEGIN )`)
+	indent = regexp.MustCompile(`(?m)^[ \t]+`)
+	// A block that begins after a comment's mark, or after a word and a space, is commented out.
+	meant = regexp.MustCompile(`(?m)^[ \t]*-----BEGIN |[^\s#;/]-----BEGIN [^-\n]*-----[ \t]*$`)
+)
 
-// Tidy undoes each part's byte-order mark, UTF-16, line ends, indentation and lack of a last newline.
-// It takes the bytes as they were saved, since to decode them by the first part's mark would garble the others.
-func Tidy(joined []byte) (tidy []byte) {
-	for line := range strings.Lines(lineEnds.Replace(unmarked.Replace(string(joined)))) {
-		tidy = append(tidy, beginsInALine.ReplaceAllString(strings.TrimLeft(line, " \t"), "$1\n$2")...)
+// Tidy undoes each part's byte-order mark, UTF-16, line ends, indentation and lack of a last newline,
+// and fails if a block still cannot be read. It takes the bytes as they were saved, since to decode them
+// by the first part's mark would garble the others.
+func Tidy(joined []byte) ([]byte, error) { return checked(indent.ReplaceAll(mend(joined), nil)) }
+
+// TidyUnindented is Tidy, but refuses an indented block. Other tools pass one over, so it may be meant to be left out.
+func TidyUnindented(joined []byte) ([]byte, error) { return checked(mend(joined)) }
+
+func mend(joined []byte) []byte {
+	return joint.ReplaceAll([]byte(lineEnds.Replace(unmarked.Replace(string(joined)))), []byte("$1$3\n$2$4"))
+}
+
+func checked(text []byte) ([]byte, error) {
+	begins := append(meant.FindAllIndex(text, -1), []int{len(text)})
+	for i := range len(begins) - 1 {
+		if !strings.HasPrefix(string(text[begins[i][0]:begins[i][1]]), "-----BEGIN ") {
+			return nil, fmt.Errorf("PEM block %d does not begin its line", i+1)
+		}
+		if block, _ := pem.Decode(text[begins[i][0]:begins[i+1][0]]); block == nil {
+			return nil, fmt.Errorf("PEM block %d is cut short or damaged", i+1)
+		}
 	}
-	return tidy
+	return text, nil
 }

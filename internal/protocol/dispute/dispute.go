@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -38,7 +39,11 @@ func EncodeEvidence(e *wire.Evidence) []byte {
 
 // Decode parses a file of either kind, and checks nothing.
 func Decode(file []byte) (*wire.EventProof, *wire.Evidence, error) {
-	block, rest := pem.Decode(bytes.TrimPrefix(file, []byte("\ufeff")))
+	text, err := pemtext.Tidy(file)
+	if err != nil {
+		return nil, nil, fmt.Errorf("the file holds no whole proof, or more than one: %w", err)
+	}
+	block, rest := pem.Decode(text)
 	if another, _ := pem.Decode(rest); another != nil {
 		return nil, nil, errors.New("the file holds more than one proof")
 	}

@@ -38,9 +38,13 @@ func ParseFile(known *identity.Cluster, file []byte) (*Plan, error) {
 }
 
 func decodeFile(known *identity.Cluster, file []byte) (*wire.RecoveryPlan, []*wire.RecoverySignature, error) {
+	text, err := pemtext.Tidy(file)
+	if err != nil {
+		return nil, nil, fmt.Errorf("it is not a whole recovery plan: %w", err)
+	}
 	var plan *pem.Block
 	var signatures []*wire.RecoverySignature
-	for block, rest := pem.Decode(pemtext.Tidy(file)); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		signature := new(wire.RecoverySignature)
 		switch {
 		case block.Type == signatureBlock && wire.Decode(block.Bytes, signature) == nil:

@@ -49,7 +49,7 @@ func (a *app) verify() *cobra.Command {
 		Example: "  tallylog verify payment.proof --cluster cluster.toml",
 		Args:    arguments(1),
 		RunE: a.run(func(_ context.Context, args []string) error {
-			proof, err := config.ReadPEM(args[0])
+			proof, err := config.ReadSaved(args[0])
 			if err != nil {
 				return badInput(err)
 			}

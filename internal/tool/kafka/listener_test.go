@@ -256,3 +256,52 @@ func FuzzListener(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryClientCAOfAFileIsTrustedOrTheFileIsRefused(t *testing.T) {
+	t.Parallel()
+	files, first := selfSigned(t)
+	other, second := selfSigned(t)
+	third, _ := selfSigned(t)
+	read := func(path string) string { return string(must(os.ReadFile(path))(t)) }
+	a, b, c := read(files.ClientCA), read(other.ClientCA), read(third.ClientCA)
+	files.ClientCA = filepath.Join(t.TempDir(), "joined.pem")
+	for name, file := range map[string]struct {
+		text, refusal string
+		second        bool // is trusted
+	}{
+		"no last newline":     {text: strings.TrimSpace(a) + b + c, second: true},
+		"that, then comments": {text: strings.TrimSpace(a) + "# second\n" + b + c, second: true},
+		"UTF-16":              {text: a + "\xff\xfe" + strings.Join(strings.Split(b, ""), "\x00") + "\x00", second: true},
+		"with a key":          {text: a + read(other.Key) + b, second: true},
+		"commented out":       {text: a + "# " + b},
+		"unended comment":     {text: a + "# the end" + b, refusal: "block 2 does not begin its line"},
+		"indented":            {text: a + "  " + b, refusal: "block 2 does not begin its line"},
+		"cut short":           {text: a + b[:100] + "\n" + c, refusal: "block 2 is cut short or damaged"},
+		"a line missing":      {text: a + b[:28] + b[93:], refusal: "certificate 2: x509"},
+		"another form":        {text: a + strings.ReplaceAll(b, "CERTIFICATE", "TRUSTED CERTIFICATE"), refusal: "TRUSTED CERTIFICATE"},
+		"DER":                 {text: a + string(second.Leaf.Raw), refusal: "DER"},
+	} {
+		must(0, os.WriteFile(files.ClientCA, []byte(file.text), 0o600))(t)
+		listener, err := kafka.Listen("127.0.0.1:0", files)
+		if (err == nil) != (file.refusal == "") || err != nil && !strings.Contains(err.Error(), file.refusal) {
+			t.Errorf("%s: the error is %v", name, err)
+		}
+		if err != nil {
+			continue
+		}
+		if one, two := admits(t, listener, first), admits(t, listener, second); file.refusal == "" && (!one || two != file.second) {
+			t.Errorf("%s: the first is trusted: %v, and the second: %v", name, one, two)
+		}
+		must(0, listener.Close())(t)
+	}
+}
+
+func admits(t *testing.T, listener net.Listener, client tls.Certificate) bool {
+	dialled := tls.Client(must(net.Dial("tcp", listener.Addr().String()))(t), &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{client}})
+	defer func() { _ = dialled.Close() }()
+	go func() { _, _ = dialled.Write([]byte{0}) }()
+	accepted := must(listener.Accept())(t)
+	defer func() { _ = accepted.Close() }()
+	_, err := accepted.Read(make([]byte, 1))
+	return err == nil
+}
