@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -89,6 +90,8 @@ func (t Ticket) Time() int64 { return t.Batch.root.GetTime() }
 type buffer struct {
 	wake func() // called when a batch begins or fills
 	now  func() time.Time
+	// growth is the most bytes that an event gains if it must be encrypted for other readers.
+	growth int
 
 	mu      sync.Mutex
 	batches []*Batch // all but the last are full
@@ -102,7 +105,9 @@ type buffer struct {
 	lastBytes, lastEvents int
 }
 
-func newBuffer(wake func(), now func() time.Time) *buffer { return &buffer{wake: wake, now: now} }
+func newBuffer(wake func(), now func() time.Time, members int) *buffer {
+	return &buffer{wake: wake, now: now, growth: private.Overhead(members)}
+}
 
 // sizeWithinLimits returns the encoded size of events, or says which limit they pass.
 func sizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
@@ -182,7 +187,7 @@ func topicOf(events []lane.Fields) (topic wire.TopicID) {
 func (bf *buffer) open(size, events int, topic wire.TopicID) (b *Batch, fresh bool) {
 	if n := len(bf.batches); n > 0 {
 		b = bf.batches[n-1]
-		if b.size < fullBytes && b.size+size <= batch.MaxEventBytes && len(b.lanes)+events <= batch.MaxEvents {
+		if b.size < fullBytes && bf.fits(b, size, events) {
 			if events == 0 || topic != 0 && topic == b.topic {
 				return b, false
 			} else if len(b.lanes)+events <= maxMixed {
@@ -200,6 +205,12 @@ func (bf *buffer) open(size, events int, topic wire.TopicID) (b *Batch, fresh bo
 	}
 	bf.batches, bf.newest = append(bf.batches, b), b
 	return b, true
+}
+
+// fits reports whether a send can share a batch whoever the readers come to be, so that none is refused for another's size.
+func (bf *buffer) fits(b *Batch, size, events int) bool {
+	events += len(b.lanes)
+	return size+bf.growth <= lane.MaxEventSize && events <= batch.MaxEvents && b.size+size+events*bf.growth <= batch.MaxEventBytes
 }
 
 // take removes the oldest batch if it is full or due. A caller for whom none is due

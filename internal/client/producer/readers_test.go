@@ -11,9 +11,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
@@ -129,4 +131,33 @@ func TestAPrivateSendThatIsUnderWayAtTheVoteIsAppendedOnce(t *testing.T) {
 		}
 	}
 	s.expectSecretOnNoDisk()
+}
+
+// Each send is within the limits for the new readers too, or else is the last.
+func TestASendIsNotRefusedForTheSizeOfOthersThatWereMadeAgainWithIt(t *testing.T) {
+	fill := func(s *sender, size int) lane.Fields { return s.secret(make([]byte, size-private.Overhead(2))) }
+	for name, test := range map[string]struct {
+		last    func(*sender) []lane.Fields
+		refused bool
+	}{
+		"too large together": {last: func(s *sender) []lane.Fields {
+			return slices.Repeat([]lane.Fields{fill(s, (batch.MaxEventBytes-100<<10)/4-lane.EventOverhead)}, 4)
+		}},
+		"before one that is too large": {refused: true, last: func(s *sender) []lane.Fields {
+			return []lane.Fields{fill(s, lane.MaxEventSize)}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := open(t, startPrivate(t), 1, "")
+			small, last := slices.Repeat([]lane.Fields{fill(s, 200-lane.EventOverhead)}, 500), test.last(s)
+			s.change(addReader)
+			first, second := s.add(nil, small...), s.add(nil, last...)
+			if err := s.outcome(first); err != nil {
+				t.Errorf("the first send: %v", err)
+			}
+			if err := s.outcome(second); (err != nil) != test.refused {
+				t.Errorf("the second send: %v", err)
+			}
+		})
+	}
 }
