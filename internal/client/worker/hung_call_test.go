@@ -1,0 +1,23 @@
+package worker_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/lab/known"
+)
+
+func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
+	known.Bug(t)
+	c := start(t, 4, seldom)
+	victim, other, _ := c.colleagues()
+	stuck := victim.anyLane()
+	victim.handle = func(call worker.Call) (time.Duration, error) {
+		if call.Lane == stuck {
+			return time.Hour, nil
+		}
+		return 0, nil
+	}
+	c.Await("the lane moves", 2*time.Minute, func() bool { return other.held[stuck] != nil })
+}
