@@ -32,7 +32,14 @@ func (p *pulse) reach() wire.Heartbeat_Reach {
 	return wire.Heartbeat_ENOUGH
 }
 
-func (s *session) served() bool { return s.holder.Client.InReach() && !s.fetcher.Stranded() }
+func (s *session) served() bool {
+	return s.holder.Client.InReach() && !s.unanswered() && !s.fetcher.Stranded()
+}
+
+// unanswered reports whether commits get no result, as on connections that are open and carry no requests.
+func (s *session) unanswered() bool {
+	return !s.owedSince.IsZero() && s.pulse.now().Sub(s.owedSince) >= requestDeadline
+}
 
 // noteSilenced lengthens the rest after each try that was stranded from the start, since
 // connections that open may still carry nothing, and each such session holds lanes up.

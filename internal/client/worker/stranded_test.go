@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -18,6 +19,7 @@ import (
 const (
 	seldom       = 500 * time.Millisecond // between events
 	fourTimeouts = 12 * time.Second
+	oneRequest   = 10 * time.Second // that it waits for a result
 )
 
 // deafNetwork loses all that comes on one channel, and keeps its connections open.
@@ -71,11 +73,24 @@ func (c *cluster) colleagues() (victim, other *member, network *deafNetwork) {
 	core, process := c.Client(0, identity.Worker)
 	network = &deafNetwork{Network: core.Network}
 	core.Network = network
-	victim, other = c.workOn(core, process), c.work(0)
+	victim = c.workOn(core, process)
+	return victim, c.colleagueOf(victim), network
+}
+
+func (c *cluster) muteColleagues() (victim, other *member, network *muteNetwork) {
+	core, process := c.Client(0, identity.Worker)
+	network = &muteNetwork{Network: core.Network}
+	core.Network = network
+	victim = c.workOn(core, process)
+	return victim, c.colleagueOf(victim), network
+}
+
+func (c *cluster) colleagueOf(victim *member) *member {
+	other := c.work(0)
 	c.Await("the lanes are shared", 5*time.Second, func() bool { return len(victim.held) == lanes/2 && len(other.held) == lanes/2 })
 	c.RunFor(time.Second)
 	victim.losses, other.losses = nil, nil
-	return victim, other, network
+	return other
 }
 
 func (c *cluster) cutFrom(m *member, nodes []*brokertest.Node, voters bool) {
@@ -137,6 +152,53 @@ func TestAWorkerWithoutConnectionsForItsCommitsLosesItsLanes(t *testing.T) {
 	victim.Client.Close() // its heartbeats and deliveries have connections of their own
 	c.Await("its lanes move", fourTimeouts, func() bool { return len(other.held) == lanes })
 	c.wantNoneSkipped()
+}
+
+func TestAWorkerWhoseRequestsAloneVanishLosesItsLanes(t *testing.T) {
+	c := start(t, 4, seldom)
+	victim, other, network := c.muteColleagues()
+	network.mute = true
+	c.Await("its lanes move", oneRequest+fourTimeouts, func() bool { return len(other.held) == lanes })
+	c.RunFor(5 * time.Second)
+	c.wantUndisturbed(other)
+
+	network.mute = false
+	c.Await("it works again", 20*time.Second, func() bool { return len(victim.held) == lanes/2 })
+	c.wantNoneSkipped()
+}
+
+// It has nothing more to commit by then, so no routine result would show that its requests pass again.
+func TestAWorkerWhoseRequestsPassAgainInTimeKeepsItsSession(t *testing.T) {
+	c := start(t, 4, seldom)
+	victim, _, network := c.muteColleagues()
+	c.writing.Stop()
+	c.RunFor(2 * time.Second)
+	c.work(0)
+	c.work(0)
+	network.mute = true
+	c.RunFor(oneRequest + 2*time.Second)
+	network.mute = false
+	if c.RunFor(2 * fourTimeouts); len(victim.sessions) != 1 || !slices.Contains(victim.losses, wire.Cause_CAUSE_DEADLINE) {
+		t.Errorf("it had sessions %v, and lost lanes by %v", victim.sessions, victim.losses)
+	}
+}
+
+func TestCommitsThatAnOutageLeftUnansweredCostNoLaneBesideAnIdleWorker(t *testing.T) {
+	c := start(t, 4, seldom)
+	busy, idle, _ := c.colleagues()
+	idle.handle = func(worker.Call) (time.Duration, error) { return time.Minute, nil }
+	c.RunFor(2 * time.Second)
+	// Workers still have their leases, and no block is decided.
+	for _, n := range c.Nodes[:2] {
+		for _, m := range c.Nodes[2:] {
+			c.Cut(n.Machine, m.Machine)
+			c.Cut(m.Machine, n.Machine)
+		}
+	}
+	c.RunFor(oneRequest + fourTimeouts)
+	c.Heal()
+	c.RunFor(2 * fourTimeouts)
+	c.wantUndisturbed(busy, idle)
 }
 
 func TestAWorkerWhoseConnectionsBringNoEventsComesBackEverMoreSeldom(t *testing.T) {
