@@ -81,10 +81,10 @@ func TestConsumerThatIsSlowToJoinAgainIsSentBack(t *testing.T) {
 }
 
 // readAhead asks for all of the lane, as a client does before its program has been through a kept answer.
-func (c *classic) readAhead(version int16) (served bool) {
+func (c *classic) readAhead(version int16, sessionEpoch int32) (served bool) {
 	const limit = 1 << 20
-	request := &kmsg.FetchRequest{Version: version, MaxBytes: limit, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
-		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: limit}}},
+	request := &kmsg.FetchRequest{Version: version, SessionEpoch: sessionEpoch, MaxBytes: limit, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
+		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{LogStartOffset: -1, PartitionMaxBytes: limit}}},
 	}}
 	answer := ask[*kmsg.FetchResponse](c.wire, request).Topics[0].Partitions[0]
 	wantCode(c, answer.ErrorCode, nil)
@@ -95,16 +95,18 @@ func (c *classic) readAhead(version int16) (served bool) {
 func TestReadAheadDoesNotHideThatAConsumerGoesOnFromAKeptAnswer(t *testing.T) {
 	for name, client := range map[string]struct {
 		version int16
+		session int32
 		kept    int64
 	}{
-		"any client":                             {12, 2},
-		"kafka-python 2.3, with one record":      {10, 1},
-		"an older kafka-python, with one record": {4, 1},
+		"any client":                             {12, 0, 2},
+		"kafka-python 2.3, with one record":      {10, 0, 1},
+		"the same, with no fetch sessions":       {10, -1, 1},
+		"an older kafka-python, with one record": {4, 0, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, c := rejoinedWithAnAnswer(t)
-			c.readAhead(client.version)
+			c.readAhead(client.version, client.session)
 			r.fill(0, tallylog.Event{})
 			if records, code := c.fetch(client.kept, 1, time.Second); len(records) > 0 || code != 0 {
 				t.Fatalf("it got %d records, and the error %d", len(records), code)
@@ -112,8 +114,8 @@ func TestReadAheadDoesNotHideThatAConsumerGoesOnFromAKeptAnswer(t *testing.T) {
 			wantCode(t, c.commit(client.kept), kerr.RebalanceInProgress)
 			c.lanes = nil
 			c.awaitLanes()
-			c.readAhead(client.version)
-			if !c.readAhead(client.version) {
+			c.readAhead(client.version, client.session)
+			if !c.readAhead(client.version, client.session) {
 				t.Fatal("it is not served when it asks again")
 			}
 			wantEpoch(t, c.one(0), "3")
@@ -143,23 +145,74 @@ func TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing(t *testing.
 	}
 }
 
+// joinAnew joins with no member id, as a client does that has forgotten its own.
+func (c *classic) joinAnew(pollInterval time.Duration) {
+	request := joinRequest(group, "", topic, nil)
+	request.RebalanceTimeoutMillis = int32(pollInterval.Milliseconds())
+	c.id, c.lanes = ask[*kmsg.JoinGroupResponse](c.wire, request).MemberID, nil
+	c.awaitLanes()
+}
+
+func (c *classic) quit() {
+	wantCode(c, ask[*kmsg.LeaveGroupResponse](c.wire, &kmsg.LeaveGroupRequest{Group: group, MemberID: c.id}).ErrorCode, nil)
+}
+
+// restart leaves the client with a new connection.
+func (c *classic) restart(r *rig) {
+	r.stop()
+	r.start()
+	c.wire = r.dial("c")
+}
+
 func TestConsumerThatHeardItWasNoMemberBeforeARestartIsSentBack(t *testing.T) {
-	known.Bug(t)
+	const pollInterval = time.Second
+	for name, forget := range map[string]func(*rig, *classic){
+		"it was told": func(r *rig, c *classic) {
+			c.restart(r)
+			wantCode(c, c.heartbeat(), kerr.UnknownMemberID)
+		},
+		"its leave did not get through": func(*rig, *classic) {},
+		"it left for passing its poll interval": func(_ *rig, c *classic) {
+			time.Sleep(pollInterval)
+			c.quit()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r.fill(0, make([]tallylog.Event, 2)...)
+			c := &classic{wire: r.dial("c"), group: group}
+			c.joinAnew(pollInterval)
+			c.one(0)
+			forget(r, c)
+			c.restart(r)
+			c.joinAnew(pollInterval)
+			wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+		})
+	}
+}
+
+func TestConsumerIsSentBackAfterARestartThoughAnotherLikeItJoinedFirst(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	r.fill(0, make([]tallylog.Event, 2)...)
 	c := r.join("c", group)
 	c.one(0)
-	restart := func() {
-		r.stop()
-		r.start()
-		c.wire = r.dial("c")
-	}
-	restart()
-	wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
-	restart()
-	request := joinRequest(group, "", topic, nil)
-	request.RebalanceTimeoutMillis = 300_000
-	c.id, c.lanes = ask[*kmsg.JoinGroupResponse](c.wire, request).MemberID, nil
-	c.awaitLanes()
+	c.restart(r)
+	r.join("c", group).quit()
+	c.joinAnew(time.Hour)
 	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+}
+
+func TestNewConsumerAfterARestartIsNotTakenForOneThatLeftInGoodOrder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := &classic{wire: r.dial("c"), group: group}
+	c.joinAnew(time.Hour)
+	c.one(0)
+	c.quit()
+	c.restart(r)
+	c.joinAnew(time.Hour)
+	wantCode(t, c.commit(1), kerr.PolicyViolation)
 }

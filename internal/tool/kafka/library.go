@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -43,7 +44,11 @@ func (c call) mayRedate(q *kmsg.ProduceRequest) bool {
 }
 
 // mayBeKafkaPython judges by a fetch, since that client gives its name on one connection at most. It knows no
-// version after 10, in which it asks for a session. kafka-go does not, and must not get an early, empty answer.
+// version after 10, in which it asks for a session unless told not to, and names no log start.
+// kafka-go does neither, and must not get an early, empty answer.
 func mayBeKafkaPython(q *kmsg.FetchRequest) bool {
-	return q.Version < 10 || q.Version == 10 && q.SessionEpoch == 0
+	namesNoStart := func(t kmsg.FetchRequestTopic) bool {
+		return len(t.Partitions) > 0 && t.Partitions[0].LogStartOffset < 0
+	}
+	return q.Version < 10 || q.Version == 10 && (q.SessionEpoch == 0 || slices.ContainsFunc(q.Topics, namesNoStart))
 }

@@ -22,6 +22,8 @@ type entry struct {
 	// Lapses says that once its timeout has passed, the client has let go of its lanes or is dialling to send a heartbeat.
 	Lapses bool
 	Ended  time.Time `json:",omitzero"` // is no earlier than its last heartbeat
+	// Overdue says that it may have left only because its program was slow to poll. It is done, but may come back with old answers.
+	Overdue bool `json:",omitzero"`
 
 	consumer *Consumer // nil if an earlier process let it in
 	// displaced is the entry whose place it took. That counts only once it has had an assignment, since its client may never get the answer.
@@ -59,6 +61,7 @@ func (r *roll) recall(path string) (err error) {
 	r.file, r.entries, err = kept.Open[[]*entry](path)
 	r.entries = slices.DeleteFunc(r.entries, func(e *entry) bool { return e == nil })
 	for _, e := range r.entries {
+		e.done = e.Overdue
 		if e.Ended.IsZero() || e.Ended.After(time.Now()) {
 			e.Ended = time.Now()
 		}
@@ -68,7 +71,7 @@ func (r *roll) recall(path string) (err error) {
 
 // save needs the lock.
 func (r *roll) save() error {
-	return r.file.Save(slices.DeleteFunc(slices.Clone(r.entries), func(e *entry) bool { return e.done }))
+	return r.file.Save(slices.DeleteFunc(slices.Clone(r.entries), func(e *entry) bool { return e.done && !e.Overdue }))
 }
 
 // dropFirst needs the lock.
@@ -143,14 +146,18 @@ func (r *roll) succeed(c *Consumer) bool {
 
 // Farewell notes that a client says that it leaves a group, whether or not it is still a member.
 func (r *Registry) Farewell(group, id string) {
+	r.mu.RLock()
+	c := r.consumers[consumerKey{group, id}]
+	r.mu.RUnlock()
+	overdue := c != nil && c.overdue()
 	r.roll.mu.Lock()
 	defer r.roll.mu.Unlock()
 	i := slices.IndexFunc(r.roll.entries, func(e *entry) bool { return e.Group == group && e.ID == id && !e.done })
 	if i < 0 {
 		return
 	}
-	if e := r.roll.entries[i]; e.gone() {
-		e.done = true
+	if e := r.roll.entries[i]; e.gone() || overdue {
+		e.done, e.Overdue = true, overdue
 	} else {
 		r.roll.entries = slices.Delete(r.roll.entries, i, i+1)
 	}
@@ -163,6 +170,14 @@ func (r *roll) lists(caller Caller, group, id string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.Caller == digest && e.Group == group && e.ID == id })
+}
+
+// inherits reports whether a client like a caller was let into a group by an earlier process, and may not have joined since.
+func (r *roll) inherits(caller Caller, group string) bool {
+	digest := caller.digest()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.Caller == digest && e.Group == group && e.consumer == nil })
 }
 
 // unheard returns the clients of some groups, with a caller's digest, that have not shown since some time that they know
