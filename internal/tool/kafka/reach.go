@@ -131,29 +131,44 @@ func (c *catalog) lostOf(ctx context.Context, r reach, number uint32, term uint6
 // lostTo is lostOf for the first recovery since. If too few brokers answer, ask returns no answer.
 func (r reach) lostTo(first *wire.Recovery, number uint32, ask func(*wire.Query) (*wire.QueryAnswer, error)) (how string, err error) {
 	kept := first.GetHeight() - 1
-	if height := r.by.height.Load(); height != 0 && height+control.Redecided <= kept {
+	// Later blocks may have been decided again, with other events at the same offsets and of any date.
+	sure := max(kept-min(kept, control.Redecided), first.GetDecided())
+	if height := r.by.height.Load(); height != 0 && height <= sure {
 		return "", nil
 	}
+	if how, err := r.beyond(kept, number, ask); how != "" || err != nil {
+		return how, err
+	}
+	if r.time > first.GetKeptUntil() {
+		return fmt.Sprintf("had been told of a block that is later than block %d, which the cluster went on from", kept), nil
+	}
+	if sure >= kept {
+		return "", nil
+	}
+	if how, err = r.beyond(sure, number, ask); how == "" {
+		return "", err
+	}
+	return fmt.Sprintf("may have had events from after block %d, which the recovery may have replaced with others", sure), nil
+}
+
+// beyond says how a reach passes, or may pass, where its lanes ended at a height. It is empty if it does not.
+func (r reach) beyond(height uint64, number uint32, ask func(*wire.Query) (*wire.QueryAnswer, error)) (how string, err error) {
 	var lanes []*wire.LaneRange
 	for _, lane := range slices.Sorted(maps.Keys(r.ends)) {
 		lanes = append(lanes, &wire.LaneRange{Lane: lane, To: r.ends[lane]})
 	}
-	found, err := ask(&wire.Query{Height: kept, Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: number, Lanes: lanes}}})
+	found, err := ask(&wire.Query{Height: height, Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: number, Lanes: lanes}}})
 	if found == nil {
 		return "", err
 	}
 	ends := found.GetOffsets()
 	if err != nil || len(ends) != len(lanes) {
-		return fmt.Sprintf("may have got past block %d, and the brokers cannot say where its lanes ended there (%v)", kept, err), nil
+		return fmt.Sprintf("may have got past block %d, and the brokers cannot say where its lanes ended there (%v)", height, err), nil
 	}
 	for i, lane := range lanes {
 		if ends[i] < lane.To {
 			return fmt.Sprintf("had reached offset %d of lane %d, and the cluster went on from offset %d", lane.To, lane.Lane, ends[i]), nil
 		}
-	}
-	// The last kept blocks may have been decided again, with other events at the same offsets.
-	if r.time > first.GetKeptUntil() {
-		return fmt.Sprintf("had been told of a block that is later than block %d, which the cluster went on from", kept), nil
 	}
 	return "", nil
 }

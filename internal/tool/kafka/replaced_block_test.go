@@ -1,50 +1,72 @@
 package kafka
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
-// The recovery goes on from block 49, and may have decided that and the one before again.
-var recoveryAt50 = &wire.Recovery{Height: 50, KeptUntil: 1000}
-
-// isToldOfLoss judges a client that had reached offset 7 by some height, in a block of some time, given where the lane now ends at block 49.
-func isToldOfLoss(t *testing.T, height uint64, time int64, end uint64) bool {
-	r := reach{ends: map[uint32]uint64{0: 7}, by: &moment{}, time: time}
-	r.by.height.Store(height)
-	how, err := r.lostTo(recoveryAt50, 1, func(*wire.Query) (*wire.QueryAnswer, error) { return &wire.QueryAnswer{Offsets: []uint64{end}}, nil })
-	if err != nil {
-		t.Fatal(err)
-	}
-	return how != ""
+// told is a client that had reached offset 7 by some height, in a block of some time. A recovery
+// goes on from block 49, and may have decided that and the one before again.
+type told struct {
+	height  uint64
+	time    int64
+	ends    map[uint64]uint64 // where the lane now ends at each height for which the brokers answer
+	decided uint64
 }
 
-func TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords(t *testing.T) {
-	for name, c := range map[string]struct {
-		height uint64
-		time   int64
-		end    uint64
-		lost   bool
-	}{
-		"the last block has fewer events":       {49, 1000, 6, true},
-		"the one before it has fewer":           {48, 1000, 6, true},
-		"an older block has taken its place":    {49, 1001, 7, true},
-		"the same, and its height is not known": {0, 1001, 7, true},
-		"the block is the same":                 {49, 1000, 7, false},
-		"the brokers need not be asked":         {47, 1000, 0, false},
-	} {
-		if got := isToldOfLoss(t, c.height, c.time, c.end); got != c.lost {
-			t.Errorf("%s: lost is %v", name, got)
+func (c told) judge() (how string, err error) {
+	r := reach{ends: map[uint32]uint64{0: 7}, by: &moment{}, time: c.time}
+	r.by.height.Store(c.height)
+	return r.lostTo(&wire.Recovery{Height: 50, KeptUntil: 1000, Decided: c.decided}, 1, func(q *wire.Query) (*wire.QueryAnswer, error) {
+		end, ok := c.ends[q.GetHeight()]
+		if !ok {
+			return nil, context.DeadlineExceeded
+		}
+		return &wire.QueryAnswer{Offsets: []uint64{end}}, nil
+	})
+}
+
+func wantLoss(t *testing.T, want bool, cases map[string]told) {
+	t.Helper()
+	for name, c := range cases {
+		if how, err := c.judge(); err != nil || (how != "") != want {
+			t.Errorf("%s: the loss is %q, with the error %v", name, how, err)
 		}
 	}
 }
 
+func TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords(t *testing.T) {
+	wantLoss(t, true, map[string]told{
+		"the last block has fewer events":       {49, 1000, map[uint64]uint64{49: 6}, 0},
+		"the one before it has fewer":           {48, 1000, map[uint64]uint64{49: 6}, 0},
+		"an older block has taken its place":    {49, 1001, map[uint64]uint64{49: 7}, 0},
+		"the same, and its height is not known": {0, 1001, map[uint64]uint64{49: 7}, 0},
+	})
+}
+
 // A hostile leader dated the lost block no later than the one that took its place, which has as many other events.
 func TestClientIsToldOfAReplacedBlockWhateverItsDate(t *testing.T) {
-	known.Bug(t)
-	if !isToldOfLoss(t, 49, 1000, 7) {
-		t.Error("the client is not told")
+	wantLoss(t, true, map[string]told{
+		"neither block is proven": {49, 1000, map[uint64]uint64{47: 6, 49: 7}, 0},
+		"only the first is":       {49, 1000, map[uint64]uint64{47: 6, 48: 6, 49: 7}, 48},
+		"its height is not known": {0, 1000, map[uint64]uint64{47: 6, 49: 7}, 0},
+	})
+}
+
+func TestClientIsNotToldOfALossInBlocksThatCannotHaveBeenReplaced(t *testing.T) {
+	wantLoss(t, false, map[string]told{
+		"its block is proven to be the same": {0, 1000, map[uint64]uint64{47: 6, 49: 7}, 49},
+		"only a later block is in doubt":     {49, 1000, map[uint64]uint64{47: 6, 48: 7, 49: 7}, 48},
+		"its records came before both":       {49, 1000, map[uint64]uint64{47: 7, 49: 7}, 0},
+		"the brokers need not be asked":      {47, 1000, nil, 0},
+	})
+}
+
+func TestDoubtOfAReplacedBlockStaysUntilTheBrokersAnswer(t *testing.T) {
+	if how, err := (told{49, 1000, map[uint64]uint64{49: 7}, 0}).judge(); how != "" || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the loss is %q, with the error %v", how, err)
 	}
 }
