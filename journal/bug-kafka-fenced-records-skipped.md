@@ -6,6 +6,8 @@
 
 **Fix.** A lane's first answer in an epoch has at most one record, so a client that goes on from a longer kept answer passes what was served, and is sent back. That cannot show a kept answer of one record. So a client whose fetches look like kafka-python's first gets no record at all: if it has no kept answer, it asks for the same offset again. Neither depends on knowing that the client was a member before. If the gateway does not know that, it takes the jump for a seek, which is refused or listed as rejected.
 
+At first kafka-python was told from kafka-go only by its asking for a fetch session, so one with `enable_incremental_fetch_sessions=False` got no empty answer. It also names no log start, where kafka-go names 0, and the gateway now goes by either.
+
 The manual and the examples now seek back to a record that they skip. The manual also forbids settling above the database's next offset.
 
 **What is left.** Another client that both keeps answers and drops its read-ahead could hide a kept answer of one record. None is known. An empty first answer for all would close that, but kafka-go takes an early one for a broken connection. That record can then be [credited to the wrong epoch](bug-kafka-commit-in-other-epoch.md), and the marked test of that bug makes just those requests.

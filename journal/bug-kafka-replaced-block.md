@@ -2,14 +2,12 @@
 
 **How it showed.** It was found by reading, and has not been provoked on real brokers. A recovery [can put an old lock in the place of either of its last two kept blocks](bug-framed-after-recovery.md#statements-that-name-one-history-and-are-of-two). The gateway took those blocks for kept. So it asked nothing if it had dated a client's offsets by one of them, and otherwise compared only the lanes' ends, which other events may have filled.
 
-**Fix.** Only an earlier block now spares the question, or clears the topics of the gateway's earlier processes. The gateway also keeps the time of the latest block whose records each producer, or a topic's consumers, were told of. If that is later than all that the recovery kept, it reports a loss. An old lock was proposed before the block that it replaces.
+**Fix.** The gateway trusts a block only if it is below those two, or if the recovery records the old terms' votes for it, as `decided`. It reports a loss to any client that got past where its lanes ended in the last such block.
 
-To count those blocks as lost for everyone would have stopped every busy client at a recovery that lost nothing.
+**An attempt that fell short.** The first fix compared the time of the latest block that a client was told of with the latest that the recovery kept, since an old lock is proposed before the block that it replaces. But a hostile leader can date the lost block earlier, and a retry whose offsets were found in the log has no time.
 
-**Tests.** `TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords` and `TestGatewayKnowsTheTimesOfTheBlocksThatItsClientsHad`.
+**Tests.** `TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords`, `TestClientIsToldOfAReplacedBlockWhateverItsDate`, `TestClientIsNotToldOfALossInBlocksThatCannotHaveBeenReplaced` and `TestDoubtOfAReplacedBlockStaysUntilTheBrokersAnswer`. They give the gateway's judgement a recovery and the brokers' answers, and run no brokers.
 
-**Cost.** Dating takes three requests in place of one. One root can prove several batches, so a producer can be told of a loss if its batch was kept, and was acknowledged together with another's that was not.
-
-**What is open.** Clients are not told if a hostile leader dated the lost block no later than the lock, and the lock has at least as many events in their lanes. The same holds for a retry whose offsets were found in the log, since it has no time. Only a lane's running hash would show that, and neither an acknowledgement nor a `Record` carries it. `TestClientIsToldOfAReplacedBlockWhateverItsDate` is marked.
+**Cost.** Dating takes three requests in place of one. A client with records in the last two kept blocks is refused though it may have lost nothing, unless the recovery proves those blocks. It does not under rules 3, for a block that it decided itself, or if its first leader left out the old votes. Only a lane's running hash would spare that client, and neither an acknowledgement nor a `Record` carries it.
 
 **Found by** a model that read the code.
