@@ -5,10 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -122,21 +126,38 @@ func TestAProofOfAnUndoneRecoveryUnderTheThirdRulesFallsThoughItsClocksWereBehin
 	wantUnproven(t, block, kept)
 }
 
-// Roots name no recovery from before the fourth rules, so each could be of the history that it gave up.
-func TestAFalseRootProvesALieAfterARecoveryUnderEarlierRules(t *testing.T) {
+func TestAFalseRootProvesALieAfterARecoveryUnderTheThirdRules(t *testing.T) {
+	proveFalseRootAfterRecovery(t, identity.ThirdRules)
+}
+
+// No list has such a recovery, so roots cannot name it, and each could be of the history that it gave up.
+func TestAFalseRootProvesALieAfterARecoveryUnderTheSecondRules(t *testing.T) {
 	known.Bug(t)
-	for _, rules := range []identity.Rules{identity.SecondRules, identity.ThirdRules} {
-		chain := chainUnder(rules)
-		recoverChain(chain)
-		voteForFourthRules(chain)
-		block := chain.Decide(nil)
+	proveFalseRootAfterRecovery(t, identity.SecondRules)
+}
+
+func proveFalseRootAfterRecovery(t *testing.T, rules identity.Rules) {
+	l := statetest.New(identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) }))
+	stands := func(o *state.Outcome) bool {
+		lie := proto.CloneOf(o.Root)
+		lie.Time++
 		var roots []*wire.Signed
-		for broker, tree := range []string{"false", "true", "true"} {
-			root := &wire.Root{Height: block.Height, Tree: []byte(tree), Recovery: block.Recoveries.Signed()}
-			roots = append(roots, chain.Keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, root))
+		for broker, root := range []*wire.Root{lie, o.Root, o.Root} {
+			roots = append(roots, l.Keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, root))
 		}
-		if err := evidence.Stands(evidence.FalseRoots(chain.Keys.Cluster, roots)[0], chain.State.Doubts()); err != nil {
-			t.Errorf("after one under version %d: %v", rules, err)
-		}
+		return evidence.Stands(evidence.FalseRoots(l.Keys.Cluster, roots)[0], l.State.Doubts()) == nil
+	}
+	l.Execute(nil)
+	l.Advance(time.Minute)
+	first := control.NewBlock(l.State.Cluster(), l.State.Height()+1, agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
+	l.State.Apply(first)
+	l.Machine.Execute(first, nil)
+	// Earlier builds execute this block too, and must sign the same root.
+	vote := l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })...)
+	if vote.Cluster.Rules() != identity.FourthRules || vote.Root.Recovery != 0 || stands(vote) {
+		t.Errorf("the vote left version %d, and has the root %v", vote.Cluster.Rules(), vote.Root)
+	}
+	if !stands(l.Execute(nil)) {
+		t.Error("a false root from after the vote proves no lie")
 	}
 }

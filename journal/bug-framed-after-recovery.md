@@ -60,6 +60,8 @@ A tester, a model that did not write the code, found two faults in that fix on r
 
 Two kinds of lost block are still told only by their dates: those that a recovery under version 2 gave up, and those after a recovery under version 3 which a second one undid from newer disks. Neither recovery is in any state, so no height or id bounds them. If the clocks were also wrong by more than the time between the histories, such a proof equals a sound one, and the only cure is to refuse every proof from before the vote for version 4. That would end sound proofs for good once retention has removed their events. `TestAProofThatARecoveryUnderTheSecondRulesGaveUpFallsThoughItsClocksWereAhead` and `TestAProofOfAnUndoneRecoveryUnderTheThirdRulesFallsThoughItsClocksWereBehind` are marked as known bugs.
 
-Roots name no recovery that came under version 2 or 3, even after the vote. A lost history may have had a vote of its own, so a root that contradicts them may be an honest one of that history, and proves no lie until a recovery under version 4. The liar is still not believed. `TestAFalseRootProvesALieAfterARecoveryUnderEarlierRules` is marked as a known bug.
+At first roots named no recovery that came under version 2 or 3, even after the vote. A lost history may have had a vote of its own, so a root that contradicted them could be an honest one of that history, and proved no lie. From the block after the vote, roots and heads now name a recovery under version 3 too, as answers do. `TestAFalseRootProvesALieAfterARecoveryUnderTheThirdRules` failed without that, and the cost is nine bytes in each root.
+
+A recovery under version 2 is in no list that sources or running clients have, and the Kafka gateway would take its stand-in for one that it has yet to hear of. So false roots still prove no lie after one, until there is another. The liar is not believed. `TestAFalseRootProvesALieAfterARecoveryUnderTheSecondRules` is marked as a known bug.
 
 **Found by** the models that reviewed the third release, and by the model that was fixing old disks and recovery.

@@ -52,7 +52,7 @@ func (rs Recoveries) GaveUpVersion(term, version uint64) bool {
 	return version > 0 && next.GetVersion() > 0 && (!descends || next.GetVersion() < version)
 }
 
-// Signed returns the term by which requests, roots and heads name this history. It is 0 unless the
+// Signed returns the term by which requests name this history. It is 0 unless the
 // latest recovery came under the fourth rules, since earlier builds sign none.
 func (rs Recoveries) Signed() uint64 {
 	if rs.steady() == 0 {
@@ -61,8 +61,8 @@ func (rs Recoveries) Signed() uint64 {
 	return rs.Term()
 }
 
-// Attested returns the term by which answers to queries name this history. Under the fourth rules no
-// earlier build answers, so they name even a recovery from before those.
+// Attested returns the term by which roots, heads and answers to queries name this history. Under the fourth rules no
+// earlier build signs those, so they name even a recovery from before those.
 func (rs Recoveries) Attested(rules identity.Rules) uint64 {
 	if rules < identity.FourthRules {
 		return 0

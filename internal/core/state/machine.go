@@ -107,14 +107,14 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		out.Figures = m.figures(env)
 	}
 	out.Steps = m.lookUpSteps()
-	m.seal(d.Block, resultRoots, out)
+	m.seal(cluster.Rules(), d.Block, resultRoots, out)
 	return out
 }
 
 // seal builds the block's tree, and gives everything in the outcome its path. The
 // lanes hang right below the root, because theirs are the paths sent most often. One
 // leaf covers the last root, so that brokers that once differ differ from then on.
-func (m *Machine) seal(block *control.Block, resultRoots []proof.Hash, out *Outcome) {
+func (m *Machine) seal(rules identity.Rules, block *control.Block, resultRoots []proof.Hash, out *Outcome) {
 	leaves := slices.Grow(resultRoots, len(out.Answers)+1)
 	for _, answer := range out.Answers {
 		leaves = append(leaves, proof.Sum(proof.KindResult, answer.Leaf))
@@ -132,5 +132,5 @@ func (m *Machine) seal(block *control.Block, resultRoots []proof.Hash, out *Outc
 	root, lanes := top.Root(), m.lanes
 	lanes.above = top.Path(0)
 	m.root, out.Lanes = root, &lanes
-	out.Root = &wire.Root{Height: out.Height, Time: out.Time, Tree: root[:], Recovery: out.Recoveries.Signed()}
+	out.Root = &wire.Root{Height: out.Height, Time: out.Time, Tree: root[:], Recovery: out.Recoveries.Attested(rules)}
 }
