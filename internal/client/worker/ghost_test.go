@@ -36,9 +36,10 @@ func freeze(nodes []*brokertest.Node) (thaw func()) {
 }
 
 // connected returns what starts a worker on a client that has heard from the brokers.
+// Its ping proves a date, so that a join is signed at once.
 func (c *cluster) connected(of wire.MemberID) func() *member {
 	core, process := c.Client(of, identity.Worker)
-	core.Connect()
+	core.Submit(&wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}}, time.Minute, func(*wire.Result, error) {})
 	c.RunFor(time.Second)
 	return func() *member { return c.workOn(core, process) }
 }
