@@ -116,11 +116,24 @@ func (h *History) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, err
 	case len(run.Entries) > 0 || len(rows) == 0:
 		return run, nil
 	case rows[0].Local != nil:
-		return lane.Run{}, h.Diagnose(id, from)
+		return h.readDoubted(id, head, rows[0])
 	case rows[0].Chapter.Height > 0 && rows[0].Chapter.Height <= h.Floor():
 		return h.ReadLane(id, from, maxBytes) // its chapter has gone since
 	}
 	return lane.Run{}, ErrMissing
+}
+
+// readDoubted is for an event whose bytes do not match its row. An attached store may have a sound copy of its bundle.
+func (h *History) readDoubted(id lane.ID, before lane.Head, row payloads.Row) (lane.Run, error) {
+	if len(h.bundles.attached) > 0 {
+		if s, err := h.SourceOf(id, before.End); err == nil {
+			row.Local = s.Batch.Events[s.Index].Event
+			if run := payloads.Check(id, before, []payloads.Row{row}); len(run.Entries) > 0 {
+				return run, nil
+			}
+		}
+	}
+	return lane.Run{}, h.Diagnose(id, before.End)
 }
 
 // Diagnose finds whether the row or the bundle is to blame for an event that could not be read, so

@@ -387,3 +387,27 @@ func TestAStoreDoesNotClaimTheBundlesOfASegmentThatIsGone(t *testing.T) {
 		t.Errorf("once mended, it lacks %d bundles: %v", len(lacking), err)
 	}
 }
+
+func TestAStoreTellsOfDamageAgainUntilItsVoterHasAsked(t *testing.T) {
+	script, d, voter := newScript(20, 1000), simhost.NewDisk(0), createVoter(t, simhost.NewDisk(1))
+	s := openStore(t, d)
+	_, err := playThrough(script, script.Blocks, voter, s)
+	must(t, err)
+	d.FlipBit(named(t, d.Mount(), "bundles")[0], 200)
+	pass := func() []payloads.Chapter {
+		_, err := s.Scrub(math.MaxInt64)
+		must(t, err)
+		return s.TakeDamaged()
+	}
+	first, second := pass(), pass()
+	if len(first) != 1 || !slices.Equal(first, second) {
+		t.Fatalf("it told of %v, and then of %v", first, second)
+	}
+	f, err := voter.Filing(first[0].Height)
+	must(t, err)
+	_, err = s.File(f.Chapter, nil)
+	must(t, err)
+	if third := pass(); len(third) > 0 {
+		t.Errorf("once asked, it still told of %v", third)
+	}
+}

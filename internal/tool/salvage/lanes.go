@@ -25,28 +25,41 @@ type piece struct {
 // Only a later hash proves an event, so it reads each twice: once to prove it, and once to emit it.
 func (h *History) Lane(ctx context.Context, id lane.ID, emit func(lane.Run) error) error {
 	end, _ := h.base.Head(id)
-	from := h.base.Start(id)
+	if err := h.emitProven(ctx, id, h.base.Start(id), end, len(h.folders)+len(h.stores), emit); err != nil {
+		return err
+	}
+	for _, run := range h.tail[id] {
+		if err := emit(run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// emitProven is Lane from an offset up to a proven head. A folder stops giving any event of a bundle once it has found
+// that damaged, so a piece may be gone by its second reading. It is then proved anew, up to so many times.
+func (h *History) emitProven(ctx context.Context, id lane.ID, from uint64, end lane.Head, retries int, emit func(lane.Run) error) error {
 	proven := h.prove(ctx, id, from, end)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	for _, p := range slices.Backward(proven) {
 		h.doubtRange(id, from, p.before.End)
-		run := read(p.folder, id, p.before.End, p.after.End)
-		if run.Before != p.before || run.After() != p.after {
-			return fmt.Errorf("lane %d changed on disk while it was read", id.Number)
+		var err error
+		switch run := read(p.folder, id, p.before.End, p.after.End); {
+		case run.Before == p.before && run.After() == p.after:
+			err = emit(run)
+		case retries > 0:
+			err = h.emitProven(ctx, id, p.before.End, p.after, retries-1, emit)
+		default:
+			err = fmt.Errorf("lane %d changed on disk while it was read", id.Number)
 		}
-		if err := cmp.Or(emit(run), ctx.Err()); err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		from = p.after.End
 	}
 	h.doubtRange(id, from, end.End)
-	for _, run := range h.tail[id] {
-		if err := emit(run); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
