@@ -36,19 +36,26 @@ func (r *run) strand() {
 		return
 	}
 
+	// A recovery closes every older stream, so the bundle must be kept only until then.
+	w, keptUntilClosed := r.witness, false
+	kept := func() bool { return keptUntilClosed || holder.alive() && holder.store.Folder.Has(ref) }
+	closed := func() bool { return uint64(ref.Stream) <= w.recovered }
+	w.onRecovery = func() { keptUntilClosed = closed() && kept() }
+	w.onRecovery()
+
 	b.PowerLoss()
 	r.runUntil(between(r.rand, time.Second, 5*time.Second), func() bool { return false })
 	r.observer.finishAgain()
 	if !holder.alive() || holder.gone {
 		return // a late vote has drained it
 	}
-	if !holder.store.Folder.Has(ref) {
+	if !kept() {
 		r.violate(KeptUntilTold, "%s has dropped a bundle that its voter reported", holder.Address)
 	}
 
-	at, w := slot{ref.Stream, ref.Number}, r.witness
-	// A report that is older than the voter's last rejoin counts no more.
-	counts := func() bool { return w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)] }
+	at := slot{ref.Stream, ref.Number}
+	// A report that is older than the voter's last rejoin, or than a recovery, counts no more.
+	counts := func() bool { return !closed() && w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)] }
 	r.runUntil(time.Second, counts)
 	holder.wipeUnnoticed(5 * time.Second)
 	if !r.runUntil(calmLimit, func() bool { return !counts() }) {
