@@ -27,18 +27,14 @@ func rejoinedWithAnAnswer(t *testing.T) (*rig, *classic) {
 
 // kafka-python hands out an answer from before it joined again, and goes on from its end.
 func TestConsumerThatGoesOnFromAnAnswerOfAnEarlierEpochIsSentBack(t *testing.T) {
-	for name, goOn := range map[string]func(*classic){
-		"it commits": func(c *classic) { wantCode(c, c.commit(1), kerr.RebalanceInProgress) },
-		"it fetches": func(c *classic) {
-			if records, code := c.fetch(1, 1, time.Second); len(records) > 0 || code != 0 {
-				c.Fatalf("it got %d records, and the error %d", len(records), code)
-			}
-		},
+	for name, goOn := range map[string]func(*rig, *classic){
+		"it commits": func(_ *rig, c *classic) { wantCode(c, c.commit(1), kerr.RebalanceInProgress) },
+		"it fetches": func(r *rig, c *classic) { r.insistUntilEpoch(c, 1, 3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, c := rejoinedWithAnAnswer(t)
-			goOn(c)
+			goOn(r, c)
 			r.wantCommitted(0)
 			c.lanes = nil
 			c.awaitLanes()
@@ -108,9 +104,7 @@ func TestReadAheadDoesNotHideThatAConsumerGoesOnFromAKeptAnswer(t *testing.T) {
 			r, c := rejoinedWithAnAnswer(t)
 			c.readAhead(client.version, client.session)
 			r.fill(0, tallylog.Event{})
-			if records, code := c.fetch(client.kept, 1, time.Second); len(records) > 0 || code != 0 {
-				t.Fatalf("it got %d records, and the error %d", len(records), code)
-			}
+			r.insistUntilEpoch(c, client.kept, 3)
 			wantCode(t, c.commit(client.kept), kerr.RebalanceInProgress)
 			c.lanes = nil
 			c.awaitLanes()

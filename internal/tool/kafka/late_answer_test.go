@@ -6,7 +6,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -25,7 +24,7 @@ func TestAnAnswerThatWaitsThroughARecoveryAcknowledgesJustWhatIsInTheLog(t *test
 	defer release()
 	w.send(&kmsg.ApiVersionsRequest{Version: 3})
 	store("kept", 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	store("lost", 2)
 
 	backup.Recover()
@@ -42,7 +41,7 @@ func TestAPlainBatchThatWaitsThroughARecoveryAndIsStoredAfterItIsNotToBeRetried(
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	w := r.dial("p")
 	wantOffset(t, w.settle("before"), 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	for member := range 4 {
 		must(0, r.cluster.StopBroker(member))(t)
 	}
@@ -65,7 +64,7 @@ func TestABatchThatWaitsThroughARecoveryIsNotAcknowledgedBehindALostRecord(t *te
 	t.Parallel()
 	const ofAnotherStripe = 127
 	r := newRig(t, tallytest.Config{Lanes: ofAnotherStripe + 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "lost")), 0)
 	for member := range 4 {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/tool/kafka"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -37,7 +36,7 @@ func (w *wire) verdict(offset int64) (code int16) {
 func TestGatewayRefusesWhatAnEarlierProcessServedOfALostHistoryUntilAnOrderlyStop(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	backup.Send(topic, "old-0")
 	wantCode(t, r.dial("paused").verdict(0), nil)
 	r.kill()
@@ -64,7 +63,7 @@ func TestRecoveryThatKeepsAllFromBeforeAGatewaysStartCostsItNoTopic(t *testing.T
 	wantCode(t, r.dial("c").verdict(0), nil)
 	eventually(t, "the gateway is idle", func() bool { return r.gateway.HasDated(topic) })
 
-	recoverytest.BackUp(t, r.cluster).Recover()
+	r.backUp().Recover()
 	wantOffset(t, r.dial("p").settle("new"), 1)
 	r.kill()
 	wantCode(t, r.dial("c").verdict(1), nil)

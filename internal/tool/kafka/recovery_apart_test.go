@@ -6,7 +6,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -16,7 +15,7 @@ func TestAProducerIsToldOfTheLossOfRecordsThatWereAcknowledgedWithNoOffsets(t *t
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "kept")), 0)
 	r.fill(0, tallylog.Event{})
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "kept", "lost")), -2)
 
 	backup.Recover()

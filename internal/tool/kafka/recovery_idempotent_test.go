@@ -6,7 +6,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -24,7 +23,7 @@ func TestARetryIsNotAcknowledgedFromAHistoryThatWasGivenUp(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "kept")), 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	retried := inEpoch(0, 0, 1, "retried")
 	wantOffset(t, w.insist(retried), 1)
 
@@ -49,7 +48,7 @@ func TestANewEpochStoresAgainJustTheUnansweredRecordsThatARecoveryGaveUp(t *test
 		eventually(t, "it is stored", func() bool { return len(r.stored()) == int(sequence)+1 })
 	}
 	leaveUnanswered(1, "kept")
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	leaveUnanswered(2, "lost")
 	// The gateway has now heard that it is stored, or it would itself send it again.
 	wantOffset(t, w.insist(inEpoch(0, 1, 0, "acknowledged")), 0)
@@ -68,7 +67,7 @@ func TestOnlyTheIdempotentProducersThatLostRecordsAreToldThoughTheyHungUp(t *tes
 	const kept, bereft = 7, 8
 	w := r.dial("p")
 	wantOffset(t, w.insist(produceRequest(kept, 0, 0, "kept")), 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, w.insist(produceRequest(bereft, 0, 0, "lost")), 1)
 	must(0, w.Close())(t)
 	eventually(t, "the gateway has seen the connection close", func() bool { return r.gateway.Connections() == 0 })
@@ -83,7 +82,7 @@ func TestOnlyTheIdempotentProducersThatLostRecordsAreToldThoughTheyHungUp(t *tes
 func TestAProducerIsToldOfItsLossThoughTheFirstRefusalNeverArrives(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w := r.dial("bereft")
 	wantOffset(t, w.settle("lost"), 0)
 
@@ -98,7 +97,7 @@ func TestAProducerIsToldOfItsLossThoughTheFirstRefusalNeverArrives(t *testing.T)
 func TestAnIdempotentProducerIsToldOfItsLossOnEachConnection(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, r.dial("p").insist(inEpoch(0, 0, 0, "lost")), 0)
 
 	backup.Recover()
@@ -112,7 +111,7 @@ func TestAnIdempotentProducerIsToldOfItsLossOnEachConnection(t *testing.T) {
 func TestAProducerIsNotToldOfItsLossBehindABatchThatItMustRetry(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "lost")), 0)
 	r.duringOutage(func() {
@@ -133,7 +132,7 @@ func TestAProducerIsNotToldOfItsLossBehindABatchThatItMustRetry(t *testing.T) {
 func TestAProducerIsToldOfItsLossThoughItIgnoresTheAnswerBehindABatchOfABrokenConnection(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, r.dial("p").insist(inEpoch(0, 0, 0, "lost")), 0)
 
 	backup.Recover()
@@ -147,7 +146,7 @@ func TestAProducerIsToldOfItsLossThoughItIgnoresTheAnswerBehindABatchOfABrokenCo
 func TestAProducerIsToldOfItsLossAgainIfAnotherErrorCameFirstInTheAnswer(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "lost")), 0)
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -13,7 +12,7 @@ import (
 func TestAPlainProducerIsToldOfItsLossThoughItIgnoresTheAnswersBehindARetry(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w := r.dial("bereft")
 	wantOffset(t, w.settle("lost"), 0)
 	r.duringOutage(func() {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/known"
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -28,7 +27,7 @@ func TestOnlyThePlainProducersThatLostRecordsAreToldOfARecovery(t *testing.T) {
 	// These have the client id that a library gives by default.
 	kept, bereft, another := r.dial("default"), r.dial("default"), r.dial("default")
 	wantOffset(t, kept.settle("kept"), 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	returning := r.dial("returning")
 	for i, w := range []*wire{bereft, another, returning} {
 		wantOffset(t, w.settle("lost"), int64(1+i))
@@ -49,7 +48,7 @@ func TestOnlyThePlainProducersThatLostRecordsAreToldOfARecovery(t *testing.T) {
 func TestAPlainProducerThatReconnectsIsToldOfItsLossThoughAnotherHasItsClientID(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	bereft := r.dial("default")
 	wantOffset(t, bereft.settle("lost"), 0)
 	must(0, bereft.Close())(t)
@@ -67,7 +66,7 @@ func TestAPlainProducerThatLostNothingIsNotToldOfTheLossOfAnotherWithItsClientID
 	known.Bug(t)
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	bereft := r.dial("default")
 	wantOffset(t, bereft.settle("lost"), 0)
 
@@ -79,7 +78,7 @@ func TestAPlainProducerThatLostNothingIsNotToldOfTheLossOfAnotherWithItsClientID
 func TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, r.dial("bereft").settle("lost"), 0)
 
 	r.stop()
@@ -102,7 +101,7 @@ func TestIdleGatewayRefusesNothingOnceRetentionHasPassedARecoveryThatLostNothing
 	})
 	must(0, w.Close())(t)
 	eventually(t, "the gateway is idle", func() bool { return r.gateway.HasDated(topic) })
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	backup.Recover()
 
 	admin := r.cluster.Client(0).Admin()
@@ -134,7 +133,7 @@ func TestIdleGatewayRefusesNothingOnceRetentionHasPassedARecoveryThatLostNothing
 func TestAProducerIsToldOfItsLossThoughTheGatewayIsKilledBeforeItsNextBatch(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, r.dial("bereft").settle("lost"), 0)
 
 	backup.Recover()

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -47,7 +46,7 @@ func TestConsumersAreRefusedATopicOnlyIfARecoveryGaveUpWhatTheyHadOfIt(t *testin
 		return r.franz(kgo.ClientID(group), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond))
 	}
 	must(0, r.franz().ProduceSync(t.Context(), &kgo.Record{Topic: "calm", Value: []byte("kept")}).FirstErr())(t)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	backup.Send(topic, "old-0", "old-1")
 	bereft, calm := member(group, topic), member("calm", "calm")
 	if pollFor(t, bereft, "old-1") || pollFor(t, calm, "kept") {
@@ -83,7 +82,7 @@ func TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning(t *testing.T)
 	t.Parallel()
 	all := []string{"*"}
 	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: all, Readers: all}}})
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	backup.Send(topic, "old-0", "old-1")
 	reader := r.franz(kgo.ConsumeTopics(topic))
 	if pollFor(t, reader, "old-1") {
@@ -102,7 +101,7 @@ func TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning(t *testing.T)
 func TestTheGatewayKeepsNoTopicThatARecoveryGaveUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{})
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w := r.dial("test")
 	lanesOf := func(name string) int {
 		return len(ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 9, Topics: []kmsg.MetadataRequestTopic{{Topic: &name}}}).Topics[0].Partitions)
@@ -136,7 +135,7 @@ func TestAFetchThatWaitsThroughARecoveryIsNotRefusedATopicThatLostNothing(t *tes
 	w := r.dial("c")
 	w.soon(0)
 	eventually(t, "the gateway is idle", func() bool { return r.gateway.HasDated(topic) })
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	w.send(&kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
 		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 1, PartitionMaxBytes: 1}}},
 	}})

@@ -5,8 +5,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 )
 
 func TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing(t *testing.T) {
@@ -22,7 +20,7 @@ func TestAProducerThatMayNotReadIsNotToldOfALossByARecoveryThatLostNothing(t *te
 	})
 	// They share a session, so the gateway has then heard that it is stored.
 	wantOffset(t, w.insist(inEpoch(0, 1, 0, "witness")), 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, w.insist(inEpoch(0, 0, 1, "second")), 1)
 
 	backup.Recover()
@@ -39,7 +37,7 @@ func TestAProducerThatMayNotReadIsToldOfARealLoss(t *testing.T) {
 	r := newRig(t, writeOnly(1), quietly)
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "kept")), 0)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	wantOffset(t, w.insist(inEpoch(0, 0, 1, "lost")), 1)
 
 	backup.Recover()
@@ -55,7 +53,7 @@ func TestAGatewayThatMayNotReadKnowsTheRetriesOfWhatARecoveryKeptOrHeldUp(t *tes
 	wantOffset(t, w.insist(kept), 0)
 	wantOffset(t, gone.insist(unheard), 1)
 	must(0, gone.Close())(t)
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	must(0, r.cluster.StopBroker(2))(t)
 	must(0, r.cluster.StopBroker(3))(t)
 	w.send(heldUp)
