@@ -61,10 +61,10 @@ func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
 	c.Conn.Send(head, body...)
 }
 
-// undoLock has one broker alone lock a block of what fill sends, and the others decide another in its place. A recovery from
-// its disk decides the lock, and meanwhile runs before the next block names that recovery. A second recovery goes on from the
-// others' disks, which end at that other block unless they went further. It returns the lock's height, and a client that knows of the second recovery.
-func (l *loaded) undoLock(t *testing.T, further bool, fill func(), meanwhile func(height uint64)) (uint64, *client.Client) {
+// decideLock has one broker alone lock a block of what fill sends, and the others decide another in its place. A recovery from
+// its disk decides the lock, and stalls before the next block names that recovery. After that, goOn ends the stall, and undo
+// has a second recovery go on from the others' disks, which end at that other block unless they went further.
+func (l *loaded) decideLock(t *testing.T, further bool, fill func()) (height uint64, goOn, undo func()) {
 	t.Helper()
 	lose := func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
 	start := func(ids ...wire.MemberID) {
@@ -103,19 +103,29 @@ func (l *loaded) undoLock(t *testing.T, further bool, fill func(), meanwhile fun
 	start(0, 1, 2, 3)
 	l.apply(l.plan(3))
 	l.Await("the lock is decided", 10*time.Second, func() bool { return l.status(int(lone)).Height == height })
-	meanwhile(height)
 
-	l.Nodes[lone].Machine.Disk.Wipe()
-	for _, id := range others {
-		disk := l.Nodes[id].Machine.Disk
-		disk.Restore(newer[id])
-		if folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id); err != nil || folder.Votes.SetMustRejoin(true) != nil {
-			t.Fatal("cannot mark the folder: ", err)
+	goOn = func() { lose = func(_, _ wire.MemberID, _ agree.Claim) bool { return false } }
+	return height, goOn, func() {
+		l.Nodes[lone].Machine.Disk.Wipe()
+		for _, id := range others {
+			disk := l.Nodes[id].Machine.Disk
+			disk.Restore(newer[id])
+			if folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id); err != nil || folder.Votes.SetMustRejoin(true) != nil {
+				t.Fatal("cannot mark the folder: ", err)
+			}
 		}
+		goOn()
+		start(0, 1, 2, 3)
+		l.apply(l.plan(3))
 	}
-	lose = func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
-	start(0, 1, 2, 3)
-	l.apply(l.plan(3))
+}
+
+// undoLock runs meanwhile between decideLock and its undoing. It returns the lock's height, and a client that knows of the second recovery.
+func (l *loaded) undoLock(t *testing.T, further bool, fill func(), meanwhile func(height uint64)) (uint64, *client.Client) {
+	t.Helper()
+	height, _, undo := l.decideLock(t, further, fill)
+	meanwhile(height)
+	undo()
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
 	var info *wire.ClusterInfo
 	core, _ := l.Client(1, identity.Reader)

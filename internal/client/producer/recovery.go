@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -21,12 +22,12 @@ func (p *Producer) recovered(lost error) {
 	}
 }
 
-// takeUp tells the cluster how many batches were acknowledged, until it answers whether it has them all.
+// takeUp tells the cluster how many batches were acknowledged, and with what results, until it answers whether it has them all.
 func (p *Producer) takeUp() {
 	if p.cancelTakeUp != nil {
 		p.cancelTakeUp()
 	}
-	op := &wire.RenewProducer{Session: uint64(p.session), Acked: p.ackedField()}
+	op := &wire.RenewProducer{Session: uint64(p.session), Acked: p.ackedField(), Told: p.toldField()}
 	p.cancelTakeUp = p.cfg.Client.Submit(&wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: op}}, upkeepEvery, func(_ *wire.Result, err error) {
 		p.cancelTakeUp = nil
 		switch {
@@ -50,6 +51,14 @@ func (p *Producer) ackedField() *uint64 {
 		return nil
 	}
 	return new(p.acked)
+}
+
+// toldField goes with ackedField.
+func (p *Producer) toldField() []byte {
+	if p.ackedField() == nil {
+		return nil
+	}
+	return slices.Clone(p.told[:])
 }
 
 // noteLoss fails Drain, though every batch may have had its outcome.

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -50,6 +51,8 @@ type session struct {
 	away bool
 	// begun is the height at which its opening began.
 	begun uint64
+	// forgotten is the running hash of the results before those that it keeps. Only one that has begun has it.
+	forgotten proof.Hash
 }
 
 type nameKey struct {
@@ -160,14 +163,14 @@ func (p *producers) held(id uint64, peer identity.Peer) (*session, *wire.Refusal
 	return s, peer.Denial(identity.KindProducer, s.name)
 }
 
-// heldWhole is held for a request that may say how many batches were acknowledged. It ends a session that has fewer.
-func (p *producers) heldWhole(env group.Env, id uint64, peer identity.Peer, acked *uint64) (*session, *wire.Refusal) {
+// heldWhole is held for a request that may say how many batches were acknowledged, and how. It ends a session that has fewer, or other results.
+func (p *producers) heldWhole(env group.Env, id uint64, peer identity.Peer, acked *uint64, told []byte) (*session, *wire.Refusal) {
 	s, refusal := p.held(id, peer)
 	switch {
 	case acked == nil || id > env.IDFloor:
 	case refusal.GetCode() == wire.Refusal_NOT_FOUND:
 		return nil, wire.Refuse(wire.Refusal_HISTORY_LOST, "the cluster no longer knows the producer's session")
-	case refusal == nil && *acked > s.next:
+	case refusal == nil && (*acked > s.next || s.toldOtherwise(*acked, told)):
 		if s.ended == nil {
 			p.end(env, s, lostSends())
 		}
@@ -189,7 +192,7 @@ func (p *producers) suspend() {
 
 // renew puts an open session under a newer certificate for the same key, brings it back if it is away, and may end its suspension.
 func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProducer) *wire.Refusal {
-	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked)
+	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked, op.GetTold())
 	if refusal != nil {
 		return refusal
 	}
@@ -203,7 +206,7 @@ func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProdu
 
 // close ends a session at its holder's wish.
 func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProducer) *wire.Refusal {
-	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked)
+	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked, op.GetTold())
 	if refusal != nil {
 		return refusal
 	}

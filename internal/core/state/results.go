@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -36,6 +37,19 @@ func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result [
 // acknowledge drops the results below a sequence, for a producer that has no further batch to say so.
 func (p *producers) acknowledge(s *session, had uint64) {
 	p.forget(s, int(min(max(had, s.oldest()), s.next)-s.oldest()))
+}
+
+// toldOtherwise reports whether a producer's results for the sequences below acked are not the session's. A recovery
+// can replace a block with one that has the same batch, at other offsets or turned back.
+func (s *session) toldOtherwise(acked uint64, told []byte) bool {
+	if s.begun == 0 || len(told) == 0 || acked < s.oldest() {
+		return false
+	}
+	chain := s.forgotten
+	for _, result := range s.results[:acked-s.oldest()] {
+		chain = batch.AfterResult(chain, result)
+	}
+	return !bytes.Equal(chain[:], told)
 }
 
 // fitWindows keeps a member within MemberWindowBytes, at the cost of the sessions that have
@@ -81,6 +95,9 @@ func (p *producers) forget(s *session, count int) {
 	}
 	for _, result := range s.results[:count] {
 		p.members[s.holder.Member].windowBytes -= len(result) + resultOverhead
+		if s.begun > 0 {
+			s.forgotten = batch.AfterResult(s.forgotten, result)
+		}
 	}
 	// A list that was once long must not keep its memory.
 	if s.results = slices.Delete(s.results, 0, count); cap(s.results) > 2*len(s.results)+spareResults {

@@ -67,7 +67,7 @@ func (s *Snapshot) producers() *wire.ProducersSnapshot {
 		message.Sessions = append(message.Sessions, &wire.SessionSnapshot{
 			Id: uint64(p.id), Holder: p.holder.Wire(), Name: p.name, Next: p.next, Cursor: p.cursor,
 			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, Suspended: p.suspended, TurnedBack: p.turnedBack,
-			Away: p.away, Begun: p.begun,
+			Away: p.away, Begun: p.begun, Forgotten: unlessZero(p.forgotten),
 		})
 	}
 	for key, n := range s.names {
@@ -76,6 +76,13 @@ func (s *Snapshot) producers() *wire.ProducersSnapshot {
 	slices.SortFunc(message.Sessions, func(a, b *wire.SessionSnapshot) int { return cmp.Compare(a.Id, b.Id) })
 	slices.SortFunc(message.Names, func(a, b *wire.ProducerName) int { return cmp.Compare(a.Session, b.Session) })
 	return message
+}
+
+func unlessZero(hash proof.Hash) []byte {
+	if hash == (proof.Hash{}) {
+		return nil
+	}
+	return hash[:]
 }
 
 func decodeSnapshot(genesis *identity.Cluster, encoded []byte) (*wire.StateSnapshot, *control.State, error) {
@@ -150,7 +157,8 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 		if c.Member(holder.Member) == nil || uint64(len(w.Results)) > w.Next || w.Away && w.Ended != nil {
 			return p, errMalformed
 		}
-		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away, w.Begun}
+		forgotten, _ := proof.ToHash(w.Forgotten) // which is left out while it is zero
+		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away, w.Begun, forgotten}
 		p.sessions[s.id] = s
 		use := &p.members[holder.Member]
 		for _, result := range s.results {

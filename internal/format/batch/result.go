@@ -22,6 +22,11 @@ func Follows(result *wire.BatchResult, earlier []byte) bool {
 	return string(result.GetPrevious()) == string(hash[:])
 }
 
+// AfterResult moves the running hash of a session's results, which starts at zero, past an encoded one.
+func AfterResult(chain proof.Hash, result []byte) proof.Hash {
+	return proof.Sum(proof.KindSessionResults, chain[:], result)
+}
+
 // CheckLanes says why a producer may not append a batch's events, if it may not.
 func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch) *wire.Refusal {
 	var topic *wire.Topic

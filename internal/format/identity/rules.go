@@ -39,6 +39,7 @@ var thirdRulesFields = map[protoreflect.FullName]bool{
 var fourthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.DescribeGroup.workers_from": true,
 	"tallylog.RenewProducer.acked":        true, "tallylog.CloseProducer.acked": true,
+	"tallylog.RenewProducer.told": true, "tallylog.CloseProducer.told": true,
 	"tallylog.OpenProducer.begun": true,
 	"tallylog.RenewProducer.had":  true,
 	"tallylog.Rejection.more":     true,

@@ -42,6 +42,7 @@ const (
 	KindEventKey
 	KindEventSecret
 	KindBeacon
+	KindSessionResults
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -706,6 +706,7 @@ type RenewProducer struct {
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Acked         *uint64                `protobuf:"varint,2,opt,name=acked,proto3,oneof" json:"acked,omitempty"` // how many batches were acknowledged to it
 	Had           uint64                 `protobuf:"varint,3,opt,name=had,proto3" json:"had,omitempty"`           // the same, but it only frees their results, and lifts no suspension
+	Told          []byte                 `protobuf:"bytes,4,opt,name=told,proto3" json:"told,omitempty"`          // with acked: the running hash of those batches' results
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,12 +762,20 @@ func (x *RenewProducer) GetHad() uint64 {
 	return 0
 }
 
+func (x *RenewProducer) GetTold() []byte {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
 // CloseProducer ends a session. Its later batches are refused.
 type CloseProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	ForgetName    bool                   `protobuf:"varint,2,opt,name=forget_name,json=forgetName,proto3" json:"forget_name,omitempty"` // drop its name and cursor too
 	Acked         *uint64                `protobuf:"varint,3,opt,name=acked,proto3,oneof" json:"acked,omitempty"`
+	Told          []byte                 `protobuf:"bytes,4,opt,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +829,13 @@ func (x *CloseProducer) GetAcked() uint64 {
 		return *x.Acked
 	}
 	return 0
+}
+
+func (x *CloseProducer) GetTold() []byte {
+	if x != nil {
+		return x.Told
+	}
+	return nil
 }
 
 // ListProducers asks for a page of one member's producers.
@@ -2398,17 +2414,19 @@ const file_request_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vunless_open\x18\x02 \x01(\bR\n" +
 	"unlessOpen\x12\x14\n" +
-	"\x05begun\x18\x03 \x01(\x04R\x05begun\"`\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\"t\n" +
 	"\rRenewProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x19\n" +
 	"\x05acked\x18\x02 \x01(\x04H\x00R\x05acked\x88\x01\x01\x12\x10\n" +
-	"\x03had\x18\x03 \x01(\x04R\x03hadB\b\n" +
-	"\x06_acked\"o\n" +
+	"\x03had\x18\x03 \x01(\x04R\x03had\x12\x12\n" +
+	"\x04told\x18\x04 \x01(\fR\x04toldB\b\n" +
+	"\x06_acked\"\x83\x01\n" +
 	"\rCloseProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +
 	"\vforget_name\x18\x02 \x01(\bR\n" +
 	"forgetName\x12\x19\n" +
-	"\x05acked\x18\x03 \x01(\x04H\x00R\x05acked\x88\x01\x01B\b\n" +
+	"\x05acked\x18\x03 \x01(\x04H\x00R\x05acked\x88\x01\x01\x12\x12\n" +
+	"\x04told\x18\x04 \x01(\fR\x04toldB\b\n" +
 	"\x06_acked\"=\n" +
 	"\rListProducers\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +

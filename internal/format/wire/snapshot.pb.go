@@ -881,6 +881,7 @@ type SessionSnapshot struct {
 	TurnedBack    bool                   `protobuf:"varint,16,opt,name=turned_back,json=turnedBack,proto3" json:"turned_back,omitempty"` // its last batch was made for former readers
 	Away          bool                   `protobuf:"varint,17,opt,name=away,proto3" json:"away,omitempty"`                               // it has been idle, and appends nothing until its holder renews it
 	Begun         uint64                 `protobuf:"varint,18,opt,name=begun,proto3" json:"begun,omitempty"`                             // the height at which its opening began, from the fourth rules on
+	Forgotten     []byte                 `protobuf:"bytes,19,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                      // if it has begun: the running hash of the results that it no longer keeps
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +998,13 @@ func (x *SessionSnapshot) GetBegun() uint64 {
 		return x.Begun
 	}
 	return 0
+}
+
+func (x *SessionSnapshot) GetForgotten() []byte {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 type ProducerName struct {
@@ -1543,7 +1551,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x11ProducersSnapshot\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x125\n" +
 	"\bsessions\x18\x02 \x03(\v2\x19.tallylog.SessionSnapshotR\bsessions\x12,\n" +
-	"\x05names\x18\x03 \x03(\v2\x16.tallylog.ProducerNameR\x05names\"\xd6\x02\n" +
+	"\x05names\x18\x03 \x03(\v2\x16.tallylog.ProducerNameR\x05names\"\xf4\x02\n" +
 	"\x0fSessionSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06holder\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x06holder\x12\x12\n" +
@@ -1557,7 +1565,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\vturned_back\x18\x10 \x01(\bR\n" +
 	"turnedBack\x12\x12\n" +
 	"\x04away\x18\x11 \x01(\bR\x04away\x12\x14\n" +
-	"\x05begun\x18\x12 \x01(\x04R\x05begun\"l\n" +
+	"\x05begun\x18\x12 \x01(\x04R\x05begun\x12\x1c\n" +
+	"\tforgotten\x18\x13 \x01(\fR\tforgotten\"l\n" +
 	"\fProducerName\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

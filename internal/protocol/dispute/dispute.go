@@ -147,7 +147,7 @@ func (e *Event) checkWhole(pages []*wire.Attested) error {
 			continue
 		}
 		if !listed(pages, commit) {
-			return fmt.Errorf("it has neither the worker's request nor the brokers' list of rejections for the commit in group %s, so a rejection may be left out", commit.Group)
+			return fmt.Errorf("it has neither the worker's request nor the brokers' list of rejections for the commit in group %s, so a rejection may be left out: prove the event again", commit.Group)
 		}
 	}
 	return nil
