@@ -47,4 +47,12 @@ The wait needs no record of which terms decided a block, so it holds after a res
 
 The proof of a new event or commit waits for two more blocks, which an idle cluster makes too. A true liar's false roots prove nothing after a recovery. To keep that evidence, a broker would have to sign no root of a lock that a recovery's terms decided. That means carrying the deciding term through ordering, replay and execution, and leaves clients without results for that block.
 
+## What is left
+
+Until a recovery's first block is executed nothing lists it. The roots of the two blocks mark honest brokers for that long, and for good to a verifier with an older cluster file. They are just what a true lie leaves, so only to sign no such root would cure that. `TestNoHonestBrokerIsCalledALiarWhileARecoveryStallsAfterALock` is marked as a known bug.
+
+Under version 3 of the rules no answer names a recovery, so the wait does not help, and the third release does not wait. Such a proof of the lock equals a sound one in its name, height and date, and the only cure is to refuse every proof from before the vote for version 4. `TestAProofOfALockThatAnUndoneRecoveryDecidedUnderTheThirdRulesFalls` is marked as a known bug.
+
+[Consumers](bug-undone-lock-delivered.md) and [producers](bug-replaced-result.md) that took something from the lock have fixes of their own.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -126,12 +127,16 @@ func (l *loaded) undoLock(t *testing.T, further bool, fill func(), meanwhile fun
 	height, _, undo := l.decideLock(t, further, fill)
 	meanwhile(height)
 	undo()
+	return height, l.recoveredClient()
+}
+
+func (l *loaded) recoveredClient() *client.Client {
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
 	var info *wire.ClusterInfo
 	core, _ := l.Client(1, identity.Reader)
 	core.Describe(10*time.Second, func(described *wire.ClusterInfo, _ error) { info = described })
 	l.Await("the cluster answers", 10*time.Second, func() bool { return info != nil })
-	return height, core
+	return core
 }
 
 func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
@@ -139,19 +144,36 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 	t.Run("they end at its height", func(t *testing.T) { proveUndoneLock(t, false) })
 }
 
+// Answers name no recovery under those rules, so no wait helps, and the lock's date is that of the kept blocks.
+func TestAProofOfALockThatAnUndoneRecoveryDecidedUnderTheThirdRulesFalls(t *testing.T) {
+	known.Bug(t)
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.ThirdRules) })
+	height, goOn, undo := l.decideLock(t, true, func() { l.append(2, 50*time.Millisecond) })
+	goOn()
+	l.Await("every broker votes", time.Minute, l.AllVoting)
+	undone := l.proveSecondEvent(height)
+	undo()
+	l.wantOnlyTheKeptEventProved(undone, height, l.recoveredClient())
+}
+
 func proveUndoneLock(t *testing.T, further bool) {
 	l := startLoaded(t, 4, keepAll())
-	prove := func(height uint64) (event *wire.Attested) {
-		core, _ := l.Client(1, identity.Reader)
-		asked := &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
-		query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { event = a })
-		l.RunFor(3 * time.Second)
-		return event
-	}
 	var undone *wire.Attested
-	height, core := l.undoLock(t, further, func() { l.append(2, 50*time.Millisecond) }, func(height uint64) { undone = prove(height) })
+	height, core := l.undoLock(t, further, func() { l.append(2, 50*time.Millisecond) }, func(height uint64) { undone = l.proveSecondEvent(height) })
+	l.wantOnlyTheKeptEventProved(undone, height, core)
+}
 
-	again := &wire.EventProof{Event: prove(height)}
+func (l *loaded) proveSecondEvent(height uint64) (event *wire.Attested) {
+	core, _ := l.Client(1, identity.Reader)
+	asked := &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
+	query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { event = a })
+	l.RunFor(3 * time.Second)
+	return event
+}
+
+func (l *loaded) wantOnlyTheKeptEventProved(undone *wire.Attested, height uint64, core *client.Client) {
+	t := l.t
+	again := &wire.EventProof{Event: l.proveSecondEvent(height)}
 	if _, err := dispute.VerifyEvent(l.Keys.Cluster, again); err != nil || dispute.Stands(again, core.KnownRecoveries()) != nil {
 		t.Fatalf("the event that was kept cannot be proved: %v", err)
 	}
@@ -187,6 +209,28 @@ func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testi
 		if evidence.Stands(e, core.KnownRecoveries()) == nil {
 			t.Errorf("evidence stands that the honest broker %d signed a false root for block %d", e.Broker, height)
 		}
+		hostile.Accuse(wire.MemberID(e.Broker), e)
+	}
+	l.RunFor(5 * time.Second)
+	if liars := l.status(0).GetLiars(); len(liars) > 0 {
+		t.Errorf("status marks the honest brokers %v as LIED", liars)
+	}
+}
+
+// Nothing lists the recovery until its first block.
+func TestNoHonestBrokerIsCalledALiarWhileARecoveryStallsAfterALock(t *testing.T) {
+	known.Bug(t)
+	l := startLoaded(t, 4, keepAll())
+	hostile, _ := l.Client(3, identity.Reader)
+	h := newHoarder(hostile)
+	height, _, _ := l.decideLock(t, true, func() {
+		ping := h.newPing()
+		h.submit(ping)
+		loop.Every(hostile.Loop, 200*time.Millisecond, func() { h.submit(ping) })
+		l.RunFor(50 * time.Millisecond)
+	})
+	l.RunFor(3 * time.Second)
+	for _, e := range evidence.FalseRoots(l.Keys.Cluster, h.roots[height]) {
 		hostile.Accuse(wire.MemberID(e.Broker), e)
 	}
 	l.RunFor(5 * time.Second)
