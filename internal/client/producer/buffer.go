@@ -109,8 +109,8 @@ func newBuffer(wake func(), now func() time.Time, members int) *buffer {
 	return &buffer{wake: wake, now: now, growth: private.Overhead(members)}
 }
 
-// sizeWithinLimits returns the encoded size of events, or says which limit they pass.
-func sizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
+// SizeWithinLimits returns the encoded size of events, or says which limit they pass.
+func SizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
 	overLimit := func(format string, args ...any) (int, error) {
 		return 0, fmt.Errorf("%w: %w: %s", client.ErrRefused, client.ErrLimit, fmt.Sprintf(format, args...))
 	}
@@ -134,7 +134,7 @@ func sizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
 }
 
 func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
-	size, err := sizeWithinLimits(cursor, events)
+	size, err := SizeWithinLimits(cursor, events)
 	if err != nil {
 		return Ticket{}, nil, err
 	}
