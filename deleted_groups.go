@@ -38,6 +38,12 @@ type pastLife struct {
 	follows uint64
 }
 
+// described is as a description of the group would have been at its end, if it had the id.
+func (l pastLife) described(id uint64) *wire.Result {
+	info := &wire.GroupInfo{Identity: &wire.GroupIdentity{Id: id, Follows: l.follows}, Lanes: []*wire.GroupLaneInfo{{Epoch: 1}}}
+	return &wire.Result{Height: l.deletedAt, Value: &wire.Result_Group{Group: &wire.GroupResult{Info: info}}}
+}
+
 // pastLives goes by the changes of the configuration, since a group's id is the height of the one that made it.
 func (c *Client) pastLives(ctx context.Context, name string) ([]pastLife, error) {
 	changes, current, err := c.conn.AppliedChanges(ctx)
@@ -48,6 +54,17 @@ func (c *Client) pastLives(ctx context.Context, name string) ([]pastLife, error)
 		return nil, err
 	}
 	return livesIn(changes, name), nil
+}
+
+// formerNames returns, in order, those of the groups that any change found there.
+func formerNames(changes []*wire.AppliedChange) (names []string) {
+	for _, change := range changes {
+		for _, g := range change.Before.GetGroups() {
+			names = append(names, g.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func livesIn(changes []*wire.AppliedChange, name string) (lives []pastLife) {

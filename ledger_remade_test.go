@@ -97,8 +97,17 @@ func TestTheLedgerOfAGroupThatWasMadeAgainCreditsEachOffsetOnce(t *testing.T) {
 			}
 			proof, err := c.Prove(ctx, tallytest.Topic, 1, 0)
 			must(t, err)
-			if found, err := c.Verify(proof); err != nil || len(found.Event.Commits) != 1 || found.Event.Commits[0].Height <= old.Height {
-				t.Errorf("the proof shows %+v, %v", found.Event, err)
+			found, err := c.Verify(proof)
+			must(t, err)
+			commits := found.Event.Commits
+			if rules != identity.FirstRules { // which keep no record of a deleted group
+				if len(commits) != 2 || commits[0].GroupID != old.GroupID || commits[0].Height > old.Height || commits[1].GroupID == old.GroupID {
+					t.Fatalf("the proof shows %+v", commits)
+				}
+				commits = commits[1:]
+			}
+			if len(commits) != 1 || commits[0].Height <= old.Height {
+				t.Errorf("the proof shows %+v", found.Event)
 			}
 
 			w, err := c.NewWorker(tallylog.WorkerConfig{Group: tallytest.Group, Topic: "other"}, func(context.Context, tallylog.Batch) error { return nil })

@@ -109,9 +109,7 @@ func (c *Client) findDeletedGroup(ctx context.Context, name string, id uint64, u
 	}
 	for _, l := range lives {
 		if id == l.id || l.id == 0 && id == l.follows {
-			info := &wire.GroupInfo{Identity: &wire.GroupIdentity{Id: id, Follows: l.follows}, Lanes: []*wire.GroupLaneInfo{{Epoch: 1}}}
-			described := &wire.Result{Height: l.deletedAt, Value: &wire.Result_Group{Group: &wire.GroupResult{Info: info}}}
-			return foundGroup{topic: l.topic, described: described, deleted: true}, nil
+			return foundGroup{topic: l.topic, described: l.described(id), deleted: true}, nil
 		}
 	}
 	if undescribed != nil {

@@ -61,8 +61,8 @@ type ProvenLie struct {
 }
 
 // Prove returns a small file that shows anyone with the cluster file who signed one
-// event, its lane, offset and time, and who has committed or rejected it. It holds
-// that event's key and value, and no other's. If the client cannot open the event, the
+// event, its lane, offset and time, and who has committed or rejected it, even in a group that
+// has been deleted. It holds that event's key and value, and no other's. If the client cannot open the event, the
 // file shows only the rest.
 func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, offset uint64) ([]byte, error) {
 	file, _, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) ([]byte, error) {
@@ -95,14 +95,49 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	if err := c.disclose(ctx, p); err != nil {
 		return nil, err
 	}
+	// In this order, a group that is deleted meanwhile is not given twice.
+	if err := c.proveDeletedGroups(ctx, p); err != nil {
+		return nil, err
+	}
 	for _, group := range c.conn.Cluster().Config.Groups {
-		if group.Topic == topic.Id && c.conn.Core.Credential.Current().Peer.HistoryDenial(group.Name) == nil {
-			if err := c.proveRecords(ctx, p, group.Name); err != nil {
-				return nil, err
-			}
+		if group.Topic != topic.Id || !c.mayReadHistory(group.Name) {
+			continue
+		}
+		described, err := c.describeGroup(ctx, group.Name)
+		if errors.Is(err, ErrNotFound) {
+			continue // it never began, or is no longer present
+		} else if err != nil {
+			return nil, err
+		}
+		if err := c.proveRecords(ctx, p, group.Name, described); err != nil {
+			return nil, err
 		}
 	}
 	return dispute.EncodeEvent(p), nil
+}
+
+func (c *Client) mayReadHistory(group string) bool {
+	return c.conn.Core.Credential.Current().Peer.HistoryDenial(group) == nil
+}
+
+func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) error {
+	if cluster := c.conn.Cluster(); cluster.Version() == 1 || cluster.Rules() == identity.FirstRules {
+		return nil // it has no record of any
+	}
+	changes, _, err := c.conn.AppliedChanges(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range formerNames(changes) {
+		for _, l := range livesIn(changes, name) {
+			if uint32(l.topic) == p.Event.Query.GetEvent().Topic && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(name) {
+				if err := c.proveRecords(ctx, p, name, l.described(l.id)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // disclose adds the key of an encrypted event.
@@ -122,22 +157,16 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 	return blocking.Refused(err)
 }
 
-// proveRecords adds the group's commit of the event, the request that made it, and the
+// proveRecords adds the described group's commit of the event, the request that made it, and the
 // event's rejection, if there are any.
-func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group string) error {
+func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group string, described *wire.Result) error {
 	event := p.Event.Query.GetEvent()
-	described, err := c.describeGroup(ctx, group)
-	if errors.Is(err, ErrNotFound) {
-		return nil // it never began, or is no longer present
-	} else if err != nil {
-		return err
-	}
 	present := &wire.RecordsQuery{Group: group, Topic: event.Topic, From: &wire.RecordsPlace{Height: p.Event.Answer.Event.Height}}
 	if _, err := c.keepToPresentGroup(ctx, described, present); err != nil {
 		return err
 	}
 	covering := &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: wire.GroupRecord_COMMIT, Lane: &event.Lane, Offset: &event.Offset}
-	commits, err := c.firstRecords(ctx, covering, present.From.Height, p.Event.Query.Height)
+	commits, err := c.firstRecords(ctx, covering, present.From.Height, min(described.Height, p.Event.Query.Height))
 	if commits == nil {
 		return err
 	}

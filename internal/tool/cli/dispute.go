@@ -140,15 +140,23 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 		t.row("Opened by", "member "+e.DisclosedBy)
 	}
 	for _, c := range e.Commits {
-		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", c.Group, c.Worker, c.Member, cellText(c.Time)))
+		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", groupOf(c.HistoryEntry), c.Worker, c.Member, cellText(c.Time)))
 		if len(c.WorkerKey) > 0 {
 			t.row("", fmt.Sprintf("which signed that with key %x", c.WorkerKey))
 		}
 	}
 	for _, r := range e.Rejections {
-		t.row("Rejected", fmt.Sprintf("in group %s: %s", r.Group, r.Reason))
+		t.row("Rejected", fmt.Sprintf("in group %s: %s", groupOf(r.HistoryEntry), r.Reason))
 	}
 	if len(e.Commits) == 0 {
 		t.row("Committed", "the proof shows no commit")
 	}
+}
+
+// groupOf tells apart the groups that have had one name.
+func groupOf(e tallylog.HistoryEntry) string {
+	if e.GroupID == 0 {
+		return e.Group
+	}
+	return fmt.Sprintf("%s (id %d)", e.Group, e.GroupID)
 }
