@@ -4,7 +4,7 @@
 
 **Fix.** The gateway trusts a block only if it is below those two, or if the recovery records the old terms' votes for it, as `decided`. It reports a loss to any client that got past where its lanes ended in the last such block.
 
-**An attempt that fell short.** The first fix compared the time of the latest block that a client was told of with the latest that the recovery kept, since an old lock is proposed before the block that it replaces. But a hostile leader can date the lost block earlier, and a retry whose offsets were found in the log has no time.
+**An attempt that fell short.** The first fix compared the time of the latest block that a client was told of with the latest that the recovery kept, since an old lock is proposed before the block that it replaces. But a hostile leader can date the lost block earlier, and a retry whose offsets were found in the log has no time. It also [reported losses that were none](bug-kafka-late-proof.md), so it is gone.
 
 **Tests.** `TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords`, `TestClientIsToldOfAReplacedBlockWhateverItsDate`, `TestClientIsNotToldOfALossInBlocksThatCannotHaveBeenReplaced` and `TestDoubtOfAReplacedBlockStaysUntilTheBrokersAnswer`. They give the gateway's judgement a recovery and the brokers' answers, and run no brokers.
 

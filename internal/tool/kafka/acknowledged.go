@@ -127,7 +127,7 @@ func (a *acknowledged) excuse(ctx context.Context, err error) error {
 // tell must succeed just before a writer is told where its batch is stored.
 // It fails unless every later recovery that the gateway has heard of kept the batch.
 func (a *acknowledged) tell(ctx context.Context, w writer, t *topic, lane int32, stored appender.Receipt) error {
-	s := &tally{reach{time: stored.BlockTime()}, t.number, max(t.recovery, stored.Recovery())}
+	s := &tally{reach{}, t.number, max(t.recovery, stored.Recovery())}
 	s.raise(uint32(lane), stored.End(), a.catalog.soon)
 	for !a.addIfCurrent(w, s) {
 		now, err := a.catalog.lane(ctx, t.name, lane)

@@ -25,15 +25,6 @@ type given struct {
 
 // give must succeed before a consumer is sent an offset of a lane.
 func (c *catalog) give(t *topic, lane int, offset uint64) error {
-	return c.giveDated(t, lane, offset, 0)
-}
-
-// giveRecords must succeed before a consumer is sent a lane's records up to one.
-func (c *catalog) giveRecords(t *topic, last *tallylog.Record) error {
-	return c.giveDated(t, last.Lane, last.Offset+1, last.Appended.UnixNano())
-}
-
-func (c *catalog) giveDated(t *topic, lane int, offset uint64, blockTime int64) error {
 	if err := c.use(t); err != nil {
 		return err
 	}
@@ -47,7 +38,6 @@ func (c *catalog) giveDated(t *topic, lane int, offset uint64, blockTime int64) 
 		return errRecovering
 	}
 	g.reach.raise(uint32(lane), offset, c.soon)
-	g.reach.time = max(g.reach.time, blockTime)
 	return nil
 }
 

@@ -21,8 +21,6 @@ const datingPause = 500 * time.Millisecond
 type reach struct {
 	ends map[uint32]uint64
 	by   *moment // comes after they were told
-	// time is the latest of a block whose records they were told of, as far as that is known.
-	time int64
 }
 
 // moment is a time that is given a height soon after. A recovery that cannot have replaced that block has kept all
@@ -48,13 +46,12 @@ func (r *reach) raise(lane uint32, offset uint64, by func() *moment) {
 
 // cover raises r to another.
 func (r *reach) cover(other reach) {
-	r.time = max(r.time, other.time)
 	for lane, end := range other.ends {
 		r.raise(lane, end, func() *moment { return other.by })
 	}
 }
 
-func (r *reach) clone() reach { return reach{maps.Clone(r.ends), r.by, r.time} }
+func (r *reach) clone() reach { return reach{maps.Clone(r.ends), r.by} }
 
 // soon returns a moment that has yet to come.
 func (c *catalog) soon() *moment {
@@ -136,14 +133,8 @@ func (r reach) lostTo(first *wire.Recovery, number uint32, ask func(*wire.Query)
 	if height := r.by.height.Load(); height != 0 && height <= sure {
 		return "", nil
 	}
-	if how, err := r.beyond(kept, number, ask); how != "" || err != nil {
+	if how, err = r.beyond(kept, number, ask); how != "" || err != nil || sure >= kept {
 		return how, err
-	}
-	if r.time > first.GetKeptUntil() {
-		return fmt.Sprintf("had been told of a block that is later than block %d, which the cluster went on from", kept), nil
-	}
-	if sure >= kept {
-		return "", nil
 	}
 	if how, err = r.beyond(sure, number, ask); how == "" {
 		return "", err

@@ -28,7 +28,7 @@ func TestGatewayThatStartedInAHistoryThatWasGivenUpServesATopicThatLostNothing(t
 
 // The gateway is cut off while the record is stored, so a block that is given up proves its offset. The result does not name its own block.
 func TestProducerIsNotToldOfALossIfOnlyTheProofOfItsRecordWasGivenUp(t *testing.T) {
-	known.Race(t)
+	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 	w := r.dial("p")
 	wantOffset(t, w.insist(inEpoch(0, 0, 0, "first")), 0)

@@ -8,19 +8,18 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// told is a client that had reached offset 7 by some height, in a block of some time. A recovery
+// told is a client that had reached offset 7 by some height. A recovery
 // goes on from block 49, and may have decided that and the one before again.
 type told struct {
 	height  uint64
-	time    int64
 	ends    map[uint64]uint64 // where the lane now ends at each height for which the brokers answer
 	decided uint64
 }
 
 func (c told) judge() (how string, err error) {
-	r := reach{ends: map[uint32]uint64{0: 7}, by: &moment{}, time: c.time}
+	r := reach{ends: map[uint32]uint64{0: 7}, by: &moment{}}
 	r.by.height.Store(c.height)
-	return r.lostTo(&wire.Recovery{Height: 50, KeptUntil: 1000, Decided: c.decided}, 1, func(q *wire.Query) (*wire.QueryAnswer, error) {
+	return r.lostTo(&wire.Recovery{Height: 50, Decided: c.decided}, 1, func(q *wire.Query) (*wire.QueryAnswer, error) {
 		end, ok := c.ends[q.GetHeight()]
 		if !ok {
 			return nil, context.DeadlineExceeded
@@ -40,33 +39,33 @@ func wantLoss(t *testing.T, want bool, cases map[string]told) {
 
 func TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords(t *testing.T) {
 	wantLoss(t, true, map[string]told{
-		"the last block has fewer events":       {49, 1000, map[uint64]uint64{49: 6}, 0},
-		"the one before it has fewer":           {48, 1000, map[uint64]uint64{49: 6}, 0},
-		"an older block has taken its place":    {49, 1001, map[uint64]uint64{49: 7}, 0},
-		"the same, and its height is not known": {0, 1001, map[uint64]uint64{49: 7}, 0},
+		"the last block has fewer events":       {49, map[uint64]uint64{49: 6}, 0},
+		"the one before it has fewer":           {48, map[uint64]uint64{49: 6}, 0},
+		"an older block has taken its place":    {49, map[uint64]uint64{47: 6, 49: 7}, 0},
+		"the same, and its height is not known": {0, map[uint64]uint64{47: 6, 49: 7}, 0},
 	})
 }
 
 // A hostile leader dated the lost block no later than the one that took its place, which has as many other events.
 func TestClientIsToldOfAReplacedBlockWhateverItsDate(t *testing.T) {
 	wantLoss(t, true, map[string]told{
-		"neither block is proven": {49, 1000, map[uint64]uint64{47: 6, 49: 7}, 0},
-		"only the first is":       {49, 1000, map[uint64]uint64{47: 6, 48: 6, 49: 7}, 48},
-		"its height is not known": {0, 1000, map[uint64]uint64{47: 6, 49: 7}, 0},
+		"neither block is proven": {49, map[uint64]uint64{47: 6, 49: 7}, 0},
+		"only the first is":       {49, map[uint64]uint64{47: 6, 48: 6, 49: 7}, 48},
+		"its height is not known": {0, map[uint64]uint64{47: 6, 49: 7}, 0},
 	})
 }
 
 func TestClientIsNotToldOfALossInBlocksThatCannotHaveBeenReplaced(t *testing.T) {
 	wantLoss(t, false, map[string]told{
-		"its block is proven to be the same": {0, 1000, map[uint64]uint64{47: 6, 49: 7}, 49},
-		"only a later block is in doubt":     {49, 1000, map[uint64]uint64{47: 6, 48: 7, 49: 7}, 48},
-		"its records came before both":       {49, 1000, map[uint64]uint64{47: 7, 49: 7}, 0},
-		"the brokers need not be asked":      {47, 1000, nil, 0},
+		"its block is proven to be the same": {0, map[uint64]uint64{47: 6, 49: 7}, 49},
+		"only a later block is in doubt":     {49, map[uint64]uint64{47: 6, 48: 7, 49: 7}, 48},
+		"its records came before both":       {49, map[uint64]uint64{47: 7, 49: 7}, 0},
+		"the brokers need not be asked":      {47, nil, 0},
 	})
 }
 
 func TestDoubtOfAReplacedBlockStaysUntilTheBrokersAnswer(t *testing.T) {
-	if how, err := (told{49, 1000, map[uint64]uint64{49: 7}, 0}).judge(); how != "" || !errors.Is(err, context.DeadlineExceeded) {
+	if how, err := (told{49, map[uint64]uint64{49: 7}, 0}).judge(); how != "" || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the loss is %q, with the error %v", how, err)
 	}
 }
