@@ -12,14 +12,14 @@ A bound on uncommitted records was not tried, since it would stop a program that
 
 | Lanes | Time for a record | Committed of handled, before | After |
 |---|---|---|---|
-| 1 | 0.2 s | 501 of 4,007 | 1,127 of 2,125 |
-| 8 | 0.2 s | 508 of 3,544 | 1,229 of 2,241 |
-| 512 | 0.2 s | 3,527 of 4,610 | 2,436 of 3,492 |
-| 1 | 0.1 s | 1,503 of 6,510 | 2,827 of 3,825 |
-| 2 | 0.03 s | 19,166 of 23,663 | 15,368 of 16,369 |
-| 8 | 0.03 s | 19,045 of 22,079 | 16,482 of 18,945 |
-| 64 | 0.03 s | 19,135 of 23,585 | All 20,000, of 20,709 |
+| 1 | 0.2 s | 501 of 4,007 | 1,231 of 2,233 |
+| 8 | 0.2 s | 508 of 3,544 | 1,330 of 2,342 |
+| 512 | 0.2 s | 3,527 of 4,610 | 2,583 of 3,728 |
+| 1 | 0.1 s | 1,503 of 6,510 | 2,826 of 3,827 |
+| 2 | 0.03 s | 19,166 of 23,663 | All 20,000, of 21,001 |
+| 8 | 0.03 s | 19,045 of 22,079 | 17,890 of 19,585 |
+| 64 | 0.03 s | 19,135 of 23,585 | 18,172 of 19,180 |
 
-**Cost.** Each consumer's first long poll is still handled twice. Some runs committed up to a third less than before, and an earlier pair of eight lanes at 0.1 s gave 2,300 against 4,016. Lanes whose backlog is too long to count as catching up still move as stalled, and more often now, since each commit ends the doubling of their time. They can then all be with one member while the other's consumer is idle.
+**Cost.** Each consumer's first long poll is still handled twice. Some runs committed less than before. Runs vary much, and with a first version of the fix, the worst pair gave 2,300 against 4,016, for eight lanes at 0.1 s. Lanes whose backlog is too long to count as catching up still move as stalled, and more often now, since each commit ends the doubling of their time. They can then all be with one member while the other's consumer is idle.
 
 **Found by** a tester, a model that did not write the code.

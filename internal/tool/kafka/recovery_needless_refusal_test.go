@@ -42,7 +42,7 @@ func TestProducerIsNotToldOfALossIfOnlyTheProofOfItsRecordWasGivenUp(t *testing.
 		}
 	})
 	eventually(t, "it is stored", func() bool { return len(r.stored()) == 2 })
-	backup := recoverytest.BackUp(t, r.cluster)
+	backup := r.backUp()
 	for _, reconnect := range reconnects {
 		reconnect()
 	}
