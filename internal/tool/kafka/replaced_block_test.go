@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // told is a client that had reached offset 7 by some height. A recovery
@@ -68,4 +69,11 @@ func TestDoubtOfAReplacedBlockStaysUntilTheBrokersAnswer(t *testing.T) {
 	if how, err := (told{49, map[uint64]uint64{49: 7}, 0}).judge(); how != "" || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the loss is %q, with the error %v", how, err)
 	}
+}
+
+// Its last record was in a lock that an undone recovery decided, well below the blocks in doubt. The lane has as many other events.
+// A client that lost nothing gives the gateway the same facts, so only the records themselves can tell the two apart.
+func TestClientIsToldOfTheLossOfAnUndoneRecoverysLock(t *testing.T) {
+	known.Bug(t)
+	wantLoss(t, true, map[string]told{"the gateway never heard of that recovery": {0, map[uint64]uint64{47: 7, 49: 7}, 49}})
 }
