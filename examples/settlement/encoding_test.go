@@ -33,10 +33,10 @@ func TestADatabaseThatIsNotUTF8IsRefused(t *testing.T) {
 func TestANameIsReadAsItWasSentOrRejected(t *testing.T) {
 	t.Parallel()
 	for sent, want := range map[string]string{
-		"M\xfcller": "", "M\xf6ller": "", `M\ud800ller`: "", `M\udc00ller`: "", `a","payee":"b`: "",
+		"M\xfcller": "", "M\xf6ller": "", `M\ud800ller`: "", `M\udc00ller`: "", `a","payee":"b`: "", `a","PAYEE":"b`: "",
 		"Müller": "Müller", `M\u00f6ller`: "Möller", `\ud842\udfb7`: "𠮷", "M\ufffdller": "M\ufffdller",
 	} {
-		value := `{"id":"1","Payer":"alice","payee":"` + sent + `","cents":5,"memo":"rent"}`
+		value := `{"id":"1","Payer":"alice","payee":"` + sent + `","cents":5,"_id":"7"}`
 		got, err := decode(tallylog.Batch{Events: []tallylog.Record{{Value: []byte(value)}}})
 		if _, rejected := errors.AsType[*tallylog.Rejection](err); rejected != (want == "") || !rejected && got[0].Payee != want {
 			t.Errorf("%q gave %+v, %v", sent, got, err)

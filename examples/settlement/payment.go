@@ -8,6 +8,7 @@ import (
 
 	// The standard decoder puts U+FFFD for what is not Unicode, which would give different names one account.
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/tallyway/tallylog"
 )
@@ -16,6 +17,9 @@ const (
 	maxAccount = 64
 	maxCents   = 1_000_000_000_000 // keeps sums far from overflow
 )
+
+// anyCase takes "Payer" for "payer", but not "_id" for "id".
+var anyCase = json.JoinOptions(json.MatchCaseInsensitiveNames(true), jsonv1.MatchCaseSensitiveDelimiter(true))
 
 type payment struct {
 	ID    string `json:"id"`
@@ -42,7 +46,7 @@ func (p payment) check() error {
 func decode(batch tallylog.Batch) ([]payment, error) {
 	payments := make([]payment, len(batch.Events))
 	for i, event := range batch.Events {
-		if json.Unmarshal(event.Value, &payments[i], json.MatchCaseInsensitiveNames(true)) != nil {
+		if json.Unmarshal(event.Value, &payments[i], anyCase) != nil {
 			return nil, tallylog.Reject(event.Offset, "not a payment in JSON, in UTF-8 and with each field once")
 		}
 		if err := payments[i].check(); err != nil {
