@@ -82,7 +82,7 @@ func (s *Store) sizedPlaces(k key) (file placed, sized bool, err error) {
 	if stored == nil {
 		return placed{}, true, err
 	}
-	file = placed{slices.Clone(stored.places), stored.chapter}
+	file = placed{slices.Clone(stored.places), stored.chapter, stored.marks}
 	if s.census.table == nil || !slices.ContainsFunc(file.places, func(p bundlelog.Place) bool { return p.Exists() && p.Size == 0 }) {
 		return file, true, nil
 	}
@@ -169,7 +169,7 @@ func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err 
 		if p.Segment != segment {
 			continue
 		}
-		switch b, err := s.log.ReadAny(p); {
+		switch b, err := file.read(s.log, i); {
 		case IsAbsent(err):
 			s.places.noteLost(k, i, p)
 			file.places[i] = bundlelog.Place{}

@@ -180,7 +180,7 @@ func (in *Inspection) checkPlaces(s *Store, k key) error {
 	}
 	sound := true
 	for i := nextPlace(file.places, 0); i < len(file.places); i = nextPlace(file.places, i+1) {
-		if _, err := s.log.ReadAny(file.places[i]); IsAbsent(err) {
+		if _, err := file.read(s.log, i); IsAbsent(err) {
 			sound = false
 		} else if err != nil {
 			return err

@@ -3,6 +3,7 @@ package datadir
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -34,7 +36,7 @@ type placeFiles struct {
 	known      keys       // with any file
 	sound      keys       // with a places file that is not known to be damaged
 	incomplete keys       // that are marked, or have lost a bundle
-	lost       map[bundlelog.Place]key
+	lost       map[loss]bool
 	changed    []key // whose files have come or gone since takeChanged
 	puts       int   // so that places read before one are neither cached nor blamed
 }
@@ -43,10 +45,31 @@ type placeFiles struct {
 type placed struct {
 	places  []bundlelog.Place
 	chapter []byte // its hash, if the file has it
+	// marks, if the file has them, tell each bundle from another at its place. The log writes
+	// there again if it went back and the places did not, as in a restore over the same files.
+	marks []uint32
+}
+
+func markOf(ref batch.Ref) uint32 { return binary.LittleEndian.Uint32(ref.Hash[:]) }
+
+// read returns one of the file's bundles from the disk itself, with no need of its chapter.
+func (p *placed) read(log *bundlelog.Log, index int) (*batch.Bundle, error) {
+	b, err := log.ReadAny(p.places[index])
+	if err == nil && len(p.marks) > 0 && markOf(b.Ref) != p.marks[index] {
+		return nil, ErrDamaged
+	}
+	return b, err
+}
+
+// loss is a bundle of a chapter that is not at its place. Another may be sound there.
+type loss struct {
+	chapter key
+	index   int
+	at      bundlelog.Place // a spot
 }
 
 func newPlaceFiles(folder disk.FS, names []string, alone bool, damaged func(key)) *placeFiles {
-	s := &placeFiles{fs: folder, alone: alone, damaged: damaged, lost: map[bundlelog.Place]key{}}
+	s := &placeFiles{fs: folder, alone: alone, damaged: damaged, lost: map[loss]bool{}}
 	s.cache, _ = lru.New[key, *placed](cachedPayloadIndexes) // fails only for a size below 1
 	s.sound, s.incomplete = keysNamed(names, kindPlaces), keysNamed(names, kindIncomplete)
 	s.known = slices.Concat(s.sound, s.incomplete)
@@ -78,11 +101,20 @@ func (s *placeFiles) wholeness() func(key) bool {
 
 // of returns a chapter's places, or none.
 func (s *placeFiles) of(c payloads.Chapter) ([]bundlelog.Place, error) {
+	p, err := s.fileOf(c)
+	if p == nil {
+		return nil, err
+	}
+	return p.places, nil
+}
+
+// fileOf is open, but gives nil for the file of another history's chapter.
+func (s *placeFiles) fileOf(c payloads.Chapter) (*placed, error) {
 	p, err := s.open(keyOfChapter(c))
 	if p == nil || len(p.chapter) > 0 && !bytes.Equal(p.chapter, c.Hash[:]) {
 		return nil, err
 	}
-	return p.places, nil
+	return p, nil
 }
 
 // open returns nil if there is no sound file.
@@ -128,10 +160,10 @@ func (s *placeFiles) noteLost(k key, index int, p bundlelog.Place) {
 	}
 	var current, fresh bool
 	s.locked(func() {
-		_, noted := s.lost[spot(p)]
+		lost := loss{k, index, spot(p)}
 		current = puts == s.puts
-		if fresh = current && !noted && s.sound.has(k) && len(s.lost) < maxLost; fresh {
-			if s.lost[spot(p)] = k; !s.incomplete.has(k) {
+		if fresh = current && !s.lost[lost] && s.sound.has(k) && len(s.lost) < maxLost; fresh {
+			if s.lost[lost] = true; !s.incomplete.has(k) {
 				s.incomplete = s.incomplete.with(k)
 			}
 		}
@@ -148,17 +180,17 @@ func spot(p bundlelog.Place) bundlelog.Place {
 	return bundlelog.Place{Segment: p.Segment, Offset: p.Offset}
 }
 
-func (s *placeFiles) isLost(p bundlelog.Place) (lost bool) {
-	s.locked(func() { _, lost = s.lost[spot(p)] })
+func (s *placeFiles) isLost(k key, index int, p bundlelog.Place) (lost bool) {
+	s.locked(func() { lost = s.lost[loss{k, index, spot(p)}] })
 	return lost
 }
 
-// withoutLost returns a copy of some places, in which damaged ones are nowhere.
-func (s *placeFiles) withoutLost(places []bundlelog.Place) []bundlelog.Place {
+// withoutLost returns a copy of a chapter's places, in which damaged ones are nowhere.
+func (s *placeFiles) withoutLost(k key, places []bundlelog.Place) []bundlelog.Place {
 	places = slices.Clone(places)
 	s.locked(func() {
 		for i := 0; i < len(places) && len(s.lost) > 0; i++ {
-			if _, lost := s.lost[spot(places[i])]; lost {
+			if s.lost[loss{k, i, spot(places[i])}] {
 				places[i] = bundlelog.Place{}
 			}
 		}
@@ -169,7 +201,7 @@ func (s *placeFiles) withoutLost(places []bundlelog.Place) []bundlelog.Place {
 // hasLost reports whether a chapter's places, or a bundle that they name, are known to be damaged.
 func (s *placeFiles) hasLost(k key) (lost bool) {
 	s.locked(func() {
-		lost = s.known.has(k) && !s.sound.has(k) || slices.Contains(slices.Collect(maps.Values(s.lost)), k)
+		lost = s.known.has(k) && !s.sound.has(k) || slices.ContainsFunc(slices.Collect(maps.Keys(s.lost)), func(l loss) bool { return l.chapter == k })
 	})
 	return lost
 }
@@ -177,16 +209,20 @@ func (s *placeFiles) hasLost(k key) (lost bool) {
 // beforeLoss returns the height at and below which no bundle is known to be damaged, up to a limit.
 func (s *placeFiles) beforeLoss(limit uint64) uint64 {
 	s.locked(func() {
-		for _, k := range s.lost {
-			limit = min(limit, k.after)
+		for l := range s.lost {
+			limit = min(limit, l.chapter.after)
 		}
 	})
 	return limit
 }
 
 // put records where a chapter's bundles are. Calls of put and trim must not overlap.
-func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place) error {
-	return s.write(keyOfChapter(c), &placed{places, c.Hash[:]})
+func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place, refs []batch.Ref) error {
+	file := &placed{places: places, chapter: c.Hash[:]}
+	for i := 0; i < len(refs) && s.alone; i++ {
+		file.marks = append(file.marks, markOf(refs[i]))
+	}
+	return s.write(keyOfChapter(c), file)
 }
 
 func (s *placeFiles) write(k key, file *placed) error {
@@ -216,11 +252,11 @@ func (s *placeFiles) write(k key, file *placed) error {
 		s.cache.Add(k, file)
 		s.changed = append(s.changed, k)
 		s.puts++
-		maps.DeleteFunc(s.lost, func(lost bundlelog.Place, of key) bool {
-			if of.height != k.height {
+		maps.DeleteFunc(s.lost, func(lost loss, _ bool) bool {
+			if lost.chapter.height != k.height {
 				return false
 			}
-			stays := slices.ContainsFunc(places, func(p bundlelog.Place) bool { return spot(p) == lost })
+			stays := lost.chapter == k && lost.index < len(places) && spot(places[lost.index]) == lost.at
 			marked = marked || stays
 			return !stays
 		})
@@ -243,7 +279,7 @@ func (s *placeFiles) trim(floor uint64) (err error) {
 		for _, ks := range []*keys{&s.known, &s.sound, &s.incomplete} {
 			*ks = (*ks)[ks.above(floor):]
 		}
-		maps.DeleteFunc(s.lost, func(_ bundlelog.Place, k key) bool { return k.height <= floor })
+		maps.DeleteFunc(s.lost, func(l loss, _ bool) bool { return l.chapter.height <= floor })
 	})
 	for _, k := range old {
 		err = errors.Join(err, s.remove(k))
@@ -273,7 +309,7 @@ func (s *placeFiles) encode(file *placed) []byte {
 		m.Segments, m.Offsets, m.Sizes = append(m.Segments, p.Segment), append(m.Offsets, p.Offset), append(m.Sizes, p.Size)
 	}
 	if s.alone {
-		m.Chapter = file.chapter
+		m.Chapter, m.Marks = file.chapter, file.marks
 	} else {
 		m.Sizes = nil
 	}
@@ -282,7 +318,7 @@ func (s *placeFiles) encode(file *placed) []byte {
 
 // bytes returns the pages that some places take, with their bundles.
 func (s *placeFiles) bytes(places []bundlelog.Place) int64 {
-	return disk.RoundUp(int64(len(s.encode(&placed{places, make([]byte, proof.Size)})))) + bundlelog.Occupied(places)
+	return disk.RoundUp(int64(len(s.encode(&placed{places, make([]byte, proof.Size), make([]uint32, len(places))})))) + bundlelog.Occupied(places)
 }
 
 // decodePlaces returns nil for a malformed section.
@@ -292,7 +328,7 @@ func decodePlaces(section []byte) *placed {
 		return nil
 	}
 	n := len(m.Segments)
-	if int(m.GetCount()) != n || len(m.Offsets) != n || len(m.Sizes) != n && len(m.Sizes) != 0 {
+	if int(m.GetCount()) != n || len(m.Offsets) != n || len(m.Sizes) != n && len(m.Sizes) != 0 || len(m.Marks) != n && len(m.Marks) != 0 {
 		return nil
 	}
 	places := make([]bundlelog.Place, n)
@@ -304,5 +340,5 @@ func decodePlaces(section []byte) *placed {
 			places[i].Size = m.Sizes[i]
 		}
 	}
-	return &placed{places, m.Chapter}
+	return &placed{places, m.Chapter, m.Marks}
 }

@@ -164,10 +164,10 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 			continue
 		}
 		p := file.places[pass.next]
-		if s.places.isLost(p) {
+		if s.places.isLost(k, pass.next, p) {
 			// The voter has not had it forgotten, as when it heard of the damage before it had accepted this store.
 			s.noteDamaged(k)
-		} else if _, err := s.log.ReadAny(p); IsAbsent(err) {
+		} else if _, err := file.read(s.log, pass.next); IsAbsent(err) {
 			s.places.noteLost(k, pass.next, p)
 		} else if err != nil {
 			return false, err

@@ -177,7 +177,7 @@ func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err 
 		err = s.forgetLost(c)
 	}
 	places, askErr := s.places.of(c)
-	for _, p := range s.places.withoutLost(places) {
+	for _, p := range s.places.withoutLost(keyOfChapter(c), places) {
 		held = append(held, s.log.Covers(p))
 	}
 	return held, cmp.Or(askErr, asFull(err))
@@ -194,7 +194,7 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 	if len(before) != table.Len() {
 		before = make([]bundlelog.Place, table.Len())
 	}
-	places, refs := s.places.withoutLost(before), table.Refs()
+	places, refs := s.places.withoutLost(keyOfChapter(c), before), table.Refs()
 	for i, p := range s.log.File(refs, c.Height) {
 		if p.Exists() {
 			places[i], adopted = p, append(adopted, refs[i])
@@ -205,7 +205,7 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 	if slices.Equal(places, before) && !misjudged {
 		return adopted, nil
 	}
-	if err := s.places.put(c, places); err != nil {
+	if err := s.places.put(c, places, refs); err != nil {
 		return nil, err
 	}
 	if last := s.newest.Load(); last == nil || last.chapter.Height <= c.Height {
@@ -219,11 +219,12 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 func (s *Store) forgetLost(c payloads.Chapter) error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
-	places, err := s.places.of(c)
-	if err != nil || places == nil {
+	k := keyOfChapter(c)
+	file, err := s.places.fileOf(c)
+	if file == nil {
 		return err
 	}
-	return s.places.put(c, s.places.withoutLost(places))
+	return s.places.write(k, &placed{s.places.withoutLost(k, file.places), c.Hash[:], file.marks})
 }
 
 // saveRestart only shortens the next start. Without it, filed bundles would be loose again.

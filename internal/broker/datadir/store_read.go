@@ -47,7 +47,7 @@ func (f *finder) inChapter(c payloads.Chapter, index int, size uint32) location 
 		places, err := f.places.of(c)
 		f.chapter, f.filed, f.err = c, places, cmp.Or(f.err, err)
 	}
-	if index >= len(f.filed) || !f.filed[index].Exists() || f.places.isLost(f.filed[index]) {
+	if index >= len(f.filed) || !f.filed[index].Exists() || f.places.isLost(keyOfChapter(c), index, f.filed[index]) {
 		return location{}
 	}
 	p := f.filed[index]
@@ -70,7 +70,7 @@ func (s *Store) ReadBundle(n payloads.Name) ([]byte, error) {
 			}
 		}
 		// A second place means that it was mended or carried forward meanwhile.
-		if !at.Exists() || at == tried || s.places.isLost(at.Place) {
+		if !at.Exists() || at == tried || s.places.isLost(at.chapter, at.index, at.Place) {
 			return nil, cmp.Or(f.err, failure)
 		}
 		bundle, err := s.log.ReadLoose(n.Ref, at.Place)

@@ -20,6 +20,7 @@ const commitSteps = 32
 type mending struct {
 	*keeper
 	filing  datadir.Filing
+	lacked  []payloads.Name // at the start, by rising index
 	wanted  []payloads.Name // and not yet asked for
 	steps   int
 	changed int   // the keeper's changes at the start
@@ -73,7 +74,7 @@ func (m *mending) start(lacking []payloads.Name) {
 		return
 	}
 	m.cfg.Log.Info("filling in history from peers", "height", m.filing.Height, "bundles", len(lacking))
-	m.wanted = lacking
+	m.lacked, m.wanted = lacking, lacking
 	m.step()
 }
 
@@ -176,12 +177,20 @@ func (m *mending) put(downloads []*bundlesDownload, refused error, goOn func()) 
 
 func (m *mending) finish() {
 	m.offer(func(lacking []payloads.Name) {
-		if len(lacking) == 0 || m.changes != m.changed || m.filing.Height <= m.cfg.Store.History.Floor() {
+		switch {
+		case len(lacking) == 0 || m.changes != m.changed || m.filing.Height <= m.cfg.Store.History.Floor():
 			m.done(nil)
-		} else {
+		case slices.ContainsFunc(lacking, m.lackedAtStart):
 			m.done(cmp.Or(m.failed, datadir.ErrFull)) // a store that took them had no room to file them
+		default:
+			m.done(datadir.ErrDamaged) // found meanwhile
 		}
 	})
+}
+
+func (m *mending) lackedAtStart(n payloads.Name) bool {
+	_, found := slices.BinarySearchFunc(m.lacked, n, func(a, b payloads.Name) int { return cmp.Compare(a.Index, b.Index) })
+	return found
 }
 
 // bundlesDownload keeps what each peer has, since several may each lack some.

@@ -335,7 +335,8 @@ type StoredPlaces struct {
 	Count    *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"` // always set, so that the message is never empty
 	// A store's folder has no chapters, so its files also have these.
 	Sizes         []uint32 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Chapter       []byte   `protobuf:"bytes,5,opt,name=chapter,proto3" json:"chapter,omitempty"` // hash of the summary
+	Chapter       []byte   `protobuf:"bytes,5,opt,name=chapter,proto3" json:"chapter,omitempty"`     // hash of the summary
+	Marks         []uint32 `protobuf:"varint,6,rep,packed,name=marks,proto3" json:"marks,omitempty"` // the first four bytes of each bundle's hash. The third release wrote none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *StoredPlaces) GetSizes() []uint32 {
 func (x *StoredPlaces) GetChapter() []byte {
 	if x != nil {
 		return x.Chapter
+	}
+	return nil
+}
+
+func (x *StoredPlaces) GetMarks() []uint32 {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -800,13 +808,14 @@ const file_store_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06events\x18\x04 \x01(\x04R\x06events\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\fR\x05chain\x12!\n" +
-	"\fchain_before\x18\x06 \x01(\fR\vchainBefore\"\x99\x01\n" +
+	"\fchain_before\x18\x06 \x01(\fR\vchainBefore\"\xaf\x01\n" +
 	"\fStoredPlaces\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\x04R\bsegments\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\rR\aoffsets\x12\x19\n" +
 	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01\x12\x14\n" +
 	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x18\n" +
-	"\achapter\x18\x05 \x01(\fR\achapterB\b\n" +
+	"\achapter\x18\x05 \x01(\fR\achapter\x12\x14\n" +
+	"\x05marks\x18\x06 \x03(\rR\x05marksB\b\n" +
 	"\x06_count\"w\n" +
 	"\rStoredRestart\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x1a\n" +

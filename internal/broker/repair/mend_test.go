@@ -1,0 +1,38 @@
+package repair_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+func TestDamageThatIsFoundWhileAChapterIsMendedIsNotBlamedOnTheDisksRoom(t *testing.T) {
+	c := newCluster(t, 1000)
+	var log strings.Builder
+	c.Log = &log
+	c.start(2)
+	n := c.start(1)
+	c.RunFor(time.Second) // the scrub now rests
+	f, err := n.store.Filing(5)
+	must(t, err)
+	findDamage := func(index int) {
+		c.flip(1, "bundles", int64(index)*disk.Align+1000)
+		if _, err := n.store.Bundles.ReadBundle(f.Lacking(nil)[index]); !errors.Is(err, datadir.ErrDamaged) {
+			t.Fatalf("the read gave %v", err)
+		}
+	}
+	findDamage(0)
+	if !c.RunUntil(time.Second, func() bool { return strings.Contains(log.String(), "filling in history") }) {
+		t.Fatal("it did not begin to mend")
+	}
+	findDamage(1)
+	c.RunFor(2 * time.Second)
+	must(t, c.script.Verify(n.store, 0, blocks))
+	if strings.Contains(log.String(), "no room") {
+		t.Error(log.String())
+	}
+}
