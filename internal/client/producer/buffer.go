@@ -82,9 +82,6 @@ func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
 // named none. Call it only once Outcome has returned those.
 func (t Ticket) Recovery() uint64 { return t.Batch.root.GetRecovery() }
 
-// Time returns that of the block whose root proved the offsets, which is theirs or a later one. Call it as Recovery.
-func (t Ticket) Time() int64 { return t.Batch.root.GetTime() }
-
 // buffer holds the batches that are not sealed yet. It has a lock, and not a loop,
 // so that adding an event wakes no goroutine.
 type buffer struct {
