@@ -31,6 +31,8 @@ func (s *Report) SafeToStopStore(broker int, address string, spare int) (left in
 	b := s.Brokers[broker]
 	i := slices.IndexFunc(b.Stores, func(store *wire.StoreCondition) bool { return store.Address == address })
 	switch {
+	case i < 0 && b.State == wire.BrokerStatus_RECOVERING: // its list may be that of a configuration which it is replaying
+		return s.Spare, errors.New("its broker is not ready, and does not know of it yet")
 	case i < 0:
 		return s.Spare, fmt.Errorf("store %q of %s %w: it is neither listed nor connected", address, b.Member, client.ErrNotFound)
 	case !listed(b.Stores[i]):
