@@ -9,7 +9,9 @@ It came with bbab6a06.
 1. The gateway checks what it has acknowledged by asking the brokers where the lanes ended in the last kept block. They refused a member that may not read the topic, and the refusal counted as a loss.
 2. The gateway [dropped every receipt from before a recovery](bug-kafka-retry-after-recovery.md), and cut short the sends that the recovery had held up. Their retries had to be looked for in the lane, which gave `UNKNOWN_SERVER_ERROR`.
 
-**The fix.** Brokers tell a topic's writers where its lanes ended, but only in the last block that a recovery kept. The gateway lets a session from before a recovery finish its sends, and keeps its receipts if the cluster's cursor has them all. That is proof only from version 4 of the rules, under which a lost batch is not executed again.
+**The fix.** Brokers tell a topic's writers where its lanes ended, but only in the last three blocks that a recovery kept. The gateway lets a session from before a recovery finish its sends, and keeps its receipts if the cluster's cursor has them all. That is proof only from version 4 of the rules, under which a lost batch is not executed again.
+
+**It came back once.** Brokers at first answered only for the very last block. When the gateway began to [ask about the last one that cannot have been replaced](bug-kafka-replaced-block.md), it took their refusal for a loss. The first test below failed so in 2 of 17 runs under the race detector.
 
 **An option that lost, on paper.** The height of a batch's result would need no question. But one proof covers a run of results, so it is only an upper bound, and could still report a false loss.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -50,9 +51,11 @@ func (s *Server) ends(peer identity.Peer, height uint64, q *wire.OffsetsQuery) (
 	return s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
 }
 
-// wentOnFrom reports whether a block is the last that some recovery kept.
+// wentOnFrom reports whether a block is the last that some recovery kept, or may be the last that it did not decide again.
 func (s *Server) wentOnFrom(height uint64) bool {
-	return s.cfg.Recoveries != nil && slices.ContainsFunc(s.cfg.Recoveries(), func(r *wire.Recovery) bool { return r.GetHeight() == height+1 })
+	return s.cfg.Recoveries != nil && slices.ContainsFunc(s.cfg.Recoveries(), func(r *wire.Recovery) bool {
+		return height < r.GetHeight() && r.GetHeight()-height <= 1+control.Redecided
+	})
 }
 
 func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {

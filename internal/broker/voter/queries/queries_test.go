@@ -265,12 +265,14 @@ func TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom(t *testin
 		query  *wire.Query
 		denied bool
 	}{
-		"a writer":          {1, identity.Producer, &wire.Query{Height: 50, Question: ends}, false},
-		"at another height": {1, identity.Producer, &wire.Query{Height: 51, Question: ends}, true},
-		"with hashes":       {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Ends{Ends: chains}}, true},
-		"by time":           {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Offsets{Offsets: lanes}}, true},
-		"in another role":   {1, identity.Reader, &wire.Query{Height: 50, Question: ends}, true},
-		"another member":    {2, identity.Producer, &wire.Query{Height: 50, Question: ends}, true},
+		"a writer":                         {1, identity.Producer, &wire.Query{Height: 50, Question: ends}, false},
+		"below two blocks that may be new": {1, identity.Producer, &wire.Query{Height: 48, Question: ends}, false},
+		"further back":                     {1, identity.Producer, &wire.Query{Height: 47, Question: ends}, true},
+		"at another height":                {1, identity.Producer, &wire.Query{Height: 51, Question: ends}, true},
+		"with hashes":                      {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Ends{Ends: chains}}, true},
+		"by time":                          {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Offsets{Offsets: lanes}}, true},
+		"in another role":                  {1, identity.Reader, &wire.Query{Height: 50, Question: ends}, true},
+		"another member":                   {2, identity.Producer, &wire.Query{Height: 50, Question: ends}, true},
 	} {
 		answer, err := s.answer(r.keys.Credential(c.member, c.role).Peer, c.query, &fetch{})
 		if denied := answer.GetRefusal().GetCode() == wire.Refusal_DENIED; err != nil || denied != c.denied || denied == (len(answer.Offsets) == 1) {
