@@ -120,8 +120,10 @@ func (h *History) certified(f *datadir.View, from uint64) iter.Seq2[*wire.Agreem
 	}
 }
 
-// outsideLog returns the blocks that prove a folder's checkpoints, as far as they can be read.
-func outsideLog(f *datadir.View) (records []*wire.Agreement) {
+// outsideLog returns the blocks that prove a folder's checkpoints, and those that it has set aside, as far as they can be read.
+func outsideLog(f *datadir.View) []*wire.Agreement {
+	aside, _ := f.Votes.Aside()
+	records := order.Unpack(aside)
 	for _, height := range f.Checkpoints() {
 		proof, _ := f.Proof(height)
 		records = append(records, order.Unpack(proof)...)

@@ -337,7 +337,7 @@ func (l *Log) SetMustRejoin(marked bool) error {
 		err = disk.WriteFile(l.fs, MarkName)
 	default:
 		if err = l.dropRoll(); err == nil {
-			err = errors.Join(disk.Discard(l.fs, MarkName), l.fs.SyncDir())
+			err = errors.Join(disk.Discard(l.fs, asideName), disk.Discard(l.fs, MarkName), l.fs.SyncDir())
 		}
 	}
 	l.marked.Store(marked || err != nil)

@@ -10,8 +10,10 @@ import (
 const seamsName = "recoveries"
 
 // Seams returns what SetSeams last wrote, or nil if that is nothing or is damaged.
-func (l *Log) Seams() ([]byte, error) {
-	section, _, err := disk.ReadChecked(l.fs, seamsName)
+func (l *Log) Seams() ([]byte, error) { return l.readOptional(seamsName) }
+
+func (l *Log) readOptional(name string) ([]byte, error) {
+	section, _, err := disk.ReadChecked(l.fs, name)
 	if errors.Is(err, disk.ErrDamaged) {
 		return nil, nil
 	}

@@ -77,13 +77,16 @@ func (p *past) recordsFor(height uint64) (records []*wire.Agreement) {
 	return records
 }
 
-// readLog returns the decided blocks that follow on from a height, and the rest of
-// what the log knows. It blocks.
-func readLog(votes *datadir.Votes, from uint64) (blocks [][]byte, _ *past, _ error) {
+// readLog returns the decided blocks that follow on from a height, and the rest of what the
+// log knows. term is that of the block below. It blocks.
+func readLog(votes *datadir.Votes, from, term uint64) (blocks [][]byte, _ *past, _ error) {
 	p := &past{reached: from}
 	for e, err := range scan(votes, from) {
 		if err != nil {
 			return nil, nil, err
+		}
+		if agree.Supersedes(term, e.claim.Term) { // it lay above a gap, and a recovery has given it up
+			continue
 		}
 		p.add(e)
 		if e.isDecision() && e.height == from+uint64(len(blocks)) && len(e.record.Block) > 0 {
@@ -97,18 +100,25 @@ func readLog(votes *datadir.Votes, from uint64) (blocks [][]byte, _ *past, _ err
 func (o *Order) replay(done func()) {
 	var (
 		blocks [][]byte
+		aside  []byte
 		before *past
 		seams  []seam
 		stands enrolment
 		err    error
 	)
-	from, name := o.height(), loop.Random(o.cfg.Loop, identity.NonceSize)
+	from, term, name := o.height(), o.state.Term(), loop.Random(o.cfg.Loop, identity.NonceSize)
 	o.cfg.Loop.Go(func() {
 		if seams, err = readSeams(o.cfg.Votes); err == nil {
-			blocks, before, err = readLog(o.cfg.Votes, from)
+			blocks, before, err = readLog(o.cfg.Votes, from, term)
 		}
 		if err == nil {
 			stands, err = o.loadEnrolment(before, name)
+		}
+		if err == nil {
+			before, err = o.closeGap(from+uint64(len(blocks)), before)
+		}
+		if err == nil {
+			aside, err = o.cfg.Votes.Aside()
 		}
 	}, func() {
 		if err != nil {
@@ -117,7 +127,7 @@ func (o *Order) replay(done func()) {
 		}
 		o.seams, o.rejoin.enrolment = seams, stands
 		o.applyAll(blocks, func() {
-			o.withholdProof()
+			o.withhold(slices.Concat(Unpack(aside), Unpack(o.cfg.Proof)))
 			o.resume(before)
 			done()
 			o.settle()

@@ -49,7 +49,7 @@ func Pack(votes *datadir.Votes, from, to uint64) (packed []byte, written bool) {
 	return nil, false
 }
 
-// Unpack returns the unchecked records that Pack gave.
+// Unpack returns the unchecked records that Pack gave, or that were set aside.
 func Unpack(packed []byte) []*wire.Agreement {
 	var all wire.OrderDecisions
 	_ = wire.Decode(packed, &all) // each record proves itself

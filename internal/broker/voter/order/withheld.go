@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // searchSettles is how long a bundle must stay unfound before the broker calls it missing. Links take a moment to come up.
 const searchSettles = time.Second
 
-// Bundles is where a marked broker looks for the bundles of the blocks that prove its checkpoint.
+// Bundles is where a marked broker looks for the bundles of the blocks that it withholds.
 type Bundles interface {
 	// Find says whether the member's stores or other members have them all.
 	Find(l loop.Loop, refs []batch.Ref, done func(found bool))
@@ -21,29 +22,32 @@ type Bundles interface {
 	AllReached() bool
 }
 
-// withheld is the decisions that a marked folder has only in its checkpoint's proof. A backup's proof may be later
-// than its bundles, and no recovery can go back past a block that a broker has shown. So each is taken, as if from
-// a peer, once its bundles are found. The blocks of the vote log never wait so, since a search can miss what exists.
+// withheld is the decisions that a marked folder has only in its checkpoint's proof, or above a gap in its log. A backup's
+// may be later than its bundles, and no recovery can go back past a block that a broker has shown. So each is taken, as if
+// from a peer, once its bundles are found. The blocks that a replay reaches never wait so, since a search can miss what exists.
 type withheld struct {
-	records []entry // by rising height
+	records []entry // by rising height, the latest term first
 	asking  bool
 	next    time.Duration
 	missed  uint64        // the height at which the last search failed, with every store asked
 	since   time.Duration // when one first did
 }
 
-// withholdProof ends the replay of the log.
-func (o *Order) withholdProof() {
+// withhold ends the replay of the log.
+func (o *Order) withhold(records []*wire.Agreement) {
 	if o.cfg.Bundles == nil || !o.cfg.Votes.MustRejoin() {
 		return
 	}
-	for _, record := range Unpack(o.cfg.Proof) {
+	for _, record := range records {
 		if claim, err := agree.Peek(record); err == nil && claim.Height >= o.height() {
 			if e := (entry{claim.Height, claim, record}); e.isDecision() {
 				o.withheld.records = append(o.withheld.records, e)
 			}
 		}
 	}
+	slices.SortStableFunc(o.withheld.records, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(b.claim.Term, a.claim.Term))
+	})
 }
 
 // tendWithheld searches for the bundles of the next block, until the broker votes or a plan gives that block up.

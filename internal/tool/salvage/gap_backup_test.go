@@ -1,0 +1,132 @@
+package salvage_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// earlyEvents is how many events, at least, gappedBackups have below their gap.
+const earlyEvents = 10
+
+// gappedBackups have their brokers' checkpoints, and only much later votes. The whole ones are as old as those checkpoints.
+func gappedBackups(t *testing.T) (_ *stopped, gapped, whole []*backup) {
+	s := start(t, uint32(identity.NewestRules))
+	add := s.produce("a", firstLane)
+	repeat(earlyEvents+6, add, 40_000)
+	s.RunFor(3 * time.Second)
+	for id := range s.Nodes {
+		whole = append(whole, s.beginBackup(s.disk(id)).take(""))
+		gapped = append(gapped, s.beginBackup(s.disk(id)).skip("votes").take(""))
+	}
+	repeat(600, add, 1)
+	s.stop()
+	for id, b := range gapped {
+		b.left = s.votes(s.disk(id))[1:]
+		b.take("")
+	}
+	return s, gapped, whole
+}
+
+func (s *stopped) votes(d *simhost.Disk) []string {
+	return slices.DeleteFunc(s.beginBackup(d).left, func(name string) bool { return !strings.HasPrefix(name, "votes-") })
+}
+
+func (s *stopped) highestVote(d *simhost.Disk) uint64 {
+	c, err := votelog.Check(d.Mount(), s.beginBackup(d).left)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return c.Height
+}
+
+func TestBackupsWithVotesAboveAGapAreRecovered(t *testing.T) {
+	t.Parallel()
+	s, gapped, _ := gappedBackups(t)
+	s.restore(gapped...)
+	s.expectRecovery(earlyEvents)
+}
+
+// Without the proof of its last block, a plan may name an earlier one, which the broker refuses.
+func TestABrokerWithVotesAboveAGapProvesTheBlocksOfItsCheckpointsProof(t *testing.T) {
+	t.Parallel()
+	s, gapped, _ := gappedBackups(t)
+	s.restore(nil, nil, nil, gapped[3])
+	if account := s.plan().Accounts[3]; account.GetDecision() == nil {
+		t.Fatalf("the broker claims block %d, and gives no proof of it", account.GetHeight())
+	}
+	s.expectRecovery(earlyEvents)
+}
+
+func TestABackupsBrokerDoesNotReplayGivenUpBlocksFromAboveAGap(t *testing.T) {
+	t.Parallel()
+	s, gapped, whole := gappedBackups(t)
+	s.restore(whole[0], whole[1], whole[2], gapped[3])
+	s.apply(s.plan())
+	s.restartAmid(s.highestVote(gapped[3].to))
+}
+
+// Damage made this gap, so the log is not marked, and keeps its records.
+func TestADamagedBrokerDoesNotReplayGivenUpBlocksFromAboveAGap(t *testing.T) {
+	t.Parallel()
+	s, gapped, whole := gappedBackups(t)
+	own, first := s.disk(3).Mount(), s.votes(s.disk(3))[0]
+	for _, name := range s.beginBackup(s.disk(3)).left {
+		if (name == first || strings.HasPrefix(name, "checkpoint")) && errors.Join(own.Remove(name), own.SyncDir()) != nil {
+			t.Fatal("cannot remove ", name)
+		}
+	}
+	s.restore(whole[:3]...)
+	s.apply(s.plan())
+	s.RunFor(3 * time.Second)
+	repeat(10, s.produce("b", firstLane), 40_000)
+	s.Restart(3)
+	s.restartAmid(s.highestVote(gapped[3].to))
+}
+
+// restartAmid restarts broker 3 from a checkpoint that is a little below a height of the old history.
+func (s *stopped) restartAmid(stale uint64) {
+	s.t.Helper()
+	s.Await("every broker votes", 20*time.Second, s.AllVoting)
+	add := s.produce("c", firstLane)
+	for s.Nodes[3].Broker.Status().Checkpoint < stale-100 {
+		add(10_000)
+	}
+	s.Nodes[3].Kill()
+	s.Restart(3)
+	s.RunFor(time.Second)
+	s.Await("every broker votes again", 20*time.Second, s.AllVoting)
+}
+
+// Only one folder has the last events, and their blocks lie above a gap that the other fills.
+func TestBlocksAboveAGapAreKeptIfAnotherFolderFillsIt(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules))
+	add := s.produce("a", firstLane)
+	repeat(600, add, 1)
+	s.RunFor(300 * time.Millisecond)
+	older := s.beginBackup(s.disk(0)).take("")
+	repeat(3, add, 1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	gapped := s.beginBackup(s.disk(3)).skip(s.votes(s.disk(3))[0]).skip("checkpoint").take("")
+
+	// They outlast a start without the other folder, and are exported.
+	s.disk(3).Restore(gapped.to.Snapshot())
+	s.mark(s.disk(3))
+	s.Restart(3)
+	s.RunFor(3 * time.Second)
+	s.stop()
+	if values, _ := s.export(older.to, s.disk(3)); !slices.Equal(values, s.values) {
+		t.Errorf("%d of %d events were exported", len(values), len(s.values))
+	}
+	s.Restart(3)
+	s.restore(older, nil, nil)
+	s.expectRecovery(len(s.values))
+}
