@@ -7,7 +7,7 @@
 **The fixes.**
 
 - A look-up reads the lane from its start. The gateway keeps the latest timestamp of each 4,096 events, so it reads each event once, and a look-up that times out gets a retriable error and goes on at the retry. It forgets this at a recovery that the cluster lists, which it does from the fourth rules on.
-- A fetch waits for the ends if those at hand came over a second ago, and if its time runs out it gets no events, and -1 for the end. A retriable error was tried first, but kafka-go handed it to its program in every outage. It goes by their arrival, since a slow cluster's answers would otherwise all be too old.
+- A fetch waits for the ends if those at hand came over a second ago, and if its time runs out it gets no events, and -1 for the end. A retriable error was tried first, but kafka-go handed it to its program in every outage. It goes by their arrival, since a slow cluster's answers would otherwise all be too old. Most fetches [now wait for newer ends](bug-kafka-early-end.md).
 - The gateway hangs up when it cannot list the topics. It had the same fault for groups: one that the last known configuration lacks is now called unknown only on a recent answer.
 
 **An option that lost, on paper.** Looking back a fixed time before the answer is quick, and wrong for any clock that is further ahead.
