@@ -12,7 +12,7 @@
 
 A log with a gap and no mark keeps its records, since they bind the broker. Its replay passes over those that a recovery has given up.
 
-**Tests.** The five in `internal/tool/salvage/gap_backup_test.go` fail without the fix. One of them then shows a broker that diverges.
+**Tests.** The five in `internal/tool/salvage/gap_backup_test.go` fail without the fix. One of them then shows a broker that diverges. The tester's copies with a gap were then recovered on real processes, and outlived two restarts. One copy of that run had no gap, and stopped as [votes that are later than their bundles](bug-live-backups.md#what-is-still-open) do.
 
 **Cost.** A marked folder can have one more file, which earlier releases pass over. A lock above the gap no longer counts for a plan if the broker catches up to it. On a disk with no room for the file, the broker logs an error and keeps the records.
 
