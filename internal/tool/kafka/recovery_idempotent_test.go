@@ -55,6 +55,7 @@ func TestANewEpochStoresAgainJustTheUnansweredRecordsThatARecoveryGaveUp(t *test
 
 	backup.Recover()
 	backup.Send(topic, "another's")
+	r.hearOfRecovery()
 	wantCode(t, w.insist(inEpoch(1, 1, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
 	wantOffset(t, w.insist(inEpoch(1, 0, 0, "kept")), 1)
 	wantOffset(t, w.insist(inEpoch(1, 0, 1, "lost")), 3)
@@ -101,6 +102,7 @@ func TestAnIdempotentProducerIsToldOfItsLossOnEachConnection(t *testing.T) {
 	wantOffset(t, r.dial("p").insist(inEpoch(0, 0, 0, "lost")), 0)
 
 	backup.Recover()
+	r.hearOfRecovery()
 	for range 2 {
 		wantCode(t, r.dial("p").insist(inEpoch(1, 0, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
 	}
@@ -159,4 +161,12 @@ func TestAProducerIsToldOfItsLossAgainIfAnotherErrorCameFirstInTheAnswer(t *test
 	wantCode(t, answer.Topics[1].Partitions[0].ErrorCode, kerr.TopicAuthorizationFailed)
 	wantCode(t, w.insist(inEpoch(1, 0, 0, "untold")).ErrorCode, kerr.TopicAuthorizationFailed)
 	wantOffset(t, w.insist(inEpoch(1, 0, 0, "told")), 1)
+}
+
+// hearOfRecovery returns once the gateway has. Until then it may store a batch that it will go on to refuse.
+func (r *rig) hearOfRecovery() {
+	eventually(r, "the gateway has heard of the recovery", func() bool {
+		_, _ = r.config.Clients.Any().DescribeCluster(r.Context()) // it is asked again
+		return r.config.Clients.Recovery() > 0
+	})
 }
