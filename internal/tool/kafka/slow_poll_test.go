@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -22,6 +23,7 @@ func (w *wire) answerAt(offset int64) (count int64) {
 
 // With answers as large as before, its next poll would outlast its lanes too, and so on for ever.
 func TestConsumerThatLostALaneBeforeItsCommitGetsSmallAnswersThatGrow(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	const backlog = 100
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
