@@ -92,7 +92,7 @@ func (s *settling) ask(q *wire.Query, answered func(*wire.QueryAnswer)) {
 	s.queries.Ask(q, askFor, func(result *wire.Attested, err error) {
 		switch {
 		case result == nil:
-			s.finish("")
+			s.timeOut()
 		case errors.Is(err, client.ErrInvalid) && q.GetEnds() != nil:
 			s.askThirdRelease()
 		case errors.Is(err, client.ErrTrimmed):
@@ -178,6 +178,17 @@ func (s *settling) excuses(lanes []*wire.LaneRange, why error) bool {
 		s.clear(r)
 	}
 	return true
+}
+
+// timeOut ends a try with no answer. Brokers give none if they lack one place, and a worker has old ones that they may never
+// get back. So those that the sources had passed count as kept, as they would once expired, and the next try asks about the rest.
+func (s *settling) timeOut() {
+	for number := range s.seen {
+		if r := (&wire.LaneRange{Lane: number}); s.passed(r) {
+			s.clear(r)
+		}
+	}
+	s.finish("")
 }
 
 // settles clears the lanes if an answer bears them all out, and finishes if it does not.

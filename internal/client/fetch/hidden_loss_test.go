@@ -97,6 +97,9 @@ func (h endsOf) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
 	if offset < h.rig.starts[id.Number] {
 		return lane.Head{}, datadir.ErrTrimmed
 	}
+	if lacks := h.rig.brokers[0].lacks; lacks != nil && lacks(id.Number, int(offset)) {
+		return lane.Head{}, datadir.ErrMissing
+	}
 	return (&lane.Run{Entries: h.rig.truth[id.Number]}).Head(int(offset)), nil
 }
 

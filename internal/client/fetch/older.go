@@ -27,7 +27,7 @@ func (s *settling) fetchLastEvents() {
 		Client: s.client, Topic: s.history.topic, Group: s.history.group, History: &History{term: s.latest},
 		Ready: s.compareFetched, Failed: s.cannotFetch,
 	})
-	s.fetcher.after(askFor, func() { s.finish("") })
+	s.fetcher.after(askFor, s.timeOut)
 	for _, r := range slices.Clone(s.lanes) {
 		if s.hasHash(r) {
 			s.fetcher.Open(r.Lane, 0, r.To-1)

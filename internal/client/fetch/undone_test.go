@@ -69,6 +69,33 @@ func TestAConsumerWhosePlaceHasExpiredGoesOnOnlyIfItsSourcesHadPassedIt(t *testi
 	}
 }
 
+// It has left lane 0, and the recovery went on from a folder with a gap there.
+func TestAConsumerDoesNotWaitForGoodToCompareAnOldPlaceThatTheBrokersLack(t *testing.T) {
+	for _, third := range []bool{false, true} {
+		for size, want := range map[int]error{10: nil, 11: client.ErrHistoryLost} {
+			r := newRig(t, setup{seed: 1, thirdRelease: third, cacheBytes: 1})
+			c := r.consume(0, 0, 1)
+			r.append(2, 10, 0)
+			c.mustCatchUp(time.Second)
+			c.Drop(0)
+			r.append(2, 10, 1)
+			r.append(2, 10, 1)
+			r.world.RunFor(2 * time.Second)
+			r.goOnFromNewerDisks(func() {
+				r.append(2, 10, 0)
+				r.append(2, 10, 1)
+				r.append(2, size, 1)
+			})
+			for _, b := range r.brokers {
+				b.lacks = func(number uint32, _ int) bool { return number == 0 }
+			}
+			if r.idle(time.Minute); !errors.Is(c.failures[1], want) || want == nil && c.cfg.History.term == 0 {
+				t.Errorf("third release %t, size %d: it is in term %d, and the lane failed with %v", third, size, c.cfg.History.term, c.failures[1])
+			}
+		}
+	}
+}
+
 // The brokers of the third release can say where the lane ends, but for a minute cannot send its events.
 func TestAConsumerWaitsWhileItsLastEventsCannotBeCompared(t *testing.T) {
 	r := newRig(t, setup{seed: 1, thirdRelease: true, cacheBytes: 1})
