@@ -269,7 +269,7 @@ func (p *Plan) Ahead() []wire.MemberID {
 	})
 }
 
-// Withheld returns the marked brokers that have traces of blocks which the plan gives up, and the highest of those.
+// Withheld returns the brokers that have traces of blocks which the plan gives up, and the highest of those.
 func (p *Plan) Withheld() (ids []wire.MemberID, highest uint64) {
 	kept := p.Statement.GetHeight()
 	if p.Statement.GetLock() != nil {

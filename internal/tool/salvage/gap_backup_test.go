@@ -9,6 +9,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -129,4 +132,82 @@ func TestBlocksAboveAGapAreKeptIfAnotherFolderFillsIt(t *testing.T) {
 	s.Restart(3)
 	s.restore(older, nil, nil)
 	s.expectRecovery(len(s.values))
+}
+
+// damaged is a stopped cluster with no checkpoint, of which broker 0 has lost a sector of votes. That sets no mark.
+func damaged(t *testing.T) *stopped {
+	s := start(t, uint32(identity.NewestRules))
+	repeat(50, s.produce("a", firstLane), 1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	s.loseSector(0, 8)
+	return s
+}
+
+func (s *stopped) loseSector(id int, sector int64) {
+	err := disk.With(s.disk(id).Mount(), s.votes(s.disk(id))[0], disk.Cached, func(f disk.File) error {
+		_, err := f.WriteAt(make([]byte, 4096), sector*4096)
+		return errors.Join(err, f.Sync())
+	})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// loseDisksFrom restarts the first brokers as they are, and the rest on empty disks.
+func (s *stopped) loseDisksFrom(first wire.MemberID) {
+	for id := range wire.MemberID(len(s.Nodes)) {
+		if id >= first {
+			s.disk(int(id)).Wipe()
+			s.mark(s.disk(int(id)))
+		}
+		s.Restart(id)
+	}
+	s.RunFor(3 * time.Second)
+}
+
+func TestABrokerThatHasFilledAGapInItsVotesCanHandOnThoseBlocks(t *testing.T) {
+	t.Parallel()
+	s := damaged(t)
+	for id := range wire.MemberID(len(s.Nodes)) {
+		s.Restart(id)
+	}
+	s.Await("every broker votes", 20*time.Second, s.AllVoting)
+	s.produce("a2", firstLane)(1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	s.loseDisksFrom(1)
+	s.expectRecovery(len(s.values))
+}
+
+// Each of two folders has the blocks that the other has lost.
+func twoDamaged(t *testing.T, marked bool) *stopped {
+	s := damaged(t)
+	if s.loseSector(1, 16); marked {
+		s.mark(s.disk(0))
+		s.mark(s.disk(1))
+	}
+	s.loseDisksFrom(2)
+	return s
+}
+
+func TestFoldersWithGapsInTheirVotesAreRecoveredWithNoMark(t *testing.T) {
+	known.Bug(t)
+	s := twoDamaged(t, false)
+	s.expectRecovery(len(s.values))
+}
+
+func TestFoldersWithGapsInTheirVotesAreRecoveredOnceTheyAreMarked(t *testing.T) {
+	t.Parallel()
+	s := twoDamaged(t, true)
+	s.expectRecovery(len(s.values))
+}
+
+func TestAPlanNamesTheBlocksAboveAGapInALogWithNoMark(t *testing.T) {
+	t.Parallel()
+	s := damaged(t)
+	s.loseDisksFrom(1)
+	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.MemberID{0}) || highest < uint64(len(s.values)) {
+		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
+	}
 }

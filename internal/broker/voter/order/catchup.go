@@ -177,7 +177,8 @@ func (o *Order) serve(p *peer, from uint64) {
 	default:
 		p.serving = true
 		p.meter.Charge(scanWork)
-		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, from) }, func() {
+		misplaced := o.misplaced()
+		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, from, misplaced) }, func() {
 			p.serving = false
 			reply()
 		})
@@ -196,9 +197,12 @@ func (a *answer) add(decision *wire.Agreement) bool {
 }
 
 // read stops at a gap or an error, and leaves the rest to other peers. It blocks.
-func (a *answer) read(votes *datadir.Votes, from uint64) {
+func (a *answer) read(votes *datadir.Votes, from uint64, misplaced func(e entry, next uint64) bool) {
 	for e, err := range scan(votes, from) {
 		next := from + uint64(len(a.decisions))
+		if err == nil && misplaced(e, next) {
+			continue
+		}
 		if err != nil || e.height > next && !e.record.Ahead {
 			return
 		}

@@ -26,6 +26,7 @@ type past struct {
 	ahead    *entry            // a WRITE at the height above
 	restored bool              // the core has been given that
 	shown    []*wire.Signed    // the votes of the last certificate
+	gap      gap
 }
 
 // lacks reports whether the broker once cast a vote that its log does not account for.
@@ -80,10 +81,13 @@ func (p *past) recordsFor(height uint64) (records []*wire.Agreement) {
 // readLog returns the decided blocks that follow on from a height, and the rest of what the
 // log knows. term is that of the block below. It blocks.
 func readLog(votes *datadir.Votes, from, term uint64) (blocks [][]byte, _ *past, _ error) {
-	p := &past{reached: from}
+	p, hole := &past{reached: from}, gap{since: from}
 	for e, err := range scan(votes, from) {
 		if err != nil {
 			return nil, nil, err
+		}
+		if e.height > from+uint64(len(blocks)) && !e.record.Ahead || agree.Supersedes(term, e.claim.Term) {
+			hole.top = max(hole.top, e.height)
 		}
 		if agree.Supersedes(term, e.claim.Term) { // it lay above a gap, and a recovery has given it up
 			continue
@@ -93,6 +97,7 @@ func readLog(votes *datadir.Votes, from, term uint64) (blocks [][]byte, _ *past,
 			blocks = append(blocks, e.record.Block)
 		}
 	}
+	p.gap = hole
 	return blocks, p, nil
 }
 

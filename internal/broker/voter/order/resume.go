@@ -68,7 +68,8 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 func (o *Order) readDecision(height uint64, done func(*wire.Agreement)) {
 	var a answer
 	o.log.afterSync(func() {
-		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, height) }, func() { done(append(a.decisions, nil)[0]) })
+		misplaced := o.misplaced()
+		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, height, misplaced) }, func() { done(append(a.decisions, nil)[0]) })
 	})
 }
 

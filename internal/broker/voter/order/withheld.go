@@ -109,6 +109,9 @@ func (o *Order) missWithheld() {
 
 // addWithheld tells admins what a plan would give up, and whether that is known to be lost.
 func (o *Order) addWithheld(account *wire.RecoveryAccount) {
+	if reached := o.rejoin.past.reached; o.height() < reached && !o.voting { // above a gap in a log with no mark
+		account.Withheld = reached - 1
+	}
 	w := &o.withheld
 	if len(w.records) > 0 && !o.voting {
 		account.Withheld = w.records[len(w.records)-1].height
