@@ -8,8 +8,10 @@
 
 **An option that was turned down.** The worker could give up a join whose date proves to be far ahead. But that join becomes valid when its time comes, and any broker that kept it could have it executed after the next one. The fix adds no way to give up a signed join.
 
-**Tests.** `TestAWorkerJoinsThoughClocksWereFarAheadBeforeTheFirstBlock` and `TestAWorkerThatStartsLongAfterAllBrokersFrozeJoinsSoonAndOnce` failed before. The second also shows that no other session begins when the wrong date comes. The four seeds pass at `cfc89081` with this fix alone. The client of `TestAJoinThatWaitsOutAnOutageMakesOneSession` now has a ping executed before the outage, so that its join is still signed within it.
+**Tests.** `TestAWorkerJoinsThoughClocksWereFarAheadBeforeTheFirstBlock` and `TestAWorkerThatStartsLongAfterAllBrokersFrozeJoinsSoonAndOnce` failed before. The second also shows that no other session begins when the wrong date comes. The four seeds pass at `cfc89081` with this fix alone. The client of `TestAJoinThatWaitsOutAnOutageMakesOneSession` now has a ping executed before the outage, so that its join is still signed within it. `TestAJoinWhosePingWaitsOutAnOutageMakesOneSession` has the client with no such ping.
 
 **Cost.** A join takes one more block, unless the client has lately had a request with a long deadline executed. A ping that is dated too far ahead delays the join by up to 10 s. No format or rule changes. Speed was not measured.
+
+**A bug in the fix.** A worker that left in an outage, while its join waited for the ping, stopped only at that join's deadline, up to 10 s later. The ping in the tests' client hid that. A join that is unsigned and no longer wanted is now given up at its next resend, and `TestAWorkerThatLeavesWhileItsJoinsPingWaitsOutAnOutageStops` failed before.
 
 **Found by** the simulator.

@@ -16,6 +16,16 @@
 
 These races were found by reading, and were not seen to fail. One short fetch was taken to note a seek, which it does only while the gateway has a lease. A lane's end was to be known in 500 ms, a join to take under 3 s, and a restart under the 1.4 s after which kafka-go gives its program an error.
 
+**What the new forms missed.** A second model planted faults in the gateway, and added a test for each that passed.
+
+| The fault | The test that catches it |
+|---|---|
+| In an outage, a fetch of lanes that a consumer holds waits a second too long | `TestNoFetchWaitsForEndsLongerThanItAsksTo` |
+| Each lane of a commit waits a second for the last | `TestLanesOfOneCommitDoNotWaitForEachOther` |
+| What was served is dated by a block that a recovery may decide again | `TestGatewayDatesWhatItServedByABlockThatNoRecoveryWouldDecideAgain` |
+
+`TestLaneThatAConsumerStallsGoesToAnotherMemberFromItsCommit` puts the gateway under the stall rules again, and `TestOneFetchAtTheLanesEndIsASeek` asks that a single fetch can be enough.
+
 **A race in the product.** `Serve` closed its listener in the background, and Go's `Accept` can fail before `Close` has freed the port. So a gateway that was started again in the same process could find its port in use. `Serve` now waits for that, and `TestServeReturnsOnlyOnceItsPortIsFree` fails if it does not. This too was found by reading.
 
 **Found by** a model that paused and slowed the tests.

@@ -8,7 +8,7 @@
 
 **Fix.** If a recovery closes the stream, the store must still have the bundle at the moment when that recovery's first block is decided. The report then need not be taken back, since a recovery makes it expire. Without a recovery, the check is as it was.
 
-**Tests.** `TestAStrandedBundleMayGoOnceARecoveryHasClosedItsStream` failed before, and `TestARecoveryDoesNotExcuseAStoreThatDroppedAStrandedBundleBefore` shows that an early drop is still caught. The seed passes at `cfc89081` with the new check.
+**Tests.** `TestAStrandedBundleMayGoOnceARecoveryHasClosedItsStream` failed before, and `TestARecoveryDoesNotExcuseAStoreThatDroppedAStrandedBundleBefore` shows that an early drop is still caught. The seed passed at `cfc89081` with the first form of the new check. That form would also have been switched off by an earlier recovery under rules 2, which does not raise the ids of streams. `TestAnEarlierRecoveryExcusesNoStoreThatDropsAStrandedBundle` tells the check of such a recovery, and failed with it.
 
 ## A trickle through a liar's own relay
 

@@ -44,12 +44,30 @@ func (c *cluster) connected(of wire.MemberID) func() *member {
 	return func() *member { return c.workOn(core, process) }
 }
 
+// undated is connected for a client that has had no request executed, whose join must wait for a ping.
+func (c *cluster) undated(of wire.MemberID) func() *member {
+	core, process := c.Client(of, identity.Worker)
+	core.Connect()
+	c.RunFor(time.Second)
+	return func() *member { return c.workOn(core, process) }
+}
+
+type connect func(*cluster, wire.MemberID) func() *member
+
 // Requests do not expire in an outage. A second join would be executed beside the first, whose session nobody keeps.
 func TestAJoinThatWaitsOutAnOutageMakesOneSession(t *testing.T) {
+	joinInOutages(t, (*cluster).connected)
+}
+
+func TestAJoinWhosePingWaitsOutAnOutageMakesOneSession(t *testing.T) {
+	joinInOutages(t, (*cluster).undated)
+}
+
+func joinInOutages(t *testing.T, connect connect) {
 	for name, begin := range outages {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 4, time.Second, func(c *wire.Cluster) { c.Settings.MaxWorkers = 2 })
-			first, work := c.settle(1)[0], c.connected(1)
+			first, work := c.settle(1)[0], connect(c, 1)
 			end := begin(c)
 			late := work()
 			c.RunFor(25 * time.Second)
@@ -64,8 +82,17 @@ func TestAJoinThatWaitsOutAnOutageMakesOneSession(t *testing.T) {
 }
 
 func TestAWorkerThatLeavesWhileItsJoinWaitsOutAnOutageStops(t *testing.T) {
+	leaveInOutage(t, (*cluster).connected)
+}
+
+// The join was never signed, so its deadline need not be waited for.
+func TestAWorkerThatLeavesWhileItsJoinsPingWaitsOutAnOutageStops(t *testing.T) {
+	leaveInOutage(t, (*cluster).undated)
+}
+
+func leaveInOutage(t *testing.T, connect connect) {
 	c := start(t, 4, time.Second)
-	work := c.connected(1)
+	work := connect(c, 1)
 	outages["brokers are split"](c)
 	m := work()
 	c.RunFor(15 * time.Second)

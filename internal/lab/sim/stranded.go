@@ -31,6 +31,7 @@ func (r *run) strand() {
 	b := pick(r.rand, fit)
 	r.log.Warn("stranding a bundle", "where", b.Address)
 	r.result.Fired["stranded-bundle"]++
+	earlier := r.witness.recovered // under the second rules, later streams have ids below its term too
 	holder, ref := b.takeStray()
 	if r.failed() {
 		return
@@ -39,7 +40,7 @@ func (r *run) strand() {
 	// A recovery closes every older stream, so the bundle must be kept only until then.
 	w, keptUntilClosed := r.witness, false
 	kept := func() bool { return keptUntilClosed || holder.alive() && holder.store.Folder.Has(ref) }
-	closed := func() bool { return uint64(ref.Stream) <= w.recovered }
+	closed := func() bool { return w.recovered > earlier && uint64(ref.Stream) <= w.recovered }
 	w.onRecovery = func() { keptUntilClosed = closed() && kept() }
 	w.onRecovery()
 

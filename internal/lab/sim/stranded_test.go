@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
@@ -45,12 +46,37 @@ func TestAStrandedBundleMayGoOnceARecoveryHasClosedItsStream(t *testing.T) {
 	}
 }
 
+func dropNewest(holder *storeNode) {
+	loose := holder.store.Folder.Loose()
+	holder.store.Folder.Discard(loose[len(loose)-1]) // of the newest stream
+}
+
 func TestARecoveryDoesNotExcuseAStoreThatDroppedAStrandedBundleBefore(t *testing.T) {
-	result := strandBesideRecovery(func(holder *storeNode) {
-		loose := holder.store.Folder.Loose()
-		holder.store.Folder.Discard(loose[len(loose)-1]) // of the newest stream
-	})
+	result := strandBesideRecovery(dropNewest)
 	if len(result.Violations) != 1 || result.Violations[0].Promise != KeptUntilTold || result.Fired["recovery-plan"] == 0 {
+		t.Error(result, result.Fired)
+	}
+}
+
+// A recovery under the second rules does not raise the ids of streams, so later ones are below its term too.
+func TestAnEarlierRecoveryExcusesNoStoreThatDropsAStrandedBundle(t *testing.T) {
+	result := play(1, nil, func(r *run) {
+		r.quietPlan()
+		r.plan.stores[0] = 1
+		r.weatherStorm()
+		r.plan.strand, r.witness.recovered = true, agree.RecoveryGap
+		var watch func()
+		watch = func() {
+			if r.brokers[0].alive() {
+				r.After(time.Millisecond, watch)
+				return
+			}
+			dropNewest(r.brokers[0].stores[0])
+		}
+		r.After(0, watch)
+		r.strand()
+	})
+	if len(result.Violations) != 1 || result.Violations[0].Promise != KeptUntilTold {
 		t.Error(result, result.Fired)
 	}
 }

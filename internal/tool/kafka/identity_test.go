@@ -109,6 +109,20 @@ func (c *classic) skipToEnd(end int64) {
 	})
 }
 
+// A client may commit after a single fetch. Each try has a new end, so none gains from the fetch of an earlier one.
+func TestOneFetchAtTheLanesEndIsASeek(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.allowSkips()
+	c := r.join("c", group)
+	eventually(t, "an end is committed after one fetch", func() bool {
+		r.fill(0, tallylog.Event{})
+		end := c.listOffset(0, -1).Offset
+		_, code := c.fetch(end, 1, 0)
+		return code == 0 && c.commit(end) == 0
+	})
+}
+
 func TestEventsThatASeekPassesAreListedAsRejected(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})

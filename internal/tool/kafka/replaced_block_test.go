@@ -77,3 +77,9 @@ func TestClientIsToldOfTheLossOfAnUndoneRecoverysLock(t *testing.T) {
 	known.Bug(t)
 	wantLoss(t, true, map[string]told{"the gateway never heard of that recovery": {0, map[uint64]uint64{47: 7, 49: 7}, 49}})
 }
+
+// The recovery kept the block as it was, but has no proof of that. A client whose block was replaced gives the gateway the same facts.
+func TestClientIsNotToldOfALossInALastBlockThatWasKeptUnproven(t *testing.T) {
+	known.Bug(t)
+	wantLoss(t, false, map[string]told{"its records came just before the backup": {49, map[uint64]uint64{47: 6, 49: 7}, 0}})
+}

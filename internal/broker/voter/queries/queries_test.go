@@ -160,6 +160,18 @@ func TestABlockIsAttestedOnlyOnceTwoMoreAreExecuted(t *testing.T) {
 	}
 }
 
+// The question is not to be attested, so nothing else holds the answer back.
+func TestABrokerSaysNothingOfAHeightThatItHasNotExecuted(t *testing.T) {
+	r, q := newRig(1), commits(nil)
+	q.Attest = false
+	for _, s := range r.servers {
+		s.Executed(height - 1)
+	}
+	if page, err := r.ask(0, identity.Reader, q); err == nil {
+		t.Fatalf("got %v", page)
+	}
+}
+
 func TestARecordIsFoundByItsRequest(t *testing.T) {
 	r, q := newRig(1, 1, 1), commits(nil)
 	r.histories[0].records[1].Request, q.GetRecords().Request = []byte("id"), []byte("id") // all brokers share the records
