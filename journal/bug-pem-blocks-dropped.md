@@ -10,4 +10,6 @@
 
 **Cost.** A program no longer starts with a file that has a damaged block beside the ones that it needs. The block must be removed, or commented out with `#`. A block that is joined to a comment which ends in a space still counts as commented out.
 
+**A second try** found that a block whose BEGIN line was missing or damaged was still dropped. Such a file is now refused, and `TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut` shows it.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -3,6 +3,7 @@ package pemtext
 
 import (
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -18,6 +19,7 @@ var (
 	// Anything may be joined to the end of a block, and a block to an SSH key.
 	joint  = regexp.MustCompile(`(?m)^([ \t]*-----END [^-\n]*-----)[ \t]*(\S)|^([ \t]*ssh-.*)(-----BEGIN )`)
 	indent = regexp.MustCompile(`(?m)^[ \t]+`)
+	ends   = regexp.MustCompile(`(?m)^[ \t]*[A-Za-z0-9+/=]+[ \t]*\n[ \t]*-----END `)
 	// A block that begins after a comment's mark, or after a word and a space, is commented out.
 	meant = regexp.MustCompile(`(?m)^[ \t]*-----BEGIN |[^\s#;/]-----BEGIN [^-\n]*-----[ \t]*$`)
 )
@@ -43,6 +45,9 @@ func checked(text []byte) ([]byte, error) {
 		if block, _ := pem.Decode(text[begins[i][0]:begins[i+1][0]]); block == nil {
 			return nil, fmt.Errorf("PEM block %d is cut short or damaged", i+1)
 		}
+	}
+	if len(ends.FindAll(text, -1)) > strings.Count(string(text), "-----BEGIN ") {
+		return nil, errors.New("a PEM block's BEGIN line is missing or damaged")
 	}
 	return text, nil
 }

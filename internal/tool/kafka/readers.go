@@ -18,7 +18,7 @@ type fetches struct {
 	room    *backlogRoom
 	wake    func()
 	began   map[*topic]time.Time // of the first fetch
-	// due is when a fetch came whose ends have yet to. The next takes it over, or a client that waits for less than a block would never be served.
+	// due is when a fetch came whose ends have yet to. Until they do, the cluster may be in an outage, so no fetch waits past its time.
 	due map[*topic]time.Time
 
 	// mu is held during a fetch, and by idle, which tidies after a client that has stopped fetching.
@@ -56,22 +56,27 @@ func newFetches(clients *pool.Pool, room *backlogRoom, wake func()) *fetches {
 // already, which gets recent ends.
 // If the cluster does not answer in time, it returns the last that it had, as stale.
 func (f *fetches) ranges(ctx context.Context, t *topic, held bool, patience time.Duration) (_ []tallylog.LaneRange, stale bool, err error) {
+	came := time.Now()
 	if f.began[t].IsZero() {
-		f.began[t] = time.Now()
-		f.due[t] = f.began[t]
-	} else if !held && f.due[t].IsZero() {
-		f.due[t] = time.Now()
+		f.began[t] = came
+	}
+	if !held && f.due[t].IsZero() {
+		f.due[t] = came
 	}
 	t.ranges.latest(time.Now().Add(-rangesRenewal))
 	if _, err := t.ranges.since(ctx, f.began[t]); err != nil {
 		return nil, false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	ranges, err := t.ranges.since(ctx, f.due[t])
+	ranges, err := t.ranges.since(waiting, f.due[t])
 	if err == nil {
 		delete(f.due, t)
-		ranges, err = t.ranges.recent(ctx, rangesMaxAge)
+		ranges, err = t.ranges.recent(waiting, rangesMaxAge)
+	}
+	// The cluster has just answered, so it is only slow. A client that waits for less would otherwise never be served.
+	if err == nil && !held {
+		ranges, err = t.ranges.since(ctx, came)
 	}
 	if err != nil && ofTopics.of(err) == ofTopics.trouble {
 		return ranges, true, nil
