@@ -8,6 +8,6 @@
 
 **Tests.** `TestClientIsToldIfARecoveryReplacedTheBlockOfItsLastRecords`, `TestClientIsToldOfAReplacedBlockWhateverItsDate`, `TestClientIsNotToldOfALossInBlocksThatCannotHaveBeenReplaced` and `TestDoubtOfAReplacedBlockStaysUntilTheBrokersAnswer`. They give the gateway's judgement a recovery and the brokers' answers, and run no brokers.
 
-**Cost.** Dating takes three requests in place of one. A client with records in the last two kept blocks is refused though it may have lost nothing, unless the recovery proves those blocks. It does not under rules 3, for a block that it decided itself, or if its first leader left out the old votes. That made two tests of recoveries that lost nothing fail in 7 of 20 runs, until they decided two more blocks before their backups. Only a lane's running hash would spare that client, and neither an acknowledgement nor a `Record` carries it. `TestClientIsNotToldOfALossInALastBlockThatWasKeptUnproven` is marked as a known bug.
+**Cost.** Dating takes three requests in place of one. A client with records in the last two kept blocks is refused though it may have lost nothing, unless the recovery proves those blocks. It does not under rules 3, for a block that it decided itself, or if its first leader left out the old votes. That made two tests of recoveries that lost nothing fail in 7 of 20 runs, until they decided two more blocks before their backups. On real processes a tester saw a busy topic refused in 9 of 15 such recoveries under rules 4, and in 4 of 4 under rules 3. Only a lane's running hash would spare that client, and neither an acknowledgement nor a `Record` carries it. `TestClientIsNotToldOfALossInALastBlockThatWasKeptUnproven` is marked as a known bug.
 
 **Found by** a model that read the code.
