@@ -1,18 +1,18 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
+[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
 
-They were made four at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. CI ran beside them, and the load average was 53 to 277.
+They were made three at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. CI ran beside them, and the load average was 47 to 276.
 
 | Commit | Command | Result |
 |---|---|---|
-| 09ac912 | `JOBS=4 .ci/promises`, 429 s | All 14 runs held |
+| 5e634e5b | `JOBS=3 .ci/promises`, 389 s | All 14 runs held |
 
-Three checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss` and `stores`; `catch-up-first` in `loss` and `kcat`; and `no-quorum-no-write` in `siblings`.
+Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss`, `stores` and `siblings`, and `catch-up-first` in `loss` and `kcat`.
 
 At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bug-franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
@@ -55,6 +55,19 @@ These rows were broken by what is still open:
 | P78, P83 | A revoked holder of [the reading key](bug-reading-key-beyond-limits.md) opened a later event from a disk | Both, but counted for P78 only at fd7cfe2 |
 | P94 | `produce` appended [UTF-16 with no mark](bug-marked-input.md) and no line ending | Both |
 | P98, P99 | KafkaJS had a record that equalled a stored one [acknowledged and lost](bug-dated-retry.md) | 3db021b. Not run at fd7cfe2 |
+
+### A further checker
+
+Another model that did not write the code wrote this one, which is not kept in the repository either. It runs five clusters under faults at a light load, on four cores. Each node has its own process and network namespace. Each broker and store has its own ext4 disk, on which a power loss drops what was not synced. One cluster has two liars, and one is upgraded from 4f05465.
+
+| Commit | Run by | Held | Broken | Not exercised |
+|---|---|---|---|---|
+| 1c8c765d | Its author, in 337 s | 78 | 0 | 25 |
+| 5e634e5b | A different model, once, in 366 s beside CI | 79 | 0 | 24 |
+
+The one row more is P61. Many rows held only in the part that it judges, and some on a single case. By its author's reading of the README at cfc89081, known issues that it does not provoke contradict 16 of the rows that held, so those are broken all the same. Its results are not counted in the table below.
+
+Its author reports that six more runs found no breach, four at cfc89081 and two at 1c8c765d. The checker caught all seven doctored records that it was given, and a build whose file syncs do nothing did not come back from the first power loss.
 
 ## Each promise
 
