@@ -131,7 +131,12 @@ func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) err
 	for _, name := range formerNames(changes) {
 		for _, l := range livesIn(changes, name) {
 			if uint32(l.topic) == p.Event.Query.GetEvent().Topic && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(name) {
-				if err := c.proveRecords(ctx, p, name, l.described(l.id)); err != nil {
+				records, requests := p.Records, p.Requests
+				err := c.proveRecords(ctx, p, name, l.described(l.id))
+				// Earlier releases search no deleted group, and one from the first rules is not for every reader.
+				if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) {
+					p.Records, p.Requests = records, requests
+				} else if err != nil {
 					return err
 				}
 			}

@@ -10,4 +10,6 @@
 
 **Cost.** A proof may have several commits under one name, which `GroupID` tells apart. Once the configuration has changed, `Prove` also fetches its history. A group that was deleted under the first rules left no record, and is still not shown.
 
+**A second try** found that the fix made `prove` fail for such a topic beside brokers of earlier releases, which refuse that search. It also failed for a member that may not read a group's records from the first rules. The proof now leaves such a group out. `prove-beside-previous.txtar` fails without that, and the second case has no test.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -10,4 +10,6 @@
 
 **Cost.** Such a worker waits 10 s. The case that the earlier fix left open now also arises when the brokers cannot compare for that long.
 
+**What is open.** A worker that was frozen at the time of the gap has its last place there, and still waits with no error, in 2 of 2 runs. It cannot tell a gap that will never be filled from one that is being filled. No fix was tried, and there is no marked test. A new worker goes on at once.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -12,4 +12,6 @@
 
 **A second try** found that a block whose BEGIN line was missing or damaged was still dropped. Such a file is now refused, and `TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut` shows it.
 
+**What is open.** A block is still dropped if both its first and last lines are damaged, or if it lacks its first and is double-spaced or beside a comment with `-----BEGIN`. No fix was tried. `TestABlockWithAWordProcessorsDashesIsRefused` is marked.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -16,4 +16,6 @@
 
 **The third case is open.** A broker with no mark may have voted above the gap, and so refuses a plan below it. To mark it at the start would make it forget its lock, and would stop a cluster in which a power loss found more than f such logs. That was not tried. The manual says to mark those folders, which keeps every event. `TestFoldersWithGapsInTheirVotesAreRecoveredWithNoMark` is marked as a known bug.
 
+**So is the export of such a folder** after a recovery that gave up its later blocks. It exits with 1, and after a second recovery it gave 60 of 386 events, where another member's folder gave all. No fix was tried. `TestAFolderThatWasRecoveredWithAGapAndNoMarkIsExportedWithNoDoubt` is marked.
+
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -283,3 +283,14 @@ Build `0d01041` ran in the same way, while the processors waited for their host 
 | Two liars | 195, 236, 202 | 445, 456, 507 | 100, 166, 134 | 205, 369, 312 |
 | With stores, healthy | 79, 81, 67 | 131, 152, 101 | 118, 42, 59 | 246, 72, 95 |
 | With stores, two liars | 66, 72, 65 | 99, 116, 100 | 48, 32, 75 | 75, 62, 125 |
+
+## What the fixes cost at fd7cfe2
+
+Build `fd7cfe2` and the third release ran three times each, in turn, in the same way. No run broke a promise or lost a lane. **With stores, p99 was higher in every run, by about 9 ms when healthy and 6 ms beside liars.** Without stores the two builds' runs overlap. The host was busy in the third release's first run.
+
+| Run | p50 | p99 | The third release's p50 | Its p99 |
+|---|---|---|---|---|
+| Healthy | 87, 81, 81 | 155, 129, 125 | 95, 72, 74 | 353, 122, 123 |
+| Two liars | 88, 88, 84 | 148, 141, 136 | 90, 81, 75 | 157, 152, 125 |
+| With stores, healthy | 37, 37, 38 | 63, 60, 61 | 34, 30, 30 | 55, 50, 51 |
+| With stores, two liars | 37, 36, 39 | 59, 59, 65 | 35, 32, 31 | 58, 56, 52 |

@@ -1,6 +1,10 @@
 package pemtext
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
+)
 
 func TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut(t *testing.T) {
 	const begin, rest = "-----BEGIN CERTIFICATE-----\n", "AAAA\n-----END CERTIFICATE-----\n"
@@ -8,5 +12,12 @@ func TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut(t *testing.T)
 		if _, err := Tidy([]byte(begin + rest + second + rest)); (err == nil) != sound {
 			t.Errorf("a second block that begins with %q gave %v", second, err)
 		}
+	}
+}
+
+func TestABlockWithAWordProcessorsDashesIsRefused(t *testing.T) {
+	known.Bug(t)
+	if _, err := Tidy([]byte("—–BEGIN CERTIFICATE—–\nAAAA\n—–END CERTIFICATE—–\n")); err == nil {
+		t.Error("it is passed over")
 	}
 }

@@ -71,12 +71,12 @@ func (f *fetches) ranges(ctx context.Context, t *topic, held bool, patience time
 	defer cancel()
 	ranges, err := t.ranges.since(waiting, f.due[t])
 	if err == nil {
-		delete(f.due, t)
-		ranges, err = t.ranges.recent(waiting, rangesMaxAge)
-	}
-	// The cluster has just answered, so it is only slow. A client that waits for less would otherwise never be served.
-	if err == nil && !held {
-		ranges, err = t.ranges.since(ctx, came)
+		if delete(f.due, t); held {
+			ranges, err = t.ranges.recent(waiting, rangesMaxAge)
+		} else {
+			// The cluster has answered, so it is only slow. A client that waits for less would otherwise never be served.
+			ranges, err = t.ranges.since(ctx, came)
+		}
 	}
 	if err != nil && ofTopics.of(err) == ofTopics.trouble {
 		return ranges, true, nil

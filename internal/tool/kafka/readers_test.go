@@ -12,6 +12,15 @@ import (
 
 // The cluster takes longer than the client waits, and a record is acknowledged between any two fetches.
 func TestAFetchWithAShortWaitIsServedAndNeverGivenAnEarlierEnd(t *testing.T) {
+	fetchWithAShortWait(t, time.Millisecond)
+}
+
+// Each of a fetch's other topics takes its time too, so that an answer is old by the next fetch.
+func TestAFetchOfManyTopicsWithAShortWaitIsServed(t *testing.T) {
+	fetchWithAShortWait(t, 3*rangesMaxAge)
+}
+
+func fetchWithAShortWait(t *testing.T, between time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var end atomic.Uint64
 		slow := new(topic)
@@ -24,7 +33,7 @@ func TestAFetchWithAShortWaitIsServedAndNeverGivenAnEarlierEnd(t *testing.T) {
 		f, served := newFetches(nil, nil, nil), 0
 		defer f.idle.Stop()
 		for range 24 {
-			time.Sleep(time.Millisecond)
+			time.Sleep(between)
 			acknowledged := end.Add(1)
 			ranges, stale, err := f.ranges(t.Context(), slow, false, 70*time.Millisecond)
 			if err != nil || !stale && ranges[0].End != acknowledged {

@@ -211,3 +211,11 @@ func TestAPlanNamesTheBlocksAboveAGapInALogWithNoMark(t *testing.T) {
 		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
 	}
 }
+
+// The votes that the recovery gave up stay in the log, and the export takes them for the folder's latest.
+func TestAFolderThatWasRecoveredWithAGapAndNoMarkIsExportedWithNoDoubt(t *testing.T) {
+	known.Bug(t)
+	s := damaged(t)
+	s.loseDisksFrom(1)
+	s.expectRecovery(1)
+}
