@@ -17,6 +17,7 @@ import (
 	kafkago "github.com/segmentio/kafka-go"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -142,6 +143,7 @@ func TestKafkaGoIsToldTrueOffsetsThroughKills(t *testing.T) {
 
 // kafka-go has no idempotent producer, so franz-go stands in for one.
 func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
+	known.Race(t)
 	skipIfShort(t)
 	churn(t, family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		const often = 200 * time.Millisecond
