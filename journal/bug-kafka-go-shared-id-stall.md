@@ -6,6 +6,8 @@ This bug is open, and its cause is not known.
 
 **What was tried.** The test had failed before, and [two causes were removed from it](bug-kafka-test-races.md). So there is a third, in the test or the gateway. It may lie in how the gateway tells apart the connections of consumers with one client id, or in [the longer wait of a new lane's fetch](bug-kafka-early-end.md). Neither was shown.
 
+It did not fail again in 37 runs under load.
+
 **Test.** That test is marked as failing in some runs, and is otherwise unchanged. So an ordinary run no longer takes kafka-go through joins, kills and a crash.
 
 **Found by** a run of the whole suite.
