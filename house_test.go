@@ -29,11 +29,13 @@ var below = map[string][]string{
 	"protocol": {"format", "host", "core"},
 	"client":   {"format", "host", "core", "protocol"},
 	"relay":    {"format", "host", "core", "protocol", "client"},
-	"broker":   {"format", "host", "core", "protocol", "client", "relay"},
-	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "broker"},
+	"storage":  {"format", "host", "core"},
+	"broker":   {"format", "host", "core", "protocol", "client", "relay", "storage"},
+	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "storage", "broker"},
 	"sdk":      {"format", "host", "core", "config", "protocol", "client"},
 	public:     {"format", "host", "core", "config", "protocol", "client", "sdk"},
-	"tool":     {"format", "host", "core", "config", "protocol", "client", "broker", "server", "sdk", public},
+	"kafka":    {"format", "host", "core", "config", "protocol", "client", "sdk", public},
+	"tool":     {"format", "host", "core", "config", "protocol", "client", "storage", "broker", "server", "sdk", public, "kafka"},
 }
 
 type goPackage struct {
@@ -119,7 +121,7 @@ var clockCalls = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc"
 func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
 	for _, p := range shipped(t) {
 		layer := layerOf(p.ImportPath)
-		if !slices.Contains([]string{"core", "protocol", "client", "relay", "broker"}, layer) {
+		if !slices.Contains([]string{"core", "protocol", "client", "relay", "storage", "broker"}, layer) {
 			continue
 		}
 		banned := []string{"os", "net", "context"}

@@ -1,6 +1,6 @@
 # Where the gateway's look for a new epoch's copies fell short
 
-[The look in the lane](bug-endless-refusals.md) took a record for new in several cases where it had not ruled out a copy. The tests give written batches to the appender, and are in `renumbered_limits_test.go` and `failed_send_test.go` of `internal/tool/kafka/appender`. A client that came back from another gateway has [its own file](bug-two-gateways.md).
+[The look in the lane](bug-endless-refusals.md) took a record for new in several cases where it had not ruled out a copy. The tests give written batches to the appender, and are in `renumbered_limits_test.go` and `failed_send_test.go` of `internal/kafka/appender`. A client that came back from another gateway has [its own file](bug-two-gateways.md).
 
 | How it showed | The cause | The fix |
 |---|---|---|

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // Before the fourth rules, roots name no history, so the evidence holds and the brokers must decline it.

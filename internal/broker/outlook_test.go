@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const megabyte = 1 << 20

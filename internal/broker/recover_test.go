@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/execute"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -18,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // loaded is a cluster with one producer, and no group to hold data back.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/broker"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -19,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 func (l *loaded) wipe(ids ...wire.MemberID) {

@@ -3,12 +3,12 @@ package broker
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/broker/store"
 	"github.com/tallyway/tallylog/internal/broker/store/home"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // Store is a running store process. Its methods are safe from any goroutine.

@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -20,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // startStored starts four members with two stores each, which keep all their history.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/query"
@@ -15,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const (

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/broker"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
@@ -23,6 +22,7 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // losingVotes is a network that loses some of the votes that its broker sends.

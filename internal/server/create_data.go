@@ -1,9 +1,9 @@
 package server
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // CreateData makes the data folder of a broker whose keys the caller has just made.

@@ -6,10 +6,10 @@ import (
 	"os"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // MarkRestored records that a stopped broker's data may be old, so that it will not

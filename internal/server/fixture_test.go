@@ -16,10 +16,10 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )

@@ -4,10 +4,10 @@ package keep
 import (
 	"errors"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // Disk is the folder of one store, as datadir.Store has it.

@@ -3,10 +3,10 @@ package pull
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // Join has a process supply other members, and returns its ends for pulling new bundles and history.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"

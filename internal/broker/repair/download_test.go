@@ -3,11 +3,11 @@ package repair
 import (
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir/datadirtest"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // FuzzAnswers checks that no download takes anything but what it asked for.

@@ -3,10 +3,10 @@ package repair
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // keepExtracts fetches absent and damaged extracts, for as long as the broker runs. It goes

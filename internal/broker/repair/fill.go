@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const (

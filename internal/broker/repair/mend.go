@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // commitSteps is how often progress within a chapter is made durable.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 func TestDamageThatIsFoundWhileAChapterIsMendedIsNotBlamedOnTheDisksRoom(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // refill has stores pull bundles from one peer after another, the quickest first. It

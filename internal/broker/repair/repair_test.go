@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/broker/voter/hub"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -18,6 +16,8 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/datadir/datadirtest"
 )
 
 const blocks = 20

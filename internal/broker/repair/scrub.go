@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const (

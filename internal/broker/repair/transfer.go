@@ -5,13 +5,13 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // DomainOffer is for a wire.CheckpointOffer.

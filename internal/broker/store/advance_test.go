@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // hesitant is a relay whose first bundle was kept, before a voter that answers only when told to.

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/payloads"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

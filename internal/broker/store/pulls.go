@@ -1,11 +1,11 @@
 package store
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/payloads"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // This file has stores pull and supply bundles in their voter's place.

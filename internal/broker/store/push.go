@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 var firstLane = []lane.ID{{Topic: 1}}

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

@@ -5,16 +5,16 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/keep"
-	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/broker/pull"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // reply answers one call.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/pass"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"

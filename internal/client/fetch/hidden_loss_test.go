@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/queries"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // The clocks were an hour ahead for a while, so a kept block is dated past the lost events.

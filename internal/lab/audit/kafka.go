@@ -12,8 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/records"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
-	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
 const (

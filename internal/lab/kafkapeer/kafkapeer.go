@@ -14,10 +14,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/records"
 	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
-	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
 // dueHeader has an event's timestamp in nanoseconds, since Kafka's own is too coarse to time it by.

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/lab/kafkapeer"
 	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/record"
-	"github.com/tallyway/tallylog/internal/tool/kafka"
-	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
 )
 
 // runGateway runs the first member's Kafka gateway.

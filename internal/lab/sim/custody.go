@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // These are checked on sound brokers, in the seeds that are about jumps.

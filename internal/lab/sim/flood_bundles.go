@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
 	"github.com/tallyway/tallylog/internal/format/lane"

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"math"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // folders is a copy of a member's disks. Reads of the voter's also look in the stores'.

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 func TestTheAdminsExcuseOnlyASurvivorThatIsNotEnrolledAndHasNotVoted(t *testing.T) {

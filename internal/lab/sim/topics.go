@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -20,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // Plans with several topics add these checks.

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const (

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/server/monitor"
-	"github.com/tallyway/tallylog/internal/tool/kafka"
-	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
 )
 
 func (a *app) kafka() *cobra.Command {

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
 )
 

@@ -6,10 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/release"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 type versionView struct {

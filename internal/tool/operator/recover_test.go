@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	"github.com/tallyway/tallylog/internal/storage/votelog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/tallytest"
 )

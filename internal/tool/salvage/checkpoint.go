@@ -3,7 +3,6 @@ package salvage
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -11,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // held is one folder's copy of a checkpoint.

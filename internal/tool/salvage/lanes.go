@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const readBytes = 1 << 20

@@ -3,8 +3,8 @@ package salvage
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // doubtLostVotes tells of blocks that may have been decided, though no vote log shows them any more.

@@ -5,13 +5,13 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // stored is a decision or a lock that has yet to be checked.

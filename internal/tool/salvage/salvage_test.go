@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -21,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
 )
 

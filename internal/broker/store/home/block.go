@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
-	"github.com/tallyway/tallylog/internal/broker/homelink"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // block is an executed block as it comes from the voter.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

@@ -10,14 +10,14 @@ import (
 	"log/slog"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
-	"github.com/tallyway/tallylog/internal/broker/homelink"
-	"github.com/tallyway/tallylog/internal/broker/pass"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // Config is what a Home needs.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/homelink"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 func TestAnOwnersNewEventsComeWithTheirBlock(t *testing.T) {

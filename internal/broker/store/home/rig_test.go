@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/broker/store/home"
 	"github.com/tallyway/tallylog/internal/broker/voter/homes"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -23,6 +22,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

@@ -1,11 +1,11 @@
 package homes
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/homelink"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // Index is a voter's chapters. Its calls block.

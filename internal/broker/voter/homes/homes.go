@@ -8,9 +8,8 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
-	"github.com/tallyway/tallylog/internal/broker/homelink"
-	"github.com/tallyway/tallylog/internal/broker/pass"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
+	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -18,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // deepQueue is how much may wait for a home before it misses blocks.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // findWait is how long Find waits for a silent store or member.

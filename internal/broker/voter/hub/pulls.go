@@ -1,13 +1,13 @@
 package hub
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/broker/pull"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // Pull implements payloads.Stores.

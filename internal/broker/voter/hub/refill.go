@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/broker/pull"
-	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // maxRefillWait ends a refill well before its call is taken to hang.

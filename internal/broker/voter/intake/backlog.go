@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

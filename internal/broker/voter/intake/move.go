@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // move is a stream on its way from one store to another. Both connections are read until the

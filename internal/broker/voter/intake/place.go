@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

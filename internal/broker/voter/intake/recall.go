@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // This file takes up the unordered bundles of a store that comes, and forgets those that no store has.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
@@ -15,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // noDisk takes every bundle, and keeps none.

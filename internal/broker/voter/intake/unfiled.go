@@ -3,8 +3,8 @@ package intake
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 // maxRefills bounds the pulls of executed bundles, so that execution's own find room.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -16,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // cluster is brokers that run only Order, on a simulated host. It fails the test if

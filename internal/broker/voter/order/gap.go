@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // A slow backup gets a checkpoint and much later votes. No replay reaches the records above such a gap, and a

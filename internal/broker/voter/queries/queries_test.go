@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -19,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const height = 100

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -18,6 +16,8 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 const (

@@ -1,9 +1,9 @@
 package queries
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // startOf refuses a group whose start was moved, which a description under the third rules cannot always show.

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // holdings finds a broker's checkpoints, and for each a decided block in which others have signed

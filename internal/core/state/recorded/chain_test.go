@@ -13,7 +13,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -22,6 +21,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
 )
 
 // chain is a cluster's first configuration and its blocks. Its file is a gzipped gob.

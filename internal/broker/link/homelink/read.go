@@ -1,0 +1,75 @@
+package homelink
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// Reads share a call to the stores until it is for sharedBytes, since small frames cost the most.
+const sharedBytes = 256 << 10
+
+// ErrUnread means that no store gave an event's true bytes.
+var ErrUnread = errors.New("no store has the event whole")
+
+// Read is one call of ReadLane. It is tried twice, since the events' chapter may have been filed
+// after they were located, and the second try has the first row and its bundle checked.
+type Read struct {
+	Lane     lane.ID
+	From     uint64
+	MaxBytes int
+	Done     func(lane.Run, error)
+	Doubted  bool // this is the second try
+
+	// Once it is located, it has rows, or an error, or is at the lane's end.
+	Before lane.Head
+	Rows   []payloads.Row
+	Err    error
+}
+
+// Fetch ends some located reads, or passes them to again.
+func Fetch(l loop.Loop, stores payloads.Reader, reads []*Read, again func(*Read)) {
+	var rows []payloads.Row
+	first, bytes := 0, 0
+	for i, r := range reads {
+		rows = append(rows, r.Rows...)
+		for j := range r.Rows {
+			bytes += int(r.Rows[j].Length)
+		}
+		if bytes >= sharedBytes || i == len(reads)-1 {
+			fetchTogether(l, stores, reads[first:i+1], rows, again)
+			first, bytes, rows = i+1, 0, nil
+		}
+	}
+}
+
+// fetchTogether takes the rows of all the reads, in order.
+func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, rows []payloads.Row, again func(*Read)) {
+	runs := make([]lane.Run, len(reads))
+	check := func() {
+		for i, r := range reads {
+			runs[i], rows = payloads.Check(r.Lane, r.Before, rows[:len(r.Rows)]), rows[len(r.Rows):]
+		}
+	}
+	payloads.Fill(l, stores, rows, func() {
+		l.Go(check, func() {
+			for i, r := range reads {
+				r.finish(runs[i], again)
+			}
+		})
+	})
+}
+
+func (r *Read) finish(run lane.Run, again func(*Read)) {
+	switch {
+	case len(run.Entries) > 0 || len(r.Rows) == 0:
+		r.Done(run, r.Err)
+	case r.Doubted:
+		r.Done(lane.Run{}, ErrUnread)
+	default:
+		r.Doubted = true
+		again(r)
+	}
+}

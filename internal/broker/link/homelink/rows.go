@@ -1,0 +1,97 @@
+package homelink
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// ErrMalformed ends the connection on which it came.
+var ErrMalformed = errors.New("the voter sent a malformed frame")
+
+// RowEncoder writes rows as columns.
+type RowEncoder struct {
+	wire.EventRows
+	LocalBytes int              // bytes
+	chapter    payloads.Chapter // of the last bundle
+}
+
+// NewRowEncoder has room for so many rows.
+func NewRowEncoder(rows int) *RowEncoder {
+	e := &RowEncoder{}
+	e.Bundle, e.At, e.Length = make([]uint32, 0, rows), make([]uint32, 0, rows), make([]uint32, 0, rows)
+	e.Member, e.Producer = make([]uint32, 0, rows), make([]uint64, 0, rows)
+	return e
+}
+
+// Name adds a bundle, and returns its index.
+func (e *RowEncoder) Name(n payloads.Name) uint32 {
+	b := encodeName(n)
+	if n.Chapter == e.chapter {
+		b.Chapter = nil
+	}
+	e.Bundles, e.chapter = append(e.Bundles, b), n.Chapter
+	return uint32(len(e.Bundles) - 1)
+}
+
+// Add takes the index of the row's bundle in place of its name. It leaves out the time and the running hash.
+func (e *RowEncoder) Add(index uint32, row *payloads.Row) {
+	if row.Local != nil {
+		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
+		e.LocalBytes += len(row.Local)
+	}
+	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Length)
+	e.Member, e.Producer = append(e.Member, uint32(row.Origin.Member)), append(e.Producer, uint64(row.Origin.Producer))
+}
+
+func encodeName(n payloads.Name) *wire.RowBundle {
+	b := &wire.RowBundle{Stream: uint64(n.Stream), Number: n.Number, Hash: n.Hash[:], Size: n.Size}
+	if c := n.Chapter; c != (payloads.Chapter{}) {
+		b.Index, b.After, b.Height, b.Chapter = n.Index, c.After, c.Height, c.Hash[:]
+	}
+	return b
+}
+
+func decodeName(b *wire.RowBundle) payloads.Name {
+	n := payloads.Name{
+		Ref: batch.Ref{Stream: wire.StreamID(b.Stream), Number: b.Number}, Size: b.Size, Index: b.Index,
+		Chapter: payloads.Chapter{After: b.After, Height: b.Height},
+	}
+	copy(n.Hash[:], b.Hash)
+	copy(n.Chapter.Hash[:], b.Chapter)
+	return n
+}
+
+// DecodeRows takes the time of rows that have none.
+func DecodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
+	n, old := len(m.GetAt()), len(m.GetTime())
+	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || len(m.GetChains()) != old*proof.Size {
+		return nil, ErrMalformed
+	}
+	for i, b := range m.GetBundles() {
+		if i > 0 && b.Height > 0 && len(b.Chapter) == 0 {
+			b.Chapter = m.Bundles[i-1].Chapter
+		}
+	}
+	rows := make([]payloads.Row, n)
+	for i := range rows {
+		if int64(m.Bundle[i]) >= int64(len(m.Bundles)) {
+			return nil, ErrMalformed
+		}
+		rows[i] = payloads.Row{
+			Part:   payloads.Part{Name: decodeName(m.Bundles[m.Bundle[i]]), At: m.At[i], Length: m.Length[i]},
+			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: time},
+		}
+		if i < old {
+			rows[i].Origin.Time, rows[i].Chain = m.Time[i], proof.Hash(m.Chains[i*proof.Size:])
+		}
+		if i < len(m.Local) && len(m.Local[i]) > 0 {
+			rows[i].Local = m.Local[i]
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,65 @@
+package storelink
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+// Verb is what a voter tells a store to do with a bundle.
+type Verb byte
+
+// The verbs.
+const (
+	VerbKeep Verb = iota
+	VerbSkip
+	VerbDiscard
+	VerbPut // as VerbKeep, for the bundle that is the frame's body
+)
+
+// Order is a voter's word on one bundle of a member.
+type Order struct {
+	Verb   Verb
+	Member wire.MemberID
+	Ref    batch.Ref
+}
+
+const orderSize = 5 + chapter.RefSize
+
+// Append adds the order to an encoded list.
+func (o Order) Append(b []byte) []byte {
+	return chapter.AppendRef(le.AppendUint32(append(b, byte(o.Verb)), uint32(o.Member)), o.Ref)
+}
+
+// ParseOrders reads a list that Append made.
+func ParseOrders(b []byte, members int) ([]Order, error) {
+	orders := make([]Order, 0, len(b)/orderSize)
+	for one := range slices.Chunk(b, orderSize) {
+		if len(one) < orderSize || Verb(one[0]) > VerbPut || le.Uint32(one[1:]) >= uint32(members) {
+			return nil, ErrMalformed
+		}
+		orders = append(orders, Order{Verb(one[0]), wire.MemberID(le.Uint32(one[1:])), chapter.RefAt(one[5:])})
+	}
+	return orders, nil
+}
+
+// Gatherer sends what one turn of a loop has to say as one frame, since a frame costs far more than its bytes.
+type Gatherer struct {
+	Loop loop.Loop
+	Send func()
+	due  bool
+}
+
+// Soon has Send called once, after this turn.
+func (g *Gatherer) Soon() {
+	if !g.due {
+		g.due = true
+		g.Loop.Post(func() {
+			g.due = false
+			g.Send()
+		})
+	}
+}

@@ -1,0 +1,395 @@
+package kafka_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	ids "github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/member"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+const epochHeader = records.EpochHeader + group
+
+// family is one kind of Kafka client.
+type family struct {
+	// produce sends payments, idempotently, and returns once all are acknowledged.
+	produce func(j *journal, payments <-chan payment)
+	// consume starts a consumer that commits what it has given to the journal.
+	consume func(j *journal, name string) (leave, kill func())
+	// dropsOne is set for a client that, as it leaves, may commit one event that it never showed.
+	dropsOne bool
+}
+
+// payment has a value that counts up.
+type payment struct{ Key, Value string }
+
+func (p payment) content(member string) check.Content {
+	return check.ContentOf(0, 0, []byte(p.Key), []byte(member+p.Value))
+}
+
+// delivery has no epoch if it was served outside the group.
+type delivery struct {
+	payment
+	Lane          uint32
+	Offset        uint64
+	Epoch, Member string
+}
+
+func deliveryOf(e tallylog.Record, epoch uint64) delivery {
+	return delivery{payment{string(e.Key), string(e.Value)}, uint32(e.Lane), e.Offset, fmt.Sprint(epoch), e.Member}
+}
+
+// journal is what all clients of a test sent and got.
+type journal struct {
+	*rig
+	began time.Time
+	sent  int // belongs to pay while that runs
+
+	mu       sync.Mutex
+	history  *check.History
+	outcomes *check.Producer
+	tenures  map[check.Owner]*check.Tenure
+	handled  map[string]int // by worker, with an epoch
+	reached  map[uint32]uint64
+}
+
+// acknowledged takes a negative offset for one that the client did not learn.
+func (j *journal) acknowledged(p payment, lane int32, offset int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if content := p.content(devnet.MemberName(0)); offset < 0 {
+		j.outcomes.Unknown(content)
+	} else {
+		j.outcomes.Acknowledged(uint32(lane), uint64(offset), content)
+	}
+}
+
+func (j *journal) delivered(worker string, d delivery) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	owner := check.Owner{Lane: d.Lane, Worker: worker}
+	if d.Epoch != "" {
+		owner.Group = group
+		owner.Epoch, _ = strconv.ParseUint(d.Epoch, 10, 64)
+		j.handled[worker]++
+		j.reached[d.Lane] = max(j.reached[d.Lane], d.Offset+1)
+	}
+	if t := j.tenures[owner]; t == nil || d.Epoch == "" && d.Offset != t.To {
+		j.tenures[owner] = j.history.Tenure(owner)
+	}
+	j.tenures[owner].Deliver(time.Since(j.began), []check.Event{{Offset: d.Offset, Content: d.content(d.Member)}})
+}
+
+// watch notes the group's offsets, and returns the group.
+func (j *journal) watch() *tallylog.GroupInfo {
+	info := j.group()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, l := range info.Lanes {
+		j.history.Committed(check.Commit{Group: group, Lane: uint32(l.Lane), Epoch: l.Epoch, Offset: l.Committed})
+	}
+	return info
+}
+
+// await waits until the group is just these workers, with no lane moving, and each gets more events.
+func (j *journal) await(workers ...string) {
+	j.Helper()
+	eventually(j, fmt.Sprint("the group is ", workers), func() bool {
+		info := j.watch()
+		return len(info.Workers) == len(workers) && !slices.ContainsFunc(info.Lanes, func(l tallylog.GroupLane) bool { return l.Moving != "" })
+	})
+	j.mu.Lock()
+	clear(j.handled)
+	j.mu.Unlock()
+	eventually(j, fmt.Sprint("events reach each of ", workers), func() bool {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return !slices.ContainsFunc(workers, func(w string) bool { return j.handled[w] == 0 })
+	})
+	j.Logf("%v: the group is %v", time.Since(j.began).Round(time.Millisecond), workers)
+}
+
+// corrupt makes the last two of seven brokers lie.
+func (r *rig) corrupt(lies ...string) *liar.Tally {
+	gang, tally := []ids.MemberID{5, 6}, new(liar.Tally)
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for _, m := range gang {
+		must(0, r.cluster.StopBroker(int(m)))(r)
+		settings := must(config.LoadBroker(filepath.Join(filepath.Dir(r.cluster.Profile(int(m))), member.BrokerFile)))(r)
+		running.Go(func() {
+			_ = server.RunBroker(ctx, settings, slog.New(slog.DiscardHandler), func(h *server.Host) { // the tally shows that it ran
+				h.Network, h.Disk = liar.Wrap(liar.Config{
+					Loop: h.Loop, Network: h.Network, Disk: h.Disk, Trust: h.Trust, Credential: h.Credential, Notary: h.Notary,
+					Lies: lies, Gang: gang, Active: func() bool { return true }, Tally: tally,
+				})
+			})
+		})
+	}
+	r.Cleanup(func() {
+		stop()
+		running.Wait()
+	})
+	return tally
+}
+
+// goWorker joins the group at another member, with no gateway.
+func (j *journal) goWorker(name string) (leave func()) {
+	w := must(j.cluster.Client(1).NewWorker(tallylog.WorkerConfig{Group: group, Name: name}, func(_ context.Context, b tallylog.Batch) error {
+		for _, e := range b.Events {
+			j.delivered(name, deliveryOf(e, b.Epoch))
+		}
+		return nil
+	}))(j)
+	ctx, cancel := context.WithCancel(j.Context())
+	left := make(chan error, 1)
+	go func() { left <- w.Run(ctx) }()
+	return func() {
+		cancel()
+		must(0, <-left)(j)
+	}
+}
+
+// pay feeds a producer until the function that it returns is called.
+func (j *journal) pay(f family) (finish func()) {
+	ctx, cancel := context.WithCancel(j.Context())
+	payments := make(chan payment)
+	var running sync.WaitGroup
+	running.Go(func() { f.produce(j, payments) })
+	running.Go(func() {
+		defer close(payments)
+		for ; ; j.sent++ {
+			select {
+			case payments <- payment{fmt.Sprint("account-", j.sent%101), strconv.Itoa(j.sent)}:
+				time.Sleep(4 * time.Millisecond)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (j *journal) drain() {
+	eventually(j, "every event is delivered and committed", func() bool {
+		lanes := j.watch().Lanes
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return !slices.ContainsFunc(lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End || j.reached[uint32(l.Lane)] < l.End })
+	})
+}
+
+// creditDropped counts one event as shown by a worker that has left, if the ledger
+// credits it with exactly one more than it showed. The checker finds any other gap.
+func (j *journal) creditDropped(worker string) {
+	for entry, err := range j.cluster.Client(0).Ledger(j.Context(), tallylog.HistoryFilter{Group: group}) {
+		must(0, err)(j)
+		j.mu.Lock()
+		t := j.tenures[check.Owner{Group: group, Lane: uint32(entry.Lane), Epoch: entry.Epoch, Worker: worker}]
+		j.mu.Unlock()
+		if t == nil || entry.To != t.To+1 {
+			continue
+		}
+		stored := j.stored()
+		e := stored[slices.IndexFunc(stored, func(e tallylog.Record) bool { return e.Lane == entry.Lane && e.Offset == t.To })]
+		j.Logf("%s dropped offset %d of lane %d as it left", worker, e.Offset, e.Lane)
+		j.delivered(worker, deliveryOf(e, entry.Epoch))
+		return
+	}
+}
+
+// churn runs a family through joins, a leave, a kill and a crash of the gateway, beside
+// a Go worker and with two lying brokers, and has the checker judge what it saw.
+func churn(t *testing.T, f family) {
+	t.Parallel()
+	// On a slow machine the stall rules would hold the gateway's member back, and leave a consumer with no lane.
+	all := []string{"*"}
+	r := newRig(t, tallytest.Config{
+		Members: 7,
+		Topics:  []tallylog.TopicConfig{{Name: topic, Lanes: 8, Writers: all, Readers: all}},
+		Groups:  []tallylog.GroupConfig{{Name: group, Topic: topic, Members: all, StallAge: tallylog.Duration{Duration: time.Hour}}},
+	})
+	j := &journal{rig: r, began: time.Now(), history: check.New(1)}
+	j.outcomes, j.tenures = j.history.Producer("kafka"), map[check.Owner]*check.Tenure{}
+	j.handled, j.reached = map[string]int{}, map[uint32]uint64{}
+	lies := j.corrupt("forge", "reorder", "mislead-workers", "report-unstored", "vouch-for-anyone", "call-silent")
+	finish := j.pay(f)
+
+	leaveA, _ := f.consume(j, "a")
+	j.await("a")
+	_, killB := f.consume(j, "b")
+	leaveC, _ := f.consume(j, "c")
+	leaveGo := j.goWorker("go")
+	j.await("a", "b", "c", "go")
+	leaveA()
+	j.await("b", "c", "go")
+	if f.dropsOne {
+		j.creditDropped("a")
+	}
+	j.crash()
+	j.await("b", "c", "go")
+	killB()
+	j.await("c", "go")
+	leaveGo()
+	finish()
+	j.drain()
+	leaveC()
+	j.judge()
+	if told := lies.Counts(); told["forge"]+told["reorder"] == 0 {
+		t.Errorf("no false event was sent; the lies told were %v", told)
+	}
+}
+
+func (j *journal) judge() {
+	sent, stored, last := j.sent, j.stored(), map[string]int{}
+	if len(stored) != sent {
+		j.Errorf("%d payments were sent, and %d are stored", sent, len(stored))
+	}
+	// Not every client gives offsets, without which the checker cannot see the producer's order.
+	for _, e := range stored {
+		n := must(strconv.Atoi(string(e.Value)))(j)
+		if before, ok := last[string(e.Key)]; ok && n <= before {
+			j.Errorf("%s: payment %d is stored after %d", e.Key, n, before)
+		}
+		last[string(e.Key)] = n
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	verdict := check.Judge(check.Rules{Drained: []string{group}}, j.history)
+	for _, v := range verdict.Violations {
+		j.Error(v)
+	}
+	j.Logf("%d payments, %d moves, %d delivered again", sent, len(verdict.Groups[group].Moves), verdict.Groups[group].Redelivered)
+}
+
+func franzFamily(options ...kgo.Opt) family {
+	return family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) { return franzConsume(j, name, options) }}
+}
+
+func franzProduce(j *journal, payments <-chan payment) {
+	client := j.franz()
+	for p := range payments {
+		client.Produce(j.Context(), kgo.KeyStringRecord(p.Key, p.Value), func(r *kgo.Record, err error) {
+			if err != nil && j.Context().Err() == nil {
+				j.Error(err)
+			}
+			j.acknowledged(p, r.Partition, r.Offset)
+		})
+	}
+	_ = client.Flush(j.Context()) // it fails only if the test has
+}
+
+// mortal dials connections that all close when it ends, as a killed process's do.
+type mortal struct{ alive context.Context }
+
+func (m mortal) Dial(network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(m.alive, network, address)
+	if err == nil {
+		context.AfterFunc(m.alive, func() { _ = conn.Close() })
+	}
+	return conn, err
+}
+
+func (m mortal) dialContext(_ context.Context, network, address string) (net.Conn, error) {
+	return m.Dial(network, address)
+}
+
+// withHeader takes in one of a record's headers.
+func (d *delivery) withHeader(name string, value []byte) {
+	switch name {
+	case epochHeader:
+		d.Epoch += string(value)
+	case records.MemberHeader:
+		d.Member += string(value)
+	}
+}
+
+func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func()) {
+	alive, die := context.WithCancel(j.Context())
+	client := j.franz(append([]kgo.Opt{
+		kgo.ClientID(name), kgo.Dialer(mortal{alive}.dialContext), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.RequestRetries(2),
+		kgo.HeartbeatInterval(200 * time.Millisecond), kgo.AutoCommitInterval(200 * time.Millisecond), kgo.AutoCommitMarks(),
+		kgo.FetchMaxWait(200 * time.Millisecond),
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()), // so that a reset would skip events
+	}, options...)...)
+	polling, stop := context.WithCancel(alive)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for polling.Err() == nil {
+			client.PollFetches(polling).EachRecord(func(r *kgo.Record) {
+				d := delivery{payment: payment{string(r.Key), string(r.Value)}, Lane: uint32(r.Partition), Offset: uint64(r.Offset)}
+				for _, h := range r.Headers {
+					d.withHeader(h.Key, h.Value)
+				}
+				j.delivered(name, d)
+				client.MarkCommitRecords(r)
+			})
+		}
+	})
+	return func() {
+		stop()
+		running.Wait()
+		client.Close()
+	}, die
+}
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this is slow under the race detector, and a lighter test runs the same code")
+	}
+}
+
+func TestFranzEagerKeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	churn(t, franzFamily(kgo.Balancers(kgo.RangeBalancer())))
+}
+
+func TestFranzCooperativeKeepsEveryPromise(t *testing.T) {
+	churn(t, franzFamily(kgo.Balancers(kgo.CooperativeStickyBalancer())))
+}
+
+func TestFranzWithOneClientIDKeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	churn(t, franzFamily(kgo.ClientID("kgo")))
+}
+
+func TestFranzKIP848KeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	var used heartbeats
+	churn(t, franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used)))
+	if used.Load() == 0 {
+		t.Error("the client fell back on the classic protocol")
+	}
+}
+
+// heartbeats counts those of KIP-848.
+type heartbeats struct{ atomic.Int64 }
+
+func (h *heartbeats) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, _ kgo.BrokerE2E) {
+	if kmsg.Key(key) == kmsg.ConsumerGroupHeartbeat {
+		h.Add(1)
+	}
+}

@@ -1,0 +1,275 @@
+package kafka
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog/internal/host/account"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+)
+
+const (
+	maxProduceBytes = 100 << 20
+	maxRequestBytes = 1 << 20 // of any other kind
+	// maxPipelined is how many of a connection's requests may await their answers.
+	maxPipelined = 64
+	// transferTimeout bounds a handshake, and the reading or writing of one message.
+	transferTimeout = 30 * time.Second
+	idleTimeout     = 10 * time.Minute
+	// keptBuffer is the most that a connection keeps of a buffer between uses.
+	keptBuffer = 8 << 20
+)
+
+var errProtocol = errors.New("not a request that can be answered")
+
+// conn is one client's connection. One goroutine reads requests and starts appends, so
+// that many are under way at once. Another does all else, in the order of the requests.
+type conn struct {
+	*Gateway
+	number  uint64
+	socket  net.Conn
+	link    context.Context // ends with the connection
+	origin  string
+	self    address
+	turns   chan turn
+	spacing spacing
+
+	stopping context.Context // ends when the gateway is to read no more requests
+	produces atomic.Bool     // a produce request has been read
+	orderly  atomic.Bool     // its end is not to be a reset
+	named    atomic.Int32    // the library, if the client has said
+	reported reported
+
+	// These belong to the reading goroutine.
+	in       []byte
+	producer int64 // the id in the last idempotent batch, or negative
+	warned   bool  // of keys with acks=0
+
+	// These belong to the answering one.
+	showedID bool // a request has named a member id
+	peer     *consumer.Link
+	fetches  *fetches
+	walk     walk
+	gaps     gaps
+	joining  *slowJoin
+}
+
+// call is one request's context.
+type call struct {
+	*conn
+	caller consumer.Caller
+}
+
+// turn is a request that awaits its answer. If that is nil, none is sent.
+type turn struct {
+	correlation int32
+	answer      func(context.Context) kmsg.Response
+}
+
+func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
+	link, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined), producer: -1, gaps: newGaps()}
+	context.AfterFunc(link, c.close)
+	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
+	if err := c.greet(); err != nil {
+		if link.Err() == nil {
+			c.endInOrder()
+		}
+		g.warn("refused a connection", "from", socket.RemoteAddr(), "error", err)
+		return
+	}
+	// Only now does it count, so that strangers take no client's place.
+	if !g.connections.TryAcquire(1) {
+		g.warn("refused a connection", "limit", maxConnections)
+		return
+	}
+	defer g.connections.Release(1)
+	g.metrics.connections.Inc()
+	defer g.metrics.connections.Dec()
+	g.acknowledged.begin(c.number)
+	defer g.acknowledged.end(c.number)
+	c.peer = g.consumers.NewLink(link)
+	defer c.peer.Close()
+	go func() {
+		defer hangUp()
+		// A client that wants no acknowledgements may be gone before its batches are sent.
+		if err := c.readRequests(ctx); errors.Is(err, errProtocol) {
+			c.drop(err)
+		}
+		if stopping.Err() == nil {
+			hangUp()
+		}
+		close(c.turns)
+		c.ignoreRequests()
+	}()
+	c.fetches = newFetches(g.Clients, g.backlogs, c.peer.Signal)
+	defer c.fetches.close()
+	c.answerRequests(hangUp)
+	c.abandonJoin()
+	c.linger()
+	if c.producer >= 0 {
+		g.appender.Rest(c.producer)
+	}
+}
+
+// greet admits the client, and learns who it is and where it should find the gateway.
+func (c *conn) greet() error {
+	delay, leave := c.lobby.Enter(waiting{c.socket})
+	if leave == nil {
+		return errors.New("its host dials too often")
+	}
+	defer leave()
+	time.Sleep(delay)
+	ctx, cancel := context.WithTimeout(c.link, transferTimeout)
+	defer cancel()
+	c.origin, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
+	reached, _ := parseAddress(c.socket.LocalAddr().String())
+	if secure, ok := c.socket.(secureConn); ok {
+		if secure.stale != nil {
+			c.warn("keeping the old TLS files", "error", secure.stale)
+		}
+		if err := secure.HandshakeContext(ctx); err != nil {
+			return err
+		}
+		secure.lift()
+		c.origin += " " + secure.ConnectionState().PeerCertificates[0].Subject.String()
+		reached.host = secure.hostFor(reached.host)
+	} else if err := account.Check(ctx, c.socket); err != nil {
+		return fmt.Errorf("without TLS, only programs of the gateway's own user get in: %w", err)
+	}
+	c.lobby.Admitted(c.socket)
+	c.self = cmp.Or(c.advertised, reached)
+	return nil
+}
+
+func (c *conn) readRequests(ctx context.Context) error {
+	r := bufio.NewReader(c.socket)
+	for {
+		if err := c.readFor(idleTimeout); err != nil {
+			return err
+		}
+		var head [6]byte
+		if _, err := io.ReadFull(r, head[:]); err != nil {
+			return err
+		}
+		size, key := int64(binary.BigEndian.Uint32(head[:]))-2, kmsg.Key(binary.BigEndian.Uint16(head[4:]))
+		limit := int64(maxRequestBytes)
+		if key == kmsg.Produce {
+			limit = maxProduceBytes
+		}
+		if size < 0 || size > limit {
+			return fmt.Errorf("%w: it has %d bytes, and the most is %d", errProtocol, size, limit)
+		}
+		t, err := c.readRequest(ctx, r, key, size)
+		if err != nil {
+			return err
+		}
+		c.turns <- t
+	}
+}
+
+func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size int64) (turn, error) {
+	if size > maxRequestBytes {
+		if err := c.requestMemory.Acquire(ctx, size); err != nil {
+			return turn{}, err
+		}
+		defer c.requestMemory.Release(size)
+	}
+	// Appends copy what they need, but other requests are read from until their turn.
+	frame := c.in
+	if key != kmsg.Produce || size > int64(cap(frame)) {
+		frame = make([]byte, size)
+	}
+	frame = frame[:size]
+	if key == kmsg.Produce && size <= maxRequestBytes {
+		c.in = frame
+	}
+	if key == kmsg.Produce {
+		c.produces.Store(true)
+	}
+	if err := c.readFor(transferTimeout); err != nil {
+		return turn{}, err
+	}
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return turn{}, err
+	}
+
+	request, b := key.Request(), kbin.Reader{Src: frame}
+	if request == nil {
+		return turn{}, fmt.Errorf("%w: Kafka has no API %d", errProtocol, key)
+	}
+	request.SetVersion(b.Int16())
+	t, call := turn{correlation: b.Int32()}, call{c, consumer.Caller{Origin: c.origin}}
+	if id := b.NullableString(); id != nil {
+		call.caller.ClientID = *id
+	}
+	if request.IsFlexible() {
+		kmsg.SkipTags(&b)
+	}
+	if !b.Ok() {
+		return turn{}, fmt.Errorf("%w: its header is cut short", errProtocol)
+	}
+	var err error
+	t.answer, err = call.begin(ctx, request, b.Src)
+	return t, err
+}
+
+// answerRequests returns once the reading goroutine has passed on its last request.
+func (c *conn) answerRequests(hangUp func()) {
+	var out []byte
+	for t := range c.turns {
+		if c.link.Err() != nil {
+			continue
+		}
+		c.walk.resume()
+		ctx, cancel := context.WithTimeout(c.link, c.Timeout)
+		response := t.answer(ctx)
+		cancel()
+		if response == nil {
+			continue
+		}
+		out = appendResponse(out[:0], t.correlation, response)
+		_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
+		if _, err := c.socket.Write(out); err != nil {
+			hangUp()
+		} else if kmsg.Key(response.Key()) != kmsg.ApiVersions { // which clients do not count
+			c.endInOrder()
+		}
+		c.walk.answered = time.Now()
+		if cap(out) > keptBuffer {
+			out = nil
+		}
+	}
+}
+
+func appendResponse(b []byte, correlation int32, response kmsg.Response) []byte {
+	b = kbin.AppendInt32(kbin.AppendInt32(b, 0), correlation)
+	// A client must be able to read the versions before it knows any.
+	if response.IsFlexible() && kmsg.Key(response.Key()) != kmsg.ApiVersions {
+		b = append(b, 0) // no tags
+	}
+	b = response.AppendTo(b)
+	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
+	return b
+}
+
+// drop closes the connection, which is how Kafka refuses what it cannot answer.
+func (c *conn) drop(err error) {
+	c.warn("closed a connection", "from", c.socket.RemoteAddr(), "error", err)
+	if errors.Is(err, errProtocol) {
+		c.endInOrder()
+	}
+	c.close()
+}

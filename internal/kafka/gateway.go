@@ -1,0 +1,167 @@
+// Package kafka is a gateway that speaks Kafka's protocol to one member's programs, and
+// uses the public client toward the cluster. To a Kafka client it is a cluster of one
+// broker. Each family of requests has a file.
+//
+// Whoever is let in acts as the member, so callers get the listener from Listen.
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
+)
+
+const (
+	maxConnections = 4096
+	// maxRequestMemory bounds the bytes of all produce requests that are being read or copied.
+	maxRequestMemory = 512 << 20
+	// maxDecoding bounds the requests that are being decoded, which takes many times their size.
+	maxDecoding = 16
+	// maxNameBytes leaves room for the rest of a producer's name.
+	maxNameBytes = 48
+	acceptPause  = 100 * time.Millisecond
+)
+
+// Config is what a gateway needs.
+type Config struct {
+	Clients *pool.Pool
+	// Name sets the gateway apart from the member's others. One that starts with the name
+	// of an earlier one reuses that one's producer names.
+	Name string
+	// State is a lasting folder, for what it must know after a restart.
+	State string
+	// Advertise is the HOST:PORT that clients are told to dial. If it is empty, each
+	// is told the one that it reached.
+	Advertise string
+	// AnyLane accepts a keyed record in another lane than its key's, and so admits producers with another
+	// partitioner (gain not measured). It is off, since a key in two lanes has no order. Turn it on only if
+	// that order does not matter. No journal entry covers it.
+	AnyLane bool
+	// Timeout bounds each wait for the cluster, and that for the last answers at a stop.
+	Timeout time.Duration
+	Log     *slog.Logger
+}
+
+// Gateway serves Kafka clients.
+type Gateway struct {
+	Config
+	advertised   address
+	lock         *disk.Dir // on its state
+	catalog      *catalog
+	acknowledged *acknowledged
+	appender     *appender.Appender
+	consumers    *consumer.Registry
+	metrics      metrics
+	lobby        transport.Lobby
+	backlogs     *backlogRoom
+	accepted     atomic.Uint64
+
+	connections, requestMemory, producing, decoding *semaphore.Weighted
+	warnings                                        *rate.Limiter
+}
+
+// New checks a configuration. It does not need the cluster to be up. It returns ctx's error if
+// that ends while an earlier process of the gateway is still stopping.
+func New(ctx context.Context, config Config) (*Gateway, error) {
+	if err := identity.CheckName("gateway", config.Name); err != nil {
+		return nil, err
+	}
+	if len(config.Name) > maxNameBytes {
+		return nil, fmt.Errorf("a gateway's name has at most %d characters", maxNameBytes)
+	}
+	g := &Gateway{
+		Config: config, appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
+		lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
+		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory),
+		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
+		warnings: rate.NewLimiter(1, 10),
+	}
+	// A recovery ends every session, and a worker may still hold events that it gave up.
+	g.catalog = newCatalog(config, func() {
+		g.consumers.LeaveAll()
+		g.appender.Recovered()
+	})
+	g.acknowledged = newAcknowledged(g.catalog)
+	g.catalog.survey = g.acknowledged.survey
+	g.metrics = newMetrics(g.consumers.Count)
+	if config.Advertise != "" {
+		var err error
+		if g.advertised, err = parseAddress(config.Advertise); err != nil {
+			return nil, fmt.Errorf("the address to advertise: %w", err)
+		}
+	}
+	if err := g.recall(ctx); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Serve answers clients until ctx ends. It then closes the listener, answers the batches
+// that it has read, hands its consumers' lanes over and returns. A Gateway serves once.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
+	appending, stopAppending := context.WithCancel(context.WithoutCancel(ctx))
+	var upkeep, connections sync.WaitGroup
+	upkeep.Go(func() { g.appender.Run(appending) })
+	upkeep.Go(func() { g.catalog.date(appending) })
+
+	ctx, cancel := context.WithCancel(ctx)
+	upkeep.Go(func() { // Accept may fail before Close has freed the port
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	finishing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	g.accept(listener, func(socket net.Conn) { connections.Go(func() { g.serve(finishing, ctx, socket) }) })
+	cancel()
+	defer time.AfterFunc(g.Timeout, giveUp).Stop()
+	connections.Wait()
+
+	stopAppending()
+	g.consumers.Close()
+	upkeep.Wait()
+	g.catalog.liftRefusals()
+	_ = g.lock.Close() // the process is about to let go of it anyway
+}
+
+func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {
+	for {
+		socket, err := listener.Accept()
+		if err == nil {
+			resetAtClose(socket, true)
+		}
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			g.warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptPause)
+		case transport.CrowdsOutFiles(socket):
+			g.warn("refused a connection: raise the limit on open files")
+			_ = socket.Close()
+		default:
+			serve(socket)
+		}
+	}
+}
+
+// warn logs what a client may not show, since most of Kafka's errors are only a number.
+func (g *Gateway) warn(message string, args ...any) {
+	if g.warnings.Allow() {
+		g.Log.Warn(message, args...)
+	}
+}

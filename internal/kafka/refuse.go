@@ -1,0 +1,68 @@
+package kafka
+
+import (
+	"errors"
+	"reflect"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+)
+
+// translation gives Kafka's errors for one family of requests. Trouble with the cluster
+// becomes an error that clients retry.
+type translation struct{ denied, notFound, trouble *kerr.Error }
+
+var (
+	ofTopics = translation{kerr.TopicAuthorizationFailed, kerr.UnknownTopicOrPartition, kerr.NotLeaderForPartition}
+	// Some clients would wait for ever for a group that is not found to be created.
+	ofGroups  = translation{kerr.GroupAuthorizationFailed, kerr.InvalidGroupID, kerr.CoordinatorLoadInProgress}
+	ofAppends = translation{kerr.TopicAuthorizationFailed, kerr.UnknownTopicOrPartition, kerr.RequestTimedOut}
+)
+
+// unreadable is for an offset that will never be served. It is the one error of a fetch
+// that every client knows and shows: OFFSET_OUT_OF_RANGE would make it jump in silence.
+var unreadable = kerr.TopicAuthorizationFailed
+
+func (t translation) of(err error) *kerr.Error {
+	if exact, ok := errors.AsType[*kerr.Error](err); ok {
+		return exact
+	}
+	switch {
+	case errors.Is(err, tallylog.ErrDenied):
+		return t.denied
+	case errors.Is(err, tallylog.ErrNotFound) && !errors.Is(err, client.ErrSessionIdled):
+		return t.notFound
+	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrSkip), errors.Is(err, consumer.ErrAlike):
+		return unreadable
+	}
+	return t.trouble
+}
+
+// code returns Kafka's code for an error, which may be nil. It logs any that is not routine.
+func (c call) code(t translation, err error) int16 {
+	if err == nil {
+		return 0
+	}
+	kafka := t.of(err)
+	c.metrics.refusals.WithLabelValues(kafka.Message).Inc()
+	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && !errors.Is(err, errJoining) && c.link.Err() == nil {
+		c.warn("refused a request", "client", c.caller.ClientID, "from", c.origin, "as", kafka.Message, "error", err)
+	}
+	return kafka.Code
+}
+
+// refuse answers any request with an error: at the top, and for each thing that it names.
+func (c call) refuse(request kmsg.Request, err error) kmsg.Response {
+	t := ofGroups
+	switch kmsg.Key(request.Key()) {
+	case kmsg.Metadata, kmsg.DescribeCluster, kmsg.DescribeConfigs:
+		t = translation{kerr.ClusterAuthorizationFailed, kerr.UnknownTopicOrPartition, kerr.LeaderNotAvailable}
+	}
+	response := request.ResponseKind()
+	refusal{c.code(t, err), err.Error()}.mirror(reflect.ValueOf(response).Elem(), reflect.ValueOf(request).Elem())
+	return response
+}

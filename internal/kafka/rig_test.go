@@ -1,0 +1,228 @@
+package kafka_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+const (
+	topic = tallytest.Topic
+	group = tallytest.Group
+	// patience only keeps a broken test from hanging.
+	patience = 90 * time.Second
+)
+
+// rig is a cluster, and a gateway of its first member.
+type rig struct {
+	testing.TB
+	cluster *tallytest.Cluster
+	client  *tallylog.Client // of the second member
+	address string
+	config  kafka.Config
+	tls     kafka.TLSFiles
+	gateway *kafka.Gateway
+	answers *mutable // of the running gateway, if it has no TLS
+	// stop ends the gateway in good order.
+	stop func()
+}
+
+func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
+	port := devnettest.Ports(t)
+	r := &rig{TB: t, cluster: tallytest.New(t, config), address: devnet.Loopback(port, 1)[0].Address}
+	r.client = r.cluster.Client(1)
+	r.config = kafka.Config{Name: "test", State: t.TempDir(), Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	for _, option := range options {
+		option(r)
+	}
+	r.start()
+	t.Cleanup(func() { r.stop() })
+	return r
+}
+
+func (r *rig) start() {
+	r.config.Clients = must(pool.Dial(func() (*tallylog.Client, error) { return r.cluster.Client(0), nil }))(r)
+	listener, gateway := must(kafka.Listen(r.address, r.tls))(r), must(kafka.New(context.Background(), r.config))(r)
+	if r.gateway = gateway; r.tls == (kafka.TLSFiles{}) {
+		r.answers = &mutable{Listener: listener}
+		listener = r.answers
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { gateway.Serve(ctx, listener) })
+	r.stop = func() {
+		cancel()
+		serving.Wait()
+		r.config.Clients.Close()
+	}
+}
+
+// crash gives the gateway no chance to tell the cluster anything, and starts another.
+func (r *rig) crash() {
+	r.config.Clients.Close()
+	r.stop()
+	r.start()
+}
+
+func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
+	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
+	client := must(kgo.NewClient(append(common, options...)...))(r)
+	r.Cleanup(client.Close)
+	return client
+}
+
+// stored returns all that the topic holds, as the Go client reads it.
+func (r *rig) stored() (records []tallylog.Record) {
+	for record, err := range r.client.Read(r.Context(), tallylog.Span{Topic: topic, UntilEnd: true}) {
+		records = append(records, must(record, err)(r))
+	}
+	return records
+}
+
+// fill appends events to a lane with the Go client.
+func (r *rig) fill(lane int, events ...tallylog.Event) {
+	p := must(r.client.OpenProducer(r.Context(), ""))(r)
+	for _, e := range events {
+		e.Topic, e.Lane = topic, &lane
+		must(p.Send(r.Context(), nil, e))(r)
+	}
+	must(0, p.Close(r.Context()))(r)
+}
+
+func (r *rig) group() *tallylog.GroupInfo {
+	return must(r.client.DescribeGroup(r.Context(), group))(r)
+}
+
+func must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func wantCode(t testing.TB, got int16, want error) {
+	if t.Helper(); !errors.Is(kerr.ErrorForCode(got), want) {
+		t.Fatalf("the answer is %v, want %v", kerr.ErrorForCode(got), want)
+	}
+}
+
+// wire is a client that sends just the requests that a test makes.
+type wire struct {
+	testing.TB
+	net.Conn
+	format *kmsg.RequestFormatter
+}
+
+func (r *rig) dial(clientID string) *wire {
+	conn := must(net.Dial("tcp", r.address))(r)
+	r.Cleanup(func() { _ = conn.Close() })
+	return &wire{r.TB, conn, kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID))}
+}
+
+func (w *wire) send(request kmsg.Request) { must(w.Write(w.format.AppendRequest(nil, request, 1)))(w) }
+
+// greet does what every client does first.
+func (w *wire) greet() { ask[*kmsg.ApiVersionsResponse](w, &kmsg.ApiVersionsRequest{Version: 3}) }
+
+// frame returns the next answer, less its size.
+func (w *wire) frame() ([]byte, error) {
+	_ = w.SetReadDeadline(time.Now().Add(patience))
+	var size uint32
+	if err := binary.Read(w, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	frame := make([]byte, size)
+	_, err := io.ReadFull(w, frame)
+	return frame, err
+}
+
+func (w *wire) receive(response kmsg.Response) {
+	w.Helper()
+	body := must(w.frame())(w)[4:]
+	if response.IsFlexible() && kmsg.Key(response.Key()) != kmsg.ApiVersions {
+		body = body[1:]
+	}
+	must(0, response.ReadFrom(body))(w)
+}
+
+func ask[R kmsg.Response](w *wire, request kmsg.Request) R {
+	w.Helper()
+	w.send(request)
+	response := request.ResponseKind()
+	w.receive(response)
+	return response.(R)
+}
+
+// produceRequest has one batch, of records written as VALUE or KEY:VALUE. A negative id is not idempotent.
+func produceRequest(id int64, lane, sequence int32, values ...string) *kmsg.ProduceRequest {
+	batch := kmsg.RecordBatch{Magic: 2, ProducerID: id, FirstSequence: sequence, NumRecords: int32(len(values))}
+	for _, value := range values {
+		record := kmsg.Record{Value: []byte(value)}
+		if key, value, keyed := strings.Cut(value, ":"); keyed {
+			record.Key, record.Value = []byte(key), []byte(value)
+		}
+		record.Length = int32(len(record.AppendTo(nil)) - 1)
+		batch.Records = record.AppendTo(batch.Records)
+	}
+	batch.Length = int32(len(batch.AppendTo(nil)) - 12)
+	batch.CRC = int32(crc32.Checksum(batch.AppendTo(nil)[21:], crc32.MakeTable(crc32.Castagnoli)))
+	return &kmsg.ProduceRequest{Version: 9, Acks: -1, TimeoutMillis: int32(patience.Milliseconds()), Topics: []kmsg.ProduceRequestTopic{
+		{Topic: topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: lane, Records: batch.AppendTo(nil)}}},
+	}}
+}
+
+func (w *wire) produce(id int64, lane, sequence int32, values ...string) kmsg.ProduceResponseTopicPartition {
+	return ask[*kmsg.ProduceResponse](w, produceRequest(id, lane, sequence, values...)).Topics[0].Partitions[0]
+}
+
+// fetch asks lane 0 for at most limit bytes.
+func (w *wire) fetch(offset int64, limit int32, wait time.Duration) (records []*kgo.Record, code int16) {
+	request := &kmsg.FetchRequest{Version: 12, MaxBytes: limit, MaxWaitMillis: int32(wait.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
+		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: limit}}},
+	}}
+	answer := ask[*kmsg.FetchResponse](w, request).Topics[0].Partitions[0]
+	fetched, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset}, &answer, kgo.DefaultDecompressor(), nil)
+	if answer.ErrorCode == 0 {
+		must(0, fetched.Err)(w)
+	}
+	return fetched.Records, answer.ErrorCode
+}
+
+func header(r *kgo.Record, name string) (values []string) {
+	for _, h := range r.Headers {
+		if h.Key == name {
+			values = append(values, string(h.Value))
+		}
+	}
+	return values
+}

@@ -1,0 +1,133 @@
+package bundlelog
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+// ReadLoose is ReadAt, but spares the disk the first time for a bundle that Open has read.
+func (l *Log) ReadLoose(ref batch.Ref, p Place) ([]byte, error) {
+	l.mu.Lock()
+	bundle, ok := l.warm[p]
+	if ok = ok && l.loose[ref] == p; ok { // a stale place may name another's
+		delete(l.warm, p)
+	}
+	l.mu.Unlock()
+	if ok {
+		return bundle, nil
+	}
+	return l.ReadAt(ref, p)
+}
+
+// ReadAt returns a whole bundle from the disk itself, past the page cache. If it is
+// damaged and loose, it is discarded.
+func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
+	bundle, err := l.read(p, func(stored batch.Ref) bool { return stored == ref })
+	if errors.Is(err, disk.ErrDamaged) && l.Find(ref) == p {
+		l.Discard(ref)
+	}
+	return bundle, err
+}
+
+// ReadAny reads whichever bundle is at a place, from the disk itself. It has only its ref and its bytes.
+func (l *Log) ReadAny(p Place) (b *batch.Bundle, err error) {
+	b = &batch.Bundle{}
+	b.Bytes, err = l.read(p, func(stored batch.Ref) bool {
+		b.Ref = stored
+		return true
+	})
+	return b, err
+}
+
+func (l *Log) read(p Place, expected func(batch.Ref) bool) ([]byte, error) {
+	seg, ok := l.series.Find(p.Segment)
+	if !ok {
+		return nil, ErrMissing
+	}
+	skip, length := int64(p.Offset%disk.Align), frameOverhead+int64(p.Size)
+	if int64(p.Offset)+length > seg.Size {
+		return nil, disk.AsDamage(seg.Name(), disk.ErrDamaged)
+	}
+	pages := disk.Buffer(disk.RoundUp(skip + length))
+	var bundle []byte
+	err := disk.AsDamage(seg.Name(), disk.With(l.fs, seg.Name(), disk.Direct, func(f disk.File) error {
+		if err := disk.ReadFull(f, pages, int64(p.Offset)-skip); err != nil {
+			return err
+		}
+		body, ok := seg.Body(pages[skip : skip+length])
+		if !ok || !expected(chapter.RefAt(body[1:])) {
+			return disk.ErrDamaged
+		}
+		bundle = body[labelSize:]
+		return nil
+	}))
+	return bundle, err
+}
+
+// Excerpt is some bytes of a stored bundle.
+type Excerpt struct {
+	Place Place
+	At    uint32
+	Into  []byte
+}
+
+func (e *Excerpt) offset() int64 { return int64(e.Place.Offset) + frameOverhead + int64(e.At) }
+
+// ReadExcerpts fills in excerpts through the page cache, and returns how many of the
+// first it filled before any error. It checks nothing.
+func (l *Log) ReadExcerpts(excerpts []Excerpt) (done int, err error) {
+	defer l.evictIdle()
+	for done < len(excerpts) && err == nil {
+		number, end := excerpts[done].Place.Segment, done
+		for end < len(excerpts) && excerpts[end].Place.Segment == number {
+			end++
+		}
+		seg, ok := l.series.Find(number)
+		if !ok {
+			return done, ErrMissing
+		}
+		err = disk.AsDamage(seg.Name(), disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+			n, err := l.readFrom(f, excerpts[done:end])
+			if !l.Covers(excerpts[done].Place) {
+				return ErrMissing // the file was released meanwhile, and may hold other bundles by now
+			}
+			done += n
+			return err
+		}))
+	}
+	return done, err
+}
+
+func (l *Log) evictIdle() {
+	for _, z := range l.readahead.takeIdle() {
+		if seg, ok := l.series.Find(z.segment); ok {
+			// It is only a hint, and the next read reports any trouble with the file.
+			_ = disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+				f.Evict(z.offset, zoneSize)
+				return nil
+			})
+		}
+	}
+}
+
+// aheadWork bounds what one caller has asked of the disk and not yet read, in small requests.
+// The disk works on them together, and the log's writes wait behind them.
+const aheadWork = 2 * warmReads
+
+func (l *Log) readFrom(f disk.File, excerpts []Excerpt) (done int, err error) {
+	work, asked, ahead := make([]int, len(excerpts)), 0, 0
+	for ; done < len(excerpts); done++ {
+		for ; asked < len(excerpts) && ahead < aheadWork; asked++ {
+			work[asked] = l.readahead.prefetch(f, &excerpts[asked])
+			ahead += work[asked]
+		}
+		if err := disk.ReadFull(f, excerpts[done].Into, excerpts[done].offset()); err != nil {
+			return done, err
+		}
+		ahead -= work[done]
+	}
+	return done, nil
+}

@@ -1,0 +1,171 @@
+package bundlelog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/segment"
+)
+
+const (
+	// MinSegment is the least by which the log grows.
+	MinSegment = 1 << 20
+	maxSegment = 1 << 30
+	// keptToGrow stops a burst from calling for segments that are larger than all that retention keeps.
+	keptToGrow = 4
+	// One kept bundle holds a whole segment, so it must take many to fill a disk.
+	fewestSegments = 32
+	// maxBlindScan bounds what is read when every checkpoint has been lost.
+	maxBlindScan = 4 << 30
+	// maxWarm bounds the scanned bundles that are kept in memory.
+	maxWarm = 512 << 20
+	// maxUnsynced is well above all the writes that can be under way at once.
+	maxUnsynced = 8 * maxWrite
+)
+
+// Config is what a log starts from.
+type Config struct {
+	FS    disk.FS
+	Names []string // of the folder's files
+	// Manifest is that of the latest sound checkpoint, or nil.
+	Manifest *wire.BundleManifest
+	// Height is that of the highest chapter on disk.
+	Height uint64
+	// Fits says whether a new segment may take so much space.
+	Fits func(size int64) bool
+}
+
+// Open reads only the frames that were written after the manifest. It changes no file.
+func Open(cfg Config) (*Log, error) {
+	_, diskSize, err := cfg.FS.Space()
+	if err != nil {
+		return nil, err
+	}
+	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
+	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
+	l.series = segment.Open(segment.Config{
+		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
+	}, cfg.Names)
+	l.restore(cfg.Manifest)
+	for _, p := range l.loose {
+		// A chapter may have taken it in since, and the scan may replace it by a copy that no chapter names.
+		l.keep(p.Segment, cfg.Height)
+	}
+	from := l.tail
+	unscanned, _ := l.series.Bytes()
+	for _, seg := range l.series.All() {
+		tooOld := cfg.Manifest == nil && cfg.Height > 0 && unscanned > maxBlindScan
+		unscanned -= seg.Size
+		if seg.Number < from.Segment {
+			continue
+		}
+		// It may hold bundles of any chapter, which the manifest does not know of.
+		l.keep(seg.Number, cfg.Height)
+		if seg.Number > from.Segment {
+			from.Offset = 0
+		}
+		if !tooOld {
+			if err := l.scan(seg, int64(from.Offset)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	l.series.Resume(l.tail.Segment)
+	l.active, _ = l.series.Find(l.tail.Segment)
+	l.end = int64(l.tail.Offset)
+	return l, nil
+}
+
+func (l *Log) restore(m *wire.BundleManifest) {
+	l.tail = Place{Segment: m.GetScanSegment(), Offset: m.GetScanOffset()}
+	for i := range min(len(m.GetSegments()), len(m.GetLastHeights())) {
+		if _, ok := l.series.Find(m.Segments[i]); ok {
+			l.keep(m.Segments[i], m.LastHeights[i])
+		}
+	}
+	for _, b := range m.GetLoose() {
+		if _, ok := l.series.Find(b.Segment); ok && len(b.Ref) == chapter.RefSize {
+			l.hold(chapter.RefAt(b.Ref), Place{b.Segment, b.Offset, b.Size})
+		}
+	}
+}
+
+func (l *Log) scan(seg segment.Segment, from int64) error {
+	return disk.With(l.fs, seg.Name(), disk.Direct, func(f disk.File) error {
+		end := from
+		for frame, err := range seg.Scan(f, from, seg.Size) {
+			if err != nil {
+				return err
+			}
+			if frame.Offset != end && frame.Offset != disk.RoundUp(end) {
+				l.holes++
+			}
+			end = frame.End()
+			l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(frame.End()))}
+			if len(frame.Body) > labelSize && frame.Body[0] == arrivedLoose {
+				p := Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)}
+				l.hold(chapter.RefAt(frame.Body[1:]), p)
+				if l.warmed += frame.End() - frame.Offset; l.warmed <= maxWarm {
+					l.warm[p] = frame.Body[labelSize:]
+				}
+			}
+		}
+		if seg.Begun(f, end) || seg.Begun(f, disk.RoundUp(end)) {
+			l.holes++
+		}
+		if l.tail.Segment == seg.Number {
+			l.scanned = append(l.scanned, stretch{seg, from, int64(l.tail.Offset)})
+		}
+		return nil
+	})
+}
+
+// Holes returns the number of places at which Open passed over a damaged or torn frame.
+func (l *Log) Holes() int { return l.holes }
+
+// stretch is part of a segment.
+type stretch struct {
+	segment  segment.Segment
+	from, to int64
+}
+
+// Resync makes durable the last frames that Open found, which a process that was
+// killed, or whose sync failed, may not have. Call it before reporting any bundle.
+func (l *Log) Resync() error {
+	left := int64(maxUnsynced)
+	for _, s := range slices.Backward(l.scanned) {
+		length := min(s.to-s.from, left)
+		if err := disk.Resync(l.fs, s.segment.Name(), disk.Direct, s.to-length, s.to); err != nil {
+			return err
+		}
+		if left -= length; left == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// Manifest returns what Open needs to know about the frames written so far, as if
+// some filed bundles were discarded already. It does not block.
+func (l *Log) Manifest(filed []batch.Ref) *wire.BundleManifest {
+	l.mu.Lock()
+	settled, loose, uses := l.settled(), maps.Clone(l.loose), maps.Clone(l.uses)
+	l.mu.Unlock()
+	for _, ref := range filed {
+		delete(loose, ref)
+	}
+
+	m := &wire.BundleManifest{ScanSegment: settled.Segment, ScanOffset: settled.Offset, Segments: slices.Sorted(maps.Keys(uses))}
+	for _, number := range m.Segments {
+		m.LastHeights = append(m.LastHeights, uses[number].lastHeight)
+	}
+	for _, ref := range slices.SortedFunc(maps.Keys(loose), batch.Ref.Compare) {
+		p := loose[ref]
+		m.Loose = append(m.Loose, &wire.LooseBundle{Ref: chapter.AppendRef(nil, ref), Segment: p.Segment, Offset: p.Offset, Size: p.Size})
+	}
+	return m
+}

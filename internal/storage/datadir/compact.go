@@ -1,0 +1,195 @@
+package datadir
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/storage/bundlelog"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+// A segment stays for as long as any of its bundles does. The rest of it may be bundles that were
+// never ordered, or refilled history that has expired since, and retention counts neither. So the
+// kept bundles are copied out of the emptiest segments.
+
+// One call of compact reads the places of so many chapters, and copies about so many bytes.
+const censusStep, compactStep = 16, 8 << 20
+
+// census is how much of each segment the chapters keep. It is taken from their places, so it holds
+// whatever was lost in a crash. It belongs to whoever holds Store.filing.
+type census struct {
+	// table is set if the places may lack their sizes.
+	table    func(key) (chapter.Table, error)
+	chapters map[key]map[uint64]bundlelog.Filed // by segment
+	segments map[uint64]bundlelog.Filed
+	users    map[uint64]keys // by segment
+	emptying uint64          // the segment that is being compacted, or 0
+}
+
+// set replaces what a chapter keeps.
+func (c *census) set(k key, places []bundlelog.Place) {
+	if c.chapters == nil {
+		c.chapters, c.segments, c.users = map[key]map[uint64]bundlelog.Filed{}, map[uint64]bundlelog.Filed{}, map[uint64]keys{}
+	}
+	kept := map[uint64]bundlelog.Filed{}
+	for _, p := range places {
+		if p.Exists() {
+			kept[p.Segment] = kept[p.Segment].Add(p)
+		}
+	}
+	for number, f := range c.chapters[k] {
+		all := c.segments[number]
+		all.Bytes -= f.Bytes
+		c.segments[number], c.users[number] = all, slices.DeleteFunc(c.users[number], func(user key) bool { return user == k })
+		if len(c.users[number]) == 0 {
+			delete(c.segments, number)
+			delete(c.users, number)
+		}
+	}
+	for number, f := range kept {
+		all := c.segments[number]
+		c.segments[number] = bundlelog.Filed{Bytes: all.Bytes + f.Bytes, Largest: max(all.Largest, f.Largest)}
+		c.users[number] = append(c.users[number], k)
+	}
+	if c.chapters[k] = kept; len(kept) == 0 {
+		delete(c.chapters, k)
+	}
+}
+
+// doubt has a chapter hold the segments of some more places, until it is set again. They count as dead.
+func (c *census) doubt(k key, places []bundlelog.Place) {
+	for _, p := range places {
+		if _, kept := c.chapters[k][p.Segment]; !kept {
+			c.chapters[k][p.Segment], c.users[p.Segment] = bundlelog.Filed{}, append(c.users[p.Segment], k)
+		}
+	}
+}
+
+// pin has a segment count as full until a chapter that holds it is set again. The chapter keeps all
+// that it holds, since its places may be in doubt.
+func (c *census) pin(k key, segment uint64) {
+	const full = 1 << 40
+	own, all := c.chapters[k][segment], c.segments[segment]
+	all.Bytes, own.Bytes = all.Bytes-own.Bytes+full, full
+	c.chapters[k][segment], c.segments[segment] = own, all
+}
+
+// sizedPlaces returns a copy of a chapter's places, which is empty if it has none. If the chapter
+// is damaged their sizes cannot be told, and each counts for the most that a bundle can have.
+func (s *Store) sizedPlaces(k key) (file placed, sized bool, err error) {
+	stored, err := s.places.open(k)
+	if stored == nil {
+		return placed{}, true, err
+	}
+	file = placed{slices.Clone(stored.places), stored.chapter, stored.marks}
+	if s.census.table == nil || !slices.ContainsFunc(file.places, func(p bundlelog.Place) bool { return p.Exists() && p.Size == 0 }) {
+		return file, true, nil
+	}
+	table, err := s.census.table(k)
+	if err != nil && !IsAbsent(err) {
+		return placed{}, false, err
+	}
+	sized = table.Len() == len(file.places)
+	for i := range file.places {
+		if p := &file.places[i]; p.Exists() && sized {
+			p.Size = table.At(i).Size
+		} else if p.Exists() {
+			p.Size = uint32(batch.MaxBundleBytes)
+		}
+	}
+	return file, sized, nil
+}
+
+// recount takes the census a step further, and reports whether it is up to date.
+func (s *Store) recount() (current bool, err error) {
+	changed, more := s.places.takeChanged(censusStep)
+	for _, k := range changed {
+		file, _, err := s.sizedPlaces(k)
+		if err != nil {
+			return false, err
+		}
+		s.census.set(k, file.places)
+	}
+	return !more, nil
+}
+
+// compact does one step towards emptying the segment that wastes most. Calls must not overlap.
+func (s *Store) compact() error {
+	if !s.filing.TryLock() {
+		return nil
+	}
+	defer s.filing.Unlock()
+	c := &s.census
+	for budget := int64(compactStep); budget > 0; {
+		if current, err := s.recount(); !current {
+			return err
+		}
+		if c.emptying == 0 {
+			c.emptying = s.log.Deadest(c.segments, s.IsLow())
+		}
+		users := c.users[c.emptying]
+		if len(users) == 0 {
+			if c.emptying != 0 {
+				s.log.Vacate(c.emptying)
+			}
+			c.emptying = 0
+			return nil
+		}
+		copied, err := s.copyOut(users[0], c.emptying, budget)
+		if err = asFull(err); errors.Is(err, ErrFull) || IsAbsent(err) {
+			c.emptying = 0 // another may need less room
+			return nil
+		} else if err != nil {
+			return err
+		}
+		budget -= max(copied, compactStep/censusStep)
+	}
+	return nil
+}
+
+// copyOut moves about so many bytes of a chapter's bundles out of a segment. The old copies
+// stay readable until the new places are durable.
+func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err error) {
+	file, sized, err := s.sizedPlaces(k)
+	switch {
+	case err != nil:
+		return 0, err
+	case !sized:
+		s.census.pin(k, segment)
+		return 0, ErrMissing
+	case len(file.places) == 0:
+		s.census.set(k, nil)
+		return 0, ErrMissing
+	}
+	var bundles []*batch.Bundle
+	var indexes []int
+	for i := 0; i < len(file.places) && copied < budget; i++ {
+		p := file.places[i]
+		if p.Segment != segment {
+			continue
+		}
+		switch b, err := file.read(s.log, i); {
+		case IsAbsent(err):
+			s.places.noteLost(k, i, p)
+			file.places[i] = bundlelog.Place{}
+		case err != nil:
+			return 0, err
+		default:
+			bundles, indexes = append(bundles, b), append(indexes, i)
+		}
+		copied += bundlelog.Padded(int(p.Size))
+	}
+	places, err := s.log.Copy(bundles, k.height)
+	if err != nil {
+		return 0, err
+	}
+	for i, p := range places {
+		file.places[indexes[i]] = p
+	}
+	if err = s.places.write(k, &file); err != nil {
+		// The new file may have its name all the same, so its segments must stay until a write succeeds.
+		s.census.doubt(k, places)
+	}
+	return copied, err
+}

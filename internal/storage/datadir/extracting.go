@@ -1,0 +1,314 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+const (
+	// retryEvery so many calls of Extract try again a chapter that could not be extracted.
+	retryEvery = 10
+	// awaitedBytes bounds one read from the stores, which shares the voter's link with votes.
+	awaitedBytes = 4 << 20
+)
+
+// errAwaiting means that an extract goes on once the stores have been read.
+var errAwaiting = fmt.Errorf("%w, until the stores are read", ErrMissing)
+
+// extracting is the state of Extract.
+type extracting struct {
+	rest     int                        // calls until a failure is tried again
+	cutRest  int                        // likewise, for cuts that had no room
+	chapter  proof.Hash                 // of the builds
+	builds   map[wire.TopicID]*building // unfinished
+	awaited  []payloads.Part
+	supplied map[batch.Ref][]byte // nil for one that no store had
+	waitsFor atomic.Uint64
+
+	writing sync.Mutex // held while an extract is written, since a peer may supply the same one
+	loan    loan
+	refused map[wire.TopicID]uint64 // the height of the newest that a peer supplied, and that had no room
+}
+
+// Extract lets the oldest chapter go if the agreed floor of chapters has passed it, once
+// every topic that still needs it has its extract here. Those that it cannot build become
+// gaps. It reports whether to call it again at once; otherwise call it every TendPeriod.
+// Calls must not overlap, nor with Awaited or Supply. A broker must stop if it fails.
+func (s *Dir) Extract() (more bool, err error) {
+	s.extracting.awaited = nil
+	if err := s.cutExtracts(); err != nil {
+		return false, err
+	}
+	more, err = s.extractOldest()
+	if s.extracting.supplied = nil; IsAbsent(err) || errors.Is(err, ErrFull) {
+		return false, nil
+	}
+	s.extracting.builds = nil
+	s.extracting.waitsFor.Store(0)
+	return more, err
+}
+
+// Awaited returns the bundles that the last Extract needs from the stores. It does not block.
+func (s *Dir) Awaited() []payloads.Part { return s.extracting.awaited }
+
+// Supply gives the next Extract what the stores returned for Awaited. It does not block.
+func (s *Dir) Supply(found [][]byte) {
+	s.extracting.supplied = map[batch.Ref][]byte{}
+	for i, part := range s.extracting.awaited {
+		s.extracting.supplied[part.Ref] = found[i]
+	}
+}
+
+// ExtractWaitsFor returns the height of a chapter that cannot go until it is mended, or 0. It does not block.
+func (s *Dir) ExtractWaitsFor() uint64 { return s.extracting.waitsFor.Load() }
+
+func (s *Dir) extractOldest() (bool, error) {
+	h, x := s.History, s.History.extracts
+	floor := h.Floor()
+	oldest, upTo, err := s.oldestChapter(floor)
+	if oldest == nil {
+		return false, err
+	}
+	if oldest.After > floor || oldest.Height > upTo {
+		return s.passAbsent(oldest)
+	}
+	if err = s.buildExtracts(oldest); errors.Is(err, errAwaiting) {
+		return false, err
+	} else if IsAbsent(err) {
+		s.extracting.waitsFor.Store(oldest.Height)
+	}
+	x.noteNewest(oldest.Height, oldest.Seals, extract.Last)
+	return err == nil && h.raiseFloor(oldest.Height), err
+}
+
+// passAbsent raises the floor to the oldest chapter here, if the extracts of the absent ones
+// below it are here. Until then, loose bundles may be the only honest copies of what those
+// held. A disk does not wait for one that a peer has supplied and that it has no room for.
+func (s *Dir) passAbsent(oldest *filed) (bool, error) {
+	h, whole := s.History, true
+	h.extracts.noteNewest(oldest.After, oldest.Seals, extract.Before)
+	s.extracting.writing.Lock()
+	defer s.extracting.writing.Unlock()
+	if err := h.extracts.dropHollow(h.Floor(), math.MaxInt); err != nil {
+		return false, err
+	}
+	h.extracts.visitGaps(func(topic wire.TopicID, top, _ uint64) {
+		whole = whole && top <= max(h.Floor(), s.extracting.refused[topic])
+	})
+	return whole && h.raiseFloor(oldest.After), nil
+}
+
+// oldestChapter returns the first sound chapter above a floor, and the height up to which
+// chapters may go. It returns nil if no topic has extracts, or repair has yet to get that far.
+func (s *Dir) oldestChapter(floor uint64) (f *filed, upTo uint64, err error) {
+	floors, present := s.History.extracts.floors.Load(), s.catalog.present()
+	upTo = max(min(floors.GetChapters(), s.Latest().Height), floor)
+	if i := present.above(floor); floors.GetAll() < floors.GetChapters() && i < len(present) && present[i].after <= upTo {
+		f, err = s.catalog.summary(present[i])
+	}
+	return f, upTo, err
+}
+
+func (x *extracts) noteNewest(height uint64, seals []*wire.ExtractSeal, link func(*wire.ExtractSeal) extract.Link) {
+	newest := &newestExtracts{height: height}
+	for _, seal := range seals {
+		newest.links = append(newest.links, link(seal))
+	}
+	x.newest.Store(newest)
+}
+
+// buildExtracts tries each topic once, over as many calls as the stores take.
+func (s *Dir) buildExtracts(f *filed) error {
+	e, x, failure := &s.extracting, s.History.extracts, error(nil)
+	if e.builds == nil || e.chapter != f.Hash {
+		e.chapter, e.builds = f.Hash, map[wire.TopicID]*building{}
+	}
+	for _, seal := range f.Seals {
+		topic := wire.TopicID(seal.Topic)
+		floor, _ := x.floor(topic)
+		if _, built := x.kept(topic).at(f.Height); built || seal.Disk == 0 || f.Height <= floor {
+			delete(e.builds, topic)
+			continue
+		}
+		if e.rest > 0 {
+			e.rest--
+			return ErrMissing
+		}
+		if e.builds[topic] == nil {
+			e.builds[topic] = &building{seal: seal}
+		}
+		b := e.builds[topic]
+		err := b.failed
+		if err == nil {
+			err = s.buildExtract(f, b)
+		}
+		switch {
+		case err == nil:
+			delete(e.builds, topic)
+		case errors.Is(err, errAwaiting) || !IsAbsent(err) && !errors.Is(err, ErrFull):
+			return err
+		default:
+			b.failed, failure = err, err
+		}
+	}
+	for _, b := range e.builds {
+		b.failed = nil
+	}
+	if e.rest = 0; failure != nil {
+		e.rest = retryEvery
+	}
+	return failure
+}
+
+// building is one extract so far. A later try goes on from the bundle that was missing.
+type building struct {
+	seal      *wire.ExtractSeal
+	extractor *chapter.Extractor
+	appended  map[uint32]map[uint32]wire.MemberID
+	left      []uint32 // the bundles still to add
+	failed    error    // in this try
+
+	summary *chapter.Summary // once it needs only room
+	body    []byte
+}
+
+func (s *Dir) buildExtract(f *filed, b *building) (err error) {
+	if b.extractor == nil {
+		if b.appended, err = f.appendedTo(wire.TopicID(b.seal.Topic)); err != nil {
+			return err
+		}
+		b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
+	}
+	v, err := s.catalog.open(keyOf(f.Summary))
+	if err != nil {
+		return err
+	}
+	for len(b.left) > 0 {
+		bundle, err := s.bundleToExtract(v, b.left)
+		if err != nil {
+			return err
+		}
+		b.add(bundle, v.table.At(int(b.left[0])), b.appended[b.left[0]])
+		b.left = b.left[1:]
+	}
+	if b.summary == nil {
+		if err := b.finish(f); err != nil {
+			*b = building{seal: b.seal}
+			return err
+		}
+	}
+	if cut := b.summary.CutIn(s.latest().floors); b.summary.HasBelow(cut) {
+		if b.summary, b.body, err = chapter.CutExtract(b.summary, b.body, cut); err != nil {
+			return err
+		}
+	}
+	return s.PutExtract(b.summary, b.body)
+}
+
+// bundleToExtract returns the first of some bundles. If the stores must be asked, that is for the next few too.
+func (s *Dir) bundleToExtract(v *payloadIndex, indexes []uint32) (*batch.Bundle, error) {
+	e, ref := &s.extracting, v.table.At(int(indexes[0])).Ref
+	stored, asked := e.supplied[ref]
+	if asked {
+		return parseStored(stored, ref)
+	}
+	bundle, err := v.parseBundle(s.Bundles, int(indexes[0]))
+	if !IsAbsent(err) || !s.elsewhere.any() {
+		return bundle, err
+	}
+	for i, size := 0, 0; i < len(indexes) && size < awaitedBytes; i++ {
+		n := v.name(int(indexes[i]))
+		e.awaited, size = append(e.awaited, n.Whole()), size+int(n.Size)
+	}
+	return nil, errAwaiting
+}
+
+// add takes the batches of a bundle that added to the topic, given the member of each such event.
+func (b *building) add(bundle *batch.Bundle, entry chapter.Bundle, members map[uint32]wire.MemberID) {
+	for i := range bundle.Batches {
+		one := &bundle.Batches[i]
+		first := slices.IndexFunc(one.Events, func(item batch.Item) bool { return item.Lane.Topic == wire.TopicID(b.seal.Topic) })
+		if first < 0 {
+			continue
+		}
+		if member, ok := members[one.Events[first].At]; ok {
+			b.extractor.AddBatch(extract.Appended{Batch: one, Member: member, Height: entry.Height, Time: entry.Time})
+		}
+	}
+}
+
+func (b *building) finish(f *filed) (err error) {
+	for _, span := range f.Records {
+		records, err := f.readChecked(span.Span)
+		if err != nil {
+			return err
+		}
+		b.extractor.AddRecords(records)
+	}
+	if b.summary, b.body, err = b.extractor.Finish(); err != nil {
+		return errors.Join(ErrDamaged, err) // so the chapter stays, and peers are asked
+	}
+	return nil
+}
+
+// appendedTo returns the member of each of a topic's events, by its bundle and its first byte in that.
+func (f *filed) appendedTo(topic wire.TopicID) (map[uint32]map[uint32]wire.MemberID, error) {
+	rows, err := f.readChecked(f.RowsOf(topic))
+	appended := map[uint32]map[uint32]wire.MemberID{}
+	for i := range chapter.Rows(rows).Len() {
+		row := chapter.Rows(rows).At(i)
+		if appended[row.Bundle] == nil {
+			appended[row.Bundle] = map[uint32]wire.MemberID{}
+		}
+		appended[row.Bundle][row.At] = row.Member
+	}
+	return appended, err
+}
+
+// PutExtract stores an extract that a chapter.Extractor has made.
+func (s *Dir) PutExtract(summary *chapter.Summary, body []byte) error {
+	s.extracting.writing.Lock()
+	defer s.extracting.writing.Unlock()
+	_, hasChapter := s.catalog.present().at(summary.Height)
+	err := s.makeRoom(int64(len(summary.Bytes)+len(body)), hasChapter)
+	if err == nil {
+		x := s.History.extracts
+		x.unchecked[summary.Topic] = x.unchecked[summary.Topic].with(keyOf(summary))
+		err = asFull(x.catalog(summary.Topic).putChapter(summary, body))
+	}
+	if errors.Is(err, ErrFull) && !hasChapter {
+		s.extracting.refused[summary.Topic] = max(s.extracting.refused[summary.Topic], summary.Height)
+	}
+	return err
+}
+
+// makeRoom removes released segments. If that is not enough, an extract that lets a chapter go
+// may borrow from the reserve.
+func (s *Dir) makeRoom(size int64, freesChapter bool) error {
+	for !s.reserve.spares(size) {
+		if shed, err := s.Bundles.log.Shed(); err != nil {
+			return err
+		} else if shed {
+			continue
+		}
+		bundles, _ := s.Bundles.log.Bytes()
+		if freesChapter && s.reserve.inodesLeft() > checkpointInodes && s.extracting.loan.take(size, s.reserve, bundles) {
+			return nil
+		}
+		return ErrFull
+	}
+	s.extracting.loan = loan{}
+	return nil
+}

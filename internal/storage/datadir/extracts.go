@@ -1,0 +1,208 @@
+package datadir
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+// extracts is the history that topics keep at or below the floor of chapters. Each topic's
+// extracts are in a catalog of their own, and each is proved by the next.
+type extracts struct {
+	chapters *catalog
+	floors   atomic.Pointer[wire.Floors] // nil under the first rules
+	newest   atomic.Pointer[newestExtracts]
+	starts   atomic.Pointer[laneStarts] // nil until a block is added
+
+	unchecked map[wire.TopicID]keys // may be hollow; used with the lock for writing extracts
+
+	mu       sync.Mutex // never held during a disk call
+	catalogs map[wire.TopicID]*catalog
+}
+
+// newestExtracts names each topic's last extract at or below a height, topic 1 first.
+type newestExtracts struct {
+	height uint64
+	links  []extract.Link
+}
+
+func newExtracts(chapters *catalog, names []string) *extracts {
+	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}, unchecked: map[wire.TopicID]keys{}}
+	for _, name := range names {
+		if k, ok := parseExtractKey(name); ok {
+			s := x.catalog(k.topic)
+			s.noteReplaced(k)
+			if n := len(s.known); n > 0 && s.known[n-1].height == k.height {
+				s.known = s.known[:n-1] // a crash has left two cuts
+			}
+			s.known = append(s.known, k)
+			s.sound, x.unchecked[k.topic] = s.known, s.known
+		}
+	}
+	return x
+}
+
+func (x *extracts) catalog(topic wire.TopicID) *catalog {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.catalogs[topic] == nil {
+		x.catalogs[topic] = &catalog{fs: x.chapters.fs, summaries: x.chapters.summaries, payloadIndexes: x.chapters.payloadIndexes}
+	}
+	return x.catalogs[topic]
+}
+
+// topics returns those that may have any extract, in order.
+func (x *extracts) topics() []wire.TopicID {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.Sorted(maps.Keys(x.catalogs))
+}
+
+// floor returns a topic's floor, unless there is no such topic or the first rules are in force.
+func (x *extracts) floor(topic wire.TopicID) (uint64, bool) {
+	return floorIn(x.floors.Load(), topic)
+}
+
+func floorIn(all *wire.Floors, topic wire.TopicID) (uint64, bool) {
+	if floors := all.GetTopics(); topic > 0 && int64(topic) <= int64(len(floors)) {
+		return floors[topic-1], true
+	}
+	return 0, false
+}
+
+// kept returns a topic's sound extracts above its floor.
+func (x *extracts) kept(topic wire.TopicID) keys {
+	floor, ok := x.floor(topic)
+	if !ok {
+		return nil
+	}
+	present := x.catalog(topic).present()
+	return present[present.above(floor):]
+}
+
+// noneBetween reports whether a topic is known to keep nothing above one height and at or below another.
+func (x *extracts) noneBetween(topic wire.TopicID, above, upTo uint64) bool {
+	floor, ok := x.floor(topic)
+	if above = max(above, floor); !ok || max(above, x.floors.Load().GetAll()) >= upTo {
+		return true
+	}
+	newest := x.newest.Load()
+	return newest != nil && newest.height >= upTo && (int(topic) > len(newest.links) || newest.links[topic-1].Height <= above)
+}
+
+// find is History.find, for a goal that is met before the oldest chapter here, whose laneSpan it is given.
+func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p laneSpan, err error) {
+	kept := x.kept(id.Topic)
+	var found *filed
+	if len(kept) > 0 {
+		if found, err = x.catalog(id.Topic).search(kept, id, met); err != nil {
+			return laneSpan{}, err
+		}
+	}
+	if found == nil {
+		if oldest.After <= floor && x.noneBetween(id.Topic, kept.top(), floor) {
+			return oldest, ErrTrimmed
+		}
+		return laneSpan{}, ErrMissing
+	}
+	topicFloor, _ := x.floor(id.Topic)
+	switch p.Extent, p.rowsAt = found.Lane(id); {
+	case met.holds(p.Extent):
+		p.payloadIndex, err = found.catalog.open(keyOf(found.Summary))
+		return p, err
+	case p.After <= topicFloor:
+		return p, ErrTrimmed
+	}
+	return laneSpan{}, ErrMissing
+}
+
+// visitCatalogs calls visit with each topic that should have extracts, its floor and its newest.
+func (x *extracts) visitCatalogs(visit func(topic wire.TopicID, floor uint64, newest extract.Link)) {
+	newest := x.newest.Load()
+	if newest == nil {
+		return
+	}
+	for i, link := range newest.links {
+		if floor, ok := x.floor(wire.TopicID(i + 1)); ok && link.Height > floor {
+			visit(wire.TopicID(i+1), floor, link)
+		}
+	}
+}
+
+// lacksNothing is the test for extracts, which have their own payloads.
+func lacksNothing(key) bool { return false }
+
+// visitGaps calls visit with each run of absent extracts.
+func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
+	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
+		x.catalog(topic).visitGaps(floor, newest.Height, lacksNothing, func(top, bottom uint64, _ bool, _ *key) bool {
+			visit(topic, top, bottom)
+			return true
+		})
+	})
+}
+
+// trim removes the oldest few extracts of each topic that its floor has passed, up to a height.
+func (x *extracts) trim(upTo uint64) (err error) {
+	for _, topic := range x.topics() {
+		floor, _ := x.floor(topic)
+		_, trimErr := x.catalog(topic).trim(min(floor, upTo))
+		err = errors.Join(err, trimErr)
+	}
+	return err
+}
+
+// ExtractGap is an extract that is absent or damaged.
+type ExtractGap struct {
+	Topic wire.TopicID
+	extract.Link
+	Floors *wire.Floors // which say how much of it may be absent
+	begins beginning
+}
+
+// Check builds again a peer's extract, whose summary chapter.ParseExtractSummary returned. It does not block.
+func (g ExtractGap) Check(s *chapter.Summary, body []byte) (*chapter.Summary, []byte, error) {
+	s, body, err := chapter.CheckExtract(s, body, s.CutIn(g.Floors))
+	if err == nil && g.begins.isHollow(s) {
+		return nil, nil, chapter.ErrUnsealed
+	}
+	return s, body, err
+}
+
+// ExtractGaps returns the newest extract of each run of absent ones.
+func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
+	x := s.History.extracts
+	s.extracting.writing.Lock()
+	err = x.dropHollow(0, hollowStep)
+	s.extracting.writing.Unlock()
+	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
+		for below := newest.Height + 1; err == nil; {
+			var gap Gap
+			var found bool
+			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, lacksNothing, below); !found {
+				break
+			}
+			var b beginning
+			if b, err = x.beginningOf(topic, gap.Height); IsAbsent(err) {
+				err = nil // the one below is a gap too
+			}
+			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}, x.floors.Load(), b}), gap.Height
+		}
+	})
+	return gaps, err
+}
+
+func (x *extracts) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
+	k, ok := x.kept(topic).at(height)
+	if !ok {
+		return nil, ErrMissing
+	}
+	return x.catalog(topic).summary(k)
+}

@@ -1,0 +1,140 @@
+package datadir
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// elsewhere is what a voter knows of its other stores. It is only in memory, and is asked for
+// again whenever one goes, so that an old or empty disk shows as ordinary gaps.
+type elsewhere struct {
+	mu       sync.Mutex
+	stores   bool            // some are listed or connected
+	draining bool            // none of them is listed
+	low      bool            // none of them has room for new bundles
+	room     *int64          // for new bundles at those that take any, if some do
+	whole    map[uint64]bool // by height, the chapters that all stores together have filed
+	awaiting map[uint64]bool // new chapters, until their first answer
+	doubts   uint64
+	keptTo   *uint64 // the last block of which they synced a bundle, if the voter has said
+}
+
+func (e *elsewhere) locked(f func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f()
+}
+
+func (e *elsewhere) any() (stores bool) {
+	e.locked(func() { stores = e.stores })
+	return stores
+}
+
+// NoteStores takes the conditions of the stores that are listed or connected. It does not block.
+func (s *Dir) NoteStores(stores []*wire.StoreCondition) {
+	in := func(states ...wire.StoreCondition_State) bool {
+		return slices.ContainsFunc(stores, func(c *wire.StoreCondition) bool { return slices.Contains(states, c.State) })
+	}
+	low := in(wire.StoreCondition_FULL) && !in(wire.StoreCondition_SERVING, wire.StoreCondition_SLOW)
+	listed := slices.ContainsFunc(stores, func(c *wire.StoreCondition) bool { return c.State != wire.StoreCondition_UNLISTED })
+	var room *int64
+	for _, c := range stores {
+		if c.State != wire.StoreCondition_UNLISTED && c.State != wire.StoreCondition_UNREACHABLE {
+			room = new(*cmp.Or(room, new(int64)) + c.DiskRoom)
+		}
+	}
+	e := &s.elsewhere
+	e.locked(func() { e.stores, e.draining, e.low, e.room = len(stores) > 0, len(stores) > 0 && !listed, low, room })
+}
+
+// NoteKept says that the stores have synced no bundle of any block above a height. It does not block.
+func (s *Dir) NoteKept(height uint64) { s.elsewhere.locked(func() { s.elsewhere.keptTo = &height }) }
+
+// mayHaveAbove reports whether a store may have a bundle of a block above a height.
+func (e *elsewhere) mayHaveAbove(height uint64) (may bool) {
+	e.locked(func() { may = e.stores && (e.keptTo == nil || *e.keptTo > height) })
+	return may
+}
+
+// Filing is a question to the stores about one chapter.
+type Filing struct {
+	payloads.Chapter
+	Table      chapter.Table
+	doubts     uint64 // when it was put
+	unfinished bool   // so it is of no chapter yet
+}
+
+// Filing returns the question about the chapter at a height. Give its answer to NoteFiled.
+func (s *Dir) Filing(height uint64) (Filing, error) {
+	v, err := s.payloadIndexAt(height)
+	if err != nil {
+		return Filing{}, err
+	}
+	return s.Again(Filing{Chapter: v.chapter(), Table: v.table}), nil
+}
+
+// FilingOf is Filing for the chapter of the latest checkpoint. It does not block.
+func (s *Dir) FilingOf(c *Chapter) Filing {
+	return s.Again(Filing{Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: s.latest().chapter.Hash}, Table: c.Table, unfinished: c.Unfinished})
+}
+
+// Again returns the same question, to be put now. It does not block.
+func (s *Dir) Again(f Filing) Filing {
+	s.elsewhere.locked(func() { f.doubts = s.elsewhere.doubts })
+	return f
+}
+
+// Lacking returns the bundles that an answer leaves out.
+func (f Filing) Lacking(held []bool) (names []payloads.Name) {
+	for i := range f.Table.Len() {
+		if i >= len(held) || !held[i] {
+			names = append(names, nameIn(f.Chapter, f.Table, i))
+		}
+	}
+	return names
+}
+
+// NoteFiled takes the stores' answer, and reports whether it closes the gap: they have every
+// bundle, and none has gone or found damage since they were asked. It does not block.
+func (s *Dir) NoteFiled(f Filing, held []bool) (whole bool) {
+	e, all := &s.elsewhere, len(held) >= f.Table.Len() && !slices.Contains(held, false)
+	e.locked(func() {
+		// Answers may pass each other, and intake takes this one for all before it.
+		maps.DeleteFunc(e.awaiting, func(height uint64, _ bool) bool { return height <= f.Height })
+		if whole = all && f.doubts == e.doubts; whole && !f.unfinished {
+			e.whole[f.Height] = true
+		}
+	})
+	return whole
+}
+
+// Doubt makes a gap of the chapter at a height, or with 0 of every one, until the stores have
+// answered again. Those that are whole in the voter's own folder stay so. It does not block.
+func (s *Dir) Doubt(height uint64) {
+	e := &s.elsewhere
+	e.locked(func() {
+		e.doubts++
+		if delete(e.whole, height); height == 0 {
+			clear(e.whole)
+			clear(e.awaiting)
+		}
+	})
+}
+
+// lacking returns a test of whether a chapter lacks bundles. A new one that the stores have yet
+// to answer for does so only if the caller must be sure, or no store's answer would count.
+func (s *Dir) lacking(sure bool) func(key) bool {
+	e, own := &s.elsewhere, s.Bundles.places.wholeness()
+	return func(k key) (lacks bool) {
+		if !own(k) {
+			e.locked(func() { lacks = !e.whole[k.height] && (sure || e.draining || !e.awaiting[k.height]) })
+		}
+		return lacks
+	}
+}

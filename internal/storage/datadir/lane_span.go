@@ -1,0 +1,153 @@
+package datadir
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// laneSpan is one lane within one chapter, in memory or on disk. It is immutable.
+type laneSpan struct {
+	chapter.Extent
+	*payloadIndex
+	draft  chapter.DraftLane
+	rowsAt int64
+}
+
+// goal says whether a point in a lane's history is at or past what is sought.
+type goal func(head lane.Head, height uint64, time int64) bool
+
+// holds reports whether the goal is first met within the extent, if at all by its end.
+func (g goal) holds(e chapter.Extent) bool {
+	return e.After == 0 && e.Start.End == 0 || !g(e.Start, e.After, e.Since)
+}
+
+// find returns the laneSpan in which a goal is first met, or the latest if it never is.
+// With ErrTrimmed comes the extent of the oldest laneSpan that is kept.
+func (h *History) find(id lane.ID, met goal) (p laneSpan, err error) {
+	h.inMemory(func(d *chapter.Draft) bool {
+		extent, _ := d.Lane(id)
+		return met(extent.End, extent.Height, extent.Time)
+	}, func(d *chapter.Draft) {
+		p.payloadIndex = &payloadIndex{table: d.Table}
+		p.Extent, p.draft = d.Lane(id)
+	})
+	if met.holds(p.Extent) {
+		return p, nil
+	}
+
+	floor := h.Floor()
+	present := h.catalog.present()
+	found, err := h.catalog.search(present[present.above(floor):present.above(max(p.After, floor))], id, met)
+	if err != nil {
+		return laneSpan{}, err
+	}
+	if found != nil {
+		p.Extent, p.rowsAt = found.Lane(id)
+	}
+	if met.holds(p.Extent) {
+		p.payloadIndex, err = h.catalog.open(keyOf(found.Summary))
+		return p, err
+	}
+	return h.extracts.find(id, met, p, floor)
+}
+
+// search returns the first of some chapters by whose end a goal is met, or nil.
+// It passes over damaged ones, which leaves a gap that the caller sees.
+func (s *catalog) search(among keys, id lane.ID, met goal) (found *filed, err error) {
+	for len(among) > 0 {
+		middle := len(among) / 2
+		f, err := s.summary(among[middle])
+		if errors.Is(err, ErrDamaged) {
+			among = among.without(among[middle])
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		switch extent, _ := f.Lane(id); {
+		case !met(extent.End, extent.Height, extent.Time):
+			among = among[middle+1:]
+		case met.holds(extent):
+			return f, nil
+		default:
+			found, among = f, among[:middle]
+		}
+	}
+	return found, nil
+}
+
+func (p *laneSpan) rowsSpan(from, to uint64) chapter.Span {
+	return chapter.Span{Offset: p.rowsAt + int64(from-p.Start.End)*chapter.RowSize, Length: int64(to-from) * chapter.RowSize}
+}
+
+// rows returns the rows between two offsets, unchecked, and the lane's head before them.
+func (p *laneSpan) rows(from, to uint64) (before lane.Head, rows chapter.Rows, err error) {
+	first := max(from, p.Start.End+1) - 1
+	if p.filed == nil {
+		rows = p.draft.AppendRows(make([]byte, 0, (to-first)*chapter.RowSize), int(first-p.Start.End), int(to-first))
+	} else if rows, err = p.filed.read(p.rowsSpan(first, to)); err != nil {
+		return lane.Head{}, nil, err
+	}
+	if first == from {
+		return p.Start, rows, nil
+	}
+	return lane.Head{End: from, Chain: rows.At(0).Chain}, rows[chapter.RowSize:], nil
+}
+
+// checkRows checks against the summary the rows that rows reads.
+func (p *laneSpan) checkRows(from, to uint64) error {
+	if p.filed == nil {
+		return nil
+	}
+	_, err := p.filed.readChecked(p.rowsSpan(max(from, p.Start.End+1)-1, to))
+	return err
+}
+
+// bundleOf returns the bundle that a row names, if the row's event can lie in it.
+func (p *laneSpan) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
+	if int64(row.Bundle) >= int64(p.table.Len()) {
+		return chapter.Bundle{}, false
+	}
+	b := p.table.At(int(row.Bundle))
+	return b, int64(row.At)+int64(row.Size) <= int64(b.Size)
+}
+
+// resolve names the bundles of the first rows, up to one that cannot be right or does not fit.
+func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) []payloads.Row {
+	count := 1
+	for size := int(stored.At(0).Size); count < stored.Len(); count++ {
+		if size += int(stored.At(count).Size); size > maxBytes {
+			break
+		}
+	}
+	rows, c := make([]payloads.Row, count), p.chapter()
+	for i := range rows {
+		row, r := stored.At(i), &rows[i]
+		b, ok := p.bundleOf(&row)
+		if !ok {
+			return rows[:i]
+		}
+		r.Ref, r.Size, r.Index, r.Chapter, r.At, r.Length = b.Ref, b.Size, row.Bundle, c, row.At, row.Size
+		r.Origin, r.Chain = lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}, row.Chain
+	}
+	return rows
+}
+
+// checkedRow returns the row at an offset, and its bundle.
+func (p *laneSpan) checkedRow(offset uint64) (chapter.Row, chapter.Bundle, error) {
+	if err := p.checkRows(offset, offset+1); err != nil {
+		return chapter.Row{}, chapter.Bundle{}, err
+	}
+	_, rows, err := p.rows(offset, offset+1)
+	if err != nil {
+		return chapter.Row{}, chapter.Bundle{}, err
+	}
+	row := rows.At(0)
+	b, ok := p.bundleOf(&row)
+	if !ok {
+		err = ErrDamaged
+	}
+	return row, b, err
+}

@@ -1,0 +1,145 @@
+package datadir
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// Gap is a chapter that is absent, or that lacks some of its bundles.
+type Gap struct {
+	Height uint64
+	// Absent is set if the chapter itself is wanted, and Hash is then its summary's.
+	Absent bool
+	Hash   proof.Hash
+	// Ahead is set if only a checkpoint that is yet to be installed proves Hash.
+	Ahead bool
+}
+
+// visitGaps goes from the latest checkpoint down to the floor, until visit returns
+// false. Consecutive absent chapters are one gap, from top down to bottom, and newer
+// is the chapter that follows them, if there is one.
+func (s *Dir) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
+	s.catalog.visitGaps(s.History.Floor(), s.latest().chapter.Height, s.lacking(false), visit)
+}
+
+func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
+	sound := s.present()
+	var newer *key
+	for i := sound.above(top) - 1; top > floor; i-- {
+		k := key{after: floor, height: floor}
+		if i >= 0 && sound[i].height > floor {
+			k = sound[i]
+		}
+		if k.height < top && !visit(top, k.height, true, newer) {
+			return
+		}
+		if k.height > floor && lacks(k) && !visit(k.height, k.after, false, nil) {
+			return
+		}
+		top, newer = k.after, &k
+	}
+}
+
+// NextGap returns the newest gap below a height. Only the newest of several absent
+// chapters can be named, since each is proved by the one after it.
+func (s *Dir) NextGap(below uint64) (gap Gap, found bool, err error) {
+	return s.catalog.nextGap(s.History.Floor(), s.latest().chapter, s.lacking(false), below)
+}
+
+// nextGap is given the height and hash of the newest that the catalog should have.
+func (s *catalog) nextGap(floor uint64, latest Gap, lacks func(key) bool, below uint64) (gap Gap, found bool, err error) {
+	s.visitGaps(floor, latest.Height, lacks, func(top, _ uint64, absent bool, newer *key) bool {
+		if top >= below || absent && newer == nil && top != latest.Height {
+			return true
+		}
+		gap, found = Gap{Height: top, Absent: absent}, true
+		if absent && newer == nil {
+			gap.Hash = latest.Hash
+		} else if absent {
+			var f *filed
+			if f, err = s.summary(*newer); err == nil {
+				gap.Hash = f.Previous
+			}
+		}
+		return false
+	})
+	if errors.Is(err, ErrDamaged) {
+		return s.nextGap(floor, latest, lacks, below) // the newer chapter has just become a gap itself
+	}
+	return gap, found, err
+}
+
+// WholeThrough returns the height at and below which no kept chapter lacks anything.
+// It does not block.
+func (s *Dir) WholeThrough() uint64 {
+	latest := s.latest()
+	height := latest.Height
+	s.catalog.visitGaps(s.History.Floor(), latest.chapter.Height, s.lacking(true), func(_, bottom uint64, _ bool, _ *key) bool {
+		height = min(height, bottom)
+		return true
+	})
+	return height
+}
+
+// PutChapter stores a chapter whose summary and pieces the caller has checked.
+func (s *Dir) PutChapter(summary *chapter.Summary, body []byte) error {
+	s.checkpointing.Lock() // execution may be writing the same one
+	defer s.checkpointing.Unlock()
+	return asFull(s.catalog.putChapter(summary, body))
+}
+
+func (s *Dir) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
+	if topic != 0 {
+		return s.History.extracts.filedAt(topic, height)
+	}
+	k, ok := s.catalog.present().at(height)
+	if !ok {
+		return nil, ErrMissing
+	}
+	return s.catalog.summary(k)
+}
+
+func (s *Dir) payloadIndexAt(height uint64) (*payloadIndex, error) {
+	k, ok := s.catalog.present().at(height)
+	if !ok {
+		return nil, ErrMissing
+	}
+	return s.catalog.open(k)
+}
+
+// Summary returns the summary of the stored chapter at a height, or with a topic, of its extract.
+func (s *Dir) Summary(topic wire.TopicID, height uint64) (*chapter.Summary, error) {
+	f, err := s.filedAt(topic, height)
+	if err != nil {
+		return nil, err
+	}
+	return f.Summary, nil
+}
+
+// ReadPiece returns, for a peer, one checked piece of what Summary describes.
+func (s *Dir) ReadPiece(topic wire.TopicID, height uint64, piece int) ([]byte, error) {
+	f, err := s.filedAt(topic, height)
+	if err != nil {
+		return nil, err
+	}
+	return f.readPiece(piece)
+}
+
+// NamesIn returns the names of some bundles of the chapter at a height, up to one that it does not have.
+func (s *Dir) NamesIn(height uint64, indexes []uint32) (names []payloads.Name, err error) {
+	v, err := s.payloadIndexAt(height)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		if int64(index) >= int64(v.table.Len()) {
+			break
+		}
+		names = append(names, v.name(int(index)))
+	}
+	return names, nil
+}

@@ -1,0 +1,185 @@
+package datadir
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// filed is a chapter on disk whose summary has been read. It is immutable.
+type filed struct {
+	*chapter.Summary
+	catalog *catalog
+	bodyAt  int64
+}
+
+func (s *catalog) summary(k key) (*filed, error) {
+	if f, ok := s.summaries.Get(k); ok {
+		return f, nil
+	}
+	f, err := s.readSummary(k)
+	if err == nil {
+		// A summary grows with the number of lanes, and each payloadIndex holds one.
+		fit := max(summaryCacheBytes/len(f.Bytes), 2)
+		s.summaries.Resize(min(fit, cachedSummaries))
+		s.payloadIndexes.Resize(min(fit, cachedPayloadIndexes))
+		s.summaries.Add(k, f)
+	}
+	return f, err
+}
+
+func (s *catalog) readSummary(k key) (*filed, error) {
+	section, bodyAt, err := disk.ReadChecked(s.fs, k.name(kindChapter))
+	if err != nil {
+		return nil, s.noteChapter(k, err)
+	}
+	summary, err := chapter.ParseSummary(section)
+	if err != nil || keyOf(summary) != k {
+		return nil, s.noteChapter(k, disk.AsDamage(k.name(kindChapter), ErrDamaged))
+	}
+	return &filed{summary, s, bodyAt}, nil
+}
+
+// use opens the chapter's file, and notes any damage that read finds.
+func (f *filed) use(read func(disk.File) error) error {
+	k := keyOf(f.Summary)
+	name := k.name(kindChapter)
+	return f.catalog.noteChapter(k, disk.AsDamage(name, disk.With(f.catalog.fs, name, disk.Cached, read)))
+}
+
+// read returns part of the body, unchecked.
+func (f *filed) read(span chapter.Span) (b []byte, err error) {
+	err = f.use(func(file disk.File) error {
+		b, err = disk.ReadRange(file, f.bodyAt+span.Offset, span.Length)
+		return err
+	})
+	return b, err
+}
+
+// readChecked returns part of the body, after checking the pieces that it lies in.
+func (f *filed) readChecked(span chapter.Span) (b []byte, err error) {
+	b = make([]byte, 0, span.Length)
+	err = f.use(func(file disk.File) error {
+		for at, end := span.Offset, span.Offset+span.Length; at < end; at = span.Offset + int64(len(b)) {
+			i := int(at / chapter.PieceSize)
+			whole := f.Piece(i)
+			piece, err := disk.ReadRange(file, f.bodyAt+whole.Offset, whole.Length)
+			if err != nil {
+				return err
+			}
+			if !f.Holds(i, piece) {
+				return ErrDamaged
+			}
+			b = append(b, piece[at-whole.Offset:min(end-whole.Offset, whole.Length)]...)
+		}
+		return nil
+	})
+	return b, err
+}
+
+func (f *filed) readPiece(piece int) ([]byte, error) {
+	if piece < 0 || piece >= f.Pieces() {
+		return nil, ErrMissing
+	}
+	return f.readChecked(f.Piece(piece))
+}
+
+// payloadIndex is a chapter's bundles, or an extract's batches. It is immutable.
+type payloadIndex struct {
+	table   chapter.Table
+	filed   *filed         // nil for a chapter in memory, whose bundles are loose
+	batches []chapter.Span // in the body of an extract
+}
+
+func (v *payloadIndex) isExtract() bool { return v.filed != nil && v.filed.Topic != 0 }
+
+func (s *catalog) open(k key) (*payloadIndex, error) {
+	if v, ok := s.payloadIndexes.Get(k); ok {
+		return v, nil
+	}
+	f, err := s.summary(k)
+	if err != nil {
+		return nil, err
+	}
+	table, err := f.readChecked(f.Table)
+	if err != nil {
+		return nil, err
+	}
+	v := &payloadIndex{table: table, filed: f}
+	if v.isExtract() {
+		v.batches = v.table.Batches()
+	}
+	s.payloadIndexes.Add(k, v)
+	return v, nil
+}
+
+func chapterOf(s *chapter.Summary) payloads.Chapter {
+	return payloads.Chapter{After: s.After, Height: s.Height, Hash: s.Hash}
+}
+
+// chapter is zero for one in memory, and for an extract.
+func (v *payloadIndex) chapter() payloads.Chapter {
+	if v.filed == nil || v.isExtract() {
+		return payloads.Chapter{}
+	}
+	return chapterOf(v.filed.Summary)
+}
+
+func (v *payloadIndex) name(index int) payloads.Name { return nameIn(v.chapter(), v.table, index) }
+
+func nameIn(c payloads.Chapter, table chapter.Table, index int) payloads.Name {
+	b := table.At(index)
+	return payloads.Name{Ref: b.Ref, Size: b.Size, Index: uint32(index), Chapter: c}
+}
+
+// parseBundle returns one checked bundle, if it is at hand. For an extract, it has only the one batch.
+func (v *payloadIndex) parseBundle(from *Bundles, index int) (*batch.Bundle, error) {
+	if !v.isExtract() {
+		stored, err := from.readBundle(v.name(index))
+		if err != nil {
+			return nil, err
+		}
+		return parseStored(stored, v.table.At(index).Ref)
+	}
+	stored, err := v.filed.readChecked(v.batches[index])
+	if err != nil {
+		return nil, err
+	}
+	b, err := chapter.ParseBatch(v.table.At(index), stored)
+	if err != nil {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	return &batch.Bundle{Batches: []batch.Batch{*b.Batch}}, nil
+}
+
+func parseStored(stored []byte, ref batch.Ref) (*batch.Bundle, error) {
+	if stored == nil {
+		return nil, ErrMissing
+	}
+	bundle, err := batch.ParseBundle(stored)
+	if err != nil || bundle.Ref != ref {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	return bundle, nil
+}
+
+// readLocal gives rows those bytes that are at hand, unchecked.
+func (v *payloadIndex) readLocal(from *Bundles, rows []payloads.Row) error {
+	if !v.isExtract() {
+		return from.fillRows(rows)
+	}
+	return v.filed.use(func(file disk.File) error {
+		for i := range rows {
+			r := &rows[i]
+			event, err := disk.ReadRange(file, v.filed.bodyAt+v.batches[r.Index].Offset+int64(r.At), int64(r.Length))
+			if err != nil {
+				return err
+			}
+			r.Local = event
+		}
+		return nil
+	})
+}

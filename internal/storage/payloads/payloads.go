@@ -1,0 +1,118 @@
+// Package payloads is the seam between a member's voter, which orders and executes manifests,
+// and its stores, which hold the bytes. No file says which store has a bundle: the voter names
+// what it wants, and whichever store has it answers.
+package payloads
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+// ID names one connection of a store to its voter. A store that comes back has a new one.
+type ID uint32
+
+// Own is the store in the voter's own folder, which never goes.
+const Own ID = 0
+
+// ErrGone means that the store has gone, or its copy of the bundle has.
+var ErrGone = errors.New("the store is gone")
+
+// Chapter names the history of the blocks above After, up to Height.
+type Chapter struct {
+	After, Height uint64
+	Hash          proof.Hash
+}
+
+// Name is all that a store needs to find an ordered bundle, loose or filed.
+type Name struct {
+	batch.Ref
+	Size, Index uint32  // Index is in the chapter's table
+	Chapter     Chapter // zero while it is unwritten
+}
+
+// Whole returns the part that is all of the bundle, which a store checks as it reads.
+func (n Name) Whole() Part { return Part{Name: n, Length: n.Size} }
+
+// Wholes returns the Whole of each.
+func Wholes(names []Name) []Part {
+	parts := make([]Part, len(names))
+	for i, n := range names {
+		parts[i] = n.Whole()
+	}
+	return parts
+}
+
+// Part is a range of a bundle's bytes.
+type Part struct {
+	Name
+	At, Length uint32
+}
+
+// Row is a chapter's entry for one event.
+type Row struct {
+	Part
+	Origin lane.Origin
+	Chain  proof.Hash
+	Local  lane.Event  // the bytes, unchecked, if the voter's folder has them
+	Digest *proof.Hash // of Local, if this process has hashed it already
+}
+
+// Reader fetches bytes from a member's stores.
+type Reader interface {
+	// Read gives each part's bytes, unchecked, or nil where no store has them. It does not
+	// block, and done runs once, on l.
+	Read(l loop.Loop, parts []Part, done func([][]byte))
+}
+
+// Live gives a home new events, unchecked, from stores' memory. Its methods are safe from any goroutine, and do not block.
+type Live interface {
+	// Expect has the events of these lanes, and of no others, brought here while they are being ordered.
+	Expect([]lane.ID)
+	// Peek returns an event's bytes if they are here already, and their digest if that is known.
+	Peek(*Part) ([]byte, *proof.Hash)
+	// Forget lets go of all that was brought here of an event's bundle.
+	Forget(*Part)
+	// Pushed returns the bytes that have been brought here so far. An event from Peek holds on to all that came with it.
+	Pushed() int64
+	// Await asks all stores, and gives up soon on one that is silent. came runs on l with all that
+	// has come so far, whenever there is more, and a last time when the read is over.
+	Await(l loop.Loop, parts []Part, came func(found [][]byte, over bool))
+}
+
+// Stores is the voter's end of all its stores. Its methods are safe from any loop and do not
+// block, and done runs once, on l.
+type Stores interface {
+	Reader
+	// Manifest finds a store that has a bundle. The bundle is nil if none has, and is whole if Own has it.
+	Manifest(l loop.Loop, n Name, done func(ID, *batch.Bundle))
+	// Keep has a store sync a bundle of member m: the one whose manifest it passed, or a whole one.
+	// It fails with ErrGone or disk.ErrFull.
+	Keep(l loop.Loop, at ID, m wire.MemberID, b *batch.Bundle, done func(error))
+	// Pull has a store ask another member for a bundle. done gets its manifest, which Keep takes like one
+	// that the store passed, or all of it at Own, or nil. It never runs if that member stays silent.
+	Pull(l loop.Loop, at ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle))
+	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
+	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
+	// Refill is Mend for filed bundles that a store first pulls from a member, who has a time to supply them.
+	Refill(l loop.Loop, from wire.MemberID, names []Name, wait time.Duration, done func(got []bool, err error))
+	// Skip tells a store not to write a bundle whose manifest it passed for a relay of member m.
+	Skip(at ID, m wire.MemberID, ref batch.Ref)
+	// Loose lists the loose bundles of every store, or the first of very many.
+	Loose(l loop.Loop, done func([]batch.Ref))
+	// Discard frees loose bundles at every store.
+	Discard(...batch.Ref)
+	// File offers a chapter whose checkpoint is durable, and says which of its bundles the listed
+	// stores have filed. With a nil table, it only asks.
+	File(l loop.Loop, c Chapter, t chapter.Table, done func(held []bool))
+	// Conditions describes each store that is listed or connected, other than Own.
+	Conditions() []*wire.StoreCondition
+	// Watch tells of each store that comes, with its loose bundles, or goes, and of damage to a chapter's bundles.
+	Watch(l loop.Loop, up func(ID, []batch.Ref), down func(ID), damaged func(Chapter))
+}
