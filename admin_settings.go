@@ -45,7 +45,7 @@ type GroupConfig struct {
 	// Copies is "full" if f+1 brokers each send a worker the bytes, and "digest" if only one does. Digest cut
 	// p99 from 149 to 115 ms at 150,000 events/s, and gained nothing at 400,000, in one run each. It is off by
 	// default, since a commit then shows only that the owner, or a broker in league with it, had the bytes.
-	// Turn it on when workers' links are the limit and the group accepts that. See journal/measurement.md.
+	// Turn it on when workers' links are the limit and the group accepts that. See journal/decisions/measurement.md.
 	Copies string `toml:"copies" json:"copies"`
 	// SessionTimeout is how long a silent worker keeps its lanes.
 	SessionTimeout Duration `toml:"session_timeout" json:"session_timeout"`
@@ -56,7 +56,7 @@ type GroupConfig struct {
 	// AllowSkips lets Kafka consumers seek past uncommitted events, which are then listed as rejected. The
 	// gain was not measured. It is off by default, since one stray seek skips payments for every member. Turn
 	// it on only for a group whose Kafka programs must seek forward, such as those that keep offsets in a
-	// database. See "Seeking forward" in journal/kafka.md.
+	// database. See "Seeking forward" in journal/decisions/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
 }
 

@@ -1,42 +1,42 @@
 # The journal
 
-Each file tells of one decision: the problem, the options with their figures, the wrong guesses, and the choice. Figures and names are those of their time, and a rule that has since gone is marked as replaced. [The manual](../README.md#documentation) describes the product as it is.
+Each file under `decisions/` tells of one decision: the problem, the options with their figures, the wrong guesses, and the choice. Figures and names are those of their time, and a rule that has since gone is marked as replaced. [The manual](../README.md#documentation) describes the product as it is.
 
-Each file named `bug-NAME.md` tells of one bug: how it showed, who found it, its cause, its fix or why it is still open, its test and its cost.
+Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its cause, its fix or why it is still open, its test and its cost.
 
 | File | The decision |
 |---|---|
 | **Ordering** | |
-| [blocks](blocks.md) | Payloads travel beside agreement, and a block holds only reports and requests |
-| [agreement](agreement.md) | Brokers decide one height at a time, overlap its syncs, and propose ahead only across sites |
-| [leader-timing](leader-timing.md) | Followers time the leader against limits that follow their pings |
-| [time-without-calendars](time-without-calendars.md) | Durations come from monotonic clocks |
+| [blocks](decisions/blocks.md) | Payloads travel beside agreement, and a block holds only reports and requests |
+| [agreement](decisions/agreement.md) | Brokers decide one height at a time, overlap its syncs, and propose ahead only across sites |
+| [leader-timing](decisions/leader-timing.md) | Followers time the leader against limits that follow their pings |
+| [time-without-calendars](decisions/time-without-calendars.md) | Durations come from monotonic clocks |
 | **Speed** | |
-| [flow-of-appends](flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
-| [delivery](delivery.md) | Consumers take turns by height, and a lane's owner comes first |
-| [choosing-sources](choosing-sources.md) | A consumer adds a spare source, and blames none |
-| [one-machine](one-machine.md) | One machine is short of processors at any quicker pace |
-| [three-hundred-machines](three-hundred-machines.md) | The full load needs the bytes off the voter's link |
-| [stores](stores.md) | A voter accounts for bundles that its stores keep |
-| [feeding-from-a-home](feeding-from-a-home.md) | One store of each member feeds a consumer |
+| [flow-of-appends](decisions/flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
+| [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
+| [choosing-sources](decisions/choosing-sources.md) | A consumer adds a spare source, and blames none |
+| [one-machine](decisions/one-machine.md) | One machine is short of processors at any quicker pace |
+| [three-hundred-machines](decisions/three-hundred-machines.md) | The full load needs the bytes off the voter's link |
+| [stores](decisions/stores.md) | A voter accounts for bundles that its stores keep |
+| [feeding-from-a-home](decisions/feeding-from-a-home.md) | One store of each member feeds a consumer |
 | **Consuming** | |
-| [lanes](lanes.md) | Execution assigns lanes, under a ceiling for each member |
-| [proofs](proofs.md) | Commits need vouchers, and proofs are signed answers |
-| [settling](settling.md) | Outboxes go by position, and books are fenced by epoch |
-| [kafka](kafka.md) | The gateway keeps no event or offset on disk |
+| [lanes](decisions/lanes.md) | Execution assigns lanes, under a ceiling for each member |
+| [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
+| [settling](decisions/settling.md) | Outboxes go by position, and books are fenced by epoch |
+| [kafka](decisions/kafka.md) | The gateway keeps no event or offset on disk |
 | **Disks** | |
-| [disk-layout](disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
-| [retention](retention.md) | Each topic has its own floor, and a full cluster can drain |
-| [recovery](recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
+| [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
+| [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
+| [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
 | **Trust** | |
-| [trust](trust.md) | Each member has its own CA, and shared changes take a vote |
-| [private-topics](private-topics.md) | Producers encrypt events for a topic's readers |
-| [connections](connections.md) | Connections are bounded by member, and listen for signs of life |
-| [hostile-costs](hostile-costs.md) | A member pays for every frame that is read from it |
-| [upgrades](upgrades.md) | New rules take force by a vote, once every broker has them |
+| [trust](decisions/trust.md) | Each member has its own CA, and shared changes take a vote |
+| [private-topics](decisions/private-topics.md) | Producers encrypt events for a topic's readers |
+| [connections](decisions/connections.md) | Connections are bounded by member, and listen for signs of life |
+| [hostile-costs](decisions/hostile-costs.md) | A member pays for every frame that is read from it |
+| [upgrades](decisions/upgrades.md) | New rules take force by a vote, once every broker has them |
 | **Knowing that it works** | |
-| [monitoring](monitoring.md) | A broker's word counts only against itself |
-| [simulator](simulator.md) | All code runs on loops, so that a seed replays exactly |
-| [lab](lab.md) | Two independent checkers judge real processes |
-| [measurement](measurement.md) | Comparisons give the other side its best configuration |
+| [monitoring](decisions/monitoring.md) | A broker's word counts only against itself |
+| [simulator](decisions/simulator.md) | All code runs on loops, so that a seed replays exactly |
+| [lab](decisions/lab.md) | Two independent checkers judge real processes |
+| [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |

@@ -14,7 +14,7 @@ They were made three at a time on 32 cores, at the default 1,000 events a second
 
 Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss`, `stores` and `siblings`, and `catch-up-first` in `loss` and `kcat`.
 
-At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bug-franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
+At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bugs/kafka/franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
 To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
 
@@ -29,10 +29,10 @@ It was written by a model that did not write the code, and is not kept in the re
 
 **At 3db021b it found four bugs, which are now fixed.** They broke P9, P29, P34, P36, P37, P39, P41, P43, P46 and P50:
 
-- [A worker that reached only some brokers](bug-stranded-worker.md) kept its lanes and did no work.
-- [A burst of rejections](bug-burst-of-rejections.md) made an orderly handoff fail.
-- [A join that waited out an outage](bug-join-in-outage.md) was executed twice.
-- [A producer that was cut off for seconds](bug-short-cut-forgets-results.md) was ended by its member's other producers.
+- [A worker that reached only some brokers](bugs/groups/stranded-worker.md) kept its lanes and did no work.
+- [A burst of rejections](bugs/proofs/burst-of-rejections.md) made an orderly handoff fail.
+- [A join that waited out an outage](bugs/groups/join-in-outage.md) was executed twice.
+- [A producer that was cut off for seconds](bugs/clients/short-cut-forgets-results.md) was ended by its member's other producers.
 
 The audit was also run at that commit, with `RATE=300 SEED=8100` on 5 cores. Of its 14 runs, 12 held and two broke:
 
@@ -47,14 +47,14 @@ These rows were broken by what is still open:
 
 | Rows | What it saw | At |
 |---|---|---|
-| P2, P12, P53 | Two payments were acknowledged at one offset, after [an unmarked rollback of a whole machine](bug-unmarked-disk-fork.md) beside two liars | Both |
-| P19 | 69 [hung calls on events of 900 KB](bug-slow-calls-block-others.md) stopped ten other lanes | Both |
+| P2, P12, P53 | Two payments were acknowledged at one offset, after [an unmarked rollback of a whole machine](bugs/recovery/unmarked-disk-fork.md) beside two liars | Both |
+| P19 | 69 [hung calls on events of 900 KB](bugs/groups/slow-calls-block-others.md) stopped ten other lanes | Both |
 | P52 | A broker stopped at an I/O error from a write, with a clear message and no loss. The manual says that it does, but the promise does not list that fault | 3db021b. Not provoked at fd7cfe2 |
-| P57 | Idle links through [a silent proxy](bug-silent-proxy.md) were closed after about 34 s | Both |
-| P74 | [40 topics with one event of 1 MB each](bug-topics-fill-disks.md) kept 38 MiB, where 16 were allowed | Both |
-| P78, P83 | A revoked holder of [the reading key](bug-reading-key-beyond-limits.md) opened a later event from a disk | Both, but counted for P78 only at fd7cfe2 |
-| P94 | `produce` appended [UTF-16 with no mark](bug-marked-input.md) and no line ending | Both |
-| P98, P99 | KafkaJS had a record that equalled a stored one [acknowledged and lost](bug-dated-retry.md) | 3db021b. Not run at fd7cfe2 |
+| P57 | Idle links through [a silent proxy](bugs/brokers/silent-proxy.md) were closed after about 34 s | Both |
+| P74 | [40 topics with one event of 1 MB each](bugs/disks/topics-fill-disks.md) kept 38 MiB, where 16 were allowed | Both |
+| P78, P83 | A revoked holder of [the reading key](bugs/private-topics/reading-key-beyond-limits.md) opened a later event from a disk | Both, but counted for P78 only at fd7cfe2 |
+| P94 | `produce` appended [UTF-16 with no mark](bugs/commands/marked-input.md) and no line ending | Both |
+| P98, P99 | KafkaJS had a record that equalled a stored one [acknowledged and lost](bugs/kafka/dated-retry.md) | 3db021b. Not run at fd7cfe2 |
 
 ### A further checker
 
@@ -181,8 +181,8 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 
 ## What the check found
 
-- **P99 broke at cd5ca71.** `tallylab audit --with kcat --from 7` stored one record twice. Just after the outage, librdkafka hung up on its requests and sent them again in a new epoch. The likely cause is [an answer that was lost with its connection](bug-renumbered-records.md), which was mended afterwards. It was a race, so later runs that held are weak evidence.
-- **Beside P60.** With f members dead, and the stores of all five others cut from their siblings at once, every lane waited 4.0 s at cd5ca71. That was [a real bug](bug-cut-sibling.md), which has since been mended.
+- **P99 broke at cd5ca71.** `tallylab audit --with kcat --from 7` stored one record twice. Just after the outage, librdkafka hung up on its requests and sent them again in a new epoch. The likely cause is [an answer that was lost with its connection](bugs/kafka/renumbered-records.md), which was mended afterwards. It was a race, so later runs that held are weak evidence.
+- **Beside P60.** With f members dead, and the stores of all five others cut from their siblings at once, every lane waited 4.0 s at cd5ca71. That was [a real bug](bugs/brokers/cut-sibling.md), which has since been mended.
 - **The audit was wrong once.** `fewest-moves` took the moment after a penalty for rest, though lanes came back within a second. It now waits that long.
 
 ## Three checks that were loosened
@@ -213,7 +213,7 @@ Each has doctored records in the audit's tests, and each failed on real processe
 | `kafka-stores-once` | 4f05465 | Records were stored twice, and out of order |
 | `narrow-links-pass` | 4f05465 | Nothing was acknowledged over 1 Mbit/s, and nothing committed over 10 |
 | `lanes-keep-flowing` | 4f05465 | A cut between siblings held lanes up for 3 s |
-| `clients-come-back` | 4f05465 | Dead members' producers never appended. Paused clients did come back there, so `pauses` does not reproduce [that bug](bug-paused-client-never-returns.md) |
+| `clients-come-back` | 4f05465 | Dead members' producers never appended. Paused clients did come back there, so `pauses` does not reproduce [that bug](bugs/clients/paused-client-never-returns.md) |
 | `outages-cost-no-lane` | A planted fault | An outage counted twice towards a worker's silence. Merely not excusing it went unseen, since the brokers that were not frozen heard the workers |
 | `silent-owners-lose-lanes` | A planted fault | Six times the session timeout |
 | `clients-go-on` | A planted fault | `Run` gave up once |

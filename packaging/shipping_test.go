@@ -1,7 +1,7 @@
 //go:build shipping
 
 // The tag shipping tests the release build (gain not measured). It is off, since it is slow and needs
-// Debian's tools. Turn it on after a change to packaging. See "Shipping" in journal/monitoring.md.
+// Debian's tools. Turn it on after a change to packaging. See "Shipping" in journal/decisions/monitoring.md.
 
 package packaging
 

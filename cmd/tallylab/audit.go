@@ -55,7 +55,7 @@ func auditCommand() *cobra.Command {
 	flags.IntVar(&cfg.Stores, "stores", audit.MaxStores, "the most stores that a member starts with; with 0, none is added either")
 	// It checks that a full cluster drains, and caught a build that could not on 4 seeds of 4. It is off,
 	// since most other checks cannot judge its record. Turn it on after a change to retention or disks. See
-	// journal/lab.md.
+	// journal/decisions/lab.md.
 	flags.BoolVar(&cfg.FullDisks, "full-disks", false, "give brokers and stores small disks, and start the workers only once those are full")
 	flags.StringSliceVar(&operations, "with", nil, fmt.Sprint("what admins do amid the faults, in order: any of ", audit.Operations()))
 	flags.StringVar(&record, "judge", "", "run nothing, and judge the record in the `FOLDER` that a failed seed left")

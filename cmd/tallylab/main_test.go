@@ -26,7 +26,7 @@ const (
 )
 
 // It shows that every scenario still runs (gain not measured), and is off since each takes about 35 s.
-// Turn it on after a change to the lab. See journal/lab.md.
+// Turn it on after a change to the lab. See journal/decisions/lab.md.
 var everyScenario = flag.Bool("scenarios", false, "run a small version of every fault, liar and flood scenario, at about 35 s each")
 
 // small keeps a scenario's timetable, at a load for two cores.

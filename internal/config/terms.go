@@ -64,13 +64,13 @@ type Group struct {
 	Topic   string   `toml:"topic" json:"topic"`
 	Members []string `toml:"members" json:"members"`
 	// Copies is "full" or "digest". Digest cut p99 by a quarter in one run, but weakens what a commit shows,
-	// so it is off. It suits workers whose links are the limit. See journal/measurement.md.
+	// so it is off. It suits workers whose links are the limit. See journal/decisions/measurement.md.
 	Copies          string   `toml:"copies" json:"copies"`
 	SessionTimeout  Duration `toml:"session_timeout" json:"session_timeout"`
 	HandoffDeadline Duration `toml:"handoff_deadline" json:"handoff_deadline"`
 	StallAge        Duration `toml:"stall_age" json:"stall_age"`
 	// AllowSkips lets Kafka consumers seek past uncommitted events (gain not measured). It is off, since they
-	// are skipped for every member. It suits programs that must seek forward. See journal/kafka.md.
+	// are skipped for every member. It suits programs that must seek forward. See journal/decisions/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
 }
 

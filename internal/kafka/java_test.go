@@ -1,7 +1,7 @@
 //go:build kafkaclients
 
 // The tag kafkaclients tests with other people's programs (gain not measured). It is off, since they
-// must be installed. Turn it on after a change to the gateway. See journal/kafka.md.
+// must be installed. Turn it on after a change to the gateway. See journal/decisions/kafka.md.
 
 // These tests need a JDK, and kafka-clients and slf4j-api on CLASSPATH.
 

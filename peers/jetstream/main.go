@@ -60,7 +60,7 @@ func main() {
 	}
 	root.Flags().StringArrayVar(&changes, "set", nil, "change a setting, as in load.rate=50000 (repeatable)")
 	// It makes JetStream sync as Tallylog does, at a p99 of 604 ms against 12 at 50,000 events/s. It is off,
-	// as in JetStream itself. Turn it on to compare equal durability. See journal/measurement.md.
+	// as in JetStream itself. Turn it on to compare equal durability. See journal/decisions/measurement.md.
 	root.Flags().BoolVar(&synced, "sync", false, "run the servers with sync_interval: always")
 	// It suits a program that reads the report (gain not measured), and is off since the text is for people.
 	// No journal entry covers it.

@@ -50,7 +50,7 @@ type Config struct {
 	Stores int
 	// FullDisks gives brokers and stores small disks, and starts the workers only once those are full. It
 	// caught a build that could not drain on 4 seeds of 4. It is off, since most other checks cannot judge its
-	// record. Turn it on after a change to retention or disks. See journal/lab.md.
+	// record. Turn it on after a change to retention or disks. See journal/decisions/lab.md.
 	FullDisks bool
 	// Operations are done one after another, amid faults that go on until the last is over.
 	Operations []Operation

@@ -8,7 +8,7 @@ import (
 )
 
 // variable is set to run the marked tests, which show the open bugs (gain not measured). It is off, since
-// they fail. Set it to work on one, whose journal/bug-*.md names its test. A script's mark is a condition
+// they fail. Set it to work on one, whose file in journal/bugs names its test. A script's mark is a condition
 // of the same name.
 const variable = "TALLYLOG_KNOWN_BUGS"
 

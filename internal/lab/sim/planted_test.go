@@ -17,7 +17,7 @@ import (
 )
 
 // It shows that seeds catch real bugs (gain not measured), and is off since each bug needs its own build
-// and many seeds. Turn it on before a release. See "Running every planted bug" in journal/simulator.md.
+// and many seeds. Turn it on before a release. See "Running every planted bug" in journal/decisions/simulator.md.
 var planted = flag.Int("planted", 0, "build each planted bug, and require one of so many seeds to catch it")
 
 type bug struct {

@@ -50,7 +50,7 @@ behind a proxy that checks who asks.`,
 	cmd.Flags().StringSliceVar(&hosts, "host", nil, "a host `NAME` by which visitors reach it, besides localhost and IP addresses")
 	// It admits a proxy under another account (gain not measured). It is off, since the page has no login.
 	// Turn it on behind a proxy that checks who asks, on a machine whose other users may see the page. See
-	// "Text that members chose" in journal/monitoring.md.
+	// "Text that members chose" in journal/decisions/monitoring.md.
 	cmd.Flags().BoolVar(&anyUser, "any-user", false, "on loopback, answer every user of the machine, such as a proxy's")
 	return cmd
 }

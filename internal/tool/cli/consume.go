@@ -72,7 +72,7 @@ a shell command, and commits the batch only if that exits with 0.`,
 	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
 	f.StringVar(&flags.command, "exec", "", "in a group, run `COMMAND` on each batch, and commit if it exits with 0")
 	// It makes the command end by itself (gain not measured). It is off, since a consumer should also get
-	// later events. Turn it on in scripts and batch jobs. See journal/settling.md.
+	// later events. Turn it on in scripts and batch jobs. See journal/decisions/settling.md.
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
 	f.StringVar(&flags.key, "key", "", "print only events with this `KEY`, and read only its lane")

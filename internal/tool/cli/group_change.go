@@ -13,13 +13,13 @@ func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
 	f := cmd.Flags()
 	f.StringSliceVar(&g.Members, "members", nil, "the `MEMBERS` that may work in it, or '*' for all")
 	// Digest cut p99 by a quarter in one run, but weakens what a commit shows, so it is off. It suits workers
-	// whose links are the limit. See journal/measurement.md.
+	// whose links are the limit. See journal/decisions/measurement.md.
 	f.StringVar(&g.Copies, "copies", "", "full, or digest: a third of the traffic, but a broker in league with a worker can stand in for its receipt")
 	f.DurationVar(&g.SessionTimeout.Duration, "session-timeout", 0, "how long a silent worker keeps its lanes")
 	f.DurationVar(&g.HandoffDeadline.Duration, "handoff-deadline", 0, "how long an owner may take to give up a lane")
 	f.DurationVar(&g.StallAge.Duration, "stall-age", 0, "how old an uncommitted event may get before its lane moves")
 	// It lets Kafka programs seek forward (gain not measured). It is off, since one stray seek skips payments
-	// for every member. It suits programs that keep offsets elsewhere. See journal/kafka.md.
+	// for every member. It suits programs that keep offsets elsewhere. See journal/decisions/kafka.md.
 	f.BoolVar(&g.AllowSkips, "allow-skips", false, "let Kafka consumers seek past uncommitted events, which are then listed as rejected")
 }
 

@@ -65,7 +65,7 @@ written), 4 outcome unknown.`
 	root.SilenceErrors, root.SilenceUsage = true, true
 	// It gives programs exact bytes and fields (gain not measured). It is off, since text is for people, and
 	// quicker: consume printed 650,000 lines/s against 305,000 in one run. Turn it on when a program reads the
-	// output. See journal/settling.md.
+	// output. See journal/decisions/settling.md.
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print JSON, one value a line")
 	a.addClientFlags(root)
 

@@ -78,7 +78,7 @@ func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
 	})
 	// It paces a rolling restart: stopping brokers every 2.5 s regardless held a lane up for 4.9 s. It is off,
 	// so that a question gets its answer at once. Turn it on in a restart loop. See "Stopping in good order"
-	// in journal/monitoring.md.
+	// in journal/decisions/monitoring.md.
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is safe, for up to --timeout")
 	cmd.Flags().Uint8Var(&spare, "spare", 0, "demand that the cluster could then take `N` more faults")
 	return cmd

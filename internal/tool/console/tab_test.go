@@ -1,7 +1,7 @@
 //go:build browser
 
 // The tag browser tests the page in a real browser (gain not measured). It is off, since it needs
-// Chromium. Turn it on after a change to the page. See journal/monitoring.md.
+// Chromium. Turn it on after a change to the page. See journal/decisions/monitoring.md.
 
 package console
 

@@ -44,7 +44,7 @@ type Spec struct {
 	CacheBytes config.Size
 	// Metrics leaves each server's metrics on, so that they can be scraped (gain not measured). It is off,
 	// since each needs one more free port. Turn it on where ports are fixed, as in dev. See "Metrics" in
-	// journal/monitoring.md.
+	// journal/decisions/monitoring.md.
 	Metrics bool
 }
 

@@ -1,15 +1,0 @@
-# The Kafka gateway gave a lane's end from before an acknowledged append
-
-**How it showed.** A confluent-kafka consumer that was fetching asked for the ends of four lanes. A payment to another lane was then acknowledged, and that lane's end came back without it, in 4 of 15 tries.
-
-**Cause.** Questions that came with no pause [shared one answer](kafka.md#sarama-asks-about-one-lane-at-a-time) of the cluster's. The time that a fetch waited on the same connection did not count as a pause. Nor does the lack of a pause prove much, since another thread may have appended.
-
-**Fix.** Each question about an end is put to the cluster. The exception is a group's consumer that asks, on the connection of its heartbeats, about a lane that it has been assigned and has yet to fetch. Those [share an answer for up to a second](bug-sarama-never-starts.md). For questions about starts, a pause now runs from the answer to the last question.
-
-**Why that exception stays.** sarama asks so about each new lane in turn. At one block for each, 512 lanes took 27 s, which is far beyond the stall age. Such an end covers all that was acknowledged before the run of questions began, which is after the assignment.
-
-**Tests.** `TestEachQuestionAboutAnEndOutsideGroupsIsPutToTheCluster` and `TestTimeInAFetchIsAPauseInAWalk`. On real processes, the first case was then stale in none of 15 tries.
-
-**Cost.** A sarama reader outside groups waits one block for each lane as it starts. A group's consumer started on 512 lanes in 0.93 s, against 0.80 s, on four shared cores.
-
-**Found by** a tester, a model that did not write the code, on real processes.

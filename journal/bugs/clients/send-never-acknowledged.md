@@ -1,0 +1,17 @@
+# Producers on a slow link were never acknowledged
+
+**How it showed.** A batch that took over 5 s to cross the producer's link, or to be synced, was never answered. The producer left each relay after that time and sent everything again. A hundred producers that shared an uplink never recovered from an outage.
+
+**Cause.** The patience for a relay had a fixed ceiling, and only an answer counted as progress. The transport also closed any connection whose frame took 30 s.
+
+**Fix.** A connection now says how many bytes its peer has taken, by the kernel's count on Linux. While more of the oldest batch is taken, the relay counts as heard. Another member's relay gains at most the ceiling by that, since it could read slowly on purpose. The ceiling starts at 5 s, and doubles up to 5 minutes each time that it runs out after f+1 relays were left, so f liars cannot raise it. It falls again with quick answers. The transport's 30 s now apply to each 64 KiB of a frame.
+
+**Tests.** `TestASendThatTakesLongIsAcknowledgedInTheEnd`, `TestProducersThatShareAnUplinkCatchUpAfterAnOutage`, `TestABatchPassesANarrowLinkOnce`, `TestAnotherMembersRelayCannotKeepAProducerByReadingSlowly` and `TestAFrameWhoseBytesKeepComingIsWaitedForAndShowsStrain`.
+
+**Cost.** A hostile relay can hold a guest's large batch for 5 s, where it had about 100 ms. After a long time with no answer from any relay, as on full disks, a dead one is left later. Speed was not measured.
+
+**What is left.** Behind a proxy that buffers, and on macOS, bytes count as taken too early. Only the growing ceiling helps then.
+
+A second try ran producers on real sockets, through a proxy that hides their progress. Every send was acknowledged, at 1 to 10 Mbit, after at most 3.1 copies. [The figures](large-event-never-delivered.md#on-real-sockets) are with those of consumers.
+
+**Found by** the models that reviewed the third release.

@@ -1,0 +1,21 @@
+# The gateway took a record with another timestamp for a retry
+
+**How it showed.** A KafkaJS standing order sent `rent 900` with its due date as the timestamp. February's was stored, but its send failed. March's got February's sequence, was acknowledged with February's offset, and was never stored. So was a record with the header `id=7`, in place of the same record followed by one with the key `id` and the value `7`.
+
+**The cause.** The comparison left out timestamps, since KafkaJS dates each retry anew. Its digest also did not mark where a record ends.
+
+**The fix.** A retry must repeat its timestamps. Equal records with others get `UNKNOWN_SERVER_ERROR`, and the gateway logs the cause. A new producer may then send them. The digest counts each record's headers.
+
+**Why nothing better exists.** After any failed try, KafkaJS takes back the batch's sequences and asks for metadata. It then either tries again, or fails the send and goes on to the program's next. If that is an equal record with no `timestamp`, the two requests have the same id, epoch, sequence and contents, and a date from the same clock. How many tries the client has left is on no wire, since tries that reached no gateway count too. So the gateway must answer both alike. An acknowledgement loses the new record, and storing doubles the retry, which leaves a refusal.
+
+**An attempt that failed.** At first two dates could differ if each was within 15 minutes of its record's arrival. That spared KafkaJS's retries, and still lost an equal record of the present.
+
+**Tests.** Those of `appender/dated_retry_test.go`.
+
+**Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way, [as sarama 1.45 and 1.46 are](sarama-redated-retry.md).
+
+**What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked as a known bug.
+
+**Why no gateway can mend that.** A record is stored, and the gateway is killed before it answers. In one history it is back before KafkaJS's last try. In the other it is back just after, and the program sends its equal record. The tries between reach nobody, and the program sets their number and pauses. So the new gateway gets the same connection, the same requests for versions and metadata, and the same batch, at the same time. Storing it doubles the first history's record, and acknowledging it loses the second's. A refusal harms neither log, but it fails every KafkaJS send whose answer was lost, which is the one case that `idempotent: true` is set for.
+
+**Found by** a tester, a model that did not write the code, on real processes.

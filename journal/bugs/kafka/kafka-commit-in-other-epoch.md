@@ -1,0 +1,21 @@
+# The ledger credits a Kafka commit to an epoch in which the program handled nothing
+
+This bug is open.
+
+**How it showed.** After a restart of the gateway or a rebalance, kafka-go and kafka-python committed records that their programs had handled only in the earlier epoch. The ledger credited the new one. A database that stages by epoch and finalises only rows of the credited epoch then lost about 160 of 1,200 payments. A shared database that fences [lost payments too](kafka-fenced-records-skipped.md), if its fence had refused the first copies.
+
+**Cause.** A Kafka commit names no epoch. The client's read-ahead fetches the records again in the new epoch, and the program's old commit then passes for one of those.
+
+**An attempt that failed.** [Ending the epoch at a commit beyond what it has served](kafka-kept-answer.md) helps only if the commit comes before the read-ahead. With that, kafka-python still had 200 and 250 records credited so, in two runs of five.
+
+**What narrowed it.** [A short first answer in each epoch](kafka-fenced-records-skipped.md) shows that kafka-python has gone on from a kept answer, before any commit is taken. It does not help with kafka-go, whose read-ahead goes on from each answer whatever the program does.
+
+**Why no gateway can fix it.** A program that has handled the second copies sends the same requests as one that has handled only the first. To refuse both would keep an idle lane's last records from being committed after any restart or rebalance. kafka-go's commits repeat nothing that the gateway could mark a record with.
+
+**What a program can do.** Every such record was handled by the credited member, in that epoch or an earlier one. [The manual](../../../docs/kafka.md#groups) says to finalise by that. No example does so.
+
+The manual's first recipe doubled payments. kafka-go's read-ahead reaches the program after the commit, so records were staged again, and a finaliser that keeps no place in the ledger applied 100 and 116 of 1,200 twice. The recipe now finalises each offset once. A tester's finaliser that visits each ledger entry once was exact in every run on SQLite.
+
+**Test.** `TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing` is marked.
+
+**Found by** a tester, a model that did not write the code, on real processes.
