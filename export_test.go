@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -40,4 +41,45 @@ func (c *Client) RejectionRecords(ctx context.Context, group string) (count int,
 		return true
 	})
 	return count, err
+}
+
+// ProposeAnyStart is Propose for a hostile admin, whose groups start where no lane has been.
+func (a Admin) ProposeAnyStart(ctx context.Context, changes ...Change) (*Proposal, error) {
+	if _, err := a.client.conn.Describe(ctx); err != nil {
+		return nil, err
+	}
+	current := a.client.conn.Cluster()
+	next, err := changed(current, changes)
+	if err != nil {
+		return nil, err
+	}
+	return a.propose(ctx, current, &wire.Propose{Next: next})
+}
+
+// CheckJoinableAt is a worker's look at a group, had that been approved with another start.
+func (c *Client) CheckJoinableAt(ctx context.Context, name string, start ...uint64) error {
+	_, err := c.checkJoinable(ctx, &wire.Group{Name: name, Start: start})
+	return err
+}
+
+// HoldAfter is Hold, with something done between its look at the group and its join.
+func (c *Client) HoldAfter(ctx context.Context, config HolderConfig, meanwhile func()) (*Holder, error) {
+	group, err := c.awaitGroup(ctx, config.Group, config.Topic, false)
+	if err != nil {
+		return nil, err
+	}
+	meanwhile()
+	return c.hold(ctx, config, group)
+}
+
+// RefutedPause follows a question about a version that a writer made up.
+const RefutedPause = refutedPause
+
+// PauseForAnHour makes that pause so long that no test outlasts it.
+func (c *Client) PauseForAnHour() {
+	for _, turn := range c.doubts {
+		last := <-turn
+		last.pause = time.Hour
+		turn <- last
+	}
 }

@@ -9,12 +9,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/member"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -182,6 +187,163 @@ func TestTheLedgerAndAProofSayWhoSettledAnEvent(t *testing.T) {
 		forge(p)
 		if _, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(p)); err == nil {
 			t.Errorf("a proof with %s held", name)
+		}
+	}
+}
+
+const day = 24 * time.Hour
+
+// calendars is how far every broker's calendar is ahead. TLS goes by the machine's own.
+type calendars struct{ atomic.Int64 }
+
+func (c *calendars) install(host *server.Host) { host.Loop = steppedLoop{host.Loop, c} }
+
+type steppedLoop struct {
+	loop.Loop
+	ahead *calendars
+}
+
+func (l steppedLoop) Wall() time.Time { return l.Loop.Wall().Add(time.Duration(l.ahead.Load())) }
+func (l steppedLoop) Fork() loop.Loop { return steppedLoop{l.Loop.Fork(), l.ahead} }
+
+func TestRequestsAndAppendsGoOnWhileEveryBrokersClockSteps(t *testing.T) {
+	t.Parallel()
+	var ahead calendars
+	c := dialAll(t, runFounded(t, identity.NewestRules, ahead.install))
+	end := 0
+	for _, step := range []time.Duration{0, 100 * day, 0} {
+		ahead.Store(int64(step))
+		end = appendUntilDated(t, c, end, step)
+	}
+	settle(t, c, uint64(end))
+}
+
+func TestAClusterWhoseTimeJumpedPastEveryCertificateCanUpgrade(t *testing.T) {
+	t.Parallel()
+	var ahead calendars
+	dir := runFounded(t, identity.FirstRules, ahead.install)
+	c := dialAll(t, dir)
+	appendPayments(t, c, 2, 0, 1)
+	ahead.Store(int64(400 * day))
+	awaitDenial(t, c)
+	ahead.Store(0)
+
+	for id := range 3 {
+		folder, err := member.Open(dir.Member(id))
+		must(t, err)
+		_, err = folder.Renew(folder.Path("client.crt"), 500*day)
+		must(t, err)
+	}
+	renewed := dialAll(t, dir)
+	_, err := renewed.Admin().Upgrade(t.Context(), "", tallylog.NewestRules)
+	must(t, err)
+	// Block time falls some blocks after the upgrade, and until then the first client's certificate may still be its old one.
+	end := appendUntilDated(t, renewed, 1, 0)
+	settle(t, c, uint64(appendUntilDated(t, c, end, 0)))
+}
+
+// awaitDenial asks briefly each time, since under the first rules a jump expires a request on its way.
+func awaitDenial(t *testing.T, c *tallylog.Client) {
+	t.Helper()
+	for range 1000 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := c.DescribeCluster(ctx)
+		if cancel(); errors.Is(err, tallylog.ErrDenied) {
+			return
+		}
+	}
+	t.Fatal("the certificate is still admitted")
+}
+
+// appendUntilDated appends to both lanes until events are dated about that far from now, and returns the lanes' end.
+func appendUntilDated(t *testing.T, c *tallylog.Client, end int, ahead time.Duration) int {
+	t.Helper()
+	for range 1000 {
+		appendPayments(t, c, 2, end, end+1)
+		end++
+		records, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, Lanes: []int{0}, To: map[int]uint64{0: uint64(end)}}))
+		must(t, err)
+		if (time.Until(records[end-1].Appended) - ahead).Abs() < day {
+			return end
+		}
+	}
+	t.Fatalf("block time did not come to %v from now", ahead)
+	return end
+}
+
+// A program is started ahead of a cut-over, and asks for the events from then on. It may
+// wait or be refused, but the earlier ones are another system's to settle.
+func TestAReadFromATimeToComeGivesNoEarlierEvent(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
+	c, cutOver := cluster.Client(0), time.Now().Add(time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	given := make(chan []tallylog.Record)
+	go func() {
+		records, _ := collect(c.Read(ctx, tallylog.Span{Topic: tallytest.Topic, Since: cutOver}))
+		given <- records
+	}()
+	time.Sleep(2 * time.Second)
+	appendPayments(t, c, 2, 0, 3)
+
+	if records := <-given; len(records) > 0 {
+		t.Errorf("it was given %d events, the first of them appended %v before Since", len(records), cutOver.Sub(records[0].Appended).Round(time.Minute))
+	}
+}
+
+func TestATimeThatRetentionHasPassedIsAnErrorAndNeverAJump(t *testing.T) {
+	t.Parallel()
+	cluster := tallytest.New(t, tallytest.Config{
+		Topics:   []tallylog.TopicConfig{{Name: "t", Lanes: 2, Writers: []string{"*"}, Readers: []string{"*"}}},
+		Settings: tallylog.Settings{RetentionAge: tallylog.Duration{Duration: time.Second}},
+	})
+	ctx, client, before := t.Context(), cluster.Client(0), time.Now().Add(-time.Minute)
+	p, err := client.OpenProducer(ctx, "")
+	if err == nil {
+		_, err = p.Send(ctx, nil, tallylog.Event{Topic: "t", Lane: new(0)})
+	}
+	for lanes := make([]tallylog.LaneRange, 1); err == nil && lanes[0].Start == 0; time.Sleep(50 * time.Millisecond) {
+		lanes, err = client.DescribeTopic(ctx, "t")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	read := func(span tallylog.Span) (err error) {
+		span.Topic, span.UntilEnd = "t", true
+		for _, err = range client.Read(ctx, span) {
+			break
+		}
+		return err
+	}
+	if err := read(tallylog.Span{Since: before}); !errors.Is(err, tallylog.ErrTrimmed) {
+		t.Errorf("a read from before the removed event gave %v", err)
+	}
+	if offsets, err := client.OffsetsAt(ctx, "t", before); !errors.Is(err, tallylog.ErrTrimmed) || !slices.Equal(offsets, []uint64{1, 0}) {
+		t.Errorf("OffsetsAt gave %v, %v", offsets, err)
+	}
+	for name, span := range map[string]tallylog.Span{
+		"with no time": {}, "from a later time": {Since: time.Now()}, "of a whole lane": {Since: before, Lanes: []int{1}},
+	} {
+		if err := read(span); err != nil {
+			t.Errorf("a read %s gave %v", name, err)
+		}
+	}
+}
+
+func TestStatusNamesAGroupWhoseHandlerIsStuck(t *testing.T) {
+	t.Parallel()
+	cluster := oneLane(t, "a")
+	handler, _, _ := blocking()
+	client := cluster.Client(0)
+	leave, _ := runWorker(t, client, tallylog.WorkerConfig{}, handler)
+	defer leave()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		status, err := client.Status(t.Context())
+		if slices.ContainsFunc(status.Problems, func(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemLate }) {
+			return
+		}
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("the status is %+v, %v", status, err)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package tallylog_test
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +14,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -221,5 +225,240 @@ func TestBadWorkersAreRefused(t *testing.T) {
 	}
 	if first, second := w.Run(t.Context()), w.Run(t.Context()); !errors.Is(first, tallylog.ErrNotFound) || !errors.Is(second, tallylog.ErrInvalid) {
 		t.Errorf("Run gave %v, and then %v", first, second)
+	}
+}
+
+func TestAGroupThatNeverBeganKeepsNoEventFromBeingProved(t *testing.T) {
+	c, ctx := foundedWith(t, identity.NewestRules), t.Context()
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3)
+	group := tallylog.GroupConfig{Name: "successor", Topic: tallytest.Topic, Members: []string{"*"}}
+	_, err := c.Admin().ProposeAnyStart(ctx, tallylog.CreateGroup(group, []uint64{8, 8}))
+	must(t, err)
+	if _, err := c.DescribeGroup(ctx, group.Name); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Fatalf("describing it gave %v", err)
+	}
+	_, err = c.Prove(ctx, tallytest.Topic, 0, 0)
+	must(t, err)
+}
+
+// DeleteGroup forgets a group's offsets, and CreateGroup with no start begins at the oldest kept
+// events. Proposed together they must do that, or be refused.
+func TestAGroupThatOneProposalDeletesAndCreatesIsANewGroup(t *testing.T) {
+	for name, together := range map[string]bool{"two proposals": false, "one proposal": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
+			ctx := t.Context()
+			c, err := tallylog.Dial(ctx, cluster.AdminProfile())
+			must(t, err)
+			defer func() { must(t, c.Close()) }()
+			appendPayments(t, c, 2, 0, 3)
+			settle(t, c, 3)
+
+			changes := []tallylog.Change{
+				tallylog.DeleteGroup(tallytest.Group),
+				tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"bank-0", "bank-1"}}, nil),
+			}
+			if !together {
+				_, err := c.Admin().Propose(ctx, "", changes[0])
+				must(t, err)
+				changes = changes[1:]
+			}
+			p, err := c.Admin().Propose(ctx, "go over everything again", changes...)
+			if err != nil && together {
+				return
+			}
+			must(t, err)
+			info, err := c.DescribeGroup(ctx, tallytest.Group)
+			must(t, err)
+			if info.ID == 0 || info.Lanes[0].Committed != 0 {
+				t.Errorf("applied is %v, but the group has id %d and begins at offset %d, not 0", p.Applied, info.ID, info.Lanes[0].Committed)
+			}
+		})
+	}
+}
+
+// voteOnGroupStart has member 0 propose a group with a start, calls meanwhile, and has two more members
+// approve. It returns where the group's lanes begin, or nil if the proposal was refused at any step.
+func voteOnGroupStart(t *testing.T, cluster *tallytest.Cluster, start []uint64, meanwhile func()) (began []uint64) {
+	t.Helper()
+	ctx := t.Context()
+	group := tallylog.GroupConfig{Name: "successor", Topic: tallytest.Topic, Members: []string{"*"}}
+	p, err := cluster.Client(0).Admin().Propose(ctx, "", tallylog.CreateGroup(group, start))
+	if err != nil {
+		return nil
+	}
+	meanwhile()
+	for member := 1; member <= 2; member++ {
+		if p, err = cluster.Client(member).Admin().Approve(ctx, p.ID); err != nil {
+			return nil
+		}
+	}
+	for _, d := range p.Changes {
+		if d.Setting == "start" {
+			t.Logf("the last approver was shown %+v, and applied is %v", d, p.Applied)
+		}
+	}
+	info, err := cluster.Client(0).DescribeGroup(ctx, group.Name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range info.Lanes {
+		began = append(began, l.Committed)
+	}
+	return began
+}
+
+// A vote takes as long as its slowest approver. The group must begin where the approvers were
+// told that it would, or the vote must fail: it must never pass events in silence.
+func TestANewGroupBeginsAtTheStartThatWasApproved(t *testing.T) {
+	for name, age := range map[string]time.Duration{"retention is far off": time.Hour, "retention passes the start during the vote": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			cluster := tallytest.New(t, tallytest.Config{
+				Topics:   []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: 2, Writers: []string{"*"}, Readers: []string{"*"}}},
+				Settings: tallylog.Settings{RetentionAge: tallylog.Duration{Duration: age}},
+			})
+			c, start := cluster.Client(0), []uint64{0, 0}
+			began := voteOnGroupStart(t, cluster, start, func() {
+				appendPayments(t, c, 2, 0, 5)
+				for until := time.Now().Add(6 * time.Second); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+					if lanes, err := c.DescribeTopic(t.Context(), tallytest.Topic); err != nil || lanes[0].Start > 0 {
+						return
+					}
+				}
+			})
+			if began != nil && !slices.Equal(began, start) {
+				t.Errorf("the group was approved to start at %v, and began at %v with no error", start, began)
+			}
+		})
+	}
+}
+
+// Another system settles up to offset 8, and the group is to take over from there.
+func TestANewGroupNeverBeginsBeforeItsStart(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
+	appendPayments(t, cluster.Client(0), 2, 0, 5)
+	start := []uint64{8, 8}
+	if began := voteOnGroupStart(t, cluster, start, func() {}); began != nil && !slices.Equal(began, start) {
+		t.Errorf("the group was approved to start at %v, and began at %v with no error", start, began)
+	}
+}
+
+const outlastedProfile = "TALLYLOG_TEST_OUTLASTED_PROFILE"
+
+// A hostile writer sends one burst of small events whose envelopes are spoilt, and then stops. Each costs
+// the reader its key exchanges, so opening a batch takes longer than a lease lasts. The worker's lease is
+// renewed all along, but a call is judged by the one that it was made with, and so is thrown away each time.
+// Every setting is the default. The worker has a process of its own, with one processor.
+func TestABurstOfSpoiltEventsDoesNotStopAWorkerForGood(t *testing.T) {
+	if profile := os.Getenv(outlastedProfile); profile != "" {
+		c, err := tallylog.Dial(t.Context(), profile)
+		must(t, err)
+		w, err := c.NewWorker(tallylog.WorkerConfig{Group: tallytest.Group}, func(context.Context, tallylog.Batch) error { return nil })
+		must(t, err)
+		must(t, w.Run(t.Context()))
+		return
+	}
+	if testing.Short() {
+		t.Skip("this takes over 20 s of one processor")
+	}
+	const lanes, burst, patience = 24, 1024, 2 * time.Minute
+	readers := []string{"bank-0", "bank-1", "bank-2", "bank-3", "bank-4", "bank-5"}
+	cluster := tallytest.New(t, tallytest.Config{
+		Members: 7,
+		Topics:  []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: lanes, Writers: []string{"*"}, Readers: readers}},
+		Groups:  []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: readers}},
+	})
+	hostile, err := cluster.Client(6).OpenProducer(t.Context(), "")
+	must(t, err)
+	honest, err := cluster.Client(1).OpenProducer(t.Context(), "")
+	must(t, err)
+	for number := range lanes {
+		for range burst {
+			_, err := hostile.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic, Lane: &number}, func(f *lane.Fields) {
+				f.Key = slices.Clone(f.Key)
+				f.Key[len(f.Key)-1]++
+			})
+			must(t, err)
+		}
+		must(t, hostile.Flush(t.Context()))
+		_, err := honest.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Lane: &number, Value: []byte("payment")})
+		must(t, err)
+	}
+	must(t, honest.Flush(t.Context()))
+
+	worker := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	worker.Env = append(os.Environ(), outlastedProfile+"="+cluster.Profile(0), "GOMAXPROCS=1")
+	must(t, worker.Start())
+	t.Cleanup(func() { _ = worker.Wait() })
+
+	watcher := cluster.Client(1)
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		info, err := watcher.DescribeGroup(t.Context(), tallytest.Group)
+		must(t, err)
+		stuck := slices.DeleteFunc(info.Lanes, func(l tallylog.GroupLane) bool { return l.Committed == l.End })
+		if len(stuck) == 0 {
+			t.Logf("every payment was handled after %v", time.Since(began))
+			return
+		}
+		if time.Since(began) > patience {
+			t.Fatalf("after %v, the payments of %d lanes of %d are not handled; one is %+v", patience, len(stuck), lanes, stuck[0])
+		}
+	}
+}
+
+// With Until, a worker first asks for the group. It has then no lane to hand over, so nothing can have failed.
+func TestAWorkerThatIsStoppedBeforeItHasFoundItsGroupHasNotFailed(t *testing.T) {
+	t.Parallel()
+	config := tallylog.WorkerConfig{Group: tallytest.Group, Until: []uint64{1}}
+	w, err := oneLane(t, "a").Client(0).NewWorker(config, func(context.Context, tallylog.Batch) error { return nil })
+	must(t, err)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	must(t, w.Run(ended))
+}
+
+// The handler can finish one event in time, and never more.
+func TestALaneWhoseBatchesOutlastTheHandoffDeadlineIsCommittedInTheEnd(t *testing.T) {
+	t.Parallel()
+	c := foundedWith(t, identity.NewestRules)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := c.Admin().Propose(ctx, "", tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Second }))
+	must(t, err)
+	appendPayments(t, c, 2, 0, 20)
+	stuck, lost, committed := make(chan int, 100), make(chan tallylog.Loss, 100), make(chan tallylog.Commit, 100)
+	w, err := c.NewWorker(tallylog.WorkerConfig{
+		Group: tallytest.Group, OnLoss: func(l tallylog.Loss) { lost <- l }, OnCommit: func(c tallylog.Commit) { committed <- c },
+	}, func(ctx context.Context, b tallylog.Batch) error {
+		if len(b.Events) > 1 {
+			stuck <- b.Lane
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	})
+	must(t, err)
+	ended := make(chan struct{})
+	go func() {
+		_ = w.Run(ctx) // a call is cut short as it leaves
+		close(ended)
+	}()
+	defer func() { cancel(); <-ended }()
+	<-stuck
+	<-stuck
+
+	other, err := c.Hold(ctx, tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}})
+	must(t, err)
+	cut := <-lost
+	must(t, other.Close(ctx))
+	for {
+		select {
+		case commit := <-committed:
+			if commit.Lane == cut.Lane && commit.To > cut.Offset {
+				return
+			}
+		case <-ctx.Done():
+			t.Fatalf("nothing was committed after it %v", cut)
+		}
 	}
 }

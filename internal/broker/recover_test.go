@@ -2,20 +2,29 @@ package broker_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/broker/voter/execute"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -200,4 +209,289 @@ func TestABrokerWithAnotherStateStopsAndSaysSo(t *testing.T) {
 		t.Errorf("the broker stopped with %v", stopped)
 	}
 	l.appendMany(1, 10)
+}
+
+// Every voter's disk is lost, and each starts on a marked backup. The stores' folders are left
+// as they are, so they have every bundle that the backups' blocks order. That must do as well as older folders.
+func TestVotersBackupsAreRecoveredFromBesideStoresThatWentOn(t *testing.T) {
+	for _, storesToo := range []bool{true, false} {
+		t.Run(fmt.Sprint("stores restored too: ", storesToo), func(t *testing.T) {
+			l := startStored(t)
+			l.appendMany(25, 2000)
+			l.RunFor(time.Second)
+			backups := map[*simhost.Disk]simhost.Snapshot{}
+			for _, n := range l.Nodes {
+				backups[n.Machine.Disk] = n.Machine.Disk.Snapshot()
+				for _, s := range n.Stores {
+					backups[s.Machine.Disk] = s.Machine.Disk.Snapshot()
+				}
+			}
+			l.appendMany(40, 2000)
+			l.RunFor(time.Second)
+
+			for _, n := range l.Nodes {
+				n.Kill()
+			}
+			for id := range wire.MemberID(len(l.Nodes)) {
+				disk := l.Nodes[id].Machine.Disk
+				disk.Restore(backups[disk])
+				folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+				if err != nil || folder.Votes.SetMustRejoin(true) != nil {
+					t.Fatal("cannot mark the folder: ", err)
+				}
+				for k := range l.Nodes[id].Stores {
+					if storesToo {
+						l.swapStoreDisk(int(id), k, backups[l.storeDisk(int(id), k)])
+					}
+				}
+			}
+			for id := range wire.MemberID(len(l.Nodes)) {
+				l.Restart(id)
+			}
+			l.RunFor(time.Minute)
+			l.apply(l.plan(3))
+			if !l.RunUntil(2*time.Minute, l.AllVoting) {
+				t.Fatalf("two minutes after the plan, broker 0 is still %s", l.status(0).Problem)
+			}
+		})
+	}
+}
+
+// The producer has lost no event, but would write to a topic whose id the cluster may now give to another.
+func TestAClientLeavesAConfigurationThatARecoveryGaveUp(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	core, _ := l.Client(3, identity.Producer)
+	var p *producer.Producer
+	producer.Open(producer.Config{Client: core}, time.Minute, func(opened *producer.Producer, _ error) { p = opened })
+	l.Await("the producer opens", 5*time.Second, func() bool { return p != nil })
+	l.RunFor(time.Second)
+	l.Nodes[3].Kill()
+	next, all := control.Unchanged(l.Keys.Cluster), l.Keys.Cluster.Topic(1).Writers
+	next.Topics = append(next.Topics, &wire.Topic{Id: 2, Name: "given-up", Lanes: 1, Writers: all, Readers: all})
+	l.Carry(next, 0, 1, 2)
+	l.Await("the client has the topic", 10*time.Second, func() bool { return core.Trust.Cluster().Topic(2) != nil })
+
+	l.Restart(3)
+	l.wipe(0, 1, 2)
+	l.apply(l.plan(3))
+	l.Await("the client drops the topic", 30*time.Second, func() bool { return core.Trust.Cluster().Topic(2) == nil })
+	closed, err := false, error(nil)
+	p.Drain(func(e error) { closed, err = true, e })
+	if l.Await("the producer closes", 10*time.Second, func() bool { return closed }); !errors.Is(err, client.ErrHistoryLost) {
+		t.Errorf("the producer ended with %v", err)
+	}
+}
+
+// noRepair is a network on which a broker can fetch no checkpoint.
+type noRepair struct{ transport.Network }
+
+func (n noRepair) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	if ch.Name != repair.Channel.Name {
+		n.Network.Dial(l, ch, to, open, failed)
+	}
+}
+
+// Only broker 3 can execute after the recovery. The others order blocks for a while, in which it
+// writes many checkpoints that nobody else signs for, and then all restart and forget the plan.
+func TestBrokersThatOrderAfterARecoveryCatchUpFromTheOnlyOneThatExecutes(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(4 * time.Second), RetentionBytes: 1 << 30, CheckpointBytes: 20_000})
+	l.appendMany(30, 2000)
+	l.RunFor(8 * time.Second) // until the first bundles are gone
+	for id := range wire.MemberID(3) {
+		l.Nodes[id].Machine.Disk.Wipe()
+	}
+	for id := range wire.MemberID(3) {
+		l.Restart(id, func(cfg *broker.Config) { cfg.Network = noRepair{cfg.Network} })
+	}
+	l.RunFor(2 * time.Second)
+	l.apply(l.plan(3))
+	for range 12 {
+		last := l.status(3).Checkpoint
+		l.Await("the survivor's next checkpoint", time.Minute, func() bool { return l.status(3).Checkpoint > last })
+	}
+	if s := l.status(0); s.Checkpoint > 0 {
+		t.Fatalf("a wiped broker has caught up already: %v", s)
+	}
+	for id := range wire.MemberID(4) {
+		l.Nodes[id].Kill()
+		l.Restart(id)
+	}
+	l.Await("every broker votes", 30*time.Second, l.AllVoting)
+	if !l.append(2000, 20*time.Second) {
+		t.Fatal("nothing is acknowledged after the recovery")
+	}
+}
+
+// firstHeldReports returns the reports of the first block past a height, in a broker's vote log, in which 2f+1 hold a bundle.
+func (l *loaded) firstHeldReports(id int, past uint64) []*wire.Signed {
+	l.t.Helper()
+	folder, err := datadir.OpenView(l.Nodes[id].Machine.Disk.Mount())
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	for record, err := range order.Certified(folder.Votes, past+1) {
+		var block wire.Block
+		if claim, _ := agree.Peek(record); err != nil || claim.Kind != agree.Accept || wire.Decode(record.GetBlock(), &block) != nil {
+			continue
+		}
+		holders := 0
+		for _, signed := range block.GetReports() {
+			if report := new(wire.Report); wire.Decode(signed.GetBody(), report) == nil && len(report.GetHoldings()) > 0 {
+				holders++
+			}
+		}
+		if holders >= l.Keys.Cluster.Quorum() {
+			return block.GetReports()
+		}
+	}
+	l.t.Fatal("no block orders a bundle")
+	return nil
+}
+
+// Six brokers are put back on marked backups, and recovered. Broker 6 is the only liar, and neither leads nor is heard
+// for the plan. It offers the reports of a block that was given up as evidence of what is due. Nobody holds their bundle.
+func TestReportsOfAGivenUpHistoryOrderNoBundle(t *testing.T) {
+	t.Parallel()
+	for name, replayed := range map[string]bool{"withheld": false, "replayed": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startLoaded(t, 7, keepAll())
+			l.appendMany(3, 100)
+			l.RunFor(time.Second)
+			height := l.status(0).Height
+			var backups []simhost.Snapshot
+			for _, n := range l.Nodes[:6] {
+				backups = append(backups, n.Machine.Disk.Snapshot())
+			}
+			l.appendMany(3, 100)
+			l.RunFor(time.Second)
+			for _, n := range l.Nodes {
+				n.Kill()
+			}
+			reports := l.firstHeldReports(6, height)
+			for id := range wire.MemberID(6) {
+				disk := l.Nodes[id].Machine.Disk
+				disk.Restore(backups[id])
+				folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+				if err != nil || folder.Votes.SetMustRejoin(true) != nil {
+					t.Fatal("cannot mark the folder: ", err)
+				}
+				l.Restart(id)
+			}
+			liar := l.Nodes[6].Machine.Start(identity.NewTrust(l.Keys.Cluster), l.Keys.Credential(6, identity.Broker))
+			for id := range wire.MemberID(6) {
+				target := func() transport.Target { return transport.BrokerOf(l.Keys.Cluster, id) }
+				transport.Keep(liar.Loop, liar.Network, order.Channel, target, func(conn transport.Conn) transport.Handler {
+					if replayed {
+						transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Due{Due: &wire.OrderDue{Reports: reports}}})
+					}
+					return transport.Handler{}
+				})
+			}
+			l.RunFor(2 * time.Second)
+			plan := l.plan(5, 6)
+			if len(plan.Executed()) == 0 {
+				t.Fatal("the plan warns that no broker has executed its block")
+			}
+			l.apply(plan)
+
+			above := plan.Statement.GetHeight()
+			if !l.RunUntil(2*time.Minute, func() bool { return l.status(0).Executed > above+2 }) {
+				t.Errorf("two minutes after a recovery above block %d, %d are decided and %d executed", above, l.status(0).Height, l.status(0).Executed)
+			}
+		})
+	}
+}
+
+// Three voters lose their disks, and a recovery gives up the last change of the configuration. The stores
+// are left as they are, as the manual says.
+func TestStoresFollowTheConfigurationThatARecoveryKept(t *testing.T) {
+	for name, restart := range map[string]bool{"stores restarted": true, "stores left running": false} {
+		t.Run(name, func(t *testing.T) {
+			l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+				c.Settings = keepAll()
+				identitytest.Stores(1)(c)
+			})
+			withTopic := func(name string) *wire.Cluster {
+				next, all := control.Unchanged(l.Keys.Cluster), l.Keys.Cluster.Topic(1).Writers
+				next.Topics = append(next.Topics, &wire.Topic{Id: 2, Name: name, Lanes: 1, Writers: all, Readers: all})
+				return next
+			}
+			l.appendMany(3, 100)
+			l.RunFor(time.Second)
+			l.Nodes[3].Kill()
+			l.Carry(withTopic("given-up"), 0, 1, 2)
+			l.RunFor(3 * time.Second)
+			for id := range 3 {
+				l.Nodes[id].Machine.Disk.Wipe()
+			}
+			for id := range wire.MemberID(4) {
+				l.Restart(id)
+				if restart {
+					l.Nodes[id].Stores[0].Kill()
+					l.RestartStore(id, 0)
+				}
+			}
+			l.RunFor(2 * time.Second)
+			l.apply(l.plan(3))
+			l.Await("every broker votes", 20*time.Second, l.AllVoting)
+			l.RunFor(3 * time.Second)
+
+			thief, _ := l.Client(1, identity.Reader)
+			admin, _ := l.Client(1, identity.Admin)
+			revoke := &wire.Revoke{Serials: [][]byte{thief.Credential.Peer.Serial[:]}}
+			if l.request(admin, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}}, 5*time.Second) == nil {
+				t.Fatal("the revocation is not acknowledged")
+			}
+			l.RunFor(5 * time.Second)
+			read := false
+			fetch.NewReader(thief, 1, []fetch.Span{{To: 1}}).Next(func(batches []fetch.Batch, _ error) { read = len(batches) > 0 })
+			if l.RunUntil(10*time.Second, func() bool { return read }) {
+				t.Error("a revoked key reads events")
+			}
+
+			// An error that stops a store fails the test.
+			next := withTopic("kept")
+			l.Carry(next, 0, 1, 2)
+			next = withTopic("kept")
+			next.Version++
+			l.Carry(next, 0, 1, 2)
+			l.RunFor(3 * time.Second)
+		})
+	}
+}
+
+// Broker 3 meets no peer before two of them lose their disks. Its log then looks like a second one, so it is
+// marked. It has never voted, and so broker 2 was in every quorum.
+func TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled(t *testing.T) {
+	for stores := range 2 {
+		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
+			t.Parallel()
+			keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Groups, c.Settings = nil, keepAll() }, identitytest.Stores(stores))
+			l := &loaded{t: t, Cluster: brokertest.Start(t, keys.Cheap(), 1, func(c *brokertest.Cluster) {
+				c.Partition(c.Nodes[3].Machine)
+				c.After(100*time.Millisecond, func() { c.Nodes[3].Kill() })
+			})}
+			core, _ := l.Client(0, identity.Producer)
+			producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { l.producer = p })
+			l.Await("the producer opens", 10*time.Second, func() bool { return l.producer != nil })
+			l.appendMany(20, 2000)
+			if names, _ := l.Nodes[3].Machine.Disk.Mount().List(); !slices.Contains(names, "unenrolled") {
+				t.Fatalf("broker 3 has the files %v", names)
+			}
+
+			l.wipe(0, 1)
+			l.Heal()
+			l.Restart(3)
+			l.RunFor(2 * time.Second)
+			plan := l.plan(3)
+			if !slices.Equal(plan.Whole(), []wire.MemberID{2}) || len(plan.Unheard()) > 0 {
+				t.Fatalf("the plan has %v as whole, and %v as unheard", plan.Whole(), plan.Unheard())
+			}
+			l.apply(plan)
+			l.expectRecovered(3, 0, 1)
+		})
+	}
 }

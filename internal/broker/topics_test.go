@@ -3,6 +3,8 @@ package broker_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
@@ -204,5 +207,89 @@ func TestSpaceComesBackOnceABurstExpires(t *testing.T) {
 	}
 	if left := taken() - before; left > 8<<20 {
 		t.Errorf("a burst took %d MiB, and %d stay a minute later", (peak-before)>>20, left>>20)
+	}
+}
+
+// A page of records ends after so many reads, and so depends on how far a broker has got with
+// letting chapters go. A client takes each broker's answer once.
+func TestALedgerIsAnsweredWhileChaptersGoAndOneBrokerIsDown(t *testing.T) {
+	for name, age := range map[string]time.Duration{"chapters stay": time.Hour, "chapters go": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+				all := c.Topics[0].Writers
+				c.Settings = &wire.Settings{RetentionAge: int64(age), RetentionBytes: 1 << 30, CheckpointBytes: 20_000}
+				c.Topics = append(c.Topics, &wire.Topic{Id: otherTopic, Name: "other", Lanes: 2, Writers: all, Readers: all, RetentionAge: int64(time.Hour)})
+				c.Groups = []*wire.Group{{Name: "audit", Topic: otherTopic, Members: all}}
+			})
+			l.appendBoth("only")
+			// Brokers that started at different moments tend their disks at different moments.
+			for id := range wire.MemberID(3) {
+				l.Nodes[id].Kill()
+				l.Restart(id)
+				l.RunFor(3300 * time.Millisecond)
+			}
+			l.Nodes[3].Kill()
+			l.RunFor(5 * time.Second)
+			core, _ := l.Client(1, identity.Reader)
+			queries, asked, failed := query.NewClient(core), 0, 0
+			var failure error
+			loop.Every(core.Loop, 10*time.Millisecond, func() {
+				records := &wire.RecordsQuery{Group: "audit", Topic: otherTopic, Kind: wire.GroupRecord_COMMIT}
+				asked++
+				queries.Ask(&wire.Query{Height: l.status(0).Executed, Question: &wire.Query_Records{Records: records}}, 10*time.Second, func(_ *wire.Attested, err error) {
+					if err != nil {
+						failed, failure = failed+1, err
+					}
+				})
+			})
+			for range 300 {
+				l.appendMany(1, 20_000)
+				l.RunFor(100 * time.Millisecond)
+			}
+			l.RunFor(25 * time.Second)
+			if failed > 0 {
+				t.Errorf("%d of %d queries failed: %v", failed, asked, failure)
+			}
+		})
+	}
+}
+
+// Each topic gets several times its share in one batch, and all those are more than a disk.
+func TestTopicsThatAreLoadedInTurnFillNoDiskAndKeepTheirShares(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
+	const topics, size, events = 16, 8 << 20, 100
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+		all := c.Topics[0].Writers
+		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: size}
+		for id := uint32(2); id <= topics; id++ {
+			c.Topics = append(c.Topics, &wire.Topic{Id: id, Name: fmt.Sprint("topic-", id), Lanes: 1, Writers: all, Readers: all})
+		}
+	})
+	for _, n := range l.Nodes {
+		n.Machine.Disk.SetCapacity(32 << 20)
+	}
+	for topic := wire.TopicID(topics); topic > 0; topic-- {
+		if _, _, err := l.producer.Add(nil, slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: topic}, Value: make([]byte, 20_000)}}, events)); err != nil {
+			t.Fatal(err)
+		}
+		if !l.append(1, 20*time.Second) {
+			t.Fatalf("appends have stopped at topic %d: %v", topic, l.status(0))
+		}
+	}
+	l.RunFor(5 * time.Second)
+	l.replaceEveryDisk()
+
+	admin, _ := l.Client(0, identity.Admin)
+	for topic := uint32(1); topic <= topics; topic++ {
+		described := l.request(admin, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic}}}, 5*time.Second).GetTopic()
+		start := described.GetStarts()[0]
+		if kept := described.GetRetention().GetKeptBytes(); kept < size/topics || start == 0 {
+			t.Errorf("topic %d keeps %d bytes, from offset %d", topic, kept, start)
+		}
+		if got := l.ask(&wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: topic, Offset: start}}}); got.Event == nil {
+			t.Errorf("the first kept event of topic %d gives %v", topic, got)
+		}
 	}
 }
