@@ -24,8 +24,10 @@ const (
 	ThirdRules Rules = 3
 	// FourthRules mend faults of the third that lie in execution.
 	FourthRules Rules = 4
+	// FifthRules add eras, numbered runs and clusters of any size, among other things.
+	FifthRules Rules = 5
 	// NewestRules are the highest that this build has. A new cluster starts with them.
-	NewestRules = FourthRules
+	NewestRules = FifthRules
 )
 
 // thirdRulesFields are those that requests gained with the third rules.
