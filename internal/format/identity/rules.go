@@ -49,9 +49,14 @@ var fourthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Join.topic":         true, "tallylog.Join.again": true, "tallylog.Join.group_id": true,
 }
 
+// fifthRulesFields are those that requests gained with the fifth rules.
+var fifthRulesFields = map[protoreflect.FullName]bool{}
+
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {
 	switch {
+	case wire.DroppedWithout(fifthRulesFields, s.Body, (*wire.Request)(nil)):
+		return FifthRules
 	case wire.DroppedWithout(fourthRulesFields, s.Body, (*wire.Request)(nil)):
 		return FourthRules
 	case wire.DroppedWithout(thirdRulesFields, s.Body, (*wire.Request)(nil)):
