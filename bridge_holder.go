@@ -164,6 +164,7 @@ func (u *holderUser) Wake(core *worker.Lane) {
 		h.publishSoon()
 	}
 	l.fill()
+	h.config.OnEvents() // its lease may have been renewed
 }
 
 func (u *holderUser) Drop(core *worker.Lane, cause wire.Cause) {

@@ -106,9 +106,9 @@ func (s *Stream) Start() uint64 {
 	return s.start
 }
 
-// fill takes what the lane has ready, until that is nothing or there is no room.
+// fill takes what the lane has ready, until that is nothing or there is no room. Peek causes
+// a fill, so one that has taken nothing must not have the caller peek again.
 func (s *Stream) fill() {
-	defer s.room.notify()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.err == nil && s.mayTake() {
@@ -117,6 +117,7 @@ func (s *Stream) fill() {
 		if s.awaiting = len(events) == 0; s.awaiting {
 			break
 		}
+		s.room.notify()
 		if s.next = first + uint64(len(events)); !owed {
 			s.large, s.pace.shown = s.place != nil, false
 			s.receive(first, events)
@@ -140,8 +141,9 @@ func (s *Stream) mayTake() bool {
 	if s.large && s.next >= s.dropped {
 		s.room.leave(s) // its next large event waits its turn
 	}
-	if s.missing() && len(s.records) == 0 {
-		s.start = max(s.start, s.feed.Next()) // the feed cannot go back below a commit
+	if s.missing() && len(s.records) == 0 && s.start < s.feed.Next() {
+		s.start = s.feed.Next() // the feed cannot go back below a commit
+		s.room.notify()
 	}
 	if s.large, s.idle = false, 0; s.missing() && !s.goBack() {
 		return false
@@ -232,6 +234,7 @@ func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 		waits := err != nil && s.err == nil && s.client.conn.Usable(ctx) == nil
 		s.opening = waits
 		s.mu.Unlock()
+		s.room.notify()
 		s.client.conn.Loop.Post(s.fill)
 		if !waits {
 			return

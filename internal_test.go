@@ -60,6 +60,18 @@ func (spentFeed) Ready() (cost, share uint64) { return 0, streamBytes }
 
 func (spentFeed) Take() (uint64, []fetch.Event) { return 0, nil }
 
+// owingFeed waits for events that a commit needs again.
+type owingFeed struct{ spentFeed }
+
+func (owingFeed) Owes() bool { return true }
+
+// A caller peeks whenever it is called, and a Peek that finds nothing causes a fill.
+func TestAStreamThatWaitsForOwedEventsDoesNotCallItsCaller(t *testing.T) {
+	s := &Stream{held: true, feed: owingFeed{}, asked: true}
+	s.room = newRoom(stillLoop{}, func() { t.Error("it has nothing new, and calls") }, nil)
+	s.fill()
+}
+
 // stillLoop runs nothing, so that a test decides when the room looks.
 type stillLoop struct{ loop.Loop }
 
