@@ -24,6 +24,7 @@ func (c *Cluster) StopBroker(member int) error { return c.brokers[member].stop()
 func (c *Cluster) StartBroker(member int) { c.brokers[member].start() }
 
 type broker struct {
+	machine  server.Machine
 	settings *config.Broker
 	log      *slog.Logger
 
@@ -41,7 +42,7 @@ func (b *broker) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	b.cancel, b.ended = cancel, ended
-	go func() { ended <- server.RunBroker(ctx, b.settings, b.log) }()
+	go func() { ended <- b.machine.RunBroker(ctx, b.settings, b.log) }()
 }
 
 func (b *broker) stop() error {

@@ -79,7 +79,7 @@ func (c *Cluster) submit(ctx context.Context, member int, request *wire.GroupReq
 		return nil, err
 	}
 	l, trust := loop.New(), identity.NewTrust(profile.Cluster)
-	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Log: c.log})
+	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: c.machine.Sockets.DialContext, Log: c.log})
 	defer func() {
 		l.Stop()
 		network.Close()

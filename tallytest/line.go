@@ -25,13 +25,15 @@ func (c *Cluster) Disconnect(client *tallylog.Client) (reconnect func()) {
 
 // line is one client's sockets.
 type line struct {
+	network Network
+
 	mu    sync.Mutex
 	cut   bool
 	conns []net.Conn
 }
 
 func (l *line) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := l.network.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
@@ -59,6 +61,15 @@ type Config struct {
 	SessionTimeout time.Duration
 	// Log gets the brokers' and clients' messages. By default they are dropped.
 	Log *slog.Logger
+	// Network, if set, replaces loopback, and files are then not synced. On one in memory, the
+	// cluster can run under testing/synctest. Give its DialContext to [tallylog.WithDialer] too.
+	Network Network
+}
+
+// Network opens sockets, as net.Listen and net.Dialer do.
+type Network interface {
+	Listen(network, address string) (net.Listener, error)
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 func (c Config) terms() config.Terms {
@@ -85,6 +96,7 @@ func (c Config) terms() config.Terms {
 // Cluster is a running cluster. It is safe for concurrent use. Its methods panic if
 // given a member or a client that it does not have.
 type Cluster struct {
+	machine server.Machine
 	dir     devnet.Dir
 	ports   io.Closer
 	log     *slog.Logger
@@ -112,7 +124,11 @@ func New(t testing.TB, config Config) *Cluster {
 // Start is New for TestMain and examples. It returns once every broker is voting and
 // appends work. The caller must Close the cluster.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	port, ports, err := devnet.ClaimPorts()
+	machine := server.Machine{Sockets: transport.SystemSockets{}}
+	if config.Network != nil {
+		machine = server.Machine{Sockets: config.Network, Unsynced: true}
+	}
+	port, ports, err := devnet.ClaimPortsOn(machine.Sockets.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("tallytest: %w", err)
 	}
@@ -120,7 +136,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("tallytest: %w", err), ports.Close())
 	}
-	c := &Cluster{dir: devnet.Dir(dir), ports: ports, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), clients: map[*tallylog.Client]*line{}}
+	c := &Cluster{machine: machine, dir: devnet.Dir(dir), ports: ports, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), clients: map[*tallylog.Client]*line{}}
 	if err := c.start(ctx, config, port); err != nil {
 		return nil, errors.Join(fmt.Errorf("tallytest: %w", err), c.Close())
 	}
@@ -143,7 +159,7 @@ func (c *Cluster) start(ctx context.Context, spec Config, port int) error {
 		if err != nil {
 			return err
 		}
-		c.brokers = append(c.brokers, &broker{settings: settings, log: c.log})
+		c.brokers = append(c.brokers, &broker{machine: c.machine, settings: settings, log: c.log})
 	}
 	for _, b := range c.brokers {
 		b.start()
@@ -165,7 +181,7 @@ func (c *Cluster) AdminProfile() string { return c.dir.Profile() }
 // Client returns a new client of a member, with connections of its own. The cluster
 // closes it in the end.
 func (c *Cluster) Client(member int) *tallylog.Client {
-	line := new(line)
+	line := &line{network: c.machine.Sockets}
 	client, err := tallylog.Dial(context.Background(), c.Profile(member), tallylog.WithDialer(line.dial), tallylog.WithLogger(c.log))
 	if err != nil {
 		panic("tallytest: " + err.Error())

@@ -10,6 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -66,44 +67,46 @@ func receive[T any](ctx context.Context, t *testing.T, c <-chan T) (value T) {
 }
 
 func TestTakeLaneCancelsTheHandlerAndDeliversAgain(t *testing.T) {
-	t.Parallel()
-	ctx, cluster := deadline(t), tallytest.New(t, tallytest.Config{})
-	calls := stuckWorker(t, cluster.Client(2))
-	if err := send(ctx, cluster.Client(0), tallytest.Topic); err != nil {
-		t.Fatal(err)
-	}
-	first := receive(ctx, t, calls)
-	if epoch, err := cluster.TakeLane(ctx, tallytest.Group, 0); err != nil || epoch != first.Epoch {
-		t.Fatalf("took epoch %d (%v), want %d", epoch, err, first.Epoch)
-	}
-	if second := receive(ctx, t, calls); second.Epoch <= first.Epoch || second.Offset != 0 {
-		t.Errorf("after %+v came %+v", first.Fence, second.Fence)
-	}
-	if cause := context.Cause(first.ctx); !errors.Is(cause, tallylog.ErrFenced) {
-		t.Errorf("the first call ended with %v", cause)
-	}
-	if _, err := cluster.TakeLane(ctx, tallytest.Group, 8); !errors.Is(err, tallylog.ErrNotFound) {
-		t.Errorf("taking a lane that does not exist gave %v", err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		ctx, cluster := deadline(t), madeup.Cluster(t, tallytest.Config{})
+		calls := stuckWorker(t, cluster.Client(2))
+		if err := send(ctx, cluster.Client(0), tallytest.Topic); err != nil {
+			t.Fatal(err)
+		}
+		first := receive(ctx, t, calls)
+		if epoch, err := cluster.TakeLane(ctx, tallytest.Group, 0); err != nil || epoch != first.Epoch {
+			t.Fatalf("took epoch %d (%v), want %d", epoch, err, first.Epoch)
+		}
+		if second := receive(ctx, t, calls); second.Epoch <= first.Epoch || second.Offset != 0 {
+			t.Errorf("after %+v came %+v", first.Fence, second.Fence)
+		}
+		if cause := context.Cause(first.ctx); !errors.Is(cause, tallylog.ErrFenced) {
+			t.Errorf("the first call ended with %v", cause)
+		}
+		if _, err := cluster.TakeLane(ctx, tallytest.Group, 8); !errors.Is(err, tallylog.ErrNotFound) {
+			t.Errorf("taking a lane that does not exist gave %v", err)
+		}
+	})
 }
 
 func TestDisconnectMovesLanesToAnotherWorker(t *testing.T) {
-	t.Parallel()
-	ctx, cluster := deadline(t), tallytest.New(t, tallytest.Config{Lanes: 1})
-	client := cluster.Client(1)
-	if err := send(ctx, client, tallytest.Topic); err != nil {
-		t.Fatal(err)
-	}
-	first := receive(ctx, t, stuckWorker(t, client))
-	standby := stuckWorker(t, cluster.Client(1))
-	reconnect := cluster.Disconnect(client)
-	if second := receive(ctx, t, standby); second.Epoch <= first.Epoch {
-		t.Errorf("after %+v came %+v", first.Fence, second.Fence)
-	}
-	reconnect()
-	if _, err := client.DescribeGroup(ctx, tallytest.Group); err != nil {
-		t.Error(err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		ctx, cluster := deadline(t), madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		client := cluster.Client(1)
+		if err := send(ctx, client, tallytest.Topic); err != nil {
+			t.Fatal(err)
+		}
+		first := receive(ctx, t, stuckWorker(t, client))
+		standby := stuckWorker(t, cluster.Client(1))
+		reconnect := cluster.Disconnect(client)
+		if second := receive(ctx, t, standby); second.Epoch <= first.Epoch {
+			t.Errorf("after %+v came %+v", first.Fence, second.Fence)
+		}
+		reconnect()
+		if _, err := client.DescribeGroup(ctx, tallytest.Group); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestWritesNeedAQuorumOfBrokers(t *testing.T) {

@@ -10,18 +10,22 @@ import (
 
 // watch serves a monitor until stop is called. It starts before the server that it will
 // watch, so that a long recovery is seen to be alive.
-func watch(at config.Metrics, id config.Identity, log *slog.Logger) (m *monitor.Monitor, stop func(), err error) {
-	m = monitor.New(id)
-	stop, err = ServeMonitor(m, at, log)
-	return m, stop, err
+func (m Machine) watch(at config.Metrics, id config.Identity, log *slog.Logger) (watcher *monitor.Monitor, stop func(), err error) {
+	watcher = monitor.New(id)
+	stop, err = m.serveMonitor(watcher, at, log)
+	return watcher, stop, err
 }
 
 // ServeMonitor serves a monitor, if it has an address, until stop is called.
-func ServeMonitor(m *monitor.Monitor, at config.Metrics, log *slog.Logger) (stop func(), err error) {
+func ServeMonitor(watcher *monitor.Monitor, at config.Metrics, log *slog.Logger) (stop func(), err error) {
+	return thisMachine.serveMonitor(watcher, at, log)
+}
+
+func (m Machine) serveMonitor(watcher *monitor.Monitor, at config.Metrics, log *slog.Logger) (stop func(), err error) {
 	if at.Address == "" {
 		return func() {}, nil
 	}
-	listener, err := listen(at.Address)
+	listener, err := m.listen(at.Address)
 	switch {
 	case err != nil && at.Chosen:
 		return nil, fmt.Errorf("metrics: %w", err)
@@ -31,5 +35,5 @@ func ServeMonitor(m *monitor.Monitor, at config.Metrics, log *slog.Logger) (stop
 		return func() {}, nil
 	}
 	log.Info("serving metrics", "address", at.Address)
-	return m.Serve(listener, log), nil
+	return watcher.Serve(listener, log), nil
 }

@@ -18,12 +18,19 @@ const ClaimedPorts = 99
 // ClaimPorts returns the first of ClaimedPorts consecutive free loopback ports. Ports are
 // unbound before their servers start and while one is down, so the claim listens on the
 // port below them, which keeps off every other caller on this machine until it is closed.
-func ClaimPorts() (first int, claim io.Closer, err error) {
+func ClaimPorts() (first int, claim io.Closer, err error) { return ClaimPortsOn(net.Listen) }
+
+// ClaimPortsOn is ClaimPorts on any network.
+func ClaimPortsOn(listen func(network, address string) (net.Listener, error)) (first int, claim io.Closer, err error) {
 	const block = ClaimedPorts + 1
+	inUse := func(s Server) bool {
+		listener, err := listen("tcp", s.Address)
+		return err != nil || listener.Close() != nil
+	}
 	for _, i := range rand.Perm((highestPort - lowestPort) / block) {
 		guard := lowestPort + i*block
 		ports := Loopback(guard, block)
-		claim, err := net.Listen("tcp", ports[0].Address)
+		claim, err := listen("tcp", ports[0].Address)
 		if err != nil {
 			continue
 		}
@@ -33,9 +40,4 @@ func ClaimPorts() (first int, claim io.Closer, err error) {
 		_ = claim.Close()
 	}
 	return 0, nil, errors.New("found no free run of loopback ports")
-}
-
-func inUse(s Server) bool {
-	listener, err := net.Listen("tcp", s.Address)
-	return err != nil || listener.Close() != nil
 }
