@@ -62,6 +62,8 @@ func TestABatchOfAnotherClusterIsNotSigned(t *testing.T) {
 func FuzzParseBundle(f *testing.F) {
 	_, b := sample(2, 2, 5)
 	f.Add(b.Bytes)
+	_, b = trailed()
+	f.Add(b.Bytes)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		b, err := batch.ParseBundle(input)
 		if err != nil {
@@ -71,6 +73,9 @@ func FuzzParseBundle(f *testing.F) {
 			if alone, err := batch.Parse(one.Bytes); err != nil || alone.Hash != one.Hash {
 				t.Errorf("a batch reads differently outside its bundle: %v", err)
 			}
+		}
+		if m, err := batch.ParseManifest(b.Manifest()); err != nil || m.Ref != b.Ref {
+			t.Errorf("a bundle reads differently from its manifest: %v", err)
 		}
 	})
 }
@@ -96,6 +101,8 @@ func TestAManifestIsItsBundleWithoutTheEvents(t *testing.T) {
 
 func FuzzParseManifest(f *testing.F) {
 	_, b := sample(2, 2, 5)
+	f.Add(b.Manifest())
+	_, b = trailed()
 	f.Add(b.Manifest())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if m, err := batch.ParseManifest(input); err == nil && (!bytes.Equal(m.Manifest(), input) || m.Size() > batch.MaxBundleBytes) {

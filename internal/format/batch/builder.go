@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/private"
 )
 
-// MaxEventBytes is the room for encoded events in one batch.
+// MaxEventBytes is the room for encoded events and a trailer in one batch.
 const MaxEventBytes = MaxBytes - headerSize - MaxCursor
 
 // Builder encodes events straight into a batch's bytes. Its caller keeps within
@@ -47,7 +47,7 @@ func (b *Builder) Events() iter.Seq[lane.Event] {
 
 // Seal hashes and signs the batch. The builder must not be used again.
 func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (*Batch, error) {
-	b.bytes = append(b.bytes, terms.Cursor...)
+	b.bytes = append(terms.Trailer.Append(b.bytes), terms.Cursor...)
 	terms.append(le.AppendUint32(b.bytes[:signatureSize], uint32(len(b.bytes))), b.events)
 	sealed, err := Parse(b.bytes)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 //
 //	the header of the whole batch, with 0 for its size, which no hash covers
 //	for each event: u8 1 and the event, or u8 0 and its leaf [32]
-//	cursor
+//	trailer, cursor
 const (
 	leafFollows byte = iota
 	eventFollows
@@ -22,7 +22,7 @@ const PrunedLeafSize = 1 + proof.Size
 // PrunedSize returns the length of a batch that is pruned to some of its events, given
 // their number and their bytes.
 func (b *Batch) PrunedSize(events, bytes int) int {
-	return headerSize + len(b.Events) + bytes + (len(b.Events)-events)*proof.Size + len(b.Cursor)
+	return headerSize + len(b.Events) + bytes + (len(b.Events)-events)*proof.Size + b.tailSize()
 }
 
 // AppendPruned adds to out the batch, pruned to a topic. It calls kept with each of
@@ -37,7 +37,7 @@ func (b *Batch) AppendPruned(out []byte, topic wire.TopicID, kept func(item *Ite
 			out = append(append(out, leafFollows), item.Leaf[:]...)
 		}
 	}
-	return append(out, b.Cursor...)
+	return append(b.Trailer.Append(out), b.Cursor...)
 }
 
 // ParsePruned reads one pruned batch from untrusted bytes. An item that was left out
@@ -65,8 +65,8 @@ func ParsePruned(pruned []byte) (*Batch, error) {
 		}
 		leaves = append(leaves, item.Leaf[:]...)
 	}
-	if len(rest) > 0 {
-		return nil, ErrMalformed
+	if err := b.parseTrailer(rest); err != nil {
+		return nil, err
 	}
 	b.Hash = b.Sum(leaves)
 	return b, nil

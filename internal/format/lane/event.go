@@ -16,7 +16,7 @@ import (
 // An event's bytes are the same in a batch, on disk and in a delivery. Numbers
 // are little-endian, and a length of all ones marks a missing key or value.
 //
-//	u32 size of the whole event
+//	31 bits of the size of the whole event, 1 that says its value is packed
 //	u32 topic, u32 lane, i64 producer's timestamp
 //	u32 key length, u32 value length
 //	key, value
@@ -30,6 +30,7 @@ const (
 	ContentsOverhead = 8
 
 	headerOverhead = 8
+	packedBit      = 1 << 31
 	missing        = math.MaxUint32
 )
 
@@ -105,7 +106,7 @@ func CutEvent(b []byte) (e Event, rest []byte, err error) {
 	if len(b) < EventOverhead {
 		return nil, nil, ErrMalformed
 	}
-	size := int64(le.Uint32(b))
+	size := int64(le.Uint32(b) &^ packedBit)
 	if size < EventOverhead || size > min(int64(len(b)), EventOverhead+MaxEventSize) {
 		return nil, nil, ErrMalformed
 	}
@@ -154,6 +155,9 @@ func (e Event) WithContents(size int, fill func([]byte) ([]byte, error)) (Event,
 
 // Lane returns the lane that the event is for.
 func (e Event) Lane() ID { return ID{wire.TopicID(le.Uint32(e[4:])), le.Uint32(e[8:])} }
+
+// Packed reports whether the value is compressed. No event from before the fifth rules is.
+func (e Event) Packed() bool { return le.Uint32(e)&packedBit != 0 }
 
 // Timestamp returns the producer's time.
 func (e Event) Timestamp() int64 { return int64(le.Uint64(e[12:])) }

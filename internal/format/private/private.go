@@ -110,7 +110,7 @@ type parts struct {
 
 func split(e lane.Event) (parts, error) {
 	key, value := e.KeyValue()
-	if !Marked(key) || len(key) < slotsAt || len(value) < prefixSize || len(e) != lane.EventOverhead+len(key)+len(value) {
+	if !Marked(key) || e.Packed() || len(key) < slotsAt || len(value) < prefixSize || len(e) != lane.EventOverhead+len(key)+len(value) {
 		return parts{}, errMalformed
 	}
 	return parts{e, key, value[numberSize:prefixSize], value[prefixSize:], le.Uint32(value)}, nil

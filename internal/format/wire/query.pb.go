@@ -941,6 +941,7 @@ type EventFacts struct {
 	Leaves        []byte                 `protobuf:"bytes,10,opt,name=leaves,proto3" json:"leaves,omitempty"` // of all the batch's events
 	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
 	Readership    uint32                 `protobuf:"varint,13,opt,name=readership,proto3" json:"readership,omitempty"`
+	Trailer       []byte                 `protobuf:"bytes,14,opt,name=trailer,proto3" json:"trailer,omitempty"`
 	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"` // a cluster file knows only the topics of its time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1060,6 +1061,13 @@ func (x *EventFacts) GetReadership() uint32 {
 	return 0
 }
 
+func (x *EventFacts) GetTrailer() []byte {
+	if x != nil {
+		return x.Trailer
+	}
+	return nil
+}
+
 func (x *EventFacts) GetTopicName() string {
 	if x != nil {
 		return x.TopicName
@@ -1147,7 +1155,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"readership\x18\x15 \x01(\v2\x14.tallylog.ReadershipR\n" +
 	"readership\x12\x16\n" +
-	"\x06chains\x18\x16 \x03(\fR\x06chains\"\xd1\x02\n" +
+	"\x06chains\x18\x16 \x03(\fR\x06chains\"\xeb\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1164,7 +1172,8 @@ const file_query_proto_rawDesc = "" +
 	"\tsignature\x18\v \x01(\fR\tsignature\x12\x1e\n" +
 	"\n" +
 	"readership\x18\r \x01(\rR\n" +
-	"readership\x12\x1d\n" +
+	"readership\x12\x18\n" +
+	"\atrailer\x18\x0e \x01(\fR\atrailer\x12\x1d\n" +
 	"\n" +
 	"topic_name\x18\f \x01(\tR\ttopicNameB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 

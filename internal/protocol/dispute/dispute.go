@@ -241,6 +241,12 @@ func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFact
 	if len(facts.Leaves)%proof.Size != 0 || len(facts.Cursor) > batch.MaxCursor || facts.Readership > batch.MaxReadership {
 		return false
 	}
+	if len(facts.Trailer) > 0 {
+		var err error
+		if terms.Trailer, err = batch.ParseTrailer(facts.Trailer, len(facts.Leaves)/proof.Size); err != nil {
+			return false
+		}
+	}
 	leaf := lane.Leaf(new(event.Digest()))
 	leaves := slices.Collect(slices.Chunk(facts.Leaves, proof.Size))
 	return slices.ContainsFunc(leaves, func(b []byte) bool { return proof.Hash(b) == leaf }) &&

@@ -101,7 +101,7 @@ func (s *Server) event(peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*
 	facts := &wire.EventFacts{
 		Event: b.Events[source.Index].Event, Member: uint32(source.Origin.Member), Height: source.Height, Time: source.Origin.Time,
 		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(), Readership: b.Readership,
-		TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
+		Trailer: b.Trailer.Append(nil), TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
 	}
 	for i := range b.Events {
 		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)
