@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -34,50 +35,54 @@ func gives(s *tallylog.Stream, offset uint64, value string) func() bool {
 }
 
 func TestHolderHandsOverFromItsCommit(t *testing.T) {
-	ring, until := news()
-	client := oneLane(t, "a", "b", "c").Client(0)
-	for offset, value := range []string{"a", "b"} {
-		h, err := client.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
-		if err != nil {
-			t.Fatal(err)
+	madeup.Test(t, func(t *testing.T) {
+		ring, until := news()
+		client := oneLane(t, "a", "b", "c").Client(0)
+		for offset, value := range []string{"a", "b"} {
+			h, err := client.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
+			if err != nil {
+				t.Fatal(err)
+			}
+			until(func() bool { return h.Lanes()[0] != nil })
+			l := h.Lanes()[0]
+			if want := (tallylog.Fence{Epoch: uint64(offset + 1), Offset: uint64(offset)}); l.Fence != want {
+				t.Fatalf("the fence is %v, want %v", l.Fence, want)
+			}
+			until(gives(l.Stream, l.Offset, value))
+			l.Commit(l.Offset + 1)
+			until(func() bool { return l.Committed() == l.Offset+1 })
+			if err := h.Close(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := l.Peek(3); !errors.Is(err, tallylog.ErrFenced) || l.Leased() || !errors.Is(h.Err(), tallylog.ErrClosed) {
+				t.Errorf("after Close the lane gives %v, and the holder %v", err, h.Err())
+			}
 		}
-		until(func() bool { return h.Lanes()[0] != nil })
-		l := h.Lanes()[0]
-		if want := (tallylog.Fence{Epoch: uint64(offset + 1), Offset: uint64(offset)}); l.Fence != want {
-			t.Fatalf("the fence is %v, want %v", l.Fence, want)
-		}
-		until(gives(l.Stream, l.Offset, value))
-		l.Commit(l.Offset + 1)
-		until(func() bool { return l.Committed() == l.Offset+1 })
-		if err := h.Close(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := l.Peek(3); !errors.Is(err, tallylog.ErrFenced) || l.Leased() || !errors.Is(h.Err(), tallylog.ErrClosed) {
-			t.Errorf("after Close the lane gives %v, and the holder %v", err, h.Err())
-		}
-	}
+	})
 }
 
 func TestReaderGoesBackOnlyByOpeningAgain(t *testing.T) {
-	ring, until := news()
-	r, err := oneLane(t, "a", "b", "c").Client(0).OpenReader(t.Context(), tallytest.Topic, ring)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer r.Close()
-	if _, err := r.Open(1, 0); !errors.Is(err, tallylog.ErrNotFound) {
-		t.Errorf("a lane that does not exist gives %v", err)
-	}
-	first, _ := r.Open(0, 0)
-	until(gives(first, 2, "c"))
-	if _, err := first.Peek(1); !errors.Is(err, tallylog.ErrInvalid) {
-		t.Errorf("going back gives %v", err)
-	}
-	second, _ := r.Open(0, 1)
-	until(gives(second, 1, "b"))
-	if _, err := first.Peek(3); !errors.Is(err, tallylog.ErrClosed) {
-		t.Errorf("the first stream gives %v", err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		ring, until := news()
+		r, err := oneLane(t, "a", "b", "c").Client(0).OpenReader(t.Context(), tallytest.Topic, ring)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		if _, err := r.Open(1, 0); !errors.Is(err, tallylog.ErrNotFound) {
+			t.Errorf("a lane that does not exist gives %v", err)
+		}
+		first, _ := r.Open(0, 0)
+		until(gives(first, 2, "c"))
+		if _, err := first.Peek(1); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Errorf("going back gives %v", err)
+		}
+		second, _ := r.Open(0, 1)
+		until(gives(second, 1, "b"))
+		if _, err := first.Peek(3); !errors.Is(err, tallylog.ErrClosed) {
+			t.Errorf("the first stream gives %v", err)
+		}
+	})
 }
 
 // Each of the first lanes of a wide topic has events that are larger than a lane's share of memory.
@@ -95,7 +100,7 @@ func largeValue(lane int, offset uint64) []byte {
 }
 
 func withLargeEvents(t *testing.T) *tallylog.Client {
-	c := tallytest.New(t, tallytest.Config{Lanes: wideLanes}).Client(0)
+	c := madeup.Cluster(t, tallytest.Config{Lanes: wideLanes}).Client(0)
 	p, err := c.OpenProducer(t.Context(), "")
 	must(t, err)
 	for offset := range uint64(largeEvents) {
@@ -223,44 +228,45 @@ func TestLargeEventsThatNobodyPullsAreBoundedAndHoldUpNoOtherLaneOfAHolder(t *te
 }
 
 func TestPeekBelowACommitGivesTheEventOrSaysThatItIsGone(t *testing.T) {
-	t.Parallel()
-	ring, until := news()
-	h, err := withLargeEvents(t).Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
-	must(t, err)
-	k := &looker{t: t, until: until}
-	k.await("it has every lane", func() bool { return len(h.Lanes()) == wideLanes })
-	held := h.Lanes()
-	for lane := range k.streams {
-		k.streams[lane] = held[lane].Stream
-	}
-	k.pull(largeLanes) // every lane shows an event, so most have dropped it
-	for lane := range largeLanes {
-		held[lane].Commit(1)
-	}
-	gone := 0
-	k.await("every lane has answered, and given its next event", func() bool {
-		done := true
-		for lane, s := range k.streams {
-			for k.next[lane] < largeEvents {
-				records, err := s.Peek(k.next[lane])
-				if err == nil && len(records) == 0 {
-					done = false
-					break
-				}
-				if errors.Is(err, tallylog.ErrInvalid) && k.next[lane] == 0 && s.Start() == 1 {
-					gone++
-				} else if err != nil || records[0].Offset != k.next[lane] {
-					t.Errorf("lane %d gives a wrong answer for offset %d: %v", lane, k.next[lane], err)
-				}
-				if k.next[lane]++; k.next[lane] == largeEvents {
-					_, _ = s.Peek(largeEvents) // frees its place
+	madeup.Test(t, func(t *testing.T) {
+		ring, until := news()
+		h, err := withLargeEvents(t).Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
+		must(t, err)
+		k := &looker{t: t, until: until}
+		k.await("it has every lane", func() bool { return len(h.Lanes()) == wideLanes })
+		held := h.Lanes()
+		for lane := range k.streams {
+			k.streams[lane] = held[lane].Stream
+		}
+		k.pull(largeLanes) // every lane shows an event, so most have dropped it
+		for lane := range largeLanes {
+			held[lane].Commit(1)
+		}
+		gone := 0
+		k.await("every lane has answered, and given its next event", func() bool {
+			done := true
+			for lane, s := range k.streams {
+				for k.next[lane] < largeEvents {
+					records, err := s.Peek(k.next[lane])
+					if err == nil && len(records) == 0 {
+						done = false
+						break
+					}
+					if errors.Is(err, tallylog.ErrInvalid) && k.next[lane] == 0 && s.Start() == 1 {
+						gone++
+					} else if err != nil || records[0].Offset != k.next[lane] {
+						t.Errorf("lane %d gives a wrong answer for offset %d: %v", lane, k.next[lane], err)
+					}
+					if k.next[lane]++; k.next[lane] == largeEvents {
+						_, _ = s.Peek(largeEvents) // frees its place
+					}
 				}
 			}
+			return done
+		})
+		if gone == 0 {
+			t.Error("no lane had dropped its event")
 		}
-		return done
+		must(t, h.Close(t.Context()))
 	})
-	if gone == 0 {
-		t.Error("no lane had dropped its event")
-	}
-	must(t, h.Close(t.Context()))
 }

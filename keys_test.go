@@ -20,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -29,21 +30,22 @@ import (
 
 // A leaked key that was replaced counts beside the f liars for a client that still starts from it.
 func TestAClientNeverAgainTrustsAKeyThatItSawReplaced(t *testing.T) {
-	t.Parallel()
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 1})
-	path := filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile)
-	old, err := os.ReadFile(path)
-	must(t, err)
-	key := replaceLastMember(t, cluster)
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		path := filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile)
+		old, err := os.ReadFile(path)
+		must(t, err)
+		key := replaceLastMember(t, cluster)
 
-	brief, err := tallylog.Dial(t.Context(), cluster.Profile(0))
-	must(t, err)
-	_, err = brief.DescribeCluster(t.Context())
-	must(t, err)
-	must(t, brief.Close())
+		brief, err := tallylog.Dial(t.Context(), cluster.Profile(0), madeup.Dialer(t))
+		must(t, err)
+		_, err = brief.DescribeCluster(t.Context())
+		must(t, err)
+		must(t, brief.Close())
 
-	must(t, os.WriteFile(path, old, 0o644)) // nor does it help to hand out the old file again
-	wantStartFrom(t, cluster.Profile(0), key)
+		must(t, os.WriteFile(path, old, 0o644)) // nor does it help to hand out the old file again
+		wantStartFrom(t, cluster.Profile(0), key)
+	})
 }
 
 func TestAClientThatCannotWriteBesideItsFileKeepsAChangeOfKeys(t *testing.T) {
@@ -76,7 +78,7 @@ func replaceLastMember(t *testing.T, cluster *tallytest.Cluster) []byte {
 	must(t, err)
 	var card tallylog.Card
 	must(t, config.Read(fresh.Path(member.CardFile), &card))
-	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile())
+	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile(), madeup.Dialer(t))
 	must(t, err)
 	defer func() { _ = admin.Close() }()
 	_, err = admin.Admin().Propose(t.Context(), "", tallylog.ReplaceMember(card))
@@ -96,10 +98,11 @@ func wantStartFrom(t *testing.T, profile string, key []byte) {
 // a cluster of its own with the same names, and there votes in the CA from bank-0's public card.
 // It needs no secret of bank-0's, and nobody else's help.
 func TestAClientRefusesAClusterFileThatItsMemberNeverSigned(t *testing.T) {
+	t.Parallel()
 	for name, withChange := range map[string]bool{"as founded": false, "with a change of CA": true} {
-		t.Run(name, func(t *testing.T) {
-			genuine, forged := newPrivateRig(t), tallytest.New(t, tallytest.Config{Lanes: 1})
-			forger, err := tallylog.Dial(t.Context(), forged.AdminProfile())
+		madeup.Run(t, name, func(t *testing.T) {
+			genuine, forged := newPrivateRig(t), madeup.Cluster(t, tallytest.Config{Lanes: 1})
+			forger, err := tallylog.Dial(t.Context(), forged.AdminProfile(), madeup.Dialer(t))
 			must(t, err)
 			defer func() { _ = forger.Close() }()
 			if withChange {
@@ -115,7 +118,7 @@ func TestAClientRefusesAClusterFileThatItsMemberNeverSigned(t *testing.T) {
 			genuine.wait(p.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Value: []byte("forged payment")}))
 
 			must(t, os.WriteFile(filepath.Join(genuine.folder(0), member.ClusterFile), handedOut, 0o644))
-			c, err := tallylog.Dial(t.Context(), genuine.cluster.Profile(0))
+			c, err := tallylog.Dial(t.Context(), genuine.cluster.Profile(0), madeup.Dialer(t))
 			if err != nil {
 				t.Log(err)
 				return
@@ -137,125 +140,130 @@ func TestAClientRefusesAClusterFileThatItsMemberNeverSigned(t *testing.T) {
 // A broker with new keys cannot start without the exported cluster file. So if exporting takes a
 // quorum, f members that fall silent once the change is in force keep the cluster stopped for good.
 func TestANewBrokerKeyCanBeExportedWhileFMembersAreSilent(t *testing.T) {
-	cluster := tallytest.New(t, tallytest.Config{Members: 7})
-	client := cluster.Client(0)
-	info, err := client.DescribeCluster(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	card := info.Members[6].Card
-	card.BrokerKey = config.Base64(ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey))
-	if err := cluster.StopBroker(6); err != nil {
-		t.Fatal(err)
-	}
-	p, err := client.Admin().Propose(t.Context(), "", tallylog.ReplaceMember(card))
-	for member := 1; err == nil && member < 5; member++ {
-		p, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
-	}
-	if err != nil || !p.Applied {
-		t.Fatalf("got %+v, %v", p, err)
-	}
-	for _, silent := range []int{4, 5} {
-		if err := cluster.StopBroker(silent); err != nil {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Members: 7})
+		client := cluster.Client(0)
+		info, err := client.DescribeCluster(t.Context())
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if _, err := cluster.Client(0).ClusterFile(ctx); err != nil {
-		t.Errorf("four honest brokers can prove the change, and the fifth cannot get the file to start with: %v", err)
-	}
+		card := info.Members[6].Card
+		card.BrokerKey = config.Base64(ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey))
+		if err := cluster.StopBroker(6); err != nil {
+			t.Fatal(err)
+		}
+		p, err := client.Admin().Propose(t.Context(), "", tallylog.ReplaceMember(card))
+		for member := 1; err == nil && member < 5; member++ {
+			p, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
+		}
+		if err != nil || !p.Applied {
+			t.Fatalf("got %+v, %v", p, err)
+		}
+		for _, silent := range []int{4, 5} {
+			if err := cluster.StopBroker(silent); err != nil {
+				t.Fatal(err)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := cluster.Client(0).ClusterFile(ctx); err != nil {
+			t.Errorf("four honest brokers can prove the change, and the fifth cannot get the file to start with: %v", err)
+		}
+	})
 }
 
 // hidden shows no secret, as a hardware module does.
 type hidden struct{ crypto.Signer }
 
 func TestAClientWorksAndRenewsWithCredentialsFromMemory(t *testing.T) {
-	private := tallylog.TopicConfig{Name: "salaries", Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}}
-	cluster, ctx := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{private}}), t.Context()
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
+	madeup.Test(t, func(t *testing.T) {
+		private := tallylog.TopicConfig{Name: "salaries", Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}}
+		cluster, ctx := madeup.Cluster(t, tallytest.Config{Topics: []tallylog.TopicConfig{private}}), t.Context()
+		check := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	folder, err := member.Open(filepath.Dir(cluster.Profile(1)))
-	check(err)
-	read := func(name string) []byte {
-		text, err := os.ReadFile(folder.Path(name))
+		folder, err := member.Open(filepath.Dir(cluster.Profile(1)))
 		check(err)
-		return text
-	}
-	_, err = folder.Issue(identity.Peer{Name: "app", Roles: identity.Producer | identity.Reader}, member.DefaultValidity, folder.Identity("app"))
-	check(err)
-	key, err := config.ReadKey(folder.Path("app.key"))
-	check(errors.Join(err, os.Remove(folder.Path("app.key"))))
-	credentials := tallylog.Credentials{ClusterFile: read("cluster.toml"), Member: "bank-1", Certificate: read("app.crt"), Signer: hidden{key}}
-
-	for name, spoil := range map[string]func(*tallylog.Credentials){
-		"no signer":           func(c *tallylog.Credentials) { c.Signer = nil },
-		"another member":      func(c *tallylog.Credentials) { c.Member = "bank-2" },
-		"another certificate": func(c *tallylog.Credentials) { c.Certificate = read("client.crt") },
-		"a path for a text":   func(c *tallylog.Credentials) { c.ReadingKeys = []byte("reading.key") },
-	} {
-		spoilt := credentials
-		spoil(&spoilt)
-		if _, err := tallylog.DialWith(ctx, spoilt); !errors.Is(err, tallylog.ErrInvalid) {
-			t.Errorf("%s: got %v", name, err)
+		read := func(name string) []byte {
+			text, err := os.ReadFile(folder.Path(name))
+			check(err)
+			return text
 		}
-	}
-
-	client, err := tallylog.DialWith(ctx, credentials)
-	check(err)
-	defer func() { check(client.Close()) }()
-	producer, err := client.OpenProducer(ctx, "")
-	check(err)
-
-	_, err = folder.Renew(folder.Path("app.crt"), 2*member.DefaultValidity)
-	check(err)
-	credentials.Certificate, err = config.ReadCertificate(folder.Path("app.crt"))
-	credentials.ReadingKeys = read("reading.key")
-	check(errors.Join(err, client.Renew(credentials)))
-	credentials.ReadingKeys = nil // which takes none away
-	check(client.Renew(credentials))
-	_, err = producer.Send(ctx, nil, tallylog.Event{Topic: "salaries", Value: []byte("9000")})
-	check(errors.Join(err, producer.Close(ctx)))
-	var values []string
-	for event, err := range client.Read(ctx, tallylog.Span{Topic: "salaries", UntilEnd: true}) {
+		_, err = folder.Issue(identity.Peer{Name: "app", Roles: identity.Producer | identity.Reader}, member.DefaultValidity, folder.Identity("app"))
 		check(err)
-		values = append(values, string(event.Value))
-	}
-	if !slices.Equal(values, []string{"9000"}) {
-		t.Errorf("read %q", values)
-	}
+		key, err := config.ReadKey(folder.Path("app.key"))
+		check(errors.Join(err, os.Remove(folder.Path("app.key"))))
+		credentials := tallylog.Credentials{ClusterFile: read("cluster.toml"), Member: "bank-1", Certificate: read("app.crt"), Signer: hidden{key}}
 
-	credentials.Certificate = read("client.crt")
-	credentials.Signer, err = config.ReadKey(folder.Path("client.key"))
-	check(err)
-	if err := client.Renew(credentials); !errors.Is(err, tallylog.ErrInvalid) {
-		t.Errorf("renewing with another key gave %v", err)
-	}
+		for name, spoil := range map[string]func(*tallylog.Credentials){
+			"no signer":           func(c *tallylog.Credentials) { c.Signer = nil },
+			"another member":      func(c *tallylog.Credentials) { c.Member = "bank-2" },
+			"another certificate": func(c *tallylog.Credentials) { c.Certificate = read("client.crt") },
+			"a path for a text":   func(c *tallylog.Credentials) { c.ReadingKeys = []byte("reading.key") },
+		} {
+			spoilt := credentials
+			spoil(&spoilt)
+			if _, err := tallylog.DialWith(ctx, spoilt); !errors.Is(err, tallylog.ErrInvalid) {
+				t.Errorf("%s: got %v", name, err)
+			}
+		}
+
+		client, err := tallylog.DialWith(ctx, credentials, madeup.Dialer(t))
+		check(err)
+		defer func() { check(client.Close()) }()
+		producer, err := client.OpenProducer(ctx, "")
+		check(err)
+
+		_, err = folder.Renew(folder.Path("app.crt"), 2*member.DefaultValidity)
+		check(err)
+		credentials.Certificate, err = config.ReadCertificate(folder.Path("app.crt"))
+		credentials.ReadingKeys = read("reading.key")
+		check(errors.Join(err, client.Renew(credentials)))
+		credentials.ReadingKeys = nil // which takes none away
+		check(client.Renew(credentials))
+		_, err = producer.Send(ctx, nil, tallylog.Event{Topic: "salaries", Value: []byte("9000")})
+		check(errors.Join(err, producer.Close(ctx)))
+		var values []string
+		for event, err := range client.Read(ctx, tallylog.Span{Topic: "salaries", UntilEnd: true}) {
+			check(err)
+			values = append(values, string(event.Value))
+		}
+		if !slices.Equal(values, []string{"9000"}) {
+			t.Errorf("read %q", values)
+		}
+
+		credentials.Certificate = read("client.crt")
+		credentials.Signer, err = config.ReadKey(folder.Path("client.key"))
+		check(err)
+		if err := client.Renew(credentials); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Errorf("renewing with another key gave %v", err)
+		}
+	})
 }
 
 func TestARevokedClientIsToldWhyItCannotOpenAProducer(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := tallytest.New(t, tallytest.Config{}), t.Context()
-	folder, err := member.Open(filepath.Dir(cluster.Profile(1)))
-	must(t, err)
-	holder, err := folder.Issue(identity.Peer{Name: "app", Roles: identity.Producer}, member.DefaultValidity, folder.Identity("app"))
-	must(t, err)
-	must(t, cluster.Client(1).Admin().Revoke(ctx, holder.Serial.String()))
-	client, err := tallylog.Dial(ctx, folder.Path("app.toml"))
-	must(t, err)
-	defer func() { must(t, client.Close()) }()
-	awaitDenial(t, client)
-	if _, err := client.OpenProducer(ctx, ""); !errors.Is(err, tallylog.ErrDenied) || !errors.Is(err, tallylog.ErrRefused) {
-		t.Errorf("got %v", err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		cluster, ctx := madeup.Cluster(t, tallytest.Config{}), t.Context()
+		folder, err := member.Open(filepath.Dir(cluster.Profile(1)))
+		must(t, err)
+		holder, err := folder.Issue(identity.Peer{Name: "app", Roles: identity.Producer}, member.DefaultValidity, folder.Identity("app"))
+		must(t, err)
+		must(t, cluster.Client(1).Admin().Revoke(ctx, holder.Serial.String()))
+		client, err := tallylog.Dial(ctx, folder.Path("app.toml"), madeup.Dialer(t))
+		must(t, err)
+		defer func() { must(t, client.Close()) }()
+		awaitDenial(t, client)
+		if _, err := client.OpenProducer(ctx, ""); !errors.Is(err, tallylog.ErrDenied) || !errors.Is(err, tallylog.ErrRefused) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func voteAfterFounding(t *testing.T, cluster *tallytest.Cluster, change tallylog.Change) {
-	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile())
+	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile(), madeup.Dialer(t))
 	must(t, err)
 	defer func() { _ = admin.Close() }()
 	_, err = admin.Admin().Propose(t.Context(), "", change)
@@ -269,9 +277,8 @@ func TestAWorkerThatStartsDuringAnOutageWaitsItOut(t *testing.T) {
 	}
 	t.Parallel()
 	for name, group := range map[string]string{"of a later group": "later", "of a founding group, as a control": tallytest.Group} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := tallytest.New(t, tallytest.Config{})
+		madeup.Run(t, name, func(t *testing.T) {
+			cluster := madeup.Cluster(t, tallytest.Config{})
 			voteAfterFounding(t, cluster, tallylog.CreateGroup(tallylog.GroupConfig{Name: "later", Topic: tallytest.Topic, Members: []string{"*"}}, nil))
 			must(t, cluster.StopBroker(2))
 			must(t, cluster.StopBroker(3))
@@ -290,75 +297,83 @@ func TestAWorkerThatStartsDuringAnOutageWaitsItOut(t *testing.T) {
 
 // The members have raised the deadline for their slow calls, and LeaveTimeout is to default to it.
 func TestALeavingWorkerHasTheGroupsPresentHandoffDeadline(t *testing.T) {
-	t.Parallel()
-	cluster := oneLane(t, "a")
-	voteAfterFounding(t, cluster, tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Minute }))
-	called := make(chan struct{}, 1)
-	leave, result := runWorker(t, cluster.Client(0), tallylog.WorkerConfig{}, func(ctx context.Context, _ tallylog.Batch) error {
-		called <- struct{}{}
-		select {
-		case <-time.After(15 * time.Second):
-		case <-ctx.Done():
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "a")
+		voteAfterFounding(t, cluster, tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Minute }))
+		called := make(chan struct{}, 1)
+		leave, result := runWorker(t, cluster.Client(0), tallylog.WorkerConfig{}, func(ctx context.Context, _ tallylog.Batch) error {
+			called <- struct{}{}
+			select {
+			case <-time.After(15 * time.Second):
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+		<-called
+		if leave(); result() != nil {
+			t.Errorf("with a deadline of a minute, a call of 15 s was cut short: %v", result())
 		}
-		return ctx.Err()
 	})
-	<-called
-	if leave(); result() != nil {
-		t.Errorf("with a deadline of a minute, a call of 15 s was cut short: %v", result())
-	}
 }
 
 func TestStatusGoesByNoMoveThatARecoveryGaveUp(t *testing.T) {
-	t.Parallel()
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 1})
-	backup := recoverytest.BackUp(t, cluster)
-	const nowhere = "127.0.0.1:1"
-	carry(t, cluster, tallylog.MoveMember("bank-3", nowhere))
-	lost, err := os.ReadFile(exportFile(t, cluster))
-	must(t, err)
-	backup.Recover()
-	must(t, os.WriteFile(filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile), lost, 0o644))
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		backup := recoverytest.BackUp(t, cluster)
+		const nowhere = "127.0.0.1:1"
+		carry(t, cluster, tallylog.MoveMember("bank-3", nowhere))
+		lost, err := os.ReadFile(exportFile(t, cluster))
+		must(t, err)
+		backup.Recover()
+		must(t, os.WriteFile(filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile), lost, 0o644))
 
-	c, err := tallylog.Dial(t.Context(), cluster.Profile(0))
-	must(t, err)
-	defer func() { _ = c.Close() }()
-	status, err := c.Status(t.Context())
-	must(t, err)
-	if b := status.Brokers[3]; b.Address == nowhere {
-		t.Errorf("the last broker is %v at %s", b.State, b.Address)
-	}
+		c, err := tallylog.Dial(t.Context(), cluster.Profile(0), madeup.Dialer(t))
+		must(t, err)
+		defer func() { _ = c.Close() }()
+		status, err := c.Status(t.Context())
+		must(t, err)
+		if b := status.Brokers[3]; b.Address == nowhere {
+			t.Errorf("the last broker is %v at %s", b.State, b.Address)
+		}
+	})
 }
 
 func TestAClientThatNeverSawAChangeOfKeysTakesNoEventFromTheOldOnes(t *testing.T) {
 	known.Bug(t)
-	_ = wantNoEvent(t, dialAll(t, serveWithReplacedKey(t, false)), 10*time.Second)
+	madeup.Test(t, func(t *testing.T) {
+		_ = wantNoEvent(t, dialAll(t, serveWithReplacedKey(t, false)), 10*time.Second)
+	})
 }
 
 // Such a client may have seen the change before, and cannot know.
 func TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys(t *testing.T) {
-	t.Parallel()
-	err := wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, false).MemberProfile(0)), 3*time.Second)
-	if err == nil || !strings.Contains(err.Error(), "keep no file") {
-		t.Errorf("the read ended with %v", err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		err := wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, false).MemberProfile(0)), 3*time.Second)
+		if err == nil || !strings.Contains(err.Error(), "keep no file") {
+			t.Errorf("the read ended with %v", err)
+		}
+	})
 }
 
 // Member 1's folder is from before the change, so its broker is an honest one that missed it, and truly knows of none.
 func TestAClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind(t *testing.T) {
 	known.Bug(t)
-	_ = wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, true).MemberProfile(0)), 10*time.Second)
+	madeup.Test(t, func(t *testing.T) {
+		_ = wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, true).MemberProfile(0)), 10*time.Second)
+	})
 }
 
 func TestAClientThatCanKeepNoFileFollowsAChangeOfKeysAndGoesOn(t *testing.T) {
-	t.Parallel()
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
-	credentials := credentialsOf(t, cluster.Profile(0))
-	replaceLastMember(t, cluster)
-	c, err := tallylog.DialWith(t.Context(), credentials)
-	must(t, err)
-	defer func() { must(t, c.Close()) }()
-	appendPayments(t, c, 2, 0, 1)
-	settle(t, c, 1)
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		credentials := credentialsOf(t, cluster.Profile(0))
+		replaceLastMember(t, cluster)
+		c, err := tallylog.DialWith(t.Context(), credentials, madeup.Dialer(t))
+		must(t, err)
+		defer func() { must(t, c.Close()) }()
+		appendPayments(t, c, 2, 0, 1)
+		settle(t, c, 1)
+	})
 }
 
 func credentialsOf(t *testing.T, path string) tallylog.Credentials {
@@ -377,7 +392,7 @@ func credentialsOf(t *testing.T, path string) tallylog.Credentials {
 }
 
 func dialFromMemory(t *testing.T, profile string) *tallylog.Client {
-	c, err := tallylog.DialWith(t.Context(), credentialsOf(t, profile))
+	c, err := tallylog.DialWith(t.Context(), credentialsOf(t, profile), madeup.Dialer(t))
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Close()) })
 	return c
@@ -399,7 +414,7 @@ func serveWithReplacedKey(t *testing.T, behind bool) devnet.Dir {
 			settings, err := config.LoadBroker(dir.Broker(m))
 			must(t, err)
 			must(t, server.CreateData(settings))
-			running.Go(func() { _ = server.RunBroker(ctx, settings, slog.New(slog.DiscardHandler)) })
+			running.Go(func() { _ = madeup.Machine(t).RunBroker(ctx, settings, slog.New(slog.DiscardHandler)) })
 		}
 		return func() {
 			cancel()

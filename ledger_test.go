@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -35,53 +36,56 @@ func (c hookedConn) Write(b []byte) (int, error) {
 }
 
 func TestTheLedgerStartsAtWhatIsKeptThoughRetentionMovesMeanwhile(t *testing.T) {
-	settings := tallylog.Settings{RetentionAge: tallylog.Duration{Duration: time.Second}}
-	cluster := tallytest.New(t, tallytest.Config{Members: 4, Lanes: 2, Settings: settings})
-	asking, trimmed := make(chan struct{}), make(chan struct{})
-	ask := sync.OnceFunc(func() { close(asking) })
-	late, err := tallylog.Dial(t.Context(), cluster.Profile(1), tallylog.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		return hookedConn{conn, func() { ask(); <-trimmed }}, err
-	}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = late.Close() }()
-	result := make(chan error, 1)
-	go func() {
-		_, err := collect(late.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))
-		result <- err
-	}()
-
-	<-asking
-	c := cluster.Client(0)
-	appendPayments(t, c, 2, 0, 3)
-	settle(t, c, 3)
-	for lanes := []tallylog.LaneRange{{}}; lanes[0].Start == 0; time.Sleep(50 * time.Millisecond) {
-		if lanes, err = c.DescribeTopic(t.Context(), tallytest.Topic); err != nil {
+	madeup.Test(t, func(t *testing.T) {
+		settings := tallylog.Settings{RetentionAge: tallylog.Duration{Duration: time.Second}}
+		cluster := madeup.Cluster(t, tallytest.Config{Members: 4, Lanes: 2, Settings: settings})
+		asking, trimmed := make(chan struct{}), make(chan struct{})
+		ask := sync.OnceFunc(func() { close(asking) })
+		late, err := tallylog.Dial(t.Context(), cluster.Profile(1), tallylog.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := madeup.Sockets(t).DialContext(ctx, network, address)
+			return hookedConn{conn, func() { ask(); <-trimmed }}, err
+		}))
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	close(trimmed)
+		defer func() { _ = late.Close() }()
+		result := make(chan error, 1)
+		go func() {
+			_, err := collect(late.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))
+			result <- err
+		}()
 
-	if err := <-result; err != nil {
-		t.Errorf("from the oldest kept entry: %v", err)
-	}
-	if _, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: 1})); !errors.Is(err, tallylog.ErrTrimmed) {
-		t.Errorf("from a height that is gone: %v", err)
-	}
+		<-asking
+		c := cluster.Client(0)
+		appendPayments(t, c, 2, 0, 3)
+		settle(t, c, 3)
+		for lanes := []tallylog.LaneRange{{}}; lanes[0].Start == 0; time.Sleep(50 * time.Millisecond) {
+			if lanes, err = c.DescribeTopic(t.Context(), tallytest.Topic); err != nil {
+				t.Fatal(err)
+			}
+		}
+		close(trimmed)
+
+		if err := <-result; err != nil {
+			t.Errorf("from the oldest kept entry: %v", err)
+		}
+		if _, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: 1})); !errors.Is(err, tallylog.ErrTrimmed) {
+			t.Errorf("from a height that is gone: %v", err)
+		}
+	})
 }
 
 // Other members' votes delete a group just after a bank's last commit. The bank must still finalise
 // what that credits, so it asks by the group's id. Entries are kept as long as their events.
 func TestADeletedGroupsLedgerIsFoundByItsIDWhileItsEventsAreKept(t *testing.T) {
+	t.Parallel()
 	for name, nextTopic := range map[string]string{
 		"the name is used again for its topic": tallytest.Topic, "the name passes to another topic": "other", "the name is not used again": "",
 	} {
-		t.Run(name, func(t *testing.T) {
-			cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
+		madeup.Run(t, name, func(t *testing.T) {
+			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
 			ctx := t.Context()
-			c, err := tallylog.Dial(ctx, cluster.AdminProfile())
+			c, err := tallylog.Dial(ctx, cluster.AdminProfile(), madeup.Dialer(t))
 			must(t, err)
 			defer func() { must(t, c.Close()) }()
 			appendPayments(t, c, 2, 0, 3)
@@ -125,8 +129,9 @@ func (c *pausingContext) Err() error {
 
 // A search takes several requests. The group's name passes to another topic between two of them.
 func TestALedgerIsWholeThoughItsGroupGoesWhileTheSearchIsPaused(t *testing.T) {
+	t.Parallel()
 	for request := range int32(3) {
-		t.Run(fmt.Sprint("after request ", request), func(t *testing.T) {
+		madeup.Run(t, fmt.Sprint("after request ", request), func(t *testing.T) {
 			c, ctx := foundedWith(t, identity.NewestRules), t.Context()
 			appendPayments(t, c, 2, 0, 3)
 			settle(t, c, 3)
@@ -154,8 +159,9 @@ func TestALedgerIsWholeThoughItsGroupGoesWhileTheSearchIsPaused(t *testing.T) {
 // A program that finalises by the ledger pins the group's id, so that it cannot be given another
 // group's commits. That must hold in an upgraded cluster too.
 func TestALedgerThatIsPinnedToThePresentGroupsIDHasNoOtherGroupsCommits(t *testing.T) {
+	t.Parallel()
 	for _, founding := range []identity.Rules{identity.NewestRules, identity.FirstRules} {
-		t.Run(fmt.Sprint("founded under rules ", founding), func(t *testing.T) {
+		madeup.Run(t, fmt.Sprint("founded under rules ", founding), func(t *testing.T) {
 			c, ctx := foundedWith(t, founding), t.Context()
 			change := func(change tallylog.Change) {
 				_, err := c.Admin().Propose(ctx, "", change)
@@ -217,7 +223,7 @@ func runFounded(t *testing.T, rules identity.Rules, options ...server.Option) de
 		must(t, err)
 		must(t, server.CreateData(settings))
 		brokers.Go(func() {
-			if err := server.RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), options...); err != nil {
+			if err := madeup.Machine(t).RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), options...); err != nil {
 				t.Error(err)
 			}
 		})
@@ -226,16 +232,16 @@ func runFounded(t *testing.T, rules identity.Rules, options ...server.Option) de
 }
 
 func dialAll(t *testing.T, dir devnet.Dir) *tallylog.Client {
-	c, err := tallylog.Dial(t.Context(), dir.Profile())
+	c, err := tallylog.Dial(t.Context(), dir.Profile(), madeup.Dialer(t))
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Close()) })
 	return c
 }
 
 func TestTheLedgerOfAGroupThatWasMadeAgainCreditsEachOffsetOnce(t *testing.T) {
+	t.Parallel()
 	for _, rules := range []identity.Rules{identity.FirstRules, identity.NewestRules} {
-		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
-			t.Parallel()
+		madeup.Run(t, fmt.Sprint("rules ", rules), func(t *testing.T) {
 			c, ctx := foundedWith(t, rules), t.Context()
 			change := func(changes ...tallylog.Change) {
 				_, err := c.Admin().Propose(ctx, "", changes...)
@@ -297,40 +303,45 @@ func TestTheLedgerOfAGroupThatWasMadeAgainCreditsEachOffsetOnce(t *testing.T) {
 // A program goes on from a height, and also gives a time. Retention has removed commits after both,
 // and the topic has since been quiet. HistoryFilter says that with FromHeight a gap is ErrTrimmed.
 func TestALedgerFromAHeightAndATimeTellsOfAGapInAQuietTopic(t *testing.T) {
-	settings := tallylog.Settings{RetentionAge: tallylog.Duration{Duration: 2 * time.Second}}
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 2, Settings: settings})
-	c, ctx, before := cluster.Client(0), t.Context(), time.Now().Add(-time.Minute)
-	appendPayments(t, c, 2, 0, 3)
-	settle(t, c, 3)
-	byHeight := tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: 1}
-	byBoth := tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: 1, Since: before}
-	for err := error(nil); !errors.Is(err, tallylog.ErrTrimmed); time.Sleep(50 * time.Millisecond) {
-		if _, err = collect(c.Ledger(ctx, byHeight)); !errors.Is(err, tallylog.ErrTrimmed) {
-			must(t, err)
+	madeup.Test(t, func(t *testing.T) {
+		settings := tallylog.Settings{RetentionAge: tallylog.Duration{Duration: 2 * time.Second}}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2, Settings: settings})
+		c, ctx, before := cluster.Client(0), t.Context(), time.Now().Add(-time.Minute)
+		appendPayments(t, c, 2, 0, 3)
+		settle(t, c, 3)
+		byHeight := tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: 1}
+		byBoth := tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: 1, Since: before}
+		for err := error(nil); !errors.Is(err, tallylog.ErrTrimmed); time.Sleep(50 * time.Millisecond) {
+			if _, err = collect(c.Ledger(ctx, byHeight)); !errors.Is(err, tallylog.ErrTrimmed) {
+				must(t, err)
+			}
 		}
-	}
 
-	for until := time.Now().Add(6 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
-		if _, err := collect(c.Ledger(ctx, byHeight)); !errors.Is(err, tallylog.ErrTrimmed) {
-			t.Fatalf("from a height alone: %v", err)
+		for until := time.Now().Add(6 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+			if _, err := collect(c.Ledger(ctx, byHeight)); !errors.Is(err, tallylog.ErrTrimmed) {
+				t.Fatalf("from a height alone: %v", err)
+			}
+			if entries, err := collect(c.Ledger(ctx, byBoth)); !errors.Is(err, tallylog.ErrTrimmed) {
+				t.Fatalf("commits of 6 events are gone, and the ledger gives %d entries and the error %v", len(entries), err)
+			}
 		}
-		if entries, err := collect(c.Ledger(ctx, byBoth)); !errors.Is(err, tallylog.ErrTrimmed) {
-			t.Fatalf("commits of 6 events are gone, and the ledger gives %d entries and the error %v", len(entries), err)
-		}
-	}
+	})
 }
 
 // A bank that was down asks what became of a payment that it had staged. The payment was committed,
 // so the answer is that commit or ErrTrimmed. An empty one says that nobody has committed it.
 func TestALedgerNeverSaysThatACommittedOffsetHasNoCommit(t *testing.T) {
-	for name, filter := range map[string]tallylog.HistoryFilter{
-		"by height": {FromHeight: 1},
-		"by offset": {Lane: new(1), Offset: new(uint64(0))},
-		"by time":   {Since: time.Now().Add(-time.Minute)},
+	t.Parallel()
+	for name, choose := range map[string]func(*tallylog.HistoryFilter){
+		"by height": func(f *tallylog.HistoryFilter) { f.FromHeight = 1 },
+		"by offset": func(f *tallylog.HistoryFilter) { f.Lane, f.Offset = new(1), new(uint64(0)) },
+		"by time":   func(f *tallylog.HistoryFilter) { f.Since = time.Now().Add(-time.Minute) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		madeup.Run(t, name, func(t *testing.T) {
+			var filter tallylog.HistoryFilter
+			choose(&filter)
 			settings := tallylog.Settings{RetentionAge: tallylog.Duration{Duration: time.Second}}
-			c := tallytest.New(t, tallytest.Config{Lanes: 2, Settings: settings}).Client(0)
+			c := madeup.Cluster(t, tallytest.Config{Lanes: 2, Settings: settings}).Client(0)
 			appendPayments(t, c, 2, 0, 3)
 			settle(t, c, 3)
 			for filter.Group = tallytest.Group; ; time.Sleep(50 * time.Millisecond) {

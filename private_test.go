@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -38,8 +39,7 @@ type privateRig struct {
 }
 
 func newPrivateRig(t *testing.T) *privateRig {
-	t.Parallel()
-	r := &privateRig{T: t, cluster: tallytest.New(t, tallytest.Config{
+	r := &privateRig{T: t, cluster: madeup.Cluster(t, tallytest.Config{
 		Topics: []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-0", "bank-1"}}},
 		Groups: []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"bank-0"}}},
 	})}
@@ -73,7 +73,7 @@ func (r *privateRig) change(change tallylog.Change) {
 }
 
 func (r *privateRig) vote(change tallylog.Change) {
-	admin, err := tallylog.Dial(r.Context(), r.cluster.AdminProfile())
+	admin, err := tallylog.Dial(r.Context(), r.cluster.AdminProfile(), madeup.Dialer(r.T))
 	must(r.T, err)
 	defer func() { _ = admin.Close() }()
 	_, err = admin.Admin().Propose(r.Context(), "", change)
@@ -114,72 +114,76 @@ func (r *privateRig) rejections(c *tallylog.Client) (offsets []uint64) {
 }
 
 func TestNoBrokersDiskHasAPrivateEvent(t *testing.T) {
-	r := newPrivateRig(t)
-	sent := tallylog.Event{
-		Topic: tallytest.Topic, Key: []byte("secret-key"), Value: []byte("secret-value"),
-		Headers: []tallylog.Header{{Name: "secret-name", Value: []byte("secret-header")}},
-	}
-	r.wait(r.producer.Send(t.Context(), []byte("visible-cursor"), sent))
-	for m := range 2 {
-		records, err := collect(r.cluster.Client(m).Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
-		must(t, err)
-		if e := records[0]; e.Err != nil || string(slices.Concat(e.Key, e.Value, []byte(e.Headers[0].Name), e.Headers[0].Value)) != "secret-keysecret-valuesecret-namesecret-header" {
-			t.Errorf("bank-%d read %+v", m, e)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		sent := tallylog.Event{
+			Topic: tallytest.Topic, Key: []byte("secret-key"), Value: []byte("secret-value"),
+			Headers: []tallylog.Header{{Name: "secret-name", Value: []byte("secret-header")}},
 		}
-	}
-	holders := 0
-	for m := range 4 {
-		must(t, r.cluster.StopBroker(m))
-		var disk []byte
-		must(t, filepath.WalkDir(r.folder(m), func(path string, d fs.DirEntry, err error) error {
-			if err != nil || d.IsDir() || strings.Contains(d.Name(), "ballast") {
-				return err
+		r.wait(r.producer.Send(t.Context(), []byte("visible-cursor"), sent))
+		for m := range 2 {
+			records, err := collect(r.cluster.Client(m).Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
+			must(t, err)
+			if e := records[0]; e.Err != nil || string(slices.Concat(e.Key, e.Value, []byte(e.Headers[0].Name), e.Headers[0].Value)) != "secret-keysecret-valuesecret-namesecret-header" {
+				t.Errorf("bank-%d read %+v", m, e)
 			}
-			content, err := os.ReadFile(path)
-			disk = append(disk, bytes.Trim(content, "\x00")...)
-			return err
-		}))
-		if bytes.Contains(disk, []byte("secret-")) {
-			t.Errorf("the disk of bank-%d shows the event", m)
 		}
-		if bytes.Contains(disk, []byte("visible-cursor")) {
-			holders++
+		holders := 0
+		for m := range 4 {
+			must(t, r.cluster.StopBroker(m))
+			var disk []byte
+			must(t, filepath.WalkDir(r.folder(m), func(path string, d fs.DirEntry, err error) error {
+				if err != nil || d.IsDir() || strings.Contains(d.Name(), "ballast") {
+					return err
+				}
+				content, err := os.ReadFile(path)
+				disk = append(disk, bytes.Trim(content, "\x00")...)
+				return err
+			}))
+			if bytes.Contains(disk, []byte("secret-")) {
+				t.Errorf("the disk of bank-%d shows the event", m)
+			}
+			if bytes.Contains(disk, []byte("visible-cursor")) {
+				holders++
+			}
 		}
-	}
-	if holders < 3 {
-		t.Errorf("the search found the event's batch on only %d disks", holders)
-	}
+		if holders < 3 {
+			t.Errorf("the search found the event's batch on only %d disks", holders)
+		}
+	})
 }
 
 func TestAHostileWriterHoldsUpNoLaneAndNothingIsSkippedInSilence(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	for _, alter := range []func(*lane.Fields){
-		func(f *lane.Fields) { f.Value[len(f.Value)-1]++ },
-		func(f *lane.Fields) { f.Value = nil },
-		func(f *lane.Fields) { f.Key = f.Key[:8] },
-		func(f *lane.Fields) { f.Key = slices.Concat(f.Key[:9], []byte{^f.Key[9]}, f.Key[10:]) },
-	} {
-		r.wait(r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic, Value: []byte("x")}, alter))
-	}
-	r.send("b")
-	c := r.cluster.Client(0)
-	var handled []string
-	leave, result := runWorker(t, c, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
-		for _, e := range b.Events {
-			if e.Offset == 1 && e.Err != nil {
-				return tallylog.Reject(e.Offset, "unreadable")
-			}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		for _, alter := range []func(*lane.Fields){
+			func(f *lane.Fields) { f.Value[len(f.Value)-1]++ },
+			func(f *lane.Fields) { f.Value = nil },
+			func(f *lane.Fields) { f.Key = f.Key[:8] },
+			func(f *lane.Fields) { f.Key = slices.Concat(f.Key[:9], []byte{^f.Key[9]}, f.Key[10:]) },
+		} {
+			r.wait(r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic, Value: []byte("x")}, alter))
 		}
-		handled = append(handled, shown(b.Events)...)
-		return nil
+		r.send("b")
+		c := r.cluster.Client(0)
+		var handled []string
+		leave, result := runWorker(t, c, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
+			for _, e := range b.Events {
+				if e.Offset == 1 && e.Err != nil {
+					return tallylog.Reject(e.Offset, "unreadable")
+				}
+			}
+			handled = append(handled, shown(b.Events)...)
+			return nil
+		})
+		r.awaitCommitted(c, 6)
+		leave()
+		_ = result()
+		if got := r.rejections(c); !slices.Equal(got, []uint64{1, 2, 3, 4}) || strings.Join(handled, " ") != "a ? ? ? b" {
+			t.Errorf("handled %q, and rejected %v", handled, got)
+		}
 	})
-	r.awaitCommitted(c, 6)
-	leave()
-	_ = result()
-	if got := r.rejections(c); !slices.Equal(got, []uint64{1, 2, 3, 4}) || strings.Join(handled, " ") != "a ? ? ? b" {
-		t.Errorf("handled %q, and rejected %v", handled, got)
-	}
 }
 
 func (r *privateRig) awaitGroup(c *tallylog.Client, holds func(tallylog.GroupLane) bool) {
@@ -196,173 +200,187 @@ func (r *privateRig) awaitCommitted(c *tallylog.Client, end uint64) {
 }
 
 func TestAReaderOpensWhatWasSentWhileItWasOne(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	r.setReaders("bank-0", "bank-2")
-	r.send("b")
-	// Listed again, bank-1 is served every event, as its own broker could serve it at any time.
-	r.setReaders("*")
-	r.send("c")
-	for m, want := range []string{"a b c", "a ? c", "? b c", "? ? c"} {
-		r.wantRead(r.cluster.Client(m), want)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		r.setReaders("bank-0", "bank-2")
+		r.send("b")
+		// Listed again, bank-1 is served every event, as its own broker could serve it at any time.
+		r.setReaders("*")
+		r.send("c")
+		for m, want := range []string{"a b c", "a ? c", "? b c", "? ? c"} {
+			r.wantRead(r.cluster.Client(m), want)
+		}
+	})
 }
 
 func TestANewReadingKeyClosesLaterEventsAndAWorkerWaitsForIt(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	keyFile := filepath.Join(r.folder(0), "client.key")
-	old, err := os.ReadFile(keyFile)
-	must(t, err)
-	folder, err := member.Open(r.folder(0))
-	must(t, err)
-	_, err = folder.NewReadingKey(func(identity.Peer) bool { return false })
-	must(t, err)
-	renewed, err := os.ReadFile(keyFile)
-	must(t, err)
-	r.change(tallylog.SetReadingKeys(tallylog.Card(folder.Card)))
-	r.send("b")
-	r.wantRead(r.cluster.Client(0), "a b")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		keyFile := filepath.Join(r.folder(0), "client.key")
+		old, err := os.ReadFile(keyFile)
+		must(t, err)
+		folder, err := member.Open(r.folder(0))
+		must(t, err)
+		_, err = folder.NewReadingKey(func(identity.Peer) bool { return false })
+		must(t, err)
+		renewed, err := os.ReadFile(keyFile)
+		must(t, err)
+		r.change(tallylog.SetReadingKeys(tallylog.Card(folder.Card)))
+		r.send("b")
+		r.wantRead(r.cluster.Client(0), "a b")
 
-	must(t, os.WriteFile(keyFile, old, 0o600))
-	c := r.cluster.Client(0)
-	records, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
-	if !errors.Is(err, tallylog.ErrNoReadingKey) || !slices.Equal(shown(records), []string{"a"}) {
-		t.Errorf("the old key read %q, %v", shown(records), err)
-	}
-	runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
-	r.awaitGroup(c, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "reading.key") })
-	ring, until := news()
-	reader, err := c.OpenReader(t.Context(), tallytest.Topic, ring)
-	must(t, err)
-	stream, err := reader.Open(0, 0)
-	must(t, err)
-	until(gives(stream, 0, "a"))
-	until(func() bool {
-		_, err := stream.Peek(1)
-		return errors.Is(err, tallylog.ErrNoReadingKey)
+		must(t, os.WriteFile(keyFile, old, 0o600))
+		c := r.cluster.Client(0)
+		records, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
+		if !errors.Is(err, tallylog.ErrNoReadingKey) || !slices.Equal(shown(records), []string{"a"}) {
+			t.Errorf("the old key read %q, %v", shown(records), err)
+		}
+		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
+		r.awaitGroup(c, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "reading.key") })
+		ring, until := news()
+		reader, err := c.OpenReader(t.Context(), tallytest.Topic, ring)
+		must(t, err)
+		stream, err := reader.Open(0, 0)
+		must(t, err)
+		until(gives(stream, 0, "a"))
+		until(func() bool {
+			_, err := stream.Peek(1)
+			return errors.Is(err, tallylog.ErrNoReadingKey)
+		})
+		must(t, os.WriteFile(keyFile, renewed, 0o600))
+		until(gives(stream, 1, "b"))
+		r.awaitCommitted(c, 2)
+		if got := r.rejections(c); got != nil {
+			t.Errorf("rejected %v", got)
+		}
 	})
-	must(t, os.WriteFile(keyFile, renewed, 0o600))
-	until(gives(stream, 1, "b"))
-	r.awaitCommitted(c, 2)
-	if got := r.rejections(c); got != nil {
-		t.Errorf("rejected %v", got)
-	}
 }
 
 func TestAProofDisclosesOneEvent(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("pay 10", "pay 20")
-	clusterFile, c := filepath.Join(r.folder(2), member.ClusterFile), r.cluster.Client(1)
-	first, err := c.Prove(t.Context(), tallytest.Topic, 0, 0)
-	must(t, err)
-	second, err := c.Prove(t.Context(), tallytest.Topic, 0, 1)
-	must(t, err)
-	if f, err := tallylog.Verify(clusterFile, first); err != nil || string(f.Event.Value) != "pay 10" || f.Event.Member != "bank-3" {
-		t.Fatalf("got %+v, %v", f.Event, err)
-	}
-	disclosed, _, err := dispute.Decode(first)
-	must(t, err)
-	other, _, err := dispute.Decode(second)
-	must(t, err)
-	other.EventKey = disclosed.EventKey
-	if f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(other)); err == nil {
-		t.Errorf("one event's key showed %+v", f.Event)
-	}
-	other.EventKey = nil
-	if f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(other)); err != nil || f.Event.Err == nil || f.Event.Value != nil {
-		t.Errorf("with no key: %+v, %v", f.Event, err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("pay 10", "pay 20")
+		clusterFile, c := filepath.Join(r.folder(2), member.ClusterFile), r.cluster.Client(1)
+		first, err := c.Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, err)
+		second, err := c.Prove(t.Context(), tallytest.Topic, 0, 1)
+		must(t, err)
+		if f, err := tallylog.Verify(clusterFile, first); err != nil || string(f.Event.Value) != "pay 10" || f.Event.Member != "bank-3" {
+			t.Fatalf("got %+v, %v", f.Event, err)
+		}
+		disclosed, _, err := dispute.Decode(first)
+		must(t, err)
+		other, _, err := dispute.Decode(second)
+		must(t, err)
+		other.EventKey = disclosed.EventKey
+		if f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(other)); err == nil {
+			t.Errorf("one event's key showed %+v", f.Event)
+		}
+		other.EventKey = nil
+		if f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(other)); err != nil || f.Event.Err == nil || f.Event.Value != nil {
+			t.Errorf("with no key: %+v, %v", f.Event, err)
+		}
+	})
 }
 
 func TestTheLargestPrivateEventIsSmallerByTheOverhead(t *testing.T) {
-	r := newPrivateRig(t)
-	largest := strings.Repeat("x", tallylog.MaxEventSize-r.writer.Overhead(tallytest.Topic))
-	_, err := r.producer.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Value: []byte(largest + "x")})
-	if !errors.Is(err, tallylog.ErrLimit) || !errors.Is(err, tallylog.ErrRefused) {
-		t.Errorf("one byte more: %v", err)
-	}
-	r.send(largest)
-	r.wantRead(r.cluster.Client(0), largest)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		largest := strings.Repeat("x", tallylog.MaxEventSize-r.writer.Overhead(tallytest.Topic))
+		_, err := r.producer.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Value: []byte(largest + "x")})
+		if !errors.Is(err, tallylog.ErrLimit) || !errors.Is(err, tallylog.ErrRefused) {
+			t.Errorf("one byte more: %v", err)
+		}
+		r.send(largest)
+		r.wantRead(r.cluster.Client(0), largest)
+	})
 }
 
 // The topic's readers have never changed. The cluster turns the event back, and this producer then encrypts it.
 func TestAnEventInTheClearIsNotAppendedToAPrivateTopic(t *testing.T) {
-	r := newPrivateRig(t)
-	r.sendAltered(r.producer, "", func(f *lane.Fields) { f.Key, f.Value = nil, []byte("pay 10") })
-	r.wantRead(r.cluster.Client(0), "pay 10")
-	r.setReaders("*")
-	r.wantRead(r.cluster.Client(2), "?")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.sendAltered(r.producer, "", func(f *lane.Fields) { f.Key, f.Value = nil, []byte("pay 10") })
+		r.wantRead(r.cluster.Client(0), "pay 10")
+		r.setReaders("*")
+		r.wantRead(r.cluster.Client(2), "?")
+	})
 }
 
 func spoilt(f *lane.Fields) { f.Value[len(f.Value)-1]++ }
 
 // Each member was banned for one of the events, so neither can open the whole lane.
 func TestALaneGoesToWhicheverMemberCanOpenItsNextEvent(t *testing.T) {
-	r := newPrivateRig(t)
-	r.setReaders("bank-0", "bank-1", "bank-2")
-	r.change(tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) {
-		g.Members, g.StallAge.Duration = []string{"bank-1", "bank-2"}, time.Second
-	}))
-	r.send("a")
-	for _, banned := range []string{"bank-2", "bank-1"} {
-		r.change(tallylog.Ban(banned, true))
-		r.send("without-" + banned)
-		r.change(tallylog.Ban(banned, false))
-	}
-	var mu sync.Mutex
-	var handled []string
-	for _, m := range []int{1, 2} {
-		runWorker(t, r.cluster.Client(m), tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
-			mu.Lock()
-			defer mu.Unlock()
-			handled = append(handled, shown(b.Events)...)
-			return nil
-		})
-	}
-	c := r.cluster.Client(0)
-	r.awaitCommitted(c, 3)
-	mu.Lock()
-	defer mu.Unlock()
-	if got := strings.Join(handled, " "); got != "a without-bank-2 without-bank-1" || r.rejections(c) != nil {
-		t.Errorf("handled %q, and rejected %v", got, r.rejections(c))
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.setReaders("bank-0", "bank-1", "bank-2")
+		r.change(tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) {
+			g.Members, g.StallAge.Duration = []string{"bank-1", "bank-2"}, time.Second
+		}))
+		r.send("a")
+		for _, banned := range []string{"bank-2", "bank-1"} {
+			r.change(tallylog.Ban(banned, true))
+			r.send("without-" + banned)
+			r.change(tallylog.Ban(banned, false))
+		}
+		var mu sync.Mutex
+		var handled []string
+		for _, m := range []int{1, 2} {
+			runWorker(t, r.cluster.Client(m), tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
+				mu.Lock()
+				defer mu.Unlock()
+				handled = append(handled, shown(b.Events)...)
+				return nil
+			})
+		}
+		c := r.cluster.Client(0)
+		r.awaitCommitted(c, 3)
+		mu.Lock()
+		defer mu.Unlock()
+		if got := strings.Join(handled, " "); got != "a without-bank-2 without-bank-1" || r.rejections(c) != nil {
+			t.Errorf("handled %q, and rejected %v", got, r.rejections(c))
+		}
+	})
 }
 
 func TestAHolderListsWhatNobodyCanOpenAndWaitsAtWhatOthersCan(t *testing.T) {
-	r := newBacklogRig(t)
-	r.send("a")
-	r.sendAltered(r.producer, "x", spoilt)
-	r.change(tallylog.Ban("bank-1", true))
-	r.send("for bank-0")
-	r.change(tallylog.Ban("bank-1", false))
-	r.send("b")
-	ring, until := news()
-	c := r.cluster.Client(1)
-	h, err := c.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
-	must(t, err)
-	until(func() bool { return h.Lanes()[0] != nil })
-	l := h.Lanes()[0]
-	until(func() bool {
-		records, err := l.Peek(2)
-		if len(records) > 0 {
-			t.Fatalf("the holder was given %q", shown(records))
+	madeup.Test(t, func(t *testing.T) {
+		r := newBacklogRig(t)
+		r.send("a")
+		r.sendAltered(r.producer, "x", spoilt)
+		r.change(tallylog.Ban("bank-1", true))
+		r.send("for bank-0")
+		r.change(tallylog.Ban("bank-1", false))
+		r.send("b")
+		ring, until := news()
+		c := r.cluster.Client(1)
+		h, err := c.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
+		must(t, err)
+		until(func() bool { return h.Lanes()[0] != nil })
+		l := h.Lanes()[0]
+		until(func() bool {
+			records, err := l.Peek(2)
+			if len(records) > 0 {
+				t.Fatalf("the holder was given %q", shown(records))
+			}
+			return errors.Is(err, tallylog.ErrNoReadingKey)
+		})
+		l.Commit(4)
+		until(func() bool { return l.Committed() > 0 })
+		if got := r.rejections(c); l.Committed() != 2 || !slices.Equal(got, []uint64{1}) {
+			t.Fatalf("committed %d, and rejected %v", l.Committed(), got)
 		}
-		return errors.Is(err, tallylog.ErrNoReadingKey)
-	})
-	l.Commit(4)
-	until(func() bool { return l.Committed() > 0 })
-	if got := r.rejections(c); l.Committed() != 2 || !slices.Equal(got, []uint64{1}) {
-		t.Fatalf("committed %d, and rejected %v", l.Committed(), got)
-	}
 
-	// A caller may choose to pass it, and the ledger then says so.
-	until(gives(l.Stream, 3, "b"))
-	l.Commit(4)
-	until(func() bool { return l.Committed() == 4 })
-	if got := r.rejections(c); !slices.Equal(got, []uint64{1, 2}) {
-		t.Errorf("rejected %v", got)
-	}
+		// A caller may choose to pass it, and the ledger then says so.
+		until(gives(l.Stream, 3, "b"))
+		l.Commit(4)
+		until(func() bool { return l.Committed() == 4 })
+		if got := r.rejections(c); !slices.Equal(got, []uint64{1, 2}) {
+			t.Errorf("rejected %v", got)
+		}
+	})
 }
 
 // sendAltered returns the event as brokers got it.
@@ -387,7 +405,7 @@ func (r *privateRig) dialLate(m int) *tallylog.Client {
 		if !reachable.Load() {
 			return nil, errors.New("out of reach")
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return madeup.Sockets(r.T).DialContext(ctx, network, address)
 	}))
 	must(r.T, err)
 	r.Cleanup(func() { _ = c.Close() })
@@ -396,65 +414,75 @@ func (r *privateRig) dialLate(m int) *tallylog.Client {
 }
 
 func TestAnEventThatOvertakesTheNewsOfItsKeyIsNotLost(t *testing.T) {
-	r := newPrivateRig(t)
-	c := r.dialLate(0)
-	folder, err := member.Open(r.folder(0))
-	must(t, err)
-	_, err = folder.NewReadingKey(func(identity.Peer) bool { return false })
-	must(t, err)
-	r.change(tallylog.SetReadingKeys(tallylog.Card(folder.Card)))
-	sent := r.sendAltered(r.producer, "a", unaltered)
-	records, err := c.Open(t.Context(), sent, lane.Origin{Member: 3, Producer: wire.SessionID(r.producer.Session())})
-	if err != nil || !slices.Equal(shown(records), []string{"a"}) {
-		t.Errorf("got %+v, %v", records, err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		c := r.dialLate(0)
+		folder, err := member.Open(r.folder(0))
+		must(t, err)
+		_, err = folder.NewReadingKey(func(identity.Peer) bool { return false })
+		must(t, err)
+		r.change(tallylog.SetReadingKeys(tallylog.Card(folder.Card)))
+		sent := r.sendAltered(r.producer, "a", unaltered)
+		records, err := c.Open(t.Context(), sent, lane.Origin{Member: 3, Producer: wire.SessionID(r.producer.Session())})
+		if err != nil || !slices.Equal(shown(records), []string{"a"}) {
+			t.Errorf("got %+v, %v", records, err)
+		}
+	})
 }
 
 func TestAProducerWithAnOldClusterFileEncryptsForThePresentReaders(t *testing.T) {
-	r := newPrivateRig(t)
-	r.setReaders("bank-0")
-	p, err := r.dialLate(2).OpenProducer(t.Context(), "")
-	must(t, err)
-	if sent := r.sendAltered(p, "a", unaltered); !private.Marked(sent.Key) {
-		t.Errorf("sent %q in the clear", sent.Value)
-	}
-	r.setReaders("*")
-	r.wantRead(r.cluster.Client(0), "a")
-	r.wantRead(r.cluster.Client(1), "?")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.setReaders("bank-0")
+		p, err := r.dialLate(2).OpenProducer(t.Context(), "")
+		must(t, err)
+		if sent := r.sendAltered(p, "a", unaltered); !private.Marked(sent.Key) {
+			t.Errorf("sent %q in the clear", sent.Value)
+		}
+		r.setReaders("*")
+		r.wantRead(r.cluster.Client(0), "a")
+		r.wantRead(r.cluster.Client(1), "?")
+	})
 }
 
 func TestARunningProducerHearsOfARemovalThatTheRemovedReadersBrokerKeepsQuiet(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	before := r.writer.Overhead(tallytest.Topic)
-	must(t, r.cluster.StopBroker(1))
-	r.vote(tallylog.UpdateTopic(tallytest.Topic, func(t *tallylog.TopicConfig) { t.Readers = []string{"bank-0"} }))
-	for r.writer.Overhead(tallytest.Topic) == before {
-		time.Sleep(10 * time.Millisecond)
-	}
-	r.send("b")
-	r.setReaders("*")
-	r.wantRead(r.cluster.Client(1), "a ?")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		before := r.writer.Overhead(tallytest.Topic)
+		must(t, r.cluster.StopBroker(1))
+		r.vote(tallylog.UpdateTopic(tallytest.Topic, func(t *tallylog.TopicConfig) { t.Readers = []string{"bank-0"} }))
+		for r.writer.Overhead(tallytest.Topic) == before {
+			time.Sleep(10 * time.Millisecond)
+		}
+		r.send("b")
+		r.setReaders("*")
+		r.wantRead(r.cluster.Client(1), "a ?")
+	})
 }
 
 func TestAProducerThatDoubtsItsVersionAsksBeforeItEncrypts(t *testing.T) {
-	r := newPrivateRig(t)
-	r.setReaders("bank-0", "bank-2")
-	r.writer.HearOldAnswer()
-	r.send("a")
-	r.wantRead(r.cluster.Client(2), "a")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.setReaders("bank-0", "bank-2")
+		r.writer.HearOldAnswer()
+		r.send("a")
+		r.wantRead(r.cluster.Client(2), "a")
+	})
 }
 
 func TestACopiedEventIsNeitherReadNorDisclosed(t *testing.T) {
-	r := newPrivateRig(t)
-	original := r.sendAltered(r.producer, "a", unaltered)
-	copier, err := r.cluster.Client(2).OpenProducer(t.Context(), "")
-	must(t, err)
-	r.sendAltered(copier, "", func(f *lane.Fields) { *f = original })
-	r.wantRead(r.cluster.Client(0), "a ?")
-	if e := r.proven(0, 1); e.Err == nil || e.Value != nil || e.Member != "bank-2" {
-		t.Errorf("the proof of the copy shows %+v", e)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		original := r.sendAltered(r.producer, "a", unaltered)
+		copier, err := r.cluster.Client(2).OpenProducer(t.Context(), "")
+		must(t, err)
+		r.sendAltered(copier, "", func(f *lane.Fields) { *f = original })
+		r.wantRead(r.cluster.Client(0), "a ?")
+		if e := r.proven(0, 1); e.Err == nil || e.Value != nil || e.Member != "bank-2" {
+			t.Errorf("the proof of the copy shows %+v", e)
+		}
+	})
 }
 
 func (r *privateRig) proven(m int, offset uint64) *tallylog.ProvenEvent {
@@ -466,68 +494,75 @@ func (r *privateRig) proven(m int, offset uint64) *tallylog.ProvenEvent {
 }
 
 func TestAnEventThatIsSpoiltForOneReaderOpensForNone(t *testing.T) {
-	r := newPrivateRig(t)
-	r.sendAltered(r.producer, "a", func(f *lane.Fields) { f.Key[len(f.Key)-1]++ })
-	r.sendAltered(r.producer, "b", func(f *lane.Fields) { f.Key = f.Key[:len(f.Key)-16] })
-	r.send("c")
-	r.wantRead(r.cluster.Client(0), "? ? c")
-	r.wantRead(r.cluster.Client(1), "? ? c")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.sendAltered(r.producer, "a", func(f *lane.Fields) { f.Key[len(f.Key)-1]++ })
+		r.sendAltered(r.producer, "b", func(f *lane.Fields) { f.Key = f.Key[:len(f.Key)-16] })
+		r.send("c")
+		r.wantRead(r.cluster.Client(0), "? ? c")
+		r.wantRead(r.cluster.Client(1), "? ? c")
+	})
 }
 
 // Each send was encrypted before the change, and reaches the cluster after it.
 func TestSendsForFormerReadersAreEncryptedAgainInOrder(t *testing.T) {
-	r := newPrivateRig(t)
-	var early []lane.Fields
-	var want []string
-	for i := range 20 {
-		want = append(want, fmt.Sprint(i, strings.Repeat("x", 100<<10))) // so that many batches are in flight
-		early = append(early, r.sendAltered(r.producer, want[i], unaltered))
-	}
-	r.setReaders("bank-0", "bank-2")
-	var pending []tallylog.Pending
-	for _, e := range early {
-		p, err := r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic}, func(f *lane.Fields) { *f = e })
-		must(t, err)
-		pending = append(pending, p)
-	}
-	r.sendAltered(r.producer, "", func(f *lane.Fields) { f.Key, f.Value = nil, []byte("clear") })
-	for i, p := range pending {
-		if at, err := p.Wait(t.Context()); err != nil || at[0].Offset != uint64(len(early)+i) {
-			t.Errorf("send %d is at %v, %v", i, at, err)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		var early []lane.Fields
+		var want []string
+		for i := range 20 {
+			want = append(want, fmt.Sprint(i, strings.Repeat("x", 100<<10))) // so that many batches are in flight
+			early = append(early, r.sendAltered(r.producer, want[i], unaltered))
 		}
-	}
-	if e := r.proven(2, 40); e.DisclosedBy != "bank-2" {
-		t.Errorf("the proof of what was sent in the clear shows %+v", e)
-	}
-	r.setReaders("*")
-	all, none := strings.Join(want, " "), strings.TrimSpace(strings.Repeat("? ", len(want)))
-	r.wantRead(r.cluster.Client(1), all+" "+none+" ?")
-	r.wantRead(r.cluster.Client(2), none+" "+all+" clear")
+		r.setReaders("bank-0", "bank-2")
+		var pending []tallylog.Pending
+		for _, e := range early {
+			p, err := r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic}, func(f *lane.Fields) { *f = e })
+			must(t, err)
+			pending = append(pending, p)
+		}
+		r.sendAltered(r.producer, "", func(f *lane.Fields) { f.Key, f.Value = nil, []byte("clear") })
+		for i, p := range pending {
+			if at, err := p.Wait(t.Context()); err != nil || at[0].Offset != uint64(len(early)+i) {
+				t.Errorf("send %d is at %v, %v", i, at, err)
+			}
+		}
+		if e := r.proven(2, 40); e.DisclosedBy != "bank-2" {
+			t.Errorf("the proof of what was sent in the clear shows %+v", e)
+		}
+		r.setReaders("*")
+		all, none := strings.Join(want, " "), strings.TrimSpace(strings.Repeat("? ", len(want)))
+		r.wantRead(r.cluster.Client(1), all+" "+none+" ?")
+		r.wantRead(r.cluster.Client(2), none+" "+all+" clear")
+	})
 }
 
 func TestAStreamPassesEventsForVersionsThatNeverWere(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	r.sendAltered(r.producer, "x", forNoVersion)
-	r.sendAltered(r.producer, "x", forNoVersion)
-	r.send("b")
-	reader, err := r.cluster.Client(0).OpenReader(t.Context(), tallytest.Topic, func() {})
-	must(t, err)
-	defer reader.Close()
-	stream, err := reader.Open(0, 0)
-	must(t, err)
-	var got []string
-	for ; len(got) < 4; time.Sleep(10 * time.Millisecond) {
-		records, err := stream.Peek(uint64(len(got)))
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		r.sendAltered(r.producer, "x", forNoVersion)
+		r.sendAltered(r.producer, "x", forNoVersion)
+		r.send("b")
+		reader, err := r.cluster.Client(0).OpenReader(t.Context(), tallytest.Topic, func() {})
 		must(t, err)
-		got = append(got, shown(records)...)
-	}
-	if strings.Join(got, " ") != "a ? ? b" {
-		t.Errorf("got %q", got)
-	}
+		defer reader.Close()
+		stream, err := reader.Open(0, 0)
+		must(t, err)
+		var got []string
+		for ; len(got) < 4; time.Sleep(10 * time.Millisecond) {
+			records, err := stream.Peek(uint64(len(got)))
+			must(t, err)
+			got = append(got, shown(records)...)
+		}
+		if strings.Join(got, " ") != "a ? ? b" {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
 func TestAFloodOfUnreadableEventsIsCommittedWithFewRejections(t *testing.T) {
+	t.Parallel()
 	const flood = 10_000
 	r := newPrivateRig(t)
 	var last tallylog.Pending
@@ -549,11 +584,12 @@ func TestAFloodOfUnreadableEventsIsCommittedWithFewRejections(t *testing.T) {
 }
 
 func TestBrokersAreNotToldWhatAHandlerSaysOfAPrivateEvent(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(error) error{
 		"error": func(err error) error { return err },
 		"panic": func(err error) error { panic(err) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		madeup.Run(t, name, func(t *testing.T) {
 			r := newPrivateRig(t)
 			r.send("secret")
 			c := r.cluster.Client(0)
@@ -572,99 +608,106 @@ func TestBrokersAreNotToldWhatAHandlerSaysOfAPrivateEvent(t *testing.T) {
 
 // The backlog is several times what a reader fetches ahead, so no one answer settles it.
 func TestABacklogOfMadeUpVersionsCostsNoPauseForEachWindow(t *testing.T) {
-	const backlog = 40
-	r := newPrivateRig(t)
-	for range backlog {
-		r.sendAltered(r.producer, strings.Repeat("x", 200<<10), forNoVersion)
-	}
-	time.Sleep(3 * tallylog.RefutedPause)
-	r.send("a")
-	c := r.cluster.Client(0)
-	c.PauseForAnHour()
-	runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
-	r.awaitCommitted(c, backlog+1)
-	if rejected := r.rejections(c); len(rejected) != backlog {
-		t.Errorf("%d events were rejected", len(rejected))
-	}
+	madeup.Test(t, func(t *testing.T) {
+		const backlog = 40
+		r := newPrivateRig(t)
+		for range backlog {
+			r.sendAltered(r.producer, strings.Repeat("x", 200<<10), forNoVersion)
+		}
+		time.Sleep(3 * tallylog.RefutedPause)
+		r.send("a")
+		c := r.cluster.Client(0)
+		c.PauseForAnHour()
+		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
+		r.awaitCommitted(c, backlog+1)
+		if rejected := r.rejections(c); len(rejected) != backlog {
+			t.Errorf("%d events were rejected", len(rejected))
+		}
+	})
 }
 
 // Under the first two rules an answer has no block time, and so settled no event but the one that was asked about.
 func TestMadeUpVersionsCostNoPauseEachUnderEarlierRules(t *testing.T) {
-	t.Parallel()
-	const backlog = 200
-	c := foundedWith(t, identity.SecondRules)
-	p, err := c.OpenProducer(t.Context(), "")
-	must(t, err)
-	event := tallylog.Event{Topic: tallytest.Topic, Lane: new(0), Value: []byte("payment")}
-	for range backlog {
-		_, err = p.SendAltered(t.Context(), event, func(f *lane.Fields) {
-			f.Key, f.Value = slices.Concat([]byte("\xf7\x9c\x00tlp\xc1\x01"), []byte{9, 0, 0, 0}, make([]byte, 32)), make([]byte, 40<<10)
-		})
+	madeup.Test(t, func(t *testing.T) {
+		const backlog = 200
+		c := foundedWith(t, identity.SecondRules)
+		p, err := c.OpenProducer(t.Context(), "")
 		must(t, err)
-	}
-	_, err = p.Send(t.Context(), nil, event)
-	must(t, err)
-	must(t, p.Flush(t.Context()))
-	time.Sleep(3 * tallylog.RefutedPause)
-	c.PauseForAnHour()
-	records, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
-	if got := strings.Join(shown(records), " "); err != nil || got != strings.Repeat("? ", backlog)+"payment" {
-		t.Errorf("the read gave %q, and ended with %v", got, err)
-	}
+		event := tallylog.Event{Topic: tallytest.Topic, Lane: new(0), Value: []byte("payment")}
+		for range backlog {
+			_, err = p.SendAltered(t.Context(), event, func(f *lane.Fields) {
+				f.Key, f.Value = slices.Concat([]byte("\xf7\x9c\x00tlp\xc1\x01"), []byte{9, 0, 0, 0}, make([]byte, 32)), make([]byte, 40<<10)
+			})
+			must(t, err)
+		}
+		_, err = p.Send(t.Context(), nil, event)
+		must(t, err)
+		must(t, p.Flush(t.Context()))
+		time.Sleep(3 * tallylog.RefutedPause)
+		c.PauseForAnHour()
+		records, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
+		if got := strings.Join(shown(records), " "); err != nil || got != strings.Repeat("? ", backlog)+"payment" {
+			t.Errorf("the read gave %q, and ended with %v", got, err)
+		}
+	})
 }
 
 // The events name a past version, a made-up one and the present one.
 func TestAPrivateTopicIsReadWithoutAQuorum(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	r.setReaders("bank-0", "bank-2")
-	r.sendAltered(r.producer, "x", forNoVersion)
-	r.send("b")
-	r.wantRead(r.cluster.Client(0), "a ? b")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // only keeps a broken test from hanging
-	defer cancel()
-	read := func(member int) string { return r.readThree(ctx, r.cluster.Client(member)) }
-	must(t, r.cluster.StopBroker(2))
-	read(0) // so that all three have decided the events' blocks
-	must(t, r.cluster.StopBroker(3))
-	if got := read(2); got != "? ? b" {
-		t.Errorf("the later reader read %q", got)
-	}
-	if got := read(0); got != "a ? b" {
-		t.Errorf("the reader of both versions read %q", got)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		r.setReaders("bank-0", "bank-2")
+		r.sendAltered(r.producer, "x", forNoVersion)
+		r.send("b")
+		r.wantRead(r.cluster.Client(0), "a ? b")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // only keeps a broken test from hanging
+		defer cancel()
+		read := func(member int) string { return r.readThree(ctx, r.cluster.Client(member)) }
+		must(t, r.cluster.StopBroker(2))
+		read(0) // so that all three have decided the events' blocks
+		must(t, r.cluster.StopBroker(3))
+		if got := read(2); got != "? ? b" {
+			t.Errorf("the later reader read %q", got)
+		}
+		if got := read(0); got != "a ? b" {
+			t.Errorf("the reader of both versions read %q", got)
+		}
+	})
 }
 
 // A recovery gives up a version, and its number goes to one with other readers.
 func TestAPrivateTopicIsReadWithoutAQuorumAfterARecovery(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("a")
-	backup := recoverytest.BackUp(t, r.cluster)
-	r.setReaders("bank-0", "bank-3")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // only keeps a broken test from hanging
-	defer cancel()
-	misled := r.cluster.Client(0)
-	_, err := misled.DescribeCluster(ctx)
-	must(t, err)
-	reconnect := r.cluster.Disconnect(misled)
-	backup.Recover()
-	r.writer = r.cluster.Client(3)
-	r.setReaders("bank-0", "bank-2")
-	r.producer, err = r.writer.OpenProducer(ctx, "")
-	must(t, err)
-	r.send("b")
-	r.sendAltered(r.producer, "x", forNoVersion)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("a")
+		backup := recoverytest.BackUp(t, r.cluster)
+		r.setReaders("bank-0", "bank-3")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // only keeps a broken test from hanging
+		defer cancel()
+		misled := r.cluster.Client(0)
+		_, err := misled.DescribeCluster(ctx)
+		must(t, err)
+		reconnect := r.cluster.Disconnect(misled)
+		backup.Recover()
+		r.writer = r.cluster.Client(3)
+		r.setReaders("bank-0", "bank-2")
+		r.producer, err = r.writer.OpenProducer(ctx, "")
+		must(t, err)
+		r.send("b")
+		r.sendAltered(r.producer, "x", forNoVersion)
 
-	must(t, r.cluster.StopBroker(2))
-	r.readThree(ctx, r.cluster.Client(0)) // so that all three have decided the events' blocks
-	must(t, r.cluster.StopBroker(3))
-	if got := r.readThree(ctx, r.cluster.Client(2)); got != "? b ?" {
-		t.Errorf("the later reader read %q", got)
-	}
-	reconnect()
-	if got := r.readThree(ctx, misled); got != "a b ?" {
-		t.Errorf("the reader that knew the lost version read %q", got)
-	}
+		must(t, r.cluster.StopBroker(2))
+		r.readThree(ctx, r.cluster.Client(0)) // so that all three have decided the events' blocks
+		must(t, r.cluster.StopBroker(3))
+		if got := r.readThree(ctx, r.cluster.Client(2)); got != "? b ?" {
+			t.Errorf("the later reader read %q", got)
+		}
+		reconnect()
+		if got := r.readThree(ctx, misled); got != "a b ?" {
+			t.Errorf("the reader that knew the lost version read %q", got)
+		}
+	})
 }
 
 func (r *privateRig) readThree(ctx context.Context, c *tallylog.Client) string {
@@ -682,8 +725,9 @@ func (r *privateRig) readThree(ctx context.Context, c *tallylog.Client) string {
 // The members follow docs/private-topics.md: the new reader joins the group when nothing is uncommitted.
 // The writer's session is opened only after that, so its event cannot be an honest one that came late.
 func TestAWriterCannotHaveAGroupSkipAPaymentThatAReaderSees(t *testing.T) {
+	t.Parallel()
 	for name, hostile := range map[string]bool{"present version": false, "first version": true} {
-		t.Run(name, func(t *testing.T) {
+		madeup.Run(t, name, func(t *testing.T) {
 			r := newPrivateRig(t)
 			r.setReaders("bank-0", "bank-1", "bank-2")
 			r.change(tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.Members = []string{"bank-0", "bank-2"} }))
@@ -726,20 +770,22 @@ func TestAWriterCannotHaveAGroupSkipAPaymentThatAReaderSees(t *testing.T) {
 }
 
 func TestASendThatOutgrowsItsLimitForANewReaderIsRefusedAfterThoseBeforeIt(t *testing.T) {
-	r := newPrivateRig(t)
-	largest := strings.Repeat("x", tallylog.MaxEventSize-r.writer.Overhead(tallytest.Topic))
-	early := []lane.Fields{r.sendAltered(r.producer, strings.Repeat("x", 200<<10), unaltered), r.sendAltered(r.producer, largest, unaltered)}
-	r.setReaders("bank-0", "bank-1", "bank-2")
-	var pending []tallylog.Pending
-	for _, e := range early {
-		p, err := r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic}, func(f *lane.Fields) { *f = e })
-		must(t, err)
-		pending = append(pending, p)
-	}
-	r.wait(pending[0], nil)
-	if _, err := pending[1].Wait(t.Context()); !errors.Is(err, tallylog.ErrRefused) || !errors.Is(err, tallylog.ErrLimit) || errors.Is(err, tallylog.ErrUnknown) {
-		t.Errorf("got %v", err)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		largest := strings.Repeat("x", tallylog.MaxEventSize-r.writer.Overhead(tallytest.Topic))
+		early := []lane.Fields{r.sendAltered(r.producer, strings.Repeat("x", 200<<10), unaltered), r.sendAltered(r.producer, largest, unaltered)}
+		r.setReaders("bank-0", "bank-1", "bank-2")
+		var pending []tallylog.Pending
+		for _, e := range early {
+			p, err := r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic}, func(f *lane.Fields) { *f = e })
+			must(t, err)
+			pending = append(pending, p)
+		}
+		r.wait(pending[0], nil)
+		if _, err := pending[1].Wait(t.Context()); !errors.Is(err, tallylog.ErrRefused) || !errors.Is(err, tallylog.ErrLimit) || errors.Is(err, tallylog.ErrUnknown) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 // wantBacklogNotSkipped runs bank-1's worker on a lane whose one event is an honest "pay 10", which bank-0 can open.
@@ -773,13 +819,14 @@ func dropBacklogReadingKeys(r *privateRig, m int) {
 }
 
 func TestNobodyIsHostileAndNoPrivatePaymentIsSkipped(t *testing.T) {
-	t.Run("with no change", func(t *testing.T) {
+	t.Parallel()
+	madeup.Run(t, "with no change", func(t *testing.T) {
 		r := newBacklogRig(t)
 		r.send("pay 10")
 		wantBacklogNotSkipped(r)
 	})
 	// docs/operations.md: "Lift the ban once the member is clean." The member never left the group or the readers.
-	t.Run("after a ban is lifted", func(t *testing.T) {
+	madeup.Run(t, "after a ban is lifted", func(t *testing.T) {
 		r := newBacklogRig(t)
 		r.change(tallylog.Ban("bank-1", true))
 		r.send("pay 10")
@@ -787,13 +834,13 @@ func TestNobodyIsHostileAndNoPrivatePaymentIsSkipped(t *testing.T) {
 		wantBacklogNotSkipped(r)
 	})
 	// docs/private-topics.md: "If a client lacks its member's present key, its lanes wait."
-	t.Run("without the present key", func(t *testing.T) {
+	madeup.Run(t, "without the present key", func(t *testing.T) {
 		r := newBacklogRig(t)
 		r.send("pay 10")
 		dropBacklogReadingKeys(r, 1)
 		wantBacklogNotSkipped(r)
 	})
-	t.Run("without the present key, once the topic is open to all", func(t *testing.T) {
+	madeup.Run(t, "without the present key, once the topic is open to all", func(t *testing.T) {
 		r := newBacklogRig(t)
 		r.send("pay 10")
 		r.setReaders("*")
@@ -801,7 +848,7 @@ func TestNobodyIsHostileAndNoPrivatePaymentIsSkipped(t *testing.T) {
 		wantBacklogNotSkipped(r)
 	})
 	// docs/setup.md replaces a member's keys when they are lost, and its new folder has only a new reading key.
-	t.Run("with only a new key", func(t *testing.T) {
+	madeup.Run(t, "with only a new key", func(t *testing.T) {
 		r := newBacklogRig(t)
 		r.send("pay 10")
 		dropBacklogReadingKeys(r, 1)

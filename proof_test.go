@@ -18,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -27,8 +28,9 @@ import (
 // Guarantee 5 says that the ledger lists every rejected event, and docs/private-topics.md that a
 // reader's own proof of an event that nobody could open has its rejection.
 func TestEveryEventThatAWorkerCouldNotOpenIsProvedRejected(t *testing.T) {
+	t.Parallel()
 	for _, count := range []uint64{16, 20} {
-		t.Run(fmt.Sprint(count), func(t *testing.T) {
+		madeup.Run(t, fmt.Sprint(count), func(t *testing.T) {
 			r := newPrivateRig(t)
 			for range count {
 				r.sendAltered(r.producer, "pay 1000", func(f *lane.Fields) { f.Key[len(f.Key)-1]++ })
@@ -49,178 +51,188 @@ func TestEveryEventThatAWorkerCouldNotOpenIsProvedRejected(t *testing.T) {
 }
 
 func TestAnEventBetweenTwoThatShareARejectionIsNotRejected(t *testing.T) {
-	r := newPrivateRig(t)
-	for range 3 {
-		r.sendAltered(r.producer, "x", spoilt)
-		r.send("pay 10")
-	}
-	c := r.cluster.Client(0)
-	runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
-	r.awaitCommitted(c, 6)
-	for offset := range uint64(6) {
-		listed, err := collect(c.Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Lane: new(0), Offset: &offset}))
-		must(t, err)
-		proved := r.proven(0, offset).Rejections
-		if !slices.Equal(listed, proved) || len(listed) != int(1-offset%2) || len(listed) > 0 && listed[0].Offset != offset {
-			t.Errorf("for offset %d the ledger has %+v, and the proof %+v", offset, listed, proved)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		for range 3 {
+			r.sendAltered(r.producer, "x", spoilt)
+			r.send("pay 10")
 		}
-	}
+		c := r.cluster.Client(0)
+		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
+		r.awaitCommitted(c, 6)
+		for offset := range uint64(6) {
+			listed, err := collect(c.Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Lane: new(0), Offset: &offset}))
+			must(t, err)
+			proved := r.proven(0, offset).Rejections
+			if !slices.Equal(listed, proved) || len(listed) != int(1-offset%2) || len(listed) > 0 && listed[0].Offset != offset {
+				t.Errorf("for offset %d the ledger has %+v, and the proof %+v", offset, listed, proved)
+			}
+		}
+	})
 }
 
 // Those rules list one event an entry, so this takes several commits.
 func TestTheThirdRulesListEveryUnreadableEventToo(t *testing.T) {
-	t.Parallel()
-	const count = 3 * group.MaxRejections
-	c := foundedWith(t, identity.ThirdRules)
-	p, err := c.OpenProducer(t.Context(), "")
-	must(t, err)
-	for range count {
-		_, err := p.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic, Lane: new(0)}, func(f *lane.Fields) { f.Key = []byte("\xf7\x9c\x00tlp\xc1\x01") })
+	madeup.Test(t, func(t *testing.T) {
+		const count = 3 * group.MaxRejections
+		c := foundedWith(t, identity.ThirdRules)
+		p, err := c.OpenProducer(t.Context(), "")
 		must(t, err)
-	}
-	must(t, p.Flush(t.Context()))
-	runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
-	r := &privateRig{T: t}
-	r.awaitCommitted(c, count)
-	if listed := r.rejections(c); len(listed) != count || len(slices.Compact(listed)) != count {
-		t.Errorf("%d events of %d are listed", len(listed), count)
-	}
+		for range count {
+			_, err := p.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic, Lane: new(0)}, func(f *lane.Fields) { f.Key = []byte("\xf7\x9c\x00tlp\xc1\x01") })
+			must(t, err)
+		}
+		must(t, p.Flush(t.Context()))
+		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
+		r := &privateRig{T: t}
+		r.awaitCommitted(c, count)
+		if listed := r.rejections(c); len(listed) != count || len(slices.Compact(listed)) != count {
+			t.Errorf("%d events of %d are listed", len(listed), count)
+		}
+	})
 }
 
 // The writer puts a sound envelope around contents that are under a key of its own choice.
 func TestAWriterCannotProveContentsThatNoReaderCouldOpen(t *testing.T) {
-	r := newPrivateRig(t)
-	ownKey := slices.Repeat([]byte{7}, 32)
-	block, err := aes.NewCipher(ownKey)
-	must(t, err)
-	gcm, err := cipher.NewGCM(block)
-	must(t, err)
-	r.sendAltered(r.producer, "", func(f *lane.Fields) {
-		hash := proof.Sum(proof.KindEventKey, ownKey)
-		contents := (&lane.Fields{Value: []byte("pay 1000")}).AppendContents(nil)
-		f.Value = gcm.Seal(slices.Concat(f.Value[:4], hash[:]), make([]byte, gcm.NonceSize()), contents, nil)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		ownKey := slices.Repeat([]byte{7}, 32)
+		block, err := aes.NewCipher(ownKey)
+		must(t, err)
+		gcm, err := cipher.NewGCM(block)
+		must(t, err)
+		r.sendAltered(r.producer, "", func(f *lane.Fields) {
+			hash := proof.Sum(proof.KindEventKey, ownKey)
+			contents := (&lane.Fields{Value: []byte("pay 1000")}).AppendContents(nil)
+			f.Value = gcm.Seal(slices.Concat(f.Value[:4], hash[:]), make([]byte, gcm.NonceSize()), contents, nil)
+		})
+		r.wantRead(r.cluster.Client(0), "?")
+		r.wantRead(r.cluster.Client(1), "?")
+
+		// The writer may be a reader too, or may have been shown a reader's proof.
+		file, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, err)
+		p, _, err := dispute.Decode(file)
+		must(t, err)
+		p.EventKey = ownKey
+
+		if f, err := tallylog.Verify(filepath.Join(r.folder(2), member.ClusterFile), dispute.EncodeEvent(p)); err == nil && f.Event.Err == nil {
+			t.Errorf("the proof holds, and shows the value %q as it would that of any event that the readers had", f.Event.Value)
+		}
 	})
-	r.wantRead(r.cluster.Client(0), "?")
-	r.wantRead(r.cluster.Client(1), "?")
-
-	// The writer may be a reader too, or may have been shown a reader's proof.
-	file, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
-	must(t, err)
-	p, _, err := dispute.Decode(file)
-	must(t, err)
-	p.EventKey = ownKey
-
-	if f, err := tallylog.Verify(filepath.Join(r.folder(2), member.ClusterFile), dispute.EncodeEvent(p)); err == nil && f.Event.Err == nil {
-		t.Errorf("the proof holds, and shows the value %q as it would that of any event that the readers had", f.Event.Value)
-	}
 }
 
 func TestOnlyAnotherReadersWordMakesContentsMoreThanAClaim(t *testing.T) {
-	r := newPrivateRig(t)
-	p, err := r.cluster.Client(0).OpenProducer(t.Context(), "")
-	must(t, err)
-	r.sendAltered(p, "pay 10", unaltered)
-	if e := r.proven(1, 0); e.Err != nil || string(e.Value) != "pay 10" || e.DisclosedBy != "bank-1" || e.Claimed != nil {
-		t.Errorf("another reader's proof shows %+v", e)
-	}
-	wantClaim := func(whose string, e *tallylog.ProvenEvent) {
-		if e.Err == nil || e.Value != nil || e.Claimed == nil || string(e.Claimed.Value) != "pay 10" {
-			t.Errorf("%s proof shows %+v", whose, e)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		p, err := r.cluster.Client(0).OpenProducer(t.Context(), "")
+		must(t, err)
+		r.sendAltered(p, "pay 10", unaltered)
+		if e := r.proven(1, 0); e.Err != nil || string(e.Value) != "pay 10" || e.DisclosedBy != "bank-1" || e.Claimed != nil {
+			t.Errorf("another reader's proof shows %+v", e)
 		}
-	}
-	wantClaim("the writer's own", r.proven(0, 0))
+		wantClaim := func(whose string, e *tallylog.ProvenEvent) {
+			if e.Err == nil || e.Value != nil || e.Claimed == nil || string(e.Claimed.Value) != "pay 10" {
+				t.Errorf("%s proof shows %+v", whose, e)
+			}
+		}
+		wantClaim("the writer's own", r.proven(0, 0))
 
-	file, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
-	must(t, err)
-	shown, _, err := dispute.Decode(file)
-	must(t, err)
-	verify := func() (tallylog.Finding, error) { return r.writer.Verify(dispute.EncodeEvent(shown)) }
-	shown.Disclosure.Signature[0]++
-	if _, err := verify(); err == nil {
-		t.Error("a forged signature holds")
-	}
-	outsider, err := config.LoadProfile(r.cluster.Profile(2))
-	must(t, err)
-	e, err := dispute.EventOf(shown)
-	must(t, err)
-	must(t, dispute.Disclose(outsider.Cluster, outsider.Credential, shown, e, private.EventKey(shown.EventKey)))
-	f, err := verify()
-	must(t, err)
-	wantClaim("an outsider's", f.Event)
+		file, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, err)
+		shown, _, err := dispute.Decode(file)
+		must(t, err)
+		verify := func() (tallylog.Finding, error) { return r.writer.Verify(dispute.EncodeEvent(shown)) }
+		shown.Disclosure.Signature[0]++
+		if _, err := verify(); err == nil {
+			t.Error("a forged signature holds")
+		}
+		outsider, err := config.LoadProfile(r.cluster.Profile(2))
+		must(t, err)
+		e, err := dispute.EventOf(shown)
+		must(t, err)
+		must(t, dispute.Disclose(outsider.Cluster, outsider.Credential, shown, e, private.EventKey(shown.EventKey)))
+		f, err := verify()
+		must(t, err)
+		wantClaim("an outsider's", f.Event)
+	})
 }
 
 // docs/disputes.md lets a rejection be left out only if the worker's member has replaced its CA. Here none has.
 func TestAProofCannotShowACommitWithoutItsRejection(t *testing.T) {
-	r := newPrivateRig(t)
-	r.send("pay 1000")
-	c := r.cluster.Client(0)
-	runWorker(t, c, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
-		return tallylog.Reject(b.Offset, "no such account")
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("pay 1000")
+		c := r.cluster.Client(0)
+		runWorker(t, c, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
+			return tallylog.Reject(b.Offset, "no such account")
+		})
+		r.awaitCommitted(c, 1)
+		clusterFile := filepath.Join(r.folder(2), member.ClusterFile)
+		file, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, err)
+		if f, err := tallylog.Verify(clusterFile, file); err != nil || len(f.Event.Commits) != 1 || len(f.Event.Rejections) != 1 {
+			t.Fatalf("the whole proof shows %+v, %v", f.Event, err)
+		}
+
+		// Whoever has the file can do this, with no key.
+		p, _, err := dispute.Decode(file)
+		must(t, err)
+		p.Requests = nil
+		p.Records = slices.DeleteFunc(p.Records, func(page *wire.Attested) bool { return page.Query.GetRecords().Kind == wire.GroupRecord_REJECTION })
+
+		f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(p))
+		if err == nil && len(f.Event.Commits) > 0 && len(f.Event.Rejections) == 0 && len(f.Replaced) == 0 {
+			t.Errorf("a rejected %q verifies as committed by a worker of %s, with no rejection and no warning", f.Event.Value, f.Event.Commits[0].Member)
+		}
 	})
-	r.awaitCommitted(c, 1)
-	clusterFile := filepath.Join(r.folder(2), member.ClusterFile)
-	file, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
-	must(t, err)
-	if f, err := tallylog.Verify(clusterFile, file); err != nil || len(f.Event.Commits) != 1 || len(f.Event.Rejections) != 1 {
-		t.Fatalf("the whole proof shows %+v, %v", f.Event, err)
-	}
-
-	// Whoever has the file can do this, with no key.
-	p, _, err := dispute.Decode(file)
-	must(t, err)
-	p.Requests = nil
-	p.Records = slices.DeleteFunc(p.Records, func(page *wire.Attested) bool { return page.Query.GetRecords().Kind == wire.GroupRecord_REJECTION })
-
-	f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(p))
-	if err == nil && len(f.Event.Commits) > 0 && len(f.Event.Rejections) == 0 && len(f.Replaced) == 0 {
-		t.Errorf("a rejected %q verifies as committed by a worker of %s, with no rejection and no warning", f.Event.Value, f.Event.Commits[0].Member)
-	}
 }
 
 func TestAProofShowsWhatDeletedGroupsDidWithItsEvent(t *testing.T) {
-	t.Parallel()
-	c, ctx := foundedWith(t, identity.NewestRules), t.Context()
-	change := func(changes ...tallylog.Change) {
-		_, err := c.Admin().Propose(ctx, "", changes...)
-		must(t, err)
-	}
-	// The handler rejects this event.
-	wantGroups := func(ids ...uint64) {
-		t.Helper()
-		proof, err := c.Prove(ctx, tallytest.Topic, 0, 1)
-		must(t, err)
-		found, err := c.Verify(proof)
-		must(t, err)
-		if e := found.Event; !slices.EqualFunc(e.Commits, ids, func(c tallylog.ProvenCommit, id uint64) bool { return c.GroupID == id }) ||
-			!slices.EqualFunc(e.Rejections, ids, func(r tallylog.RejectedEvent, id uint64) bool { return r.GroupID == id }) {
-			t.Errorf("for groups %v, the proof shows %+v and %+v", ids, e.Commits, e.Rejections)
+	madeup.Test(t, func(t *testing.T) {
+		c, ctx := foundedWith(t, identity.NewestRules), t.Context()
+		change := func(changes ...tallylog.Change) {
+			_, err := c.Admin().Propose(ctx, "", changes...)
+			must(t, err)
 		}
-	}
-	create := func(offsets []uint64) uint64 {
-		change(tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}, offsets))
-		info, err := c.DescribeGroup(ctx, tallytest.Group)
-		must(t, err)
-		return info.ID
-	}
-	appendPayments(t, c, 2, 0, 3)
-	settle(t, c, 3)
-	change(tallylog.DeleteGroup(tallytest.Group))
-	wantGroups(0)
+		// The handler rejects this event.
+		wantGroups := func(ids ...uint64) {
+			t.Helper()
+			proof, err := c.Prove(ctx, tallytest.Topic, 0, 1)
+			must(t, err)
+			found, err := c.Verify(proof)
+			must(t, err)
+			if e := found.Event; !slices.EqualFunc(e.Commits, ids, func(c tallylog.ProvenCommit, id uint64) bool { return c.GroupID == id }) ||
+				!slices.EqualFunc(e.Rejections, ids, func(r tallylog.RejectedEvent, id uint64) bool { return r.GroupID == id }) {
+				t.Errorf("for groups %v, the proof shows %+v and %+v", ids, e.Commits, e.Rejections)
+			}
+		}
+		create := func(offsets []uint64) uint64 {
+			change(tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}, offsets))
+			info, err := c.DescribeGroup(ctx, tallytest.Group)
+			must(t, err)
+			return info.ID
+		}
+		appendPayments(t, c, 2, 0, 3)
+		settle(t, c, 3)
+		change(tallylog.DeleteGroup(tallytest.Group))
+		wantGroups(0)
 
-	create([]uint64{3, 3})
-	wantGroups(0)
-	change(tallylog.DeleteGroup(tallytest.Group))
+		create([]uint64{3, 3})
+		wantGroups(0)
+		change(tallylog.DeleteGroup(tallytest.Group))
 
-	replayer := create(nil)
-	settle(t, c, 3)
-	wantGroups(0, replayer)
-	change(tallylog.DeleteGroup(tallytest.Group))
-	wantGroups(0, replayer)
+		replayer := create(nil)
+		settle(t, c, 3)
+		wantGroups(0, replayer)
+		change(tallylog.DeleteGroup(tallytest.Group))
+		wantGroups(0, replayer)
+	})
 }
 
 // carry puts a change in force.
 func carry(t *testing.T, cluster *tallytest.Cluster, change tallylog.Change) {
-	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile())
+	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile(), madeup.Dialer(t))
 	must(t, err)
 	defer func() { _ = admin.Close() }()
 	_, err = admin.Admin().Propose(t.Context(), "", change)
@@ -239,33 +251,36 @@ func exportFile(t *testing.T, cluster *tallytest.Cluster) string {
 }
 
 func TestAProofNamesItsOwnTopicThoughTheFileHasAGivenUpOne(t *testing.T) {
-	t.Parallel()
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 1})
-	backup := recoverytest.BackUp(t, cluster)
-	backup.CreateTopic("refunds", 1)
-	carry(t, cluster, tallylog.MoveMember("bank-3", "127.0.0.1:1"))
-	lost := exportFile(t, cluster)
-	backup.Recover()
-	backup.CreateTopic("salaries", 1)
-	backup.Send("salaries", "pay 9000")
-	proof, err := cluster.Client(0).Prove(t.Context(), "salaries", 0, 0)
-	must(t, err)
-	finding, err := tallylog.Verify(lost, proof)
-	if must(t, err); finding.Event.Topic != "salaries" {
-		t.Errorf("the event is said to be in %s", finding.Event.Topic)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		backup := recoverytest.BackUp(t, cluster)
+		backup.CreateTopic("refunds", 1)
+		carry(t, cluster, tallylog.MoveMember("bank-3", "127.0.0.1:1"))
+		lost := exportFile(t, cluster)
+		backup.Recover()
+		backup.CreateTopic("salaries", 1)
+		backup.Send("salaries", "pay 9000")
+		proof, err := cluster.Client(0).Prove(t.Context(), "salaries", 0, 0)
+		must(t, err)
+		finding, err := tallylog.Verify(lost, proof)
+		if must(t, err); finding.Event.Topic != "salaries" {
+			t.Errorf("the event is said to be in %s", finding.Event.Topic)
+		}
+	})
 }
 
 func TestAReaderWhoseBanWasLiftedCanDiscloseAnEvent(t *testing.T) {
-	r := newPrivateRig(t)
-	r.vote(tallylog.Ban("bank-1", true))
-	r.vote(tallylog.MoveMember("bank-1", "127.0.0.1:1"))
-	r.change(tallylog.Ban("bank-1", false))
-	r.send("secret")
-	proof, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
-	must(t, err)
-	finding, err := tallylog.Verify(exportFile(t, r.cluster), proof)
-	if must(t, err); string(finding.Event.Value) != "secret" || finding.Event.Err != nil {
-		t.Errorf("got %+v", finding.Event)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.vote(tallylog.Ban("bank-1", true))
+		r.vote(tallylog.MoveMember("bank-1", "127.0.0.1:1"))
+		r.change(tallylog.Ban("bank-1", false))
+		r.send("secret")
+		proof, err := r.cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, err)
+		finding, err := tallylog.Verify(exportFile(t, r.cluster), proof)
+		if must(t, err); string(finding.Event.Value) != "secret" || finding.Event.Err != nil {
+			t.Errorf("got %+v", finding.Event)
+		}
+	})
 }

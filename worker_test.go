@@ -16,12 +16,13 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // oneLane starts a cluster whose topic has one lane with these values.
 func oneLane(t *testing.T, values ...string) *tallytest.Cluster {
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 1})
+	cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
 	p, err := cluster.Client(0).OpenProducer(t.Context(), "")
 	if err != nil {
 		t.Fatal(err)
@@ -54,68 +55,72 @@ func runWorker(t *testing.T, c *tallylog.Client, config tallylog.WorkerConfig, h
 }
 
 func TestAPanicIsRetriedAndARejectionIsListed(t *testing.T) {
-	client := oneLane(t, "good", "poison", "last").Client(1)
-	var settled []string
-	panicked, finished := false, make(chan struct{})
-	leave, result := runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
-		if !panicked {
-			panicked = true
-			panic("a bug")
+	madeup.Test(t, func(t *testing.T) {
+		client := oneLane(t, "good", "poison", "last").Client(1)
+		var settled []string
+		panicked, finished := false, make(chan struct{})
+		leave, result := runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
+			if !panicked {
+				panicked = true
+				panic("a bug")
+			}
+			if i := slices.IndexFunc(b.Events, func(r tallylog.Record) bool { return string(r.Value) == "poison" }); i >= 0 {
+				return tallylog.Reject(b.Events[i].Offset, "no such account")
+			}
+			for _, r := range b.Events {
+				if settled = append(settled, string(r.Value)); r.Offset == 2 {
+					close(finished)
+				}
+			}
+			return nil
+		})
+		<-finished
+		if leave(); result() != nil || !slices.Equal(settled, []string{"good", "last"}) {
+			t.Fatalf("Run gave %v after settling %v", result(), settled)
 		}
-		if i := slices.IndexFunc(b.Events, func(r tallylog.Record) bool { return string(r.Value) == "poison" }); i >= 0 {
-			return tallylog.Reject(b.Events[i].Offset, "no such account")
-		}
-		for _, r := range b.Events {
-			if settled = append(settled, string(r.Value)); r.Offset == 2 {
-				close(finished)
+		var rejected []tallylog.RejectedEvent
+		for event, err := range client.Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}) {
+			if rejected = append(rejected, event); err != nil {
+				t.Fatal(err)
 			}
 		}
-		return nil
-	})
-	<-finished
-	if leave(); result() != nil || !slices.Equal(settled, []string{"good", "last"}) {
-		t.Fatalf("Run gave %v after settling %v", result(), settled)
-	}
-	var rejected []tallylog.RejectedEvent
-	for event, err := range client.Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}) {
-		if rejected = append(rejected, event); err != nil {
-			t.Fatal(err)
+		if len(rejected) != 1 || rejected[0].Offset != 1 || rejected[0].Reason != "no such account" || rejected[0].Member != "bank-1" {
+			t.Errorf("the rejected events are %+v", rejected)
 		}
-	}
-	if len(rejected) != 1 || rejected[0].Offset != 1 || rejected[0].Reason != "no such account" || rejected[0].Member != "bank-1" {
-		t.Errorf("the rejected events are %+v", rejected)
-	}
+	})
 }
 
 func TestEndingRunsContextLetsTheCallInHandFinishAndCommit(t *testing.T) {
-	client := oneLane(t, "a", "b").Client(0)
-	var commits []tallylog.Commit
-	var losses []tallylog.Loss
-	called := make(chan struct{})
-	leave, result := runWorker(t, client, tallylog.WorkerConfig{
-		MaxBatch: 1,
-		OnCommit: func(c tallylog.Commit) { commits = append(commits, c) },
-		OnLoss:   func(l tallylog.Loss) { losses = append(losses, l) },
-	}, func(ctx context.Context, _ tallylog.Batch) error {
-		close(called)
-		for {
-			if info, err := client.DescribeGroup(ctx, tallytest.Group); err != nil || info.Lanes[0].Moving == tallylog.CauseLeave {
-				return err
+	madeup.Test(t, func(t *testing.T) {
+		client := oneLane(t, "a", "b").Client(0)
+		var commits []tallylog.Commit
+		var losses []tallylog.Loss
+		called := make(chan struct{})
+		leave, result := runWorker(t, client, tallylog.WorkerConfig{
+			MaxBatch: 1,
+			OnCommit: func(c tallylog.Commit) { commits = append(commits, c) },
+			OnLoss:   func(l tallylog.Loss) { losses = append(losses, l) },
+		}, func(ctx context.Context, _ tallylog.Batch) error {
+			close(called)
+			for {
+				if info, err := client.DescribeGroup(ctx, tallytest.Group); err != nil || info.Lanes[0].Moving == tallylog.CauseLeave {
+					return err
+				}
 			}
+		})
+		<-called
+		if leave(); result() != nil {
+			t.Fatal(result())
+		}
+		wantLoss := tallylog.Loss{Fence: tallylog.Fence{Epoch: 1, Offset: 1}, Cause: tallylog.CauseLeave}
+		if !slices.Equal(commits, []tallylog.Commit{{Worker: 1, Epoch: 1, To: 1}}) || !slices.Equal(losses, []tallylog.Loss{wantLoss}) {
+			t.Errorf("commits are %+v, and losses %+v", commits, losses)
+		}
+		info, err := client.DescribeGroup(t.Context(), tallytest.Group)
+		if err != nil || len(info.Workers) > 0 || info.Lanes[0].Owner != 0 || info.Lanes[0].Committed != 1 || info.Lanes[0].End != 2 {
+			t.Errorf("the group is %+v, %v", info, err)
 		}
 	})
-	<-called
-	if leave(); result() != nil {
-		t.Fatal(result())
-	}
-	wantLoss := tallylog.Loss{Fence: tallylog.Fence{Epoch: 1, Offset: 1}, Cause: tallylog.CauseLeave}
-	if !slices.Equal(commits, []tallylog.Commit{{Worker: 1, Epoch: 1, To: 1}}) || !slices.Equal(losses, []tallylog.Loss{wantLoss}) {
-		t.Errorf("commits are %+v, and losses %+v", commits, losses)
-	}
-	info, err := client.DescribeGroup(t.Context(), tallytest.Group)
-	if err != nil || len(info.Workers) > 0 || info.Lanes[0].Owner != 0 || info.Lanes[0].Committed != 1 || info.Lanes[0].End != 2 {
-		t.Errorf("the group is %+v, %v", info, err)
-	}
 }
 
 // blocking is a handler that waits for its context, and passes on the cause of its end.
@@ -130,26 +135,29 @@ func blocking() (handler tallylog.Handler, called chan struct{}, causes chan err
 }
 
 func TestALostLaneEndsItsCallsContextWithTheReason(t *testing.T) {
-	cluster := oneLane(t, "a")
-	client := cluster.Client(0)
-	handler, called, causes := blocking()
-	leave, result := runWorker(t, client, tallylog.WorkerConfig{}, handler)
-	defer leave()
-	<-called
-	if _, err := cluster.TakeLane(t.Context(), tallytest.Group, 0); err != nil {
-		t.Fatal(err)
-	}
-	cause := <-causes
-	if loss, ok := errors.AsType[tallylog.Loss](cause); !ok || loss.Epoch != 1 || loss.Cause != tallylog.CauseDeadline || !errors.Is(cause, tallylog.ErrFenced) {
-		t.Errorf("the cause is %v", cause)
-	}
-	<-called // in the next epoch
-	if err := errors.Join(client.Close(), client.Close()); err != nil || !errors.Is(result(), tallylog.ErrClosed) || len(causes) != 1 {
-		t.Errorf("Close gave %v and Run %v, with %d calls ended", err, result(), len(causes))
-	}
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "a")
+		client := cluster.Client(0)
+		handler, called, causes := blocking()
+		leave, result := runWorker(t, client, tallylog.WorkerConfig{}, handler)
+		defer leave()
+		<-called
+		if _, err := cluster.TakeLane(t.Context(), tallytest.Group, 0); err != nil {
+			t.Fatal(err)
+		}
+		cause := <-causes
+		if loss, ok := errors.AsType[tallylog.Loss](cause); !ok || loss.Epoch != 1 || loss.Cause != tallylog.CauseDeadline || !errors.Is(cause, tallylog.ErrFenced) {
+			t.Errorf("the cause is %v", cause)
+		}
+		<-called // in the next epoch
+		if err := errors.Join(client.Close(), client.Close()); err != nil || !errors.Is(result(), tallylog.ErrClosed) || len(causes) != 1 {
+			t.Errorf("Close gave %v and Run %v, with %d calls ended", err, result(), len(causes))
+		}
+	})
 }
 
 func TestAWorkerFollowsAChangeOfItsGroupOrStopsIfShutOut(t *testing.T) {
+	t.Parallel()
 	update := func(edit func(*tallylog.GroupConfig)) tallylog.Change {
 		return tallylog.UpdateGroup(tallytest.Group, edit)
 	}
@@ -162,13 +170,13 @@ func TestAWorkerFollowsAChangeOfItsGroupOrStopsIfShutOut(t *testing.T) {
 		"banned":       {tallylog.Ban("bank-1", true), tallylog.ErrDenied},
 		"deleted":      {tallylog.DeleteGroup(tallytest.Group), tallylog.ErrNotFound},
 	} {
-		t.Run(name, func(t *testing.T) {
+		madeup.Run(t, name, func(t *testing.T) {
 			cluster := oneLane(t, "a")
 			handler, called, causes := blocking()
 			leave, result := runWorker(t, cluster.Client(1), tallylog.WorkerConfig{}, handler)
 			defer leave()
 			<-called
-			admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile())
+			admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile(), madeup.Dialer(t))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -207,49 +215,54 @@ func TestLeavingWithNoQuorumReturnsByItsTimeoutAndLeaksNothing(t *testing.T) {
 }
 
 func TestBadWorkersAreRefused(t *testing.T) {
-	client := oneLane(t).Client(0)
-	handler, _, _ := blocking()
-	for _, config := range []tallylog.WorkerConfig{
-		{}, {Group: "g", MaxBatch: -1}, {Group: "g", Name: "\xff"}, {Group: "g", Name: strings.Repeat("n", 129)},
-	} {
-		if _, err := client.NewWorker(config, handler); !errors.Is(err, tallylog.ErrInvalid) {
-			t.Errorf("%+v gave %v", config, err)
+	madeup.Test(t, func(t *testing.T) {
+		client := oneLane(t).Client(0)
+		handler, _, _ := blocking()
+		for _, config := range []tallylog.WorkerConfig{
+			{}, {Group: "g", MaxBatch: -1}, {Group: "g", Name: "\xff"}, {Group: "g", Name: strings.Repeat("n", 129)},
+		} {
+			if _, err := client.NewWorker(config, handler); !errors.Is(err, tallylog.ErrInvalid) {
+				t.Errorf("%+v gave %v", config, err)
+			}
 		}
-	}
-	if _, result := runWorker(t, client, tallylog.WorkerConfig{Until: []uint64{1, 2}}, handler); !errors.Is(result(), tallylog.ErrInvalid) {
-		t.Errorf("an Until of another length than the lanes gave %v", result())
-	}
-	w, err := client.NewWorker(tallylog.WorkerConfig{Group: "unheard-of"}, handler)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if first, second := w.Run(t.Context()), w.Run(t.Context()); !errors.Is(first, tallylog.ErrNotFound) || !errors.Is(second, tallylog.ErrInvalid) {
-		t.Errorf("Run gave %v, and then %v", first, second)
-	}
+		if _, result := runWorker(t, client, tallylog.WorkerConfig{Until: []uint64{1, 2}}, handler); !errors.Is(result(), tallylog.ErrInvalid) {
+			t.Errorf("an Until of another length than the lanes gave %v", result())
+		}
+		w, err := client.NewWorker(tallylog.WorkerConfig{Group: "unheard-of"}, handler)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if first, second := w.Run(t.Context()), w.Run(t.Context()); !errors.Is(first, tallylog.ErrNotFound) || !errors.Is(second, tallylog.ErrInvalid) {
+			t.Errorf("Run gave %v, and then %v", first, second)
+		}
+	})
 }
 
 func TestAGroupThatNeverBeganKeepsNoEventFromBeingProved(t *testing.T) {
-	c, ctx := foundedWith(t, identity.NewestRules), t.Context()
-	appendPayments(t, c, 2, 0, 3)
-	settle(t, c, 3)
-	group := tallylog.GroupConfig{Name: "successor", Topic: tallytest.Topic, Members: []string{"*"}}
-	_, err := c.Admin().ProposeAnyStart(ctx, tallylog.CreateGroup(group, []uint64{8, 8}))
-	must(t, err)
-	if _, err := c.DescribeGroup(ctx, group.Name); !errors.Is(err, tallylog.ErrNotFound) {
-		t.Fatalf("describing it gave %v", err)
-	}
-	_, err = c.Prove(ctx, tallytest.Topic, 0, 0)
-	must(t, err)
+	madeup.Test(t, func(t *testing.T) {
+		c, ctx := foundedWith(t, identity.NewestRules), t.Context()
+		appendPayments(t, c, 2, 0, 3)
+		settle(t, c, 3)
+		group := tallylog.GroupConfig{Name: "successor", Topic: tallytest.Topic, Members: []string{"*"}}
+		_, err := c.Admin().ProposeAnyStart(ctx, tallylog.CreateGroup(group, []uint64{8, 8}))
+		must(t, err)
+		if _, err := c.DescribeGroup(ctx, group.Name); !errors.Is(err, tallylog.ErrNotFound) {
+			t.Fatalf("describing it gave %v", err)
+		}
+		_, err = c.Prove(ctx, tallytest.Topic, 0, 0)
+		must(t, err)
+	})
 }
 
 // DeleteGroup forgets a group's offsets, and CreateGroup with no start begins at the oldest kept
 // events. Proposed together they must do that, or be refused.
 func TestAGroupThatOneProposalDeletesAndCreatesIsANewGroup(t *testing.T) {
+	t.Parallel()
 	for name, together := range map[string]bool{"two proposals": false, "one proposal": true} {
-		t.Run(name, func(t *testing.T) {
-			cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
+		madeup.Run(t, name, func(t *testing.T) {
+			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
 			ctx := t.Context()
-			c, err := tallylog.Dial(ctx, cluster.AdminProfile())
+			c, err := tallylog.Dial(ctx, cluster.AdminProfile(), madeup.Dialer(t))
 			must(t, err)
 			defer func() { must(t, c.Close()) }()
 			appendPayments(t, c, 2, 0, 3)
@@ -312,9 +325,10 @@ func voteOnGroupStart(t *testing.T, cluster *tallytest.Cluster, start []uint64, 
 // A vote takes as long as its slowest approver. The group must begin where the approvers were
 // told that it would, or the vote must fail: it must never pass events in silence.
 func TestANewGroupBeginsAtTheStartThatWasApproved(t *testing.T) {
+	t.Parallel()
 	for name, age := range map[string]time.Duration{"retention is far off": time.Hour, "retention passes the start during the vote": 2 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			cluster := tallytest.New(t, tallytest.Config{
+		madeup.Run(t, name, func(t *testing.T) {
+			cluster := madeup.Cluster(t, tallytest.Config{
 				Topics:   []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: 2, Writers: []string{"*"}, Readers: []string{"*"}}},
 				Settings: tallylog.Settings{RetentionAge: tallylog.Duration{Duration: age}},
 			})
@@ -336,12 +350,14 @@ func TestANewGroupBeginsAtTheStartThatWasApproved(t *testing.T) {
 
 // Another system settles up to offset 8, and the group is to take over from there.
 func TestANewGroupNeverBeginsBeforeItsStart(t *testing.T) {
-	cluster := tallytest.New(t, tallytest.Config{Lanes: 2})
-	appendPayments(t, cluster.Client(0), 2, 0, 5)
-	start := []uint64{8, 8}
-	if began := voteOnGroupStart(t, cluster, start, func() {}); began != nil && !slices.Equal(began, start) {
-		t.Errorf("the group was approved to start at %v, and began at %v with no error", start, began)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		appendPayments(t, cluster.Client(0), 2, 0, 5)
+		start := []uint64{8, 8}
+		if began := voteOnGroupStart(t, cluster, start, func() {}); began != nil && !slices.Equal(began, start) {
+			t.Errorf("the group was approved to start at %v, and began at %v with no error", start, began)
+		}
+	})
 }
 
 const outlastedProfile = "TALLYLOG_TEST_OUTLASTED_PROFILE"
@@ -409,56 +425,58 @@ func TestABurstOfSpoiltEventsDoesNotStopAWorkerForGood(t *testing.T) {
 
 // With Until, a worker first asks for the group. It has then no lane to hand over, so nothing can have failed.
 func TestAWorkerThatIsStoppedBeforeItHasFoundItsGroupHasNotFailed(t *testing.T) {
-	t.Parallel()
-	config := tallylog.WorkerConfig{Group: tallytest.Group, Until: []uint64{1}}
-	w, err := oneLane(t, "a").Client(0).NewWorker(config, func(context.Context, tallylog.Batch) error { return nil })
-	must(t, err)
-	ended, end := context.WithCancel(t.Context())
-	end()
-	must(t, w.Run(ended))
+	madeup.Test(t, func(t *testing.T) {
+		config := tallylog.WorkerConfig{Group: tallytest.Group, Until: []uint64{1}}
+		w, err := oneLane(t, "a").Client(0).NewWorker(config, func(context.Context, tallylog.Batch) error { return nil })
+		must(t, err)
+		ended, end := context.WithCancel(t.Context())
+		end()
+		must(t, w.Run(ended))
+	})
 }
 
 // The handler can finish one event in time, and never more.
 func TestALaneWhoseBatchesOutlastTheHandoffDeadlineIsCommittedInTheEnd(t *testing.T) {
-	t.Parallel()
-	c := foundedWith(t, identity.NewestRules)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	_, err := c.Admin().Propose(ctx, "", tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Second }))
-	must(t, err)
-	appendPayments(t, c, 2, 0, 20)
-	stuck, lost, committed := make(chan int, 100), make(chan tallylog.Loss, 100), make(chan tallylog.Commit, 100)
-	w, err := c.NewWorker(tallylog.WorkerConfig{
-		Group: tallytest.Group, OnLoss: func(l tallylog.Loss) { lost <- l }, OnCommit: func(c tallylog.Commit) { committed <- c },
-	}, func(ctx context.Context, b tallylog.Batch) error {
-		if len(b.Events) > 1 {
-			stuck <- b.Lane
-			<-ctx.Done()
-		}
-		return ctx.Err()
-	})
-	must(t, err)
-	ended := make(chan struct{})
-	go func() {
-		_ = w.Run(ctx) // a call is cut short as it leaves
-		close(ended)
-	}()
-	defer func() { cancel(); <-ended }()
-	<-stuck
-	<-stuck
-
-	other, err := c.Hold(ctx, tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}})
-	must(t, err)
-	cut := <-lost
-	must(t, other.Close(ctx))
-	for {
-		select {
-		case commit := <-committed:
-			if commit.Lane == cut.Lane && commit.To > cut.Offset {
-				return
+	madeup.Test(t, func(t *testing.T) {
+		c := foundedWith(t, identity.NewestRules)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := c.Admin().Propose(ctx, "", tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Second }))
+		must(t, err)
+		appendPayments(t, c, 2, 0, 20)
+		stuck, lost, committed := make(chan int, 100), make(chan tallylog.Loss, 100), make(chan tallylog.Commit, 100)
+		w, err := c.NewWorker(tallylog.WorkerConfig{
+			Group: tallytest.Group, OnLoss: func(l tallylog.Loss) { lost <- l }, OnCommit: func(c tallylog.Commit) { committed <- c },
+		}, func(ctx context.Context, b tallylog.Batch) error {
+			if len(b.Events) > 1 {
+				stuck <- b.Lane
+				<-ctx.Done()
 			}
-		case <-ctx.Done():
-			t.Fatalf("nothing was committed after it %v", cut)
+			return ctx.Err()
+		})
+		must(t, err)
+		ended := make(chan struct{})
+		go func() {
+			_ = w.Run(ctx) // a call is cut short as it leaves
+			close(ended)
+		}()
+		defer func() { cancel(); <-ended }()
+		<-stuck
+		<-stuck
+
+		other, err := c.Hold(ctx, tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}})
+		must(t, err)
+		cut := <-lost
+		must(t, other.Close(ctx))
+		for {
+			select {
+			case commit := <-committed:
+				if commit.Lane == cut.Lane && commit.To > cut.Offset {
+					return
+				}
+			case <-ctx.Done():
+				t.Fatalf("nothing was committed after it %v", cut)
+			}
 		}
-	}
+	})
 }

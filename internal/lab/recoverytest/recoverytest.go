@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -93,7 +94,7 @@ func (b *Backup) Send(topic string, values ...string) {
 }
 
 func (b *Backup) admin() *tallylog.Client {
-	admin, err := tallylog.Dial(b.Context(), b.cluster.AdminProfile())
+	admin, err := tallylog.Dial(b.Context(), b.cluster.AdminProfile(), madeup.Dialer(b))
 	b.must(err)
 	return admin
 }
