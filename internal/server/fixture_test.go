@@ -37,23 +37,19 @@ const (
 )
 
 func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
-	for name, upgrades := range map[string]bool{"under the first rules": false, "after the upgrade": true} {
-		t.Run(name, func(t *testing.T) {
-			dir := unpackFixture(t, firstFixture)
-			for m := range members {
-				wantWhole(t, dir, m)
-			}
-
-			c := start(t, dir)
-			if upgrades {
-				c.upgrade()
-			}
-			c.wantToGoOnFrom(dir)
-		})
+	t.Parallel()
+	dir := unpackFixture(t, firstFixture)
+	for m := range members {
+		wantWhole(t, dir, m)
 	}
+	c := start(t, dir)
+	c.wantContents(dir)
+	c.upgrade()
+	c.wantToGoOnFrom(dir)
 }
 
 func TestFoldersOfStoresWithAPrivateTopicOpenWhole(t *testing.T) {
+	t.Parallel()
 	dir := unpackFixture(t, storesFixture)
 	for m := range members {
 		wantWhole(t, dir, m)
@@ -67,13 +63,21 @@ func TestFoldersOfStoresWithAPrivateTopicOpenWhole(t *testing.T) {
 	if finding.Event.Key != nil || finding.Event.Value != nil || !errors.Is(finding.Event.Err, tallylog.ErrUnreadable) {
 		t.Errorf("the claim passes for a fact: %+v", finding.Event)
 	}
+	c.wantContents(dir)
+	c.upgrade()
 	c.wantToGoOnFrom(dir)
 }
 
-func (c *cluster) wantToGoOnFrom(dir devnet.Dir) {
+func (c *cluster) wantContents(dir devnet.Dir) {
+	c.t.Helper()
 	if got, want := c.contents(), c.readFile(dir, contentsFile); got != string(want) {
 		c.t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
 	}
+}
+
+func (c *cluster) wantToGoOnFrom(dir devnet.Dir) {
+	c.t.Helper()
+	c.wantContents(dir)
 	if cursor := c.produce("new", 10); cursor != "uncommitted" {
 		c.t.Errorf("the producer resumed after %q", cursor)
 	}

@@ -10,30 +10,40 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // Each of these is four brokers of a release, killed under load while one was a
 // checkpoint behind. A producer was sending rows 1, 2, 3..., each with its number as key and
 // cursor, and a worker was committing. Each line of its contentsFile is a fact that a client
-// had read by then, or the start of one for a row that was acknowledged. In the third, the
+// had read by then, or the start of one for a row that was acknowledged. In the last two, the
 // topic is private, and three members have stores.
-var killedFixtures = []string{"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip"}
+var killedFixtures = []string{"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip", "format-4-killed.zip"}
 
 func TestFoldersOfAnEarlierBuildThatWasKilledUnderLoadOpenWhole(t *testing.T) {
+	t.Parallel()
 	for _, name := range killedFixtures {
-		t.Run(name, func(t *testing.T) { openKilled(t, unpackFixture(t, filepath.Join("testdata", name))) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			openKilled(t, unpackFixture(t, filepath.Join("testdata", name)))
+		})
 	}
 }
 
 func openKilled(t *testing.T, dir devnet.Dir) {
 	c := start(t, dir)
+	if c.rules() >= int(identity.FourthRules) {
+		c.wantEachRowOnce()
+	}
 	c.wantAllThatWasKnown(dir)
 	c.upgrade()
+	c.wantEachRowOnce()
 	c.wantAllThatWasKnown(dir)
 	c.stop()
 
 	c = start(t, dir)
+	c.wantEachRowOnce()
 	c.wantAllThatWasKnown(dir)
 	c.work()
 	next := make([]uint64, 4)
@@ -45,7 +55,7 @@ func openKilled(t *testing.T, dir devnet.Dir) {
 	}
 }
 
-func (c *cluster) wantAllThatWasKnown(dir devnet.Dir) {
+func (c *cluster) wantEachRowOnce() {
 	c.t.Helper()
 	p, err := c.OpenProducer(c.ctx, producerName) // no row in flight is appended after this
 	check(c.t, err)
@@ -61,7 +71,10 @@ func (c *cluster) wantAllThatWasKnown(dir devnet.Dir) {
 	if last := len(rows); rows[last-1] != last || len(slices.Compact(rows)) != last || string(p.Cursor()) != fmt.Sprint(last) {
 		c.t.Fatalf("the cursor is %q, and the rows are %v", p.Cursor(), rows)
 	}
+}
 
+func (c *cluster) wantAllThatWasKnown(dir devnet.Dir) {
+	c.t.Helper()
 	facts := "\n" + c.contents()
 	for known := range strings.Lines(string(c.readFile(dir, contentsFile))) {
 		if known = strings.TrimSpace(known); !strings.Contains(facts, "\n"+known+"\n") && !strings.Contains(facts, "\n"+known+" ") {
@@ -84,6 +97,12 @@ func (c *cluster) readFile(dir devnet.Dir, name string) []byte {
 	return contents
 }
 
+func (c *cluster) rules() int {
+	status, err := c.Status(c.ctx)
+	check(c.t, err)
+	return status.Rules
+}
+
 // upgrade takes a cluster from earlier rules to the newest.
 func (c *cluster) upgrade() {
 	c.t.Helper()
@@ -93,8 +112,5 @@ func (c *cluster) upgrade() {
 	}
 	_, err = c.Admin().Upgrade(c.ctx, "", tallylog.NewestRules)
 	check(c.t, err)
-	c.await(func() (bool, error) {
-		status, err := c.Status(c.ctx)
-		return status.Rules == tallylog.NewestRules, err
-	})
+	c.await(func() (bool, error) { return c.rules() == tallylog.NewestRules, nil })
 }
