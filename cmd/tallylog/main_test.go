@@ -78,8 +78,13 @@ func TestScripts(t *testing.T) {
 
 // condition holds if the variable of its name is set.
 func condition(name string) (bool, error) {
-	if name == "previous-has-stores" {
-		return previousHasStores()
+	switch name {
+	case "previous-has-stores":
+		rules, err := previousRules()
+		return rules >= identity.ThirdRules, err
+	case "previous-is-retired":
+		rules, err := previousRules()
+		return rules < identity.FourthRules, err
 	}
 	return os.Getenv(name) != "", nil
 }

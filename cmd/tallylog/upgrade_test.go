@@ -50,7 +50,8 @@ func oldCluster(ts *testscript.TestScript, _ bool, args []string) {
 // previousRelease names the variable that has the path of the last release's program.
 const previousRelease = "TALLYLOG_PREVIOUS"
 
-func previousHasStores() (bool, error) {
+// previousRules returns the newest that the program has, or 0 for the first release, which does not say.
+func previousRules() (identity.Rules, error) {
 	var version struct {
 		Rules identity.Rules `json:"newest_rules"`
 	}
@@ -58,7 +59,7 @@ func previousHasStores() (bool, error) {
 	if err == nil {
 		err = json.Unmarshal(printed, &version)
 	}
-	return version.Rules >= identity.ThirdRules, err
+	return version.Rules, err
 }
 
 // serversOf returns the settings of a member's servers in the folder c, by their commands.
