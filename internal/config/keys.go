@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io/fs"
 	"os"
+	"syscall"
 )
 
 const (
@@ -49,7 +51,7 @@ func ReadKey(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if bytes.Contains(text, []byte(pemKey)) && info.Mode().Perm()&^0o700 != 0 {
+	if bytes.Contains(text, []byte(pemKey)) && !closed(info) {
 		return nil, fmt.Errorf("other users have access to the secret key %s: run chmod 600 on it", path)
 	}
 	if key, err := parseAgentKey(text); key != nil || err != nil {
@@ -68,6 +70,13 @@ func ReadKey(path string) (crypto.Signer, error) {
 		return nil, fmt.Errorf("%s is not an Ed25519 key", path)
 	}
 	return key, nil
+}
+
+// closed reports whether other users have no access to a file. Root may hand a read-only one to a
+// group, which is how Kubernetes gives a secret to a process that is not root.
+func closed(info fs.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return info.Mode().Perm()&^0o700 == 0 || ok && stat.Uid == 0 && info.Mode().Perm() == 0o440
 }
 
 // EncodeCertificate turns DER into a certificate file's content.

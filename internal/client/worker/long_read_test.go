@@ -6,12 +6,10 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // A worker's program makes such reads as it starts.
 func TestAReadOutlastsAnOutageThatIsShorterThanItsDeadline(t *testing.T) {
-	known.Bug(t)
 	c := start(t, 4, time.Second)
 	core, _ := c.Client(1, identity.Admin)
 	var outcomes []error

@@ -2,6 +2,7 @@
 package pemtext
 
 import (
+	"bytes"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ var (
 	joint  = regexp.MustCompile(`(?m)^([ \t]*-----END [^-\n]*-----)[ \t]*(\S)|^([ \t]*ssh-.*)(-----BEGIN )`)
 	indent = regexp.MustCompile(`(?m)^[ \t]+`)
 	ends   = regexp.MustCompile(`(?m)^[ \t]*[A-Za-z0-9+/=]+[ \t]*\n[ \t]*-----END `)
+	// Word processors turn hyphens into other dashes.
+	dashed = regexp.MustCompile(`(?m)^[ \t]*(\p{Pd}+) ?BEGIN `)
 	// A block that begins after a comment's mark, or after a word and a space, is commented out.
 	meant = regexp.MustCompile(`(?m)^[ \t]*-----BEGIN |[^\s#;/]-----BEGIN [^-\n]*-----[ \t]*$`)
 )
@@ -48,6 +51,11 @@ func checked(text []byte) ([]byte, error) {
 	}
 	if len(ends.FindAll(text, -1)) > strings.Count(string(text), "-----BEGIN ") {
 		return nil, errors.New("a PEM block's BEGIN line is missing or damaged")
+	}
+	for _, line := range dashed.FindAllSubmatch(text, -1) {
+		if !bytes.HasSuffix(line[0], []byte("-----BEGIN ")) {
+			return nil, fmt.Errorf("a PEM block's BEGIN line starts with %q, and not with five hyphens", line[1])
+		}
 	}
 	return text, nil
 }

@@ -2,8 +2,6 @@ package pemtext
 
 import (
 	"testing"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut(t *testing.T) {
@@ -16,7 +14,6 @@ func TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut(t *testing.T)
 }
 
 func TestABlockWithAWordProcessorsDashesIsRefused(t *testing.T) {
-	known.Bug(t)
 	if _, err := Tidy([]byte("—–BEGIN CERTIFICATE—–\nAAAA\n—–END CERTIFICATE—–\n")); err == nil {
 		t.Error("it is passed over")
 	}

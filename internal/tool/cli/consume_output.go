@@ -29,6 +29,7 @@ func checkOpen(file *os.File) error {
 func handedOver(file *os.File) io.Writer {
 	switch out := linesTo(file).(type) {
 	case pipe:
+		out.committing = true
 		return takenPipe{out}
 	case lineFile:
 		return syncedFile{out}

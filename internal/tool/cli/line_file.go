@@ -22,7 +22,7 @@ var insideLine sync.Mutex
 func linesTo(file *os.File) io.Writer {
 	switch kind := kindOf(file); {
 	case isStream(file):
-		return pipe{file, kind&fs.ModeSocket != 0}
+		return pipe{file: file, socket: kind&fs.ModeSocket != 0}
 	case kind.IsRegular():
 		return lineFile{file}
 	}

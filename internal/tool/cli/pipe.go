@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 type pipe struct {
 	file   *os.File
 	socket bool
+	// committing is for a worker, which must leave no cut line that the next could not see.
+	committing bool
 }
+
+var errCutPipe = errors.New("a command was killed inside a long line of this pipe: start again with a new pipe, and that line's event will come again")
 
 // Write gives the kernel no more at a time than it takes whole or not at all.
 func (p pipe) Write(lines []byte) (written int, err error) {
@@ -22,7 +27,9 @@ func (p pipe) Write(lines []byte) (written int, err error) {
 	lock(p.file, unix.F_WRLCK)
 	defer lock(p.file, unix.F_UNLCK)
 	for err == nil && written < len(lines) {
-		p.awaitRoom()
+		if waited := p.awaitRoom(); (waited || written == 0) && p.cut() {
+			return written, badInput(errCutPipe)
+		}
 		rest, n := lines[written:], 0
 		if len(rest) <= atomicWrite {
 			n, err = p.file.Write(rest)
@@ -39,16 +46,18 @@ func (p pipe) Write(lines []byte) (written int, err error) {
 
 // awaitRoom frees the lock while it waits, so that a pause of this process there holds up no other.
 // It leaves a socket to the write, since poll calls one full too early, and misses a reader that shuts its half.
-func (p pipe) awaitRoom() {
+func (p pipe) awaitRoom() (waited bool) {
 	state := []unix.PollFd{{Fd: int32(p.file.Fd()), Events: unix.POLLOUT}}
 	for !p.socket {
 		if ready, err := unix.Poll(state, 0); ready > 0 || err != nil && !errors.Is(err, unix.EINTR) {
-			return // the write reports any fault
+			return waited // the write reports any fault
 		}
 		lock(p.file, unix.F_UNLCK)
 		_, _ = unix.Poll(state, -1) // if it is interrupted, the next round asks again
 		lock(p.file, unix.F_WRLCK)
+		waited = true
 	}
+	return false
 }
 
 // writeLong makes room first, since a write that has to wait can be cut short by a kill.
@@ -56,10 +65,41 @@ func (p pipe) writeLong(line []byte) (int, error) {
 	if err := p.awaitEmpty(); err != nil {
 		return 0, err
 	}
-	p.grow(len(line))
 	insideLine.Lock()
 	defer insideLine.Unlock()
-	return p.file.Write(line)
+	if p.grow(len(line)) {
+		return p.file.Write(line)
+	}
+	if err := p.markCut(true); err != nil {
+		if p.committing {
+			return 0, badInputf("a line of %d bytes is longer than the output can take whole: write to a file, or use --exec", len(line))
+		}
+		return p.file.Write(line)
+	}
+	n, err := p.file.Write(line)
+	if err != nil {
+		return n, err
+	}
+	return n, p.markCut(false)
+}
+
+// markCut sets the sticky bit for as long as a line is half written. That bit means nothing
+// else on a pipe, and unlike a lock it outlives a kill, so the next writer can see the cut.
+func (p pipe) markCut(cut bool) error {
+	info, err := p.file.Stat()
+	if err != nil {
+		return err
+	}
+	mode := info.Mode().Perm()
+	if cut {
+		mode |= fs.ModeSticky
+	}
+	return p.file.Chmod(mode)
+}
+
+func (p pipe) cut() bool {
+	info, err := p.file.Stat()
+	return err == nil && info.Mode()&fs.ModeSticky != 0
 }
 
 // awaitEmpty must poll, since the kernel tells only of room in a pipe.

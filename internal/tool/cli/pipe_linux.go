@@ -9,16 +9,28 @@ import (
 // atomicWrite is PIPE_BUF.
 const atomicWrite = 4096
 
-// grow asks for room for so many bytes. The system has a limit, by default 1 MiB for a pipe.
-func (p pipe) grow(size int) {
+// maxPipe is the system's usual limit. Root could pass it, at the cost of memory that cannot be swapped.
+const maxPipe = 1 << 20
+
+// grow asks for room for so many bytes, and reports whether there is.
+func (p pipe) grow(size int) bool {
 	fd := p.file.Fd()
 	if p.socket {
-		if room, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF); err == nil && room < 2*size {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, size)
+		// The kernel doubles what is asked for, to allow for its own overhead.
+		fits := func() bool {
+			room, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF)
+			return err == nil && room >= 2*size
 		}
-	} else if room, err := unix.FcntlInt(fd, unix.F_GETPIPE_SZ, 0); err == nil && room < size {
-		_, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, size)
+		return fits() || unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, size) == nil && fits()
 	}
+	room, err := unix.FcntlInt(fd, unix.F_GETPIPE_SZ, 0)
+	if err == nil && room < size {
+		if size > maxPipe {
+			return false
+		}
+		_, err = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, size)
+	}
+	return err == nil
 }
 
 // namelessFile is in memory, so that a private topic's events reach no disk.

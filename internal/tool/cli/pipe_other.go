@@ -11,8 +11,8 @@ import (
 // atomicWrite is the least PIPE_BUF that POSIX allows.
 const atomicWrite = 512
 
-// grow has no call to make here.
-func (pipe) grow(int) {}
+// grow has no call to make here, and goes by the room that macOS gives a pipe.
+func (p pipe) grow(size int) bool { return size <= 16<<10 }
 
 // namelessFile is gone once it is closed.
 func namelessFile() (*os.File, error) {

@@ -10,6 +10,6 @@
 
 **Cost.** A kill inside a write stops all workers of that file until the part is removed. One that is paused in a write holds up the others. Each write takes a few more system calls, which was not measured.
 
-**Still open for pipes.** A kill can cut a line that is longer than a pipe holds, and the next worker on that pipe joins its event to the part. A writer cannot see what a pipe has carried, and a lock ends with its process. A newline before each write would turn the part into a line that looks whole, and to refuse long lines would stop their lane for good. Neither was tried. `TestAWorkerDoesNotJoinAnEventToPartOfALineInAPipe` is marked. This half was found by reading.
+**Pipes.** A kill can cut a line that is longer than a pipe holds, and the next worker on that pipe joins its event to the part. A writer cannot see what a pipe has carried, and a lock ends with its process. A newline before each write would turn the part into a line that looks whole, and to refuse long lines would stop their lane for good. A newline at the start of JSON output would break readers that parse every line, and would not help a worker that was already running. But a pipe has an inode, whose mode outlives a kill. So a writer sets the sticky bit while a line that does not fit is half written, and any writer that finds the bit under the lock stops. A worker that cannot set it refuses the line. That costs one `fstat` for each write and each wait. `TestAWorkerDoesNotJoinAnEventToPartOfALineInAPipe` now kills a real writer, where it used to write the part by hand. This half was found by reading.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -12,6 +12,6 @@
 
 **A second try** found that a block whose BEGIN line was missing or damaged was still dropped. Such a file is now refused, and `TestABlockWithNoSoundBeginningIsRefusedUnlessItIsCommentedOut` shows it.
 
-**What is open.** A block is still dropped if both its first and last lines are damaged, or if it lacks its first and is double-spaced or beside a comment with `-----BEGIN`. No fix was tried. `TestABlockWithAWordProcessorsDashesIsRefused` is marked.
+**A third try** refuses a BEGIN line with any other dashes than five hyphens, as a word processor leaves on both lines. `TestABlockWithAWordProcessorsDashesIsRefused` shows it. Text that has neither a BEGIN nor an END line is a comment, as PEM defines it.
 
 **Found by** a tester, a model that did not write the code, on real processes.
