@@ -96,9 +96,13 @@ func (c *Client) DescribeTopic(ctx context.Context, name string) (lanes []LaneRa
 }
 
 // OffsetsAt returns, for each lane, the first kept offset that was appended at or after
-// a time, or else the lane's end. If retention has passed that time, it returns them with
-// an error that matches ErrTrimmed.
+// a time, or else the lane's end. It waits for a time that is still to come, and fails with
+// ErrInvalid if that is past ctx's deadline. If retention has passed the time, it returns
+// the offsets with an error that matches ErrTrimmed.
 func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
+	if err := c.conn.AwaitBlockTime(ctx, at); err != nil {
+		return nil, err
+	}
 	_, spans, err := c.locate(ctx, Span{Topic: name, Since: at}, true)
 	var offsets []uint64
 	for _, span := range spans {

@@ -300,6 +300,26 @@ func TestAReadFromATimeToComeGivesNoEarlierEvent(t *testing.T) {
 	})
 }
 
+func TestOffsetsAtATimeToComeNeverChange(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c := madeup.Cluster(t, tallytest.Config{Lanes: 2}).Client(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		if offsets, err := c.OffsetsAt(ctx, tallytest.Topic, time.Now().Add(time.Hour)); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Errorf("for a time past its deadline it gave %v, %v", offsets, err)
+		}
+		cutOff, early := time.Now().Add(2*time.Second), make(chan string, 1)
+		go func() { early <- fmt.Sprint(c.OffsetsAt(ctx, tallytest.Topic, cutOff)) }()
+		time.Sleep(500 * time.Millisecond)
+		appendPayments(t, c, 2, 0, 3)
+		first := <-early
+		appendPayments(t, c, 2, 3, 6)
+		if again := fmt.Sprint(c.OffsetsAt(ctx, tallytest.Topic, cutOff)); first != again || !strings.HasSuffix(first, "<nil>") {
+			t.Errorf("it gave %s beforehand, and %s afterwards", first, again)
+		}
+	})
+}
+
 func TestATimeThatRetentionHasPassedIsAnErrorAndNeverAJump(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{

@@ -94,7 +94,7 @@ func TestAClientThatMissedARecoveryTakesNoTopicForAnother(t *testing.T) {
 				return fmt.Sprint(lanes), err
 			}},
 			"OffsetsAt": {"[1]", func(c *tallylog.Client) (string, error) {
-				offsets, err := c.OffsetsAt(ctx, "a", time.Now().Add(time.Hour))
+				offsets, err := c.OffsetsAt(ctx, "a", time.Now().Add(time.Second))
 				return fmt.Sprint(offsets), err
 			}},
 			"OpenReader": {"for-a", func(c *tallylog.Client) (string, error) {

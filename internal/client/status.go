@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ type poll struct {
 	cluster  *identity.Cluster    // as known when it began
 	statuses []*wire.BrokerStatus // by broker
 	asked    []time.Time          // by broker
+	askedAt  []string             // by broker, the address
 	followed int                  // how many times it has had a broker asked for changes of keys and addresses
 	ticker   loop.Timer
 	done     func([]*wire.BrokerStatus)
@@ -35,6 +37,7 @@ func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus))
 		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done, cluster: c.Trust.Cluster(),
 		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Size()),
 		asked:    make([]time.Time, c.Trust.Cluster().Size()),
+		askedAt:  make([]string, c.Trust.Cluster().Size()),
 		ticker:   loop.Every(c.Loop, pollEvery, c.settlePolls),
 	}
 	c.polls = append(c.polls, p)
@@ -46,6 +49,9 @@ func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus))
 }
 
 func (c *Client) ask(p *poll, id wire.MemberID, conn transport.Conn) {
+	if address := c.brokers[id].link.Address(); address != p.askedAt[id] {
+		p.askedAt[id], p.statuses[id] = address, nil
+	}
 	p.asked[id] = c.Loop.Now()
 	transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Status{Status: p.number}})
 }
@@ -78,9 +84,13 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 	}
 	for id := range statuses {
 		var problem string
-		switch {
-		case statuses[id] != nil:
+		switch address := c.Target(wire.MemberID(id)).Address; {
+		case statuses[id] != nil && p.askedAt[id] == address:
 			continue
+		case statuses[id] != nil && late:
+			problem = fmt.Sprintf("it answers at its former address %s, and not at %s", p.askedAt[id], address)
+		case statuses[id] != nil: // its link is about to move
+			return nil
 		case c.closed:
 			problem = "the client is closed"
 		case c.brokers[id].link.Err() != nil && (late || c.knewMember(p, wire.MemberID(id))):

@@ -75,6 +75,9 @@ func KeepBroker(l loop.Loop, network Network, ch Channel, trust *identity.Trust,
 // Conn returns the connection, or nil while the link is down.
 func (k *Link) Conn() Conn { return k.conn }
 
+// Address returns that of the connection, or else of the last dial.
+func (k *Link) Address() string { return k.choice.current.Address }
+
 // Err returns why the link is down. It is nil while the link is up, and during the first dial.
 func (k *Link) Err() error { return k.err }
 

@@ -41,9 +41,12 @@ func printMember(t *table, m tallylog.MemberInfo) {
 	}
 }
 
+const banLimits = `A ban shuts out a member's clients and relays, and new private events are not encrypted for it.
+Its broker still votes, and still gets every event of the topics that are not private, in the clear.`
+
 func (a *app) memberBan(verb, short string, banned bool) *cobra.Command {
 	return a.proposing(&cobra.Command{
-		Use: verb + " MEMBER", Short: short, Example: fmt.Sprintf("  tallylog member %s bank-6", verb),
+		Use: verb + " MEMBER", Short: short, Long: short + ".\n\n" + banLimits, Example: fmt.Sprintf("  tallylog member %s bank-6", verb),
 		Args: arguments(1), ValidArgsFunction: members.complete(a),
 	}, offline(func(args []string) tallylog.Change { return tallylog.Ban(args[0], banned) }))
 }

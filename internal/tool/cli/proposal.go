@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -70,6 +71,9 @@ func (a *app) printProposal(p *tallylog.Proposal) error {
 		t.section("SUBJECT", "SETTING", "CHANGE")
 		for _, d := range p.Changes {
 			t.row(d.Subject, d.Setting, oldToNew(d))
+		}
+		if slices.ContainsFunc(p.Changes, func(d tallylog.Difference) bool { return d.Setting == "banned" && d.New == "true" }) {
+			fmt.Fprintln(os.Stderr, banLimits)
 		}
 	})
 }

@@ -38,6 +38,8 @@ type Console struct {
 	lies    []lie
 	watched *simplelru.LRU[string, *group]
 	late    map[string]lateGroup // as each group was last described
+	// These go by the calendar, since the steady clock stops while a machine sleeps.
+	lastRan, woke time.Time
 }
 
 // answer is the last good answer to a question, and why it is not newer.
@@ -55,13 +57,27 @@ func (a *answer[T]) set(value *T, err error) {
 	*a = answer[T]{Value: value, At: time.Now()}
 }
 
-// aged says so of an answer that a round should have replaced, as when the console itself was paused.
-func (a answer[T]) aged() answer[T] {
-	// By the calendar, since the steady clock stops while a machine sleeps.
-	if a.Value != nil && a.Problem == "" && time.Since(a.At.Round(0)) > 2*patience {
+// aged says so of an answer that a round should have replaced, or that is from before the console itself was paused.
+func (a answer[T]) aged(woke time.Time) answer[T] {
+	if at := a.At.Round(0); a.Value != nil && a.Problem == "" && (time.Since(at) > 2*patience || at.Before(woke)) {
 		a.Problem = "the console has had no answer since"
 	}
 	return a
+}
+
+// noteRunning finds out that the process has been paused. Call it under mu.
+func (c *Console) noteRunning() {
+	now := time.Now().Round(0)
+	if !c.lastRan.IsZero() && now.Sub(c.lastRan) > 2*period {
+		c.woke = now
+	}
+	c.lastRan = now
+}
+
+func (c *Console) pulse(context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteRunning()
 }
 
 // lie is evidence that this console has checked.
@@ -80,6 +96,7 @@ func New(client *tallylog.Client) *Console {
 // that brokers are still shown when there is no quorum to describe a group.
 func (c *Console) Watch(ctx context.Context) {
 	var rounds sync.WaitGroup
+	rounds.Go(func() { every(ctx, period/4, c.pulse) })
 	rounds.Go(func() { every(ctx, period, c.askBrokers) })
 	rounds.Go(func() { every(ctx, historyPeriod, c.askEvidence) })
 	rounds.Go(func() { every(ctx, period, c.askCluster) })
@@ -106,10 +123,14 @@ func every(ctx context.Context, period time.Duration, ask func(context.Context))
 }
 
 func (c *Console) askBrokers(ctx context.Context) {
+	asked := time.Now().Round(0)
 	status, err := c.client.Status(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.status.set(&status, err)
+	// Answers that waited in their sockets through a pause are as old as the question.
+	if c.noteRunning(); !asked.Before(c.woke) {
+		c.status.set(&status, err)
+	}
 }
 
 // askEvidence keeps one checked lie for each broker that the status names as a liar.

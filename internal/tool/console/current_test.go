@@ -90,3 +90,26 @@ func TestAnAnswerFromBeforeAPauseIsNotCurrentInABrowser(t *testing.T) {
 	b.do(chromedp.Navigate(serve(t, c)))
 	b.shows("#verdict", "The brokers' state is not known")
 }
+
+func TestAnotherGroupIsNotShownWithTheFirstOnesLanesInABrowser(t *testing.T) {
+	page := watch(t, tallytest.New(t, tallytest.Config{}).Client(0)).Handler()
+	var down atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			http.Error(w, "down", http.StatusBadGateway)
+		} else {
+			page.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	b := newTab(t)
+	b.do(chromedp.Navigate(server.URL))
+	b.holds(`!document.getElementById("group").hidden`)
+	down.Store(true)
+	b.shows("#verdict", "The console is not answering")
+	b.evaluate(`import("./address.js").then(({ go, addressOf }) => (go(addressOf({ group: "another" })), ""))`)
+	b.holds(`document.getElementById("group").hidden`)
+	b.evaluate(`document.getElementById("pause").click(), ""`)
+	b.shows("#verdict", "Paused")
+	b.holds(grey("#brokers") + ` && document.getElementById("group").hidden`)
+}

@@ -48,6 +48,13 @@ type lane struct {
 	Late      bool           `json:"late"`
 	Moving    tallylog.Cause `json:"moving,omitempty"`
 	Trouble   string         `json:"trouble,omitempty"`
+	// WaitedWith is the earlier owner with which the oldest event began its wait, if there is one.
+	WaitedWith uint64 `json:"waited_with,omitempty"`
+	// Own is the part of Oldest that its present owner answers for.
+	Own     float64 `json:"own"`
+	OwnLate bool    `json:"own_late"`
+
+	ownedSince time.Time // zero if that was before the console looked
 }
 
 type worker struct {
@@ -101,14 +108,32 @@ func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 }
 
 func newLane(l tallylog.GroupLane, lateAge time.Duration) lane {
-	return lane{l.Lane, l.Owner, l.Epoch, l.Committed, l.End - l.Committed, l.Lag.Seconds(), l.Lag >= lateAge, l.Moving, l.Trouble}
+	return lane{
+		Lane: l.Lane, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, Lag: l.End - l.Committed, Moving: l.Moving, Trouble: l.Trouble,
+		Oldest: l.Lag.Seconds(), Late: l.Lag >= lateAge, Own: l.Lag.Seconds(), OwnLate: l.Lag >= lateAge,
+	}
+}
+
+// follow charges a lane's wait to whoever had it, by how it looked the last time.
+func (l *lane) follow(old lane, lateAge time.Duration) {
+	l.ownedSince, l.WaitedWith = old.ownedSince, old.WaitedWith
+	if l.Owner != old.Owner {
+		l.ownedSince, l.WaitedWith = time.Now(), cmp.Or(old.WaitedWith, old.Owner)
+	}
+	if held := time.Since(l.ownedSince); held.Seconds() < l.Oldest {
+		l.Own, l.OwnLate = held.Seconds(), held >= lateAge
+	} else {
+		l.WaitedWith = 0
+	}
 }
 
 // newAssignment lists the present workers, and then those of the old one that have gone, latest first.
 func newAssignment(info *tallylog.GroupInfo, old *assignment, lateAge time.Duration) *assignment {
 	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, id: info.ID, version: info.Version}
-	for _, l := range info.Lanes {
-		a.Lanes = append(a.Lanes, newLane(l, lateAge))
+	for i, l := range info.Lanes {
+		if a.Lanes = append(a.Lanes, newLane(l, lateAge)); old != nil && i < len(old.Lanes) {
+			a.Lanes[i].follow(old.Lanes[i], lateAge)
+		}
 	}
 	for _, p := range info.Penalties {
 		a.Penalties = append(a.Penalties, penalty{p.Member, p.Strikes, p.Reason})

@@ -52,10 +52,12 @@ func pickAll(int, ...uint64) bool { return true }
 // view shows the named group, or else the first.
 func (c *Console) view(name string, picked pick) view {
 	c.mu.Lock()
-	v := view{Now: time.Now(), Status: c.status.aged(), Cluster: c.cluster.aged(), Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
+	c.noteRunning()
+	woke := c.woke
+	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
 	c.mu.Unlock()
 	if g := v.Group; g != nil {
-		g.Lanes = g.Lanes.aged()
+		g.Lanes = g.Lanes.aged(woke)
 		moves, rejected := g.olderMoves.before(g.moves, moveTime), g.olderRejected.before(g.rejected, rejectionTime)
 		v.History, v.Picked = newLists(moves, rejected, pickAll), newLists(moves, rejected, picked)
 	}

@@ -4,11 +4,11 @@ import { addressOf, link, place } from "./address.js";
 import { brokerDetails, storeDetails } from "./brokers.js";
 import { $, chosen, facts, html, show } from "./dom.js";
 import { age, count, plural } from "./format.js";
-import { isLate, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
+import { inherited, isLate, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
 import { heldList, moveList, rejectedList } from "./lists.js";
 
 const missing = (title, why) => ({ title, level: "warn", why });
-const lateLanes = (worker) => `${count(worker.lanes.filter(isLate).length)} of its ${plural(worker.lanes.length, "lane")}`;
+const lateLanes = (worker) => `${count(worker.lanes.filter((lane) => lane.own_late).length)} of its ${plural(worker.lanes.length, "lane")}`;
 
 function penalty(group, member) {
   const p = penaltyOf(group, member);
@@ -21,6 +21,7 @@ function whyLane(group, lane, owner) {
   if (lane.trouble) return `Its owner's handler keeps failing at offset ${lane.committed}.`;
   if (lane.moving) return `Its owner has been asked to hand it over (${lane.moving}).`;
   if (!isLate(lane)) return "It is on time.";
+  if (!lane.own_late) return `Offset ${lane.committed} has waited ${age(lane.oldest)}, but only ${age(lane.own)} with its present owner.`;
   return `Offset ${lane.committed} has waited ${age(lane.oldest)}. The owner reports no error, and is late in ${lateLanes(owner)}.`;
 }
 
@@ -35,7 +36,7 @@ function laneDetails(group, number, picked) {
     level: isLate(lane) ? "bad" : lane.trouble ? "warn" : "good",
     why: whyLane(group, lane, owner),
     facts: facts({
-      Owner: workerLink(group, lane.owner),
+      Owner: html("span", {}, workerLink(group, lane.owner), inherited(group, lane)),
       "Last error": lane.trouble && html("span", { class: "trouble" }, chosen(lane.trouble)),
       "Committed offset": `${lane.committed}`,
       Lag: `${plural(lane.lag, "event")}; the lane ends at ${lane.committed + lane.lag}`,

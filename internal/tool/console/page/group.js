@@ -8,9 +8,9 @@ export const isLate = (lane) => lane.late;
 export const lagLevel = (lane) => (isLate(lane) ? 3 : lane.oldest >= 1 ? 2 : lane.lag ? 1 : 0);
 export const furthestFirst = (a, b) => b.oldest - a.oldest || b.lag - a.lag;
 
-// total sums up some lanes as if they were one.
+// total sums up some owners' lanes as if they were one. It leaves out what they waited with earlier owners.
 export const total = (lanes) => ({
-  lag: lanes.reduce((sum, lane) => sum + lane.lag, 0), oldest: Math.max(0, ...lanes.map((lane) => lane.oldest)), late: lanes.some(isLate),
+  lag: lanes.reduce((sum, lane) => sum + lane.lag, 0), oldest: Math.max(0, ...lanes.map((lane) => lane.own)), late: lanes.some((lane) => lane.own_late),
 });
 
 // groupOf returns null until the group has been described.
@@ -36,6 +36,9 @@ export function workerLink(group, id, member) {
   const worker = group.workers.get(id);
   return html("span", {}, link({ worker: id }, `${worker?.member || member || "worker"} #${id}`), " ", html("span", { class: "quiet name" }, chosen(worker?.name)));
 }
+
+export const inherited = (group, lane) =>
+  isLate(lane) && Boolean(lane.waited_with) && html("div", {}, "fell behind with ", workerLink(group, lane.waited_with));
 
 export const waited = (lane) => html("span", { "data-lag": lagLevel(lane) }, age(lane.oldest));
 

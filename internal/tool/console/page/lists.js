@@ -2,7 +2,7 @@
 
 import { $, chosen, html, note, show, svg, table } from "./dom.js";
 import { clock, count, moment } from "./format.js";
-import { furthestFirst, isLate, laneLink, penaltyName, penaltyOf, total, waited, workerLink } from "./group.js";
+import { furthestFirst, inherited, isLate, laneLink, penaltyName, penaltyOf, total, waited, workerLink } from "./group.js";
 import { colourOf } from "./maps.js";
 
 const longestList = 50;
@@ -35,7 +35,7 @@ const laneList = (lanes, heading, cell, ifEmpty) =>
 export const heldList = (worker) => laneList(worker.lanes, "Last error", (lane) => trouble(lane.trouble), "None.");
 
 const behindList = (group) =>
-  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), trouble(lane.trouble)), "Every event is committed.");
+  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), inherited(group, lane), trouble(lane.trouble)), "Every event is committed.");
 
 // Workers that are on time keep their places, or the list would never be still enough to read.
 function workerList(group) {

@@ -19,13 +19,14 @@ let paused = false;
 let shown = null;
 let answeredAt = Date.now();
 let refused = false; // the last question
+let silent = false; // a pause leaves it as it was
 let opener = null; // where the focus was before the panel took it
 
 // showAge overrules the verdict of a view that is not current. It goes by the last answer, since
 // each click starts a new question, and so no single one need ever run out of patience.
 function showAge() {
   const since = shown ? ` since ${clock(shown.now)}` : "";
-  const silent = !paused && (refused || Date.now() - answeredAt > period + patience);
+  if (!paused) silent = refused || Date.now() - answeredAt > period + patience;
   document.querySelector("main").classList.toggle("stale", silent);
   if (paused) showVerdict("", `Paused${since}`);
   else if (silent) showVerdict("bad", `The console is not answering${since && `, and nothing is known${since}`}`);
@@ -82,6 +83,13 @@ function pause(on) {
   else update().catch(reportError);
 }
 
+// hideGroup is for another choice of group, whose name the last one's lanes must not stand under.
+function hideGroup() {
+  $("group").hidden = $("details").hidden = true;
+  $("groups").value = place().group;
+  pause(false);
+}
+
 // The arrow keys stay with a map or menu. Whoever followed a link goes on from the panel, and comes back.
 function moveFocus(from) {
   if (from.matches(".map, select")) return;
@@ -93,7 +101,7 @@ addEventListener("popstate", () => {
   const from = document.activeElement;
   getSelection().removeAllRanges();
   if (shown && shown.group?.name === place().group) showView({ ...shown, picked: null });
-  else pause(false);
+  else hideGroup();
   $("about").scrollTop = 0;
   moveFocus(from);
   update();
