@@ -32,7 +32,7 @@ func (c call) describeConfigs(ctx context.Context, q *kmsg.DescribeConfigsReques
 		a := kmsg.DescribeConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
 		switch {
 		case asked.ResourceType != kmsg.ConfigResourceTypeTopic:
-		case c.catalog.known(asked.ResourceName) == nil:
+		case info.topics[asked.ResourceName] == nil:
 			a.ErrorCode = kerr.UnknownTopicOrPartition.Code
 		default:
 			a.Configs = topicConfigs(retentionAge(info, asked.ResourceName), asked.ConfigNames)
@@ -42,7 +42,7 @@ func (c call) describeConfigs(ctx context.Context, q *kmsg.DescribeConfigsReques
 	return nil
 }
 
-func retentionAge(info *tallylog.ClusterInfo, name string) tallylog.Duration {
+func retentionAge(info *view, name string) tallylog.Duration {
 	for _, topic := range info.Topics {
 		if topic.Name == name {
 			return cmp.Or(topic.RetentionAge, info.Settings.RetentionAge)

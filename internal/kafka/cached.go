@@ -19,6 +19,13 @@ type cached[T any] struct {
 	asking chan struct{}
 }
 
+// peek returns the value at hand, however old.
+func (c *cached[T]) peek() T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.value
+}
+
 // since returns a value that was asked for no earlier than a time.
 func (c *cached[T]) since(ctx context.Context, oldest time.Time) (T, error) {
 	for {

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -83,7 +84,7 @@ func (c call) offsetFetchOfOne(ctx context.Context, q *kmsg.OffsetFetchRequest, 
 // committed gives every lane an offset or an error, since "no offset" makes a client reset.
 func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) (topics []kmsg.OffsetFetchResponseGroupTopic, err error) {
 	own, offsets, err := c.groupOffsets(ctx, asked)
-	if err != nil {
+	if err = cmp.Or(err, c.catalog.follow(ctx)); err != nil {
 		return nil, err
 	}
 	if asked.Topics == nil {
@@ -97,9 +98,6 @@ func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup)
 		for _, lane := range t.Partitions {
 			a := kmsg.OffsetFetchResponseGroupTopicPartition{Partition: lane, Offset: -1, LeaderEpoch: -1, Metadata: new("")}
 			if offset, ok := offsets[lane]; ok && t.Topic == own.name {
-				if err := c.catalog.give(own, int(lane), offset); err != nil {
-					return nil, err
-				}
 				a.Offset = int64(offset)
 			} else {
 				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
@@ -117,7 +115,8 @@ func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGro
 	if len(asked.Topics) == 1 {
 		t := asked.Topics[0]
 		if offsets, ok := c.peer.Committed(asked.Group, t.Topic, t.Partitions); ok {
-			return c.catalog.last(t.Topic), offsets, nil
+			own, err := c.catalog.lane(ctx, t.Topic, 0)
+			return own, offsets, err
 		}
 	}
 	info, err := c.catalog.cluster(ctx)
@@ -135,7 +134,7 @@ func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGro
 	return t, offsets, nil
 }
 
-func (c call) describeGroup(ctx context.Context, info *tallylog.ClusterInfo, name string) (*topic, *tallylog.GroupInfo, error) {
+func (c call) describeGroup(ctx context.Context, info *view, name string) (*topic, *tallylog.GroupInfo, error) {
 	t, err := c.catalog.topicIn(ctx, info, name)
 	if err != nil {
 		return nil, nil, err

@@ -49,7 +49,6 @@ type conn struct {
 	produces atomic.Bool     // a produce request has been read
 	orderly  atomic.Bool     // its end is not to be a reset
 	named    atomic.Int32    // the library, if the client has said
-	reported reported
 
 	// These belong to the reading goroutine.
 	in       []byte
@@ -98,8 +97,6 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	defer g.connections.Release(1)
 	g.metrics.connections.Inc()
 	defer g.metrics.connections.Dec()
-	g.acknowledged.begin(c.number)
-	defer g.acknowledged.end(c.number)
 	c.peer = g.consumers.NewLink(link)
 	defer c.peer.Close()
 	go func() {

@@ -113,7 +113,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, named map[str
 		answers := make([]kmsg.FetchResponseTopicPartition, len(asked.Partitions))
 		r.Topics = append(r.Topics, kmsg.FetchResponseTopic{Topic: asked.Topic, Partitions: answers})
 		var ranges []tallylog.LaneRange
-		var ranged *topic // which a recovery may replace between two lanes
+		var ranged *topic
 		var stale bool
 		var rangesErr error
 		for i, p := range asked.Partitions {
@@ -128,11 +128,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, named map[str
 			if err == nil && p.FetchOffset < 0 {
 				err = fmt.Errorf("offset %d: %w", p.FetchOffset, unreadable)
 			}
-			if err = cmp.Or(err, rangesErr); err == nil {
-				// Wherever it has this offset from, it will go on from there.
-				err = c.catalog.give(t, int(p.Partition), min(uint64(p.FetchOffset), ranges[p.Partition].End))
-			}
-			if err != nil {
+			if err = cmp.Or(err, rangesErr); err != nil {
 				a.ErrorCode, failed = c.code(ofTopics, err), true
 				continue
 			}
@@ -199,7 +195,7 @@ func (c call) gather(ctx context.Context, lanes []wanted, limit int, mayProbe bo
 		}
 		var count int
 		f.batches, count = records.Append(f.batches, events, stamps, min(w.limit, limit-start))
-		if err := c.catalog.give(w.topic, w.lane, w.offset+uint64(count)); err != nil {
+		if err := c.catalog.accepted(); err != nil {
 			w.answer.ErrorCode, found.failure = c.code(ofTopics, err), true
 			continue
 		}
@@ -231,6 +227,5 @@ func (c call) eventsFor(ctx context.Context, w wanted, g *consumer.Grant) ([]tal
 	if g == nil && !c.fetches.hasRoom(w) {
 		return nil, nil
 	}
-	events, err := c.fetches.read(ctx, w)
-	return events, c.catalog.excuseReader(ctx, w.topic, err)
+	return c.fetches.read(ctx, w)
 }

@@ -45,8 +45,7 @@ func (g gaps) judge(topic string, lane int32, b records.Numbering, err error) er
 	earlier := func(sequence int32) bool {
 		return records.Numbering{ProducerEpoch: b.ProducerEpoch, Sequence: sequence}.Precedes(b)
 	}
-	// A client may ignore the answer to a batch behind one that it retries, so a loss is reported to that one.
-	if (errors.Is(err, appender.ErrGap) || errors.As(err, new(lossReport))) && slices.ContainsFunc(owed, earlier) {
+	if errors.Is(err, appender.ErrGap) && slices.ContainsFunc(owed, earlier) {
 		err = errBehindRetry
 	}
 	switch {

@@ -45,6 +45,9 @@ type Config struct {
 	Name string
 	// State is a lasting folder, for what it must know after a restart.
 	State string
+	// AfterRecovery is the id of the last recovery that the operator has dealt with, or is empty.
+	// While the cluster's last is any other, all producing, fetching and joining is refused.
+	AfterRecovery string
 	// Advertise is the HOST:PORT that clients are told to dial. If it is empty, each
 	// is told the one that it reached.
 	Advertise string
@@ -60,16 +63,15 @@ type Config struct {
 // Gateway serves Kafka clients.
 type Gateway struct {
 	Config
-	advertised   address
-	lock         *disk.Dir // on its state
-	catalog      *catalog
-	acknowledged *acknowledged
-	appender     *appender.Appender
-	consumers    *consumer.Registry
-	metrics      metrics
-	lobby        transport.Lobby
-	backlogs     *backlogRoom
-	accepted     atomic.Uint64
+	advertised address
+	lock       *disk.Dir // on its state
+	catalog    *catalog
+	appender   *appender.Appender
+	consumers  *consumer.Registry
+	metrics    metrics
+	lobby      transport.Lobby
+	backlogs   *backlogRoom
+	accepted   atomic.Uint64
 
 	connections, requestMemory, producing, decoding *semaphore.Weighted
 	warnings                                        *rate.Limiter
@@ -91,13 +93,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}
-	// A recovery ends every session, and a worker may still hold events that it gave up.
-	g.catalog = newCatalog(config, func() {
-		g.consumers.LeaveAll()
-		g.appender.Recovered()
-	})
-	g.acknowledged = newAcknowledged(g.catalog)
-	g.catalog.survey = g.acknowledged.survey
+	g.catalog = newCatalog(config)
 	g.metrics = newMetrics(g.consumers.Count)
 	if config.Advertise != "" {
 		var err error
@@ -117,7 +113,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	appending, stopAppending := context.WithCancel(context.WithoutCancel(ctx))
 	var upkeep, connections sync.WaitGroup
 	upkeep.Go(func() { g.appender.Run(appending) })
-	upkeep.Go(func() { g.catalog.date(appending) })
+	g.catalog.info.latest(time.Now()) // so that the log tells of a recovery before any client comes
 
 	ctx, cancel := context.WithCancel(ctx)
 	upkeep.Go(func() { // Accept may fail before Close has freed the port
@@ -134,7 +130,6 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	stopAppending()
 	g.consumers.Close()
 	upkeep.Wait()
-	g.catalog.liftRefusals()
 	_ = g.lock.Close() // the process is about to let go of it anyway
 }
 

@@ -28,7 +28,10 @@ func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupH
 		return err
 	}
 	member.Beat(c.peer)
-	t := c.catalog.last(member.Topic)
+	t, err := c.catalog.lane(ctx, member.Topic, 0)
+	if err != nil {
+		return err
+	}
 	lanes, generation := member.Reconcile(t.ownedIn(q.Topics))
 	r.MemberID, r.MemberEpoch, r.HeartbeatIntervalMillis = &member.ID, generation, int32(heartbeatInterval.Milliseconds())
 	// A client that missed the last answer still has an older epoch, and so gets it again.

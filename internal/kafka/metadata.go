@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -32,12 +31,12 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	r.ClusterID = &info.Name
 	if all {
 		for _, t := range info.Topics {
-			r.Topics = append(r.Topics, c.catalog.last(t.Name).metadata())
+			r.Topics = append(r.Topics, info.topics[t.Name].metadata())
 		}
 	}
 	listed := map[*topic]bool{}
 	for _, asked := range q.Topics {
-		switch t := c.findTopic(info, asked); {
+		switch t := info.find(asked); {
 		case t == nil:
 			if asked.Topic != nil {
 				c.warn("a client asked for an unknown topic: topics are made with 'tallylog topic create'", "client", c.caller.ClientID, "topic", *asked.Topic)
@@ -51,12 +50,14 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	return nil
 }
 
-func (c call) findTopic(info *tallylog.ClusterInfo, asked kmsg.MetadataRequestTopic) *topic {
+func (v *view) find(asked kmsg.MetadataRequestTopic) *topic {
 	if asked.Topic != nil && *asked.Topic != "" {
-		return c.catalog.known(*asked.Topic)
+		return v.topics[*asked.Topic]
 	}
-	if i := slices.IndexFunc(info.Topics, func(t tallylog.TopicConfig) bool { return c.catalog.last(t.Name).id == asked.TopicID }); i >= 0 {
-		return c.catalog.known(info.Topics[i].Name)
+	for _, t := range v.topics {
+		if t.id == asked.TopicID {
+			return t
+		}
 	}
 	return nil
 }

@@ -41,5 +41,8 @@ func (g *Gateway) Problem() string {
 	if _, err := g.catalog.info.since(ctx, time.Now().Add(-lately)); err != nil {
 		return "the cluster does not answer: " + err.Error()
 	}
+	if err := g.catalog.follow(ctx); err != nil {
+		return err.Error()
+	}
 	return ""
 }

@@ -58,9 +58,7 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 	}
 	for at, answers := range wanted {
 		err := c.findOffsets(ctx, at, oldest, answers)
-		for _, a := range answers {
-			err = cmp.Or(err, c.catalog.give(at.topic, int(a.Partition), uint64(max(a.Offset, 0))))
-		}
+		err = cmp.Or(c.catalog.follow(ctx), err)
 		code := c.code(ofTopics, err)
 		for _, a := range answers {
 			if a.ErrorCode = code; err != nil {

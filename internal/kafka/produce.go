@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -45,10 +44,6 @@ type appending struct {
 	answer    *kmsg.ProduceResponseTopicPartition
 	receipt   appender.Receipt
 	err       error
-	// review is given the outcome unless it is nil, and may change the error.
-	review func(ctx context.Context, err error) error
-	// tell must succeed before the client is told the offset.
-	tell func(context.Context) error
 }
 
 // produce starts a request's appends, and returns the function that waits for them.
@@ -88,8 +83,12 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		c.spacing.end(<-took)
 		// A recovery may have come while a batch waited for the others, or for earlier answers.
 		for i := range batches {
-			if b := &batches[i]; b.err == nil {
-				b.err = b.tell(ctx)
+			b := &batches[i]
+			if b.err == nil && b.receipt.Recalled() {
+				_, b.err = c.catalog.info.since(ctx, began) // an idle gateway has heard of no recovery
+			}
+			if b.err == nil {
+				b.err = c.catalog.follow(ctx)
 			}
 		}
 		c.walk.end()
@@ -227,35 +226,10 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appe
 	if misplaced != nil {
 		return appender.Receipt{}, misplaced
 	}
-	if err := c.catalog.use(t); err != nil {
-		return appender.Receipt{}, err
-	}
 	if !c.AnyLane {
 		batch.KeyedFor = t.lanes
 	}
-	w := writer{producer: batch.ProducerID, topic: t.name}
-	if batch.ProducerID < 0 {
-		w = writer{-1, c.caller, c.number, t.name}
-	}
-	at := batchPlace{p.Partition, b.numbering}
-	if err := c.checkLoss(ctx, w, t, at); err != nil {
-		return appender.Receipt{}, err
-	}
-	came := time.Now()
-	receipt, err := c.appender.Append(ctx, batch)
-	b.review = func(ctx context.Context, err error) error {
-		if err == nil && receipt.Recalled() {
-			_, err = c.catalog.info.since(ctx, came) // an idle gateway has heard of no recovery
-		}
-		return c.acknowledged.excuse(ctx, err)
-	}
-	b.tell = func(ctx context.Context) error {
-		if c.lostSince(ctx, w, t, at) {
-			return errSessionLost // and the retry gets the report
-		}
-		return c.acknowledged.tell(ctx, w, t, p.Partition, receipt)
-	}
-	return receipt, err
+	return c.appender.Append(ctx, batch)
 }
 
 func checkKeys(events []tallylog.Event, lanes int) error {
@@ -276,26 +250,16 @@ func (b *appending) wait(ctx context.Context) {
 	if b.err == nil {
 		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
 	}
-	if b.review != nil {
-		b.err = b.review(ctx, b.err)
-	}
 }
 
 // conclude puts the batches' errors in the answer.
 func (c call) conclude(batches []appending) {
-	// KafkaJS shows only an answer's first error, so a loss that is reported behind another must be reported again.
-	hidden := false
 	for _, b := range batches {
 		err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err)
 		if err == nil {
 			continue
 		}
 		b.answer.BaseOffset, b.answer.ErrorCode, b.answer.ErrorMessage = -1, c.code(ofAppends, err), new(err.Error())
-		if report, ok := errors.AsType[lossReport](err); !ok {
-			hidden = true
-		} else if !hidden {
-			c.reported.note(report)
-		}
 	}
 }
 

@@ -3,6 +3,7 @@ package kafka_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -35,67 +37,124 @@ func pollFor(t *testing.T, consumer *kgo.Client, value string) (refused bool) {
 	return false
 }
 
-func TestConsumersAreRefusedATopicOnlyIfARecoveryGaveUpWhatTheyHadOfIt(t *testing.T) {
-	t.Parallel()
-	all := []string{"*"}
-	r := newRig(t, tallytest.Config{
-		Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: all, Readers: all}, {Name: "calm", Lanes: 1, Writers: all, Readers: all}},
-		Groups: []tallylog.GroupConfig{{Name: group, Topic: topic, Members: all}, {Name: "calm", Topic: "calm", Members: all}},
+// verdict fetches until it gets the event at an offset, or an error that no client retries.
+func (w *wire) verdict(offset int64) (code int16) {
+	eventually(w, "there is an event or an error", func() bool {
+		records, got := w.fetch(offset, 1, fetchWait)
+		code = got
+		return len(records) > 0 || code != 0 && !kerr.IsRetriable(kerr.ErrorForCode(code))
 	})
-	member := func(group, topic string) *kgo.Client {
-		return r.franz(kgo.ClientID(group), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond))
-	}
-	must(0, r.franz().ProduceSync(t.Context(), &kgo.Record{Topic: "calm", Value: []byte("kept")}).FirstErr())(t)
-	backup := r.backUp()
-	backup.Send(topic, "old-0", "old-1")
-	bereft, calm := member(group, topic), member("calm", "calm")
-	if pollFor(t, bereft, "old-1") || pollFor(t, calm, "kept") {
-		t.Fatal("a consumer was refused before any recovery")
-	}
-
-	backup.Recover()
-	backup.Send(topic, "new-0", "new-1", "new-2")
-	backup.Send("calm", "later")
-	if !pollFor(t, bereft, "new-2") {
-		t.Error("a group's consumer goes on at offsets that it has had, with no error")
-	}
-	// A paused reader comes back on a new connection, and clients try again after any error.
-	w := r.dial("paused")
-	for range 2 {
-		_, code := w.fetch(2, 1<<20, 100*time.Millisecond)
-		wantCode(t, code, kerr.TopicAuthorizationFailed)
-	}
-	if pollFor(t, calm, "later") {
-		t.Error("a consumer that lost nothing is refused")
-	}
-
-	bereft.Close()
-	calm.Close()
-	r.stop()
-	r.start()
-	if pollFor(t, member(group, topic), "new-0") {
-		t.Error("the topic is still refused after a restart")
-	}
+	return code
 }
 
-func TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning(t *testing.T) {
+// insist sends a batch until it gets an answer that no client retries.
+func (w *wire) insist(q *kmsg.ProduceRequest) (answer kmsg.ProduceResponseTopicPartition) {
+	eventually(w, "there is an answer that no client retries", func() bool {
+		answer = ask[*kmsg.ProduceResponse](w, q).Topics[0].Partitions[0]
+		return !kerr.IsRetriable(kerr.ErrorForCode(answer.ErrorCode))
+	})
+	return answer
+}
+
+func (w *wire) settle(value string) kmsg.ProduceResponseTopicPartition {
+	return w.insist(produceRequest(-1, 0, -1, value))
+}
+
+func (r *rig) backUp() *recoverytest.Backup { return recoverytest.BackUp(r.TB, r.cluster) }
+
+// wantAllRefused tries every request that tells of an offset or an event.
+func (r *rig) wantAllRefused() {
+	r.Helper()
+	w := r.dial("c")
+	wantCode(r, w.verdict(0), kerr.TopicAuthorizationFailed)
+	wantCode(r, w.settle("refused").ErrorCode, kerr.TopicAuthorizationFailed)
+	wantCode(r, w.insist(produceRequest(7, 0, 0, "refused")).ErrorCode, kerr.TopicAuthorizationFailed)
+	ends := ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{
+		{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: -1}}},
+	}})
+	wantCode(r, ends.Topics[0].Partitions[0].ErrorCode, kerr.TopicAuthorizationFailed)
+	wantCode(r, ask[*kmsg.JoinGroupResponse](w, joinRequest(group, "", topic, nil)).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantCode(r, ask[*kmsg.OffsetFetchResponse](w, &kmsg.OffsetFetchRequest{Version: 7, Group: group}).ErrorCode, kerr.TopicAuthorizationFailed)
+}
+
+// acceptRecovery starts the gateway again, with the value that it tells its operator to give.
+func (r *rig) acceptRecovery() {
+	const flag = "start the gateway with --after-recovery "
+	eventually(r, "the gateway names a recovery", func() bool { return strings.Contains(r.gateway.Problem(), flag) })
+	_, r.config.AfterRecovery, _ = strings.Cut(r.gateway.Problem(), flag)
+	r.stop()
+	r.start()
+}
+
+func TestRunningClientsAreRefusedAfterARecoveryUntilTheOperatorAcceptsIt(t *testing.T) {
 	t.Parallel()
-	all := []string{"*"}
-	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: all, Readers: all}}})
-	backup := r.backUp()
-	backup.Send(topic, "old-0", "old-1")
-	reader := r.franz(kgo.ConsumeTopics(topic))
-	if pollFor(t, reader, "old-1") {
-		t.Fatal("a reader was refused before any recovery")
+	log := new(logged)
+	r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
+	member := func() *kgo.Client {
+		return r.franz(kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond))
+	}
+	backup, producer := r.backUp(), r.dial("p")
+	wantOffset(t, producer.insist(produceRequest(7, 0, 0, "old-0")), 0)
+	wantOffset(t, producer.insist(produceRequest(7, 0, 1, "old-1")), 1)
+	consumer, reader := member(), r.franz(kgo.ClientID("reader"), kgo.ConsumeTopics(topic))
+	if pollFor(t, consumer, "old-1") || pollFor(t, reader, "old-1") {
+		t.Fatal("a client was refused before any recovery")
 	}
 
-	r.stop()
 	backup.Recover()
 	backup.Send(topic, "new-0", "new-1", "new-2")
-	r.start()
-	if !pollFor(t, reader, "new-2") {
-		t.Error("the reader goes on at offset 2 with no error, though it had other events below that")
+	if !pollFor(t, consumer, "new-2") || !pollFor(t, reader, "new-2") {
+		t.Error("a client goes on at offsets that it has had, with no error")
 	}
+	wantCode(t, producer.insist(produceRequest(7, 0, 1, "old-1")).ErrorCode, kerr.TopicAuthorizationFailed)
+	r.wantAllRefused()
+	r.wantStored("new-0", "new-1", "new-2")
+
+	consumer.Close()
+	reader.Close()
+	r.acceptRecovery()
+	if !log.has("--after-recovery " + r.config.AfterRecovery) {
+		t.Error("the log does not give the value")
+	}
+	if pollFor(t, member(), "new-0") {
+		t.Error("a consumer is still refused")
+	}
+	wantOffset(t, r.dial("p").insist(produceRequest(8, 0, 0, "new-3")), 3)
+}
+
+func TestGatewayServesOnlyAfterTheVeryRecoveryThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.config.AfterRecovery = "1" })
+	r.wantAllRefused()
+	r.config.AfterRecovery = ""
+	r.fill(0, tallylog.Event{})
+
+	// It is down for the first, which loses nothing. No stop lifts the refusal.
+	r.stop()
+	r.backUp().Recover()
+	r.start()
+	r.wantAllRefused()
+	r.stop()
+	r.start()
+	r.wantAllRefused()
+	r.acceptRecovery()
+	wantCode(t, r.dial("c").verdict(0), nil)
+
+	r.backUp().Recover()
+	r.wantAllRefused()
+	r.crash()
+	r.wantAllRefused()
+	r.acceptRecovery()
+	wantOffset(t, r.dial("p").settle("new"), 1)
+}
+
+func TestIdleGatewayAcknowledgesNoRetryFromAHistoryThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	backup, w := r.backUp(), r.dial("p")
+	wantOffset(t, w.insist(produceRequest(7, 0, 0, "lost")), 0)
+	backup.Recover()
+	wantCode(t, w.insist(produceRequest(7, 0, 0, "lost")).ErrorCode, kerr.TopicAuthorizationFailed)
 }
 
 func TestTheGatewayKeepsNoTopicThatARecoveryGaveUp(t *testing.T) {
@@ -121,33 +180,29 @@ func TestTheGatewayKeepsNoTopicThatARecoveryGaveUp(t *testing.T) {
 			t.Fatalf("topic %s has %d partitions, want %d", name, got, want)
 		}
 	}
-	ends := ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{
-		{Topic: "shrunk", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: 3, Timestamp: -1}}},
-	}})
-	wantCode(t, ends.Topics[0].Partitions[0].ErrorCode, kerr.UnknownTopicOrPartition)
 }
 
-// The gateway's own reader of the lane has seen the blocks that were given up, though they had nothing for it.
-func TestAFetchThatWaitsThroughARecoveryIsNotRefusedATopicThatLostNothing(t *testing.T) {
+func TestNoAnswerThatWaitsThroughARecoveryHasAnEventOrAnOffset(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, withForbiddenTopic(), quietly)
+	r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
 	r.fill(0, tallylog.Event{})
 	w := r.dial("c")
-	w.soon(0)
-	eventually(t, "the gateway is idle", func() bool { return r.gateway.HasDated(topic) })
+	wantCode(t, w.verdict(0), nil)
 	backup := r.backUp()
 	w.send(&kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
 		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 1, PartitionMaxBytes: 1}}},
 	}})
-	for range 10 {
-		backup.Send("theirs", "lost")
-	}
+	w.send(produceRequest(-1, 1, -1, "lost")) // its answer waits behind the fetch's
+	eventually(t, "the record is stored", func() bool { return len(r.stored()) == 2 })
 	backup.Recover()
-	backup.Send(topic, "later")
-	answer := &kmsg.FetchResponse{Version: 12}
-	w.receive(answer)
-	if code := answer.Topics[0].Partitions[0].ErrorCode; !kerr.IsRetriable(kerr.ErrorForCode(code)) {
-		wantCode(t, code, nil)
+	backup.Send(topic, "new-1")
+	fetched, produced := &kmsg.FetchResponse{Version: 12}, &kmsg.ProduceResponse{Version: 9}
+	w.receive(fetched)
+	w.receive(produced)
+	if lane := fetched.Topics[0].Partitions[0]; len(lane.RecordBatches) > 0 {
+		t.Error("a fetch from before the recovery got an event from after it")
 	}
-	wantCode(t, w.verdict(1), nil)
+	if lane := produced.Topics[0].Partitions[0]; lane.ErrorCode == 0 {
+		t.Errorf("a record that was given up is acknowledged at offset %d", lane.BaseOffset)
+	}
 }

@@ -83,6 +83,27 @@ func (r *rig) crash() {
 	r.start()
 }
 
+// logged is all that a gateway has logged.
+type logged struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+// instead is an option of a rig.
+func (l *logged) instead(r *rig) { r.config.Log = slog.New(slog.NewTextHandler(l, nil)) }
+
+func (l *logged) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(b)
+}
+
+func (l *logged) has(text string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Contains(l.text.String(), text)
+}
+
 func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
 	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
 	client := must(kgo.NewClient(append(common, options...)...))(r)

@@ -7,6 +7,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	protocol "github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -92,4 +94,10 @@ func TestEachQuestionAboutAnEndOutsideGroupsIsPutToTheCluster(t *testing.T) {
 	if blocks := r.nextBlock() - before; blocks < lanes {
 		t.Errorf("%d questions took %d blocks, so some shared an answer", lanes, blocks)
 	}
+}
+
+// nextBlock has one more decided, and returns its height.
+func (r *rig) nextBlock() uint64 {
+	request := &protocol.Request{Op: &protocol.Request_DescribeCluster{DescribeCluster: &protocol.DescribeCluster{}}}
+	return must(blocking.Of(r.client).Submit(r.Context(), request))(r).GetHeight()
 }

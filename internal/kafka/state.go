@@ -17,9 +17,6 @@ func (g *Gateway) recall(ctx context.Context) error {
 	files := filepath.Join(g.State, fmt.Sprintf("kafka.%.4x.%s.%s", blocking.Of(client).Cluster().ID[:], client.Member(), g.Name))
 	err := g.lockState(ctx, filepath.Join(g.State, "."+filepath.Base(files)+".lock"))
 	if err == nil {
-		err = g.catalog.recall(files + ".topics")
-	}
-	if err == nil {
 		err = g.consumers.Recall(files)
 	}
 	if err == nil {

@@ -26,8 +26,8 @@ func TestConsumerThatGetsNoHeartbeatThroughAfterARestartGetsAnErrorAndNoRecord(t
 		}
 		return bytes.Contains(synced.MemberAssignment, []byte(topic))
 	})
-	r.kill()
-	r.kill()
+	r.crash()
+	r.crash()
 	fetcher := r.dial("c")
 	wantCode(t, fetcher.verdict(0), kerr.TopicAuthorizationFailed)
 

@@ -167,10 +167,6 @@ func (r *Registry) Find(caller Caller, group, id string) (*Consumer, error) {
 	}
 	if err := c.holder.Err(); err != nil {
 		c.Leave()
-		// Brokers of earlier builds name a recovery to none but the worker, so a new join would not learn of it.
-		if errors.Is(err, tallylog.ErrHistoryLost) && r.clients.Recovery() == 0 {
-			return nil, err
-		}
 		return nil, kerr.UnknownMemberID // joining again will tell the client why
 	}
 	return c, nil

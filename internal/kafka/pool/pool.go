@@ -3,7 +3,10 @@
 package pool
 
 import (
+	"context"
 	"runtime"
+	"slices"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog"
@@ -44,6 +47,31 @@ func (p *Pool) Recovery() (term uint64) {
 		term = max(term, blocking.Of(client).Recovery())
 	}
 	return term
+}
+
+// RecoveryOf returns the id of the last one that a client has heard of, or is empty.
+func RecoveryOf(client *tallylog.Client) string {
+	if term := blocking.Of(client).Recovery(); term > 0 {
+		return strconv.FormatUint(term, 10)
+	}
+	return ""
+}
+
+// AllAfter reports whether a recovery is the last that each client has heard of.
+func (p *Pool) AllAfter(recovery string) bool {
+	return !slices.ContainsFunc(p.clients, func(client *tallylog.Client) bool { return RecoveryOf(client) != recovery })
+}
+
+// CatchUp has each client ask the cluster, unless a recovery is the last that it has heard of.
+func (p *Pool) CatchUp(ctx context.Context, recovery string) error {
+	for _, client := range p.clients {
+		if RecoveryOf(client) != recovery {
+			if _, err := blocking.Of(client).Describe(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Close closes every client.

@@ -59,6 +59,7 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
 	flags.StringVar(&config.Name, "name", "", "a `NAME` that is the same at each start, and no other gateway's (default: from the host name and address)")
 	flags.StringVar(&config.State, "state", "", "a lasting `FOLDER` for what it must know after a restart (default: $TALLYLOG_STATE, or the profile's)")
+	flags.StringVar(&config.AfterRecovery, "after-recovery", "", "the `ID` of the last recovery whose losses the Kafka programs have been checked for, as the gateway logs it")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
 	// has no order. Turn it on only if that order does not matter. No journal entry covers it.
