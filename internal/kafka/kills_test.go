@@ -2,12 +2,10 @@ package kafka_test
 
 import (
 	"fmt"
-	"net"
 	"regexp"
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,56 +14,6 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
-
-// mutable is a listener whose answers can be lost, as those of a gateway that is being killed are.
-type mutable struct {
-	net.Listener
-	muted atomic.Bool
-	lost  atomic.Int64
-	hold  atomic.Pointer[chan struct{}]
-	// sockets has all that it has accepted, as keys.
-	sockets sync.Map
-}
-
-// closeAll does what the kernel does for a process that is killed.
-func (l *mutable) closeAll() {
-	for socket := range l.sockets.Range {
-		_ = socket.(*net.TCPConn).Close()
-	}
-}
-
-// holdNext keeps back the next answer, and so all that follow on its connection.
-func (l *mutable) holdNext() (release func()) {
-	released := make(chan struct{})
-	l.hold.Store(&released)
-	return sync.OnceFunc(func() { close(released) })
-}
-
-type mutableConn struct {
-	*net.TCPConn
-	listener *mutable
-}
-
-func (l *mutable) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	socket, ok := conn.(*net.TCPConn)
-	if ok {
-		l.sockets.Store(socket, nil)
-	}
-	return mutableConn{socket, l}, err
-}
-
-func (c mutableConn) Write(b []byte) (int, error) {
-	if released := c.listener.hold.Swap(nil); released != nil {
-		<-*released
-		_ = c.SetWriteDeadline(time.Now().Add(patience))
-	}
-	if c.listener.muted.Load() {
-		c.listener.lost.Add(1)
-		return len(b), nil
-	}
-	return c.TCPConn.Write(b)
-}
 
 // report takes what a client says of a payment.
 type report func(p payment, lane int32, offset int64, err error)

@@ -127,7 +127,7 @@ func TestGatewayServesOnlyAfterTheVeryRecoveryThatItWasGiven(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.config.AfterRecovery = "1" })
 	r.wantAllRefused()
 	r.config.AfterRecovery = ""
-	r.fill(0, tallylog.Event{})
+	r.fill(0, tallylog.Event{}, tallylog.Event{})
 
 	// It is down for the first, which loses nothing. No stop lifts the refusal.
 	r.stop()
@@ -138,14 +138,14 @@ func TestGatewayServesOnlyAfterTheVeryRecoveryThatItWasGiven(t *testing.T) {
 	r.start()
 	r.wantAllRefused()
 	r.acceptRecovery()
-	wantCode(t, r.dial("c").verdict(0), nil)
+	wantCode(t, r.dial("c").verdict(1), nil)
 
 	r.backUp().Recover()
 	r.wantAllRefused()
 	r.crash()
 	r.wantAllRefused()
 	r.acceptRecovery()
-	wantOffset(t, r.dial("p").settle("new"), 1)
+	wantOffset(t, r.dial("p").settle("new"), 2)
 }
 
 func TestIdleGatewayAcknowledgesNoRetryFromAHistoryThatWasGivenUp(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +76,57 @@ func (r *rig) start() {
 		r.config.Clients.Close()
 	}
 }
+
+// mutable is a listener whose answers can be lost, as those of a gateway that is being killed are.
+type mutable struct {
+	net.Listener
+	muted atomic.Bool
+	lost  atomic.Int64
+	// sockets has all that it has accepted, as keys.
+	sockets sync.Map
+}
+
+// closeAll does what the kernel does for a process that is killed.
+func (l *mutable) closeAll() {
+	for socket := range l.sockets.Range {
+		_ = socket.(net.Conn).Close()
+	}
+}
+
+func (l *mutable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.sockets.Store(conn, nil)
+	if socket, ok := conn.(*net.TCPConn); ok {
+		return mutableSocket{socket, l}, nil
+	}
+	return mutableConn{conn, l}, nil
+}
+
+func (l *mutable) write(conn net.Conn, b []byte) (int, error) {
+	if l.muted.Load() {
+		l.lost.Add(1)
+		return len(b), nil
+	}
+	return conn.Write(b)
+}
+
+type mutableConn struct {
+	net.Conn
+	listener *mutable
+}
+
+func (c mutableConn) Write(b []byte) (int, error) { return c.listener.write(c.Conn, b) }
+
+// mutableSocket keeps the methods that only the machine's sockets have.
+type mutableSocket struct {
+	*net.TCPConn
+	listener *mutable
+}
+
+func (c mutableSocket) Write(b []byte) (int, error) { return c.listener.write(c.TCPConn, b) }
 
 // crash gives the gateway no chance to tell the cluster anything, and starts another.
 func (r *rig) crash() {
