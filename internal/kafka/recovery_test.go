@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -87,122 +88,127 @@ func (r *rig) acceptRecovery() {
 }
 
 func TestRunningClientsAreRefusedAfterARecoveryUntilTheOperatorAcceptsIt(t *testing.T) {
-	t.Parallel()
-	log := new(logged)
-	r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
-	member := func() *kgo.Client {
-		return r.franz(kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond))
-	}
-	backup, producer := r.backUp(), r.dial("p")
-	wantOffset(t, producer.insist(produceRequest(7, 0, 0, "old-0")), 0)
-	wantOffset(t, producer.insist(produceRequest(7, 0, 1, "old-1")), 1)
-	consumer, reader := member(), r.franz(kgo.ClientID("reader"), kgo.ConsumeTopics(topic))
-	if pollFor(t, consumer, "old-1") || pollFor(t, reader, "old-1") {
-		t.Fatal("a client was refused before any recovery")
-	}
+	madeup.Test(t, func(t *testing.T) {
+		log := new(logged)
+		r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
+		member := func() *kgo.Client {
+			return r.franz(kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond))
+		}
+		backup, producer := r.backUp(), r.dial("p")
+		wantOffset(t, producer.insist(produceRequest(7, 0, 0, "old-0")), 0)
+		wantOffset(t, producer.insist(produceRequest(7, 0, 1, "old-1")), 1)
+		consumer, reader := member(), r.franz(kgo.ClientID("reader"), kgo.ConsumeTopics(topic))
+		if pollFor(t, consumer, "old-1") || pollFor(t, reader, "old-1") {
+			t.Fatal("a client was refused before any recovery")
+		}
 
-	backup.Recover()
-	backup.Send(topic, "new-0", "new-1", "new-2")
-	if !pollFor(t, consumer, "new-2") || !pollFor(t, reader, "new-2") {
-		t.Error("a client goes on at offsets that it has had, with no error")
-	}
-	wantCode(t, producer.insist(produceRequest(7, 0, 1, "old-1")).ErrorCode, kerr.TopicAuthorizationFailed)
-	r.wantAllRefused()
-	r.wantStored("new-0", "new-1", "new-2")
+		backup.Recover()
+		backup.Send(topic, "new-0", "new-1", "new-2")
+		if !pollFor(t, consumer, "new-2") || !pollFor(t, reader, "new-2") {
+			t.Error("a client goes on at offsets that it has had, with no error")
+		}
+		wantCode(t, producer.insist(produceRequest(7, 0, 1, "old-1")).ErrorCode, kerr.TopicAuthorizationFailed)
+		r.wantAllRefused()
+		r.wantStored("new-0", "new-1", "new-2")
 
-	consumer.Close()
-	reader.Close()
-	r.acceptRecovery()
-	if !log.has("--after-recovery " + r.config.AfterRecovery) {
-		t.Error("the log does not give the value")
-	}
-	if pollFor(t, member(), "new-0") {
-		t.Error("a consumer is still refused")
-	}
-	wantOffset(t, r.dial("p").insist(produceRequest(8, 0, 0, "new-3")), 3)
+		consumer.Close()
+		reader.Close()
+		r.acceptRecovery()
+		if !log.has("--after-recovery " + r.config.AfterRecovery) {
+			t.Error("the log does not give the value")
+		}
+		if pollFor(t, member(), "new-0") {
+			t.Error("a consumer is still refused")
+		}
+		wantOffset(t, r.dial("p").insist(produceRequest(8, 0, 0, "new-3")), 3)
+	})
 }
 
 func TestGatewayServesOnlyAfterTheVeryRecoveryThatItWasGiven(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.config.AfterRecovery = "1" })
-	r.wantAllRefused()
-	r.config.AfterRecovery = ""
-	r.fill(0, tallylog.Event{}, tallylog.Event{})
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.config.AfterRecovery = "1" })
+		r.wantAllRefused()
+		r.config.AfterRecovery = ""
+		r.fill(0, tallylog.Event{}, tallylog.Event{})
 
-	// It is down for the first, which loses nothing. No stop lifts the refusal.
-	r.stop()
-	r.backUp().Recover()
-	r.start()
-	r.wantAllRefused()
-	r.stop()
-	r.start()
-	r.wantAllRefused()
-	r.acceptRecovery()
-	wantCode(t, r.dial("c").verdict(1), nil)
+		// It is down for the first, which loses nothing. No stop lifts the refusal.
+		r.stop()
+		r.backUp().Recover()
+		r.start()
+		r.wantAllRefused()
+		r.stop()
+		r.start()
+		r.wantAllRefused()
+		r.acceptRecovery()
+		wantCode(t, r.dial("c").verdict(1), nil)
 
-	r.backUp().Recover()
-	r.wantAllRefused()
-	r.crash()
-	r.wantAllRefused()
-	r.acceptRecovery()
-	wantOffset(t, r.dial("p").settle("new"), 2)
+		r.backUp().Recover()
+		r.wantAllRefused()
+		r.crash()
+		r.wantAllRefused()
+		r.acceptRecovery()
+		wantOffset(t, r.dial("p").settle("new"), 2)
+	})
 }
 
 func TestIdleGatewayAcknowledgesNoRetryFromAHistoryThatWasGivenUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	backup, w := r.backUp(), r.dial("p")
-	wantOffset(t, w.insist(produceRequest(7, 0, 0, "lost")), 0)
-	backup.Recover()
-	wantCode(t, w.insist(produceRequest(7, 0, 0, "lost")).ErrorCode, kerr.TopicAuthorizationFailed)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		backup, w := r.backUp(), r.dial("p")
+		wantOffset(t, w.insist(produceRequest(7, 0, 0, "lost")), 0)
+		backup.Recover()
+		wantCode(t, w.insist(produceRequest(7, 0, 0, "lost")).ErrorCode, kerr.TopicAuthorizationFailed)
+	})
 }
 
 func TestTheGatewayKeepsNoTopicThatARecoveryGaveUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{})
-	backup := r.backUp()
-	w := r.dial("test")
-	lanesOf := func(name string) int {
-		return len(ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 9, Topics: []kmsg.MetadataRequestTopic{{Topic: &name}}}).Topics[0].Partitions)
-	}
-	for name, lanes := range map[string]uint32{"grown": 2, "shrunk": 4, "gone": 1} {
-		backup.CreateTopic(name, lanes)
-		eventually(t, "the gateway knows "+name, func() bool { return lanesOf(name) == int(lanes) })
-	}
-
-	backup.Recover()
-	backup.CreateTopic("grown", 4)
-	backup.CreateTopic("shrunk", 2)
-	backup.CreateTopic("last", 1)
-	eventually(t, "the gateway knows the new history", func() bool { return lanesOf("last") == 1 })
-	for name, want := range map[string]int{"grown": 4, "shrunk": 2, "gone": 0} {
-		if got := lanesOf(name); got != want {
-			t.Fatalf("topic %s has %d partitions, want %d", name, got, want)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{})
+		backup := r.backUp()
+		w := r.dial("test")
+		lanesOf := func(name string) int {
+			return len(ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 9, Topics: []kmsg.MetadataRequestTopic{{Topic: &name}}}).Topics[0].Partitions)
 		}
-	}
+		for name, lanes := range map[string]uint32{"grown": 2, "shrunk": 4, "gone": 1} {
+			backup.CreateTopic(name, lanes)
+			eventually(t, "the gateway knows "+name, func() bool { return lanesOf(name) == int(lanes) })
+		}
+
+		backup.Recover()
+		backup.CreateTopic("grown", 4)
+		backup.CreateTopic("shrunk", 2)
+		backup.CreateTopic("last", 1)
+		eventually(t, "the gateway knows the new history", func() bool { return lanesOf("last") == 1 })
+		for name, want := range map[string]int{"grown": 4, "shrunk": 2, "gone": 0} {
+			if got := lanesOf(name); got != want {
+				t.Fatalf("topic %s has %d partitions, want %d", name, got, want)
+			}
+		}
+	})
 }
 
 func TestNoAnswerThatWaitsThroughARecoveryHasAnEventOrAnOffset(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
-	r.fill(0, tallylog.Event{})
-	w := r.dial("c")
-	wantCode(t, w.verdict(0), nil)
-	backup := r.backUp()
-	w.send(&kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
-		{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 1, PartitionMaxBytes: 1}}},
-	}})
-	w.send(produceRequest(-1, 1, -1, "lost")) // its answer waits behind the fetch's
-	eventually(t, "the record is stored", func() bool { return len(r.stored()) == 2 })
-	backup.Recover()
-	backup.Send(topic, "new-1")
-	fetched, produced := &kmsg.FetchResponse{Version: 12}, &kmsg.ProduceResponse{Version: 9}
-	w.receive(fetched)
-	w.receive(produced)
-	if lane := fetched.Topics[0].Partitions[0]; len(lane.RecordBatches) > 0 {
-		t.Error("a fetch from before the recovery got an event from after it")
-	}
-	if lane := produced.Topics[0].Partitions[0]; lane.ErrorCode == 0 {
-		t.Errorf("a record that was given up is acknowledged at offset %d", lane.BaseOffset)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+		r.fill(0, tallylog.Event{})
+		w := r.dial("c")
+		wantCode(t, w.verdict(0), nil)
+		backup := r.backUp()
+		w.send(&kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: int32(patience.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
+			{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 1, PartitionMaxBytes: 1}}},
+		}})
+		w.send(produceRequest(-1, 1, -1, "lost")) // its answer waits behind the fetch's
+		eventually(t, "the record is stored", func() bool { return len(r.stored()) == 2 })
+		backup.Recover()
+		backup.Send(topic, "new-1")
+		fetched, produced := &kmsg.FetchResponse{Version: 12}, &kmsg.ProduceResponse{Version: 9}
+		w.receive(fetched)
+		w.receive(produced)
+		if lane := fetched.Topics[0].Partitions[0]; len(lane.RecordBatches) > 0 {
+			t.Error("a fetch from before the recovery got an event from after it")
+		}
+		if lane := produced.Topics[0].Partitions[0]; lane.ErrorCode == 0 {
+			t.Errorf("a record that was given up is acknowledged at offset %d", lane.BaseOffset)
+		}
+	})
 }

@@ -19,8 +19,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 	"github.com/tallyway/tallylog/tallytest"
@@ -33,9 +35,11 @@ const (
 	patience = 90 * time.Second
 )
 
-// rig is a cluster, and a gateway of its first member.
+// rig is a cluster, and a gateway of its first member. Inside madeup.Test they run in made-up time, and
+// clients must dial through the rig. Stock programs, TLS, floods and large events need real time.
 type rig struct {
 	testing.TB
+	transport.Sockets
 	cluster *tallytest.Cluster
 	client  *tallylog.Client // of the second member
 	address string
@@ -48,8 +52,10 @@ type rig struct {
 }
 
 func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
-	port := devnettest.Ports(t)
-	r := &rig{TB: t, cluster: tallytest.New(t, config), address: devnet.Loopback(port, 1)[0].Address}
+	r := &rig{TB: t, cluster: madeup.Cluster(t, config), address: "127.0.0.1:9092", Sockets: madeup.Sockets(t)}
+	if r.Sockets == (transport.SystemSockets{}) {
+		r.address = devnet.Loopback(devnettest.Ports(t), 1)[0].Address
+	}
 	r.client = r.cluster.Client(1)
 	r.config = kafka.Config{Name: "test", State: t.TempDir(), Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	for _, option := range options {
@@ -62,10 +68,13 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 
 func (r *rig) start() {
 	r.config.Clients = must(pool.Dial(func() (*tallylog.Client, error) { return r.cluster.Client(0), nil }))(r)
-	listener, gateway := must(kafka.Listen(r.address, r.tls))(r), must(kafka.New(context.Background(), r.config))(r)
+	gateway := must(kafka.New(context.Background(), r.config))(r)
+	var listener net.Listener
 	if r.gateway = gateway; r.tls == (kafka.TLSFiles{}) {
-		r.answers = &mutable{Listener: listener}
+		r.answers = &mutable{Listener: must(r.Listen("tcp", r.address))(r)}
 		listener = r.answers
+	} else {
+		listener = must(kafka.Listen(r.address, r.tls))(r)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
@@ -102,7 +111,7 @@ func (l *mutable) Accept() (net.Conn, error) {
 	if socket, ok := conn.(*net.TCPConn); ok {
 		return mutableSocket{socket, l}, nil
 	}
-	return mutableConn{conn, l}, nil
+	return mutableConn{conn.(inMemory), l}, nil
 }
 
 func (l *mutable) write(conn net.Conn, b []byte) (int, error) {
@@ -113,12 +122,19 @@ func (l *mutable) write(conn net.Conn, b []byte) (int, error) {
 	return conn.Write(b)
 }
 
+// mutableConn is a connection in memory.
 type mutableConn struct {
-	net.Conn
+	inMemory
 	listener *mutable
 }
 
-func (c mutableConn) Write(b []byte) (int, error) { return c.listener.write(c.Conn, b) }
+type inMemory interface {
+	net.Conn
+	InProcess()
+	CloseWrite() error
+}
+
+func (c mutableConn) Write(b []byte) (int, error) { return c.listener.write(c.inMemory, b) }
 
 // mutableSocket keeps the methods that only the machine's sockets have.
 type mutableSocket struct {
@@ -157,10 +173,21 @@ func (l *logged) has(text string) bool {
 }
 
 func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
-	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
+	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.Dialer(r.DialContext), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
 	client := must(kgo.NewClient(append(common, options...)...))(r)
 	r.Cleanup(client.Close)
 	return client
+}
+
+// Dial makes the rig a proxy for sarama.
+func (r *rig) Dial(network, address string) (net.Conn, error) {
+	return r.DialContext(context.Background(), network, address)
+}
+
+// propose has the members change the configuration.
+func (r *rig) propose(changes ...tallylog.Change) {
+	r.Helper()
+	must(madeup.Dial(r.TB, r.cluster.AdminProfile()).Admin().Propose(r.Context(), "", changes...))(r)
 }
 
 // stored returns all that the topic holds, as the Go client reads it.
@@ -217,7 +244,7 @@ type wire struct {
 }
 
 func (r *rig) dial(clientID string) *wire {
-	conn := must(net.Dial("tcp", r.address))(r)
+	conn := must(r.Dial("tcp", r.address))(r)
 	r.Cleanup(func() { _ = conn.Close() })
 	return &wire{r.TB, conn, kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID))}
 }
