@@ -173,7 +173,10 @@ func (l *logged) has(text string) bool {
 }
 
 func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
-	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.Dialer(r.DialContext), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
+	common := []kgo.Opt{kgo.SeedBrokers(r.address), kgo.DefaultProduceTopic(topic), kgo.MetadataMinAge(100 * time.Millisecond)}
+	if r.tls == (kafka.TLSFiles{}) {
+		common = append(common, kgo.Dialer(r.DialContext))
+	}
 	client := must(kgo.NewClient(append(common, options...)...))(r)
 	r.Cleanup(client.Close)
 	return client
