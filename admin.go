@@ -154,7 +154,8 @@ func (a Admin) Upgrade(ctx context.Context, note string, rules int, without ...s
 		if err != nil {
 			return nil, err
 		}
-		op.Without = append(op.Without, uint32(member))
+		seat, _ := current.SeatOf(member) // the cluster refuses one that nobody holds
+		op.Without = append(op.Without, uint32(seat))
 	}
 	return a.propose(ctx, current, op)
 }
@@ -325,7 +326,7 @@ func describeProposal(c *identity.Cluster, info *wire.ProposalInfo) *Proposal {
 }
 
 func (p *Proposal) count(c *identity.Cluster, info *wire.ProposalInfo) {
-	p.Proposer, p.Without = c.Member(wire.MemberID(info.GetProposer())).GetName(), config.MemberNames(c.Config, info.GetWithout())
+	p.Proposer, p.Without = c.Member(wire.MemberID(info.GetProposer())).GetName(), config.BrokerNames(c, info.GetWithout())
 	p.Approvers, p.Applied = config.MemberNames(c.Config, info.GetApprovers()), info.GetApplied()
 	p.Version = max(p.Version, info.GetRebasedTo())
 }

@@ -37,7 +37,10 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
 		topic := config.TopicOf(c, c.Topics[i])
 		edit((*TopicConfig)(&topic))
-		c.Topics[i], err = topic.Wire(c, c.Topics[i].Id)
+		was := c.Topics[i]
+		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil && slices.Equal(c.Topics[i].Readers, was.Readers) {
+			c.Topics[i].Private = was.Private // only new readers can open it
+		}
 		return err
 	})
 }

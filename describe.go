@@ -183,7 +183,7 @@ func (c *Client) toldOfRecoveries(ctx context.Context, read bool) (rules identit
 	}
 	// Too few may answer this, as when a broker needs the export before it can show its new key.
 	statuses, _ := c.conn.Statuses(ctx)
-	inForce, terms := make([]identity.Rules, cluster.Size()), make([]uint64, cluster.Size())
+	inForce, terms := make([]identity.Rules, cluster.Seats()), make([]uint64, cluster.Seats())
 	for id, status := range statuses {
 		inForce[id], terms[id] = identity.Rules(status.GetRules()), status.GetUnlisted()
 	}

@@ -106,7 +106,7 @@ func (r refutation) wait(appended int64) {
 // refutedPause follows a question about a version that a writer made up, so that it cannot have readers flood the cluster.
 const refutedPause = 500 * time.Millisecond
 
-func newDoubts(members int) (d doubts) {
+func newDoubts(members wire.MemberID) (d doubts) {
 	for range members {
 		turn := make(chan refutation, 1)
 		turn <- refutation{pause: refutedPause}

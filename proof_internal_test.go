@@ -28,7 +28,7 @@ func TestAProofHoldsOnlyUnderPresentBrokerKeys(t *testing.T) {
 	}
 	second := replace(keys.Cluster, 0)
 	third := replace(second, 1)
-	oldKey := func(m wire.MemberID) *identity.Notary { return keys.Notary(m) }
+	oldKey := func(m wire.MemberID) *identity.Notary { return keys.Notary(wire.Seat(m)) }
 	newKey := func(m wire.MemberID) *identity.Notary {
 		return identity.NewNotary(third, m, others.Credential(m, identity.Broker).Signer)
 	}
@@ -68,8 +68,8 @@ func TestAProofHoldsOnlyUnderPresentBrokerKeys(t *testing.T) {
 func committedProof(t *testing.T, keys *identitytest.Keys, commit *wire.GroupRecord, term, listTerm uint64, rejections ...*wire.Rejection) *wire.EventProof {
 	attested := func(q *wire.Query, answer *wire.QueryAnswer) *wire.Attested {
 		a := &wire.Attested{Query: q, Answer: answer}
-		for broker := range wire.MemberID(keys.Cluster.Size()) {
-			a.Attestations = append(a.Attestations, keys.Notary(broker).Sign(evidence.DomainAttestation, evidence.Attestation(q, answer)))
+		for broker := range keys.Cluster.Members() {
+			a.Attestations = append(a.Attestations, keys.Notary(wire.Seat(broker)).Sign(evidence.DomainAttestation, evidence.Attestation(q, answer)))
 		}
 		return a
 	}
@@ -137,7 +137,7 @@ func TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery(t *testing.T) {
 	keys := identitytest.New(4, 1)
 	var roots []*wire.Signed
 	for broker, tree := range []string{"lost", "new", "new"} {
-		roots = append(roots, keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, &wire.Root{Height: 25, Tree: []byte(tree)}))
+		roots = append(roots, keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, &wire.Root{Height: 25, Tree: []byte(tree)}))
 	}
 	file := dispute.EncodeEvidence(evidence.FalseRoots(keys.Cluster, roots)[0])
 	if _, err := verify(keys.Cluster, nil, nil, file); err != nil {
@@ -190,7 +190,7 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 			}
 			var roots []*wire.Signed
 			for broker, tree := range []string{"lost", "new", "new"} {
-				roots = append(roots, keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, &wire.Root{Height: old.Height, Tree: []byte(tree)}))
+				roots = append(roots, keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, &wire.Root{Height: old.Height, Tree: []byte(tree)}))
 			}
 			if err := evidence.Stands(evidence.FalseRoots(keys.Cluster, roots)[0], doubts); (err == nil) != (steps == "4") {
 				t.Errorf("the evidence: %v", err)
@@ -270,7 +270,7 @@ func proveFalseRootAfterRecovery(t *testing.T, rules identity.Rules) {
 		lie.Time++
 		var roots []*wire.Signed
 		for broker, root := range []*wire.Root{lie, o.Root, o.Root} {
-			roots = append(roots, l.Keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, root))
+			roots = append(roots, l.Keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, root))
 		}
 		return evidence.Stands(evidence.FalseRoots(l.Keys.Cluster, roots)[0], l.State.Doubts()) == nil
 	}

@@ -118,7 +118,7 @@ func replacedSince(then, now *identity.Cluster) (members []string) {
 func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.Evidence) (Finding, error) {
 	if e != nil {
 		lie, err := evidence.Verify(cluster, e)
-		return Finding{Fingerprint: cluster.ID.String(), Lie: &ProvenLie{int(e.Broker), cluster.Member(wire.MemberID(e.Broker)).GetName(), lie}}, err
+		return Finding{Fingerprint: cluster.ID.String(), Lie: &ProvenLie{int(e.Broker), cluster.Broker(wire.Seat(e.Broker)).GetName(), lie}}, err
 	}
 	event, err := dispute.VerifyEvent(cluster, p)
 	if err != nil {

@@ -179,8 +179,8 @@ func TestLargeEventsPassASlowLinkInTheEnd(t *testing.T) {
 }
 
 // visit has a member keep so many connections to member 0's relay full of batches, each of a new session.
-func visit(c *brokertest.Cluster, member wire.MemberID, conns int) {
-	core, _ := c.Client(member, identity.Producer)
+func visit(c *brokertest.Cluster, member wire.Seat, conns int) {
+	core, _ := c.Client(wire.MemberID(member), identity.Producer)
 	var terms batch.Terms
 	for range conns {
 		link := transport.Keep(core.Loop, core.Network, channel.Produce, func() transport.Target { return core.Target(0) },

@@ -104,8 +104,8 @@ func afterBurst(t *testing.T, capacity int64) *loaded {
 
 func (l *loaded) burst() {
 	var producers []*producer.Producer
-	for member := range wire.MemberID(4) {
-		core, _ := l.Client(member, identity.Producer)
+	for member := range wire.Seat(4) {
+		core, _ := l.Client(wire.MemberID(member), identity.Producer)
 		producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { producers = append(producers, p) })
 	}
 	l.Await("the producers open", 5*time.Second, func() bool { return len(producers) == 4 })
@@ -227,8 +227,8 @@ func (a *abandoner) round() {
 	a.core.Submit(&wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, time.Second, func(result *wire.Result, _ error) {
 		stream := wire.StreamID(result.GetStream().GetId())
 		var conns []transport.Conn
-		for id := range wire.MemberID(len(a.l.Nodes)) {
-			a.core.Network.Dial(a.core.Loop, channel.Stream, channel.Stream.ServersOf(a.l.Keys.Cluster, id)[0], func(c transport.Conn) transport.Handler {
+		for id := range wire.Seat(len(a.l.Nodes)) {
+			a.core.Network.Dial(a.core.Loop, channel.Stream, channel.Stream.ServersOf(a.l.Keys.Cluster, wire.MemberID(id))[0], func(c transport.Conn) transport.Handler {
 				transport.Send(c, &wire.ToIntake{Stream: uint64(stream)})
 				conns = append(conns, c)
 				return transport.Handler{}
@@ -376,7 +376,7 @@ func fillPastALostEvent(t *testing.T, damaged int) {
 				n.Machine.Disk.FlipBit(name, int64(at))
 			}
 		}
-		l.Restart(wire.MemberID(id))
+		l.Restart(wire.Seat(id))
 	}
 	l.appendMany(smallDisk/100_000, 100_000)
 }

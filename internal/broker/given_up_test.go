@@ -54,7 +54,7 @@ type hoarder struct {
 
 func newHoarder(c *client.Client) *hoarder {
 	h := &hoarder{client: c, roots: map[uint64][]*wire.Signed{}}
-	for id := range wire.MemberID(c.Trust.Cluster().Size()) {
+	for id := range c.Trust.Cluster().Seats() {
 		h.links = append(h.links, c.Keep(channel.Request, id, func(transport.Conn) transport.Handler {
 			return transport.Handler{Receive: transport.Decoding(func(r *wire.FrontReply, _ []byte) (func(), error) {
 				return func() { h.keep(r) }, nil
@@ -139,7 +139,7 @@ func TestNoHonestBrokerIsCalledALiarAfterARecovery(t *testing.T) {
 					t.Fatal("cannot mark the folder: ", err)
 				}
 			}
-			for id := range wire.MemberID(len(l.Nodes)) {
+			for id := range wire.Seat(len(l.Nodes)) {
 				l.Restart(id)
 			}
 			l.RunFor(2 * time.Second)
@@ -152,7 +152,7 @@ func TestNoHonestBrokerIsCalledALiarAfterARecovery(t *testing.T) {
 			}
 			for _, ofHeight := range roots {
 				for _, e := range evidence.FalseRoots(l.Keys.Cluster, ofHeight) {
-					hostile.Accuse(wire.MemberID(e.Broker), e)
+					hostile.Accuse(wire.Seat(e.Broker), e)
 				}
 			}
 			l.RunFor(5 * time.Second)
@@ -181,7 +181,7 @@ func TestNoBrokerKeepsEvidenceFromBothSidesOfARecoveryUnderTheThirdRules(t *test
 		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
 			t.Fatal("cannot mark the folder: ", err)
 		}
-		l.Restart(wire.MemberID(id))
+		l.Restart(wire.Seat(id))
 	}
 	l.RunFor(2 * time.Second)
 	l.apply(l.plan(3))
@@ -191,7 +191,7 @@ func TestNoBrokerKeepsEvidenceFromBothSidesOfARecoveryUnderTheThirdRules(t *test
 	accusations := 0
 	for _, ofHeight := range roots {
 		for _, e := range evidence.FalseRoots(l.Keys.Cluster, ofHeight) {
-			hostile.Accuse(wire.MemberID(e.Broker), e)
+			hostile.Accuse(wire.Seat(e.Broker), e)
 			accusations++
 		}
 	}
@@ -291,7 +291,7 @@ func TestARefusedCheckpointLeavesNoChaptersBehind(t *testing.T) {
 			for _, n := range l.Nodes {
 				n.Kill()
 			}
-			for _, id := range []wire.MemberID{5, 6} {
+			for _, id := range []wire.Seat{5, 6} {
 				old, err := datadir.OpenView(copyOf(l.Nodes[id].Machine.Disk).Mount())
 				if err != nil {
 					t.Fatal(err)
@@ -391,7 +391,7 @@ func reportGivenUpRoot(t *testing.T, rules identity.Rules, when string) {
 		l.reportOnceIn(math.MaxUint64, 4, last)
 	}
 	l.Await("the new history is the longer", 5*time.Minute, func() bool { return l.status(0).Executed > givenUp+5 })
-	for _, liar := range []wire.MemberID{5, 6} {
+	for _, liar := range []wire.Seat{5, 6} {
 		l.Nodes[liar].Kill()
 		l.RunFor(100 * time.Millisecond)
 		l.reportOnceIn(math.MaxUint64, liar, &wire.Report{Steady: math.MaxInt64, Executed: l.status(0).Executed, Root: make([]byte, proof.Size)})
@@ -532,13 +532,13 @@ func TestAWorkerThatAwaitsItsLastResultLearnsThatItsEventsWereLost(t *testing.T)
 }
 
 // relayOneBatchAs has a member's relay open a stream, and put one batch in it.
-func (l *loaded) relayOneBatchAs(member wire.MemberID, b *batch.Batch) {
+func (l *loaded) relayOneBatchAs(member wire.Seat, b *batch.Batch) {
 	l.t.Helper()
-	relay, _ := l.Client(member, identity.Relay)
+	relay, _ := l.Client(wire.MemberID(member), identity.Relay)
 	open := &wire.OpenStream{Address: "relay:7400", Key: relay.Credential.Peer.Key[:]}
 	stream := l.request(relay, &wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, 5*time.Second).GetStream().GetId()
 	bundle := batchtest.Bundle(l.Keys.Cluster, relay.Credential, wire.StreamID(stream), 0, b)
-	for id := range wire.MemberID(len(l.Nodes)) {
+	for id := range wire.Seat(len(l.Nodes)) {
 		link := relay.Keep(channel.Stream, id, func(c transport.Conn) transport.Handler {
 			transport.Send(c, &wire.ToIntake{Stream: stream})
 			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
@@ -659,18 +659,18 @@ func TestAProducerIsToldIfARecoveryKeptItsBatchAtAnotherOffset(t *testing.T) {
 }
 
 // claimRootOnce has the thief of a broker's key report a root to the first four brokers.
-func (l *loaded) claimRootOnce(id wire.MemberID, height uint64) {
+func (l *loaded) claimRootOnce(id wire.Seat, height uint64) {
 	l.reportOnce(id, &wire.Report{Executed: height, Root: make([]byte, proof.Size)})
 }
 
-func (l *loaded) reportOnce(id wire.MemberID, body *wire.Report) { l.reportOnceIn(0, id, body) }
+func (l *loaded) reportOnce(id wire.Seat, body *wire.Report) { l.reportOnceIn(0, id, body) }
 
 // reportOnceIn first says that the broker's last block is of a term.
-func (l *loaded) reportOnceIn(term uint64, id wire.MemberID, body *wire.Report) {
+func (l *loaded) reportOnceIn(term uint64, id wire.Seat, body *wire.Report) {
 	report := control.SignReport(l.Keys.Cluster, l.Keys.Notary(id), body)
-	thief := l.Nodes[id].Machine.Start(identity.NewTrust(l.Keys.Cluster), l.Keys.Credential(id, identity.Broker))
-	for to := range wire.MemberID(4) {
-		thief.Network.Dial(thief.Loop, order.Channel, transport.BrokerOf(l.Keys.Cluster, to), func(conn transport.Conn) transport.Handler {
+	thief := l.Nodes[id].Machine.Start(identity.NewTrust(l.Keys.Cluster), l.Keys.Credential(wire.MemberID(id), identity.Broker))
+	for to := range wire.Seat(4) {
+		thief.Network.Dial(thief.Loop, order.Channel, transport.BrokerOf(l.Keys.Cluster, wire.MemberID(to)), func(conn transport.Conn) transport.Handler {
 			transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Ping{Ping: &wire.OrderPing{Term: term}}})
 			transport.Send(conn, &wire.OrderFrame{Report: report.Signed})
 			return transport.Handler{}
@@ -690,25 +690,25 @@ func TestRootsUnderReplacedKeysStopNoBroker(t *testing.T) {
 			l := startLoaded(t, 7, keepAll())
 			const height = 200
 			known := l.Keys.Cluster
-			for id := wire.MemberID(6); int(id) > 6-thieves; id-- {
+			for id := wire.Seat(6); int(id) > 6-thieves; id-- {
 				l.Nodes[id].Kill()
 				l.RunFor(time.Second)
 				l.claimRootOnce(id, height)
 
 				key, next := l.Keys.Key(fmt.Sprint("replacement-", id)), control.Unchanged(known)
 				next.Members[id].BrokerKey = key.Public().(ed25519.PublicKey)
-				l.Carry(next, 0, 1, 2, 3, (id+2)%3+4)
+				l.Carry(next, 0, 1, 2, 3, wire.MemberID((id+2)%3+4))
 				l.RunFor(time.Second)
 				var err error
 				if known, err = known.Next(next); err != nil {
 					t.Fatal(err)
 				}
 				l.Nodes[id].Machine.Disk.Wipe()
-				node, trust, credential := l.Nodes[id], identity.NewTrust(known), l.Keys.BrokerCredential(id, key)
+				node, trust, credential := l.Nodes[id], identity.NewTrust(known), l.Keys.BrokerCredential(wire.MemberID(id), key)
 				node.Process = node.Machine.Start(trust, credential)
 				if node.Broker, err = broker.Start(broker.Config{
 					Loop: node.Loop, Network: node.Network, Disk: node.Disk, Log: node.Log, Genesis: l.Keys.Cluster, Trust: trust,
-					Credential: credential, Notary: identity.NewNotary(known, id, key), Fatal: func(err error) { t.Errorf("broker %d stopped: %v", id, err) },
+					Credential: credential, Notary: identity.NewNotary(known, wire.MemberID(id), key), Fatal: func(err error) { t.Errorf("broker %d stopped: %v", id, err) },
 				}); err != nil {
 					t.Fatal(err)
 				}
@@ -755,7 +755,7 @@ func TestAProducerEndsIfARecoveryGivesUpTheTurningBackOfItsBatch(t *testing.T) {
 	for i, readers := range [][]uint32{{0, 1}, {0, 1, 2, 3}} {
 		next := control.Unchanged(l.Keys.Cluster)
 		next.Version += uint64(i)
-		next.Topics[0].Readers = readers
+		next.Topics[0].Readers, next.Topics[0].Private = readers, false
 		l.Carry(next, 0, 1, 2)
 		l.RunFor(time.Second)
 	}
@@ -794,7 +794,7 @@ func TestAProducerEndsIfARecoveryGivesUpTheTurningBackOfItsBatch(t *testing.T) {
 // losingVotes is a network that loses some of the votes that its broker sends.
 type losingVotes struct {
 	transport.Network
-	lose func(to wire.MemberID, claim agree.Claim) bool
+	lose func(to wire.Seat, claim agree.Claim) bool
 }
 
 func (n losingVotes) opener(ch transport.Channel, open transport.Opener) transport.Opener {
@@ -820,7 +820,7 @@ type losingVotesConn struct {
 func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
 	var frame wire.OrderFrame
 	if wire.Decode(head, &frame) == nil {
-		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && c.network.lose(c.Peer().Member, claim) {
+		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && c.network.lose(wire.Seat(c.Peer().Member), claim) {
 			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
 			head, body = wire.Encode(&frame), nil
 		}
@@ -833,11 +833,11 @@ func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
 // has a second recovery go on from the others' disks, which end at that other block unless they went further.
 func (l *loaded) decideLock(t *testing.T, further bool, fill func()) (height uint64, goOn, undo func()) {
 	t.Helper()
-	lose := func(_, _ wire.MemberID, _ agree.Claim) bool { return false }
-	start := func(ids ...wire.MemberID) {
+	lose := func(_, _ wire.Seat, _ agree.Claim) bool { return false }
+	start := func(ids ...wire.Seat) {
 		for _, id := range ids {
 			l.Restart(id, func(c *broker.Config) {
-				c.Network = losingVotes{c.Network, func(to wire.MemberID, claim agree.Claim) bool { return lose(id, to, claim) }}
+				c.Network = losingVotes{c.Network, func(to wire.Seat, claim agree.Claim) bool { return lose(id, to, claim) }}
 			})
 		}
 		l.RunFor(2 * time.Second)
@@ -849,16 +849,16 @@ func (l *loaded) decideLock(t *testing.T, further bool, fill func()) (height uin
 	l.append(1, 20*time.Second)
 
 	old := l.status(0)
-	height, leader, lone := old.Height+1, wire.MemberID(old.Leader), wire.MemberID(old.Leader+3)%4
-	others := []wire.MemberID{leader, (leader + 1) % 4, (leader + 2) % 4}
-	lose = func(from, to wire.MemberID, claim agree.Claim) bool {
+	height, leader, lone := old.Height+1, wire.Seat(old.Leader), wire.Seat(old.Leader+3)%4
+	others := []wire.Seat{leader, (leader + 1) % 4, (leader + 2) % 4}
+	lose = func(from, to wire.Seat, claim agree.Claim) bool {
 		return claim.Height == height && claim.Term == old.Term && claim.NamesBlock() && from != leader && to != lone ||
 			claim.Height > height && !further
 	}
 	fill()
 	l.Nodes[lone].Kill()
 	l.RunFor(3 * time.Second)
-	newer := map[wire.MemberID]simhost.Snapshot{}
+	newer := map[wire.Seat]simhost.Snapshot{}
 	for _, id := range others {
 		newer[id] = l.Nodes[id].Machine.Disk.Snapshot()
 	}
@@ -866,18 +866,18 @@ func (l *loaded) decideLock(t *testing.T, further bool, fill func()) (height uin
 	for _, id := range others {
 		l.Nodes[id].Machine.Disk.Wipe()
 	}
-	lose = func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Height > height }
+	lose = func(_, _ wire.Seat, claim agree.Claim) bool { return claim.Height > height }
 	start(0, 1, 2, 3)
 	l.apply(l.plan(3))
 	l.Await("the lock is decided", 10*time.Second, func() bool { return l.status(int(lone)).Height == height })
 
-	goOn = func() { lose = func(_, _ wire.MemberID, _ agree.Claim) bool { return false } }
+	goOn = func() { lose = func(_, _ wire.Seat, _ agree.Claim) bool { return false } }
 	return height, goOn, func() {
 		l.Nodes[lone].Machine.Disk.Wipe()
 		for _, id := range others {
 			disk := l.Nodes[id].Machine.Disk
 			disk.Restore(newer[id])
-			if folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id); err != nil || folder.Votes.SetMustRejoin(true) != nil {
+			if folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id)); err != nil || folder.Votes.SetMustRejoin(true) != nil {
 				t.Fatal("cannot mark the folder: ", err)
 			}
 		}
@@ -975,7 +975,7 @@ func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testi
 		if evidence.Stands(e, core.KnownRecoveries()) == nil {
 			t.Errorf("evidence stands that the honest broker %d signed a false root for block %d", e.Broker, height)
 		}
-		hostile.Accuse(wire.MemberID(e.Broker), e)
+		hostile.Accuse(wire.Seat(e.Broker), e)
 	}
 	l.RunFor(5 * time.Second)
 	if liars := l.status(0).GetLiars(); len(liars) > 0 {
@@ -997,7 +997,7 @@ func TestNoHonestBrokerIsCalledALiarWhileARecoveryStallsAfterALock(t *testing.T)
 	})
 	l.RunFor(3 * time.Second)
 	for _, e := range evidence.FalseRoots(l.Keys.Cluster, h.roots[height]) {
-		hostile.Accuse(wire.MemberID(e.Broker), e)
+		hostile.Accuse(wire.Seat(e.Broker), e)
 	}
 	l.RunFor(5 * time.Second)
 	if liars := l.status(0).GetLiars(); len(liars) > 0 {
@@ -1069,7 +1069,7 @@ func startUntoldLoss(t *testing.T) *untoldLoss {
 }
 
 func (u *untoldLoss) recoverFromLaggards() {
-	for id := range wire.MemberID(7) {
+	for id := range wire.Seat(7) {
 		if u.Restart(id); id < 5 {
 			u.RestartStore(id, 0)
 		}

@@ -46,8 +46,8 @@ func TestLargeRequestsDeposeNoHonestLeader(t *testing.T) {
 				node.Machine.Link = &simhost.Link{BytesPerSecond: test.megabits * 1_000_000 / 8}
 			}
 			join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Name: string(make([]byte, test.kibibytes<<10))}}}
-			for _, member := range []wire.MemberID{5, 6} {
-				core, _ := l.Client(member, identity.Worker)
+			for _, member := range []wire.Seat{5, 6} {
+				core, _ := l.Client(wire.MemberID(member), identity.Worker)
 				loop.Every(core.Loop, time.Second, func() {
 					core.Submit(&wire.Request{Op: &wire.Request_Group{Group: join}}, 900*time.Millisecond, func(*wire.Result, error) {})
 				})
@@ -104,7 +104,7 @@ func (l *loaded) timeExecution(brokers int, cost *time.Duration) {
 	for id, node := range l.Nodes[:brokers] {
 		node.Kill()
 		node.Machine.Cores = &simhost.Cores{Count: 64, Costs: simhost.Costs{Check: time.Microsecond}}
-		l.Restart(wire.MemberID(id), func(c *broker.Config) {
+		l.Restart(wire.Seat(id), func(c *broker.Config) {
 			c.Loop = &timedExecution{Loop: c.Loop, world: l.World, forks: new(int), node: node, cost: cost}
 		})
 		l.Await("all vote", 10*time.Second, l.AllVoting)
@@ -119,12 +119,12 @@ type dearRequester struct {
 	presence           *transport.Link
 }
 
-func newDearRequester(c *brokertest.Cluster, member wire.MemberID, honest int) *dearRequester {
+func newDearRequester(c *brokertest.Cluster, member wire.Seat, honest int) *dearRequester {
 	d := &dearRequester{Cluster: c}
-	d.asBroker, _ = c.Client(member, identity.Broker)
-	d.asWorker, _ = c.Client(member, identity.Worker)
+	d.asBroker, _ = c.Client(wire.MemberID(member), identity.Broker)
+	d.asWorker, _ = c.Client(wire.MemberID(member), identity.Worker)
 	deaf := func(transport.Conn) transport.Handler { return transport.Handler{} }
-	for id := range wire.MemberID(honest) {
+	for id := range wire.Seat(honest) {
 		d.order = append(d.order, d.asBroker.Keep(order.Channel, id, deaf))
 	}
 	d.presence = d.asWorker.Keep(channel.Presence, 0, deaf)
@@ -178,7 +178,7 @@ func TestDearRequestsDoNotOutrunExecution(t *testing.T) {
 			l.RunFor(2 * time.Second)
 			var floods []func()
 			for i := range l.Nodes[honest:] {
-				floods = append(floods, newDearRequester(l.Cluster, wire.MemberID(honest+i), honest).describe(i*workers, workers))
+				floods = append(floods, newDearRequester(l.Cluster, wire.Seat(honest+i), honest).describe(i*workers, workers))
 			}
 			l.Await("the workers have joined", 5*time.Second, func() bool { return l.Nodes[0].Broker.Figures().Groups[0].Workers == 2*workers })
 			l.appendMany(3, 1)
@@ -225,8 +225,8 @@ func TestBlocksThatWaitBehindCheckpointsBrakeAgreementToo(t *testing.T) {
 }
 
 // approveWithNonceOf has a member's admin send every broker an approval whose nonce has that many bytes.
-func (l *loaded) approveWithNonceOf(size int, member wire.MemberID, proposal []byte) {
-	admin, p := l.Client(member, identity.Admin)
+func (l *loaded) approveWithNonceOf(size int, member wire.Seat, proposal []byte) {
+	admin, p := l.Client(wire.MemberID(member), identity.Admin)
 	r, err := admin.Credential.SignRequest(l.Keys.Cluster, &wire.Request{
 		Nonce: make([]byte, size), Expires: l.Now().Add(control.Lifetime).UnixNano(),
 		Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposal}},
@@ -234,7 +234,7 @@ func (l *loaded) approveWithNonceOf(size int, member wire.MemberID, proposal []b
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	for id := range wire.MemberID(6) {
+	for id := range wire.Seat(6) {
 		p.Network.Dial(p.Loop, channel.Request, admin.Target(id), func(conn transport.Conn) transport.Handler {
 			transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: r.Signed}})
 			return transport.Handler{}
@@ -266,7 +266,7 @@ func TestPaddedApprovalsDoNotPreventARecovery(t *testing.T) {
 				id := l.request(proposer, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, 5*time.Second).GetProposal().GetId()
 				l.approveWithNonceOf(nonce, 5, id)
 				l.approveWithNonceOf(nonce, 6, id)
-				for member := wire.MemberID(1); member < 5 && proposer.Trust.Cluster().Version() < next.Version; member++ {
+				for member := wire.Seat(1); member < 5 && proposer.Trust.Cluster().Version() < next.Version; member++ {
 					l.approveWithNonceOf(identity.NonceSize, member, id)
 				}
 				l.Await("the change is in force", 5*time.Second, func() bool { return proposer.Trust.Cluster().Version() == next.Version })
@@ -521,7 +521,7 @@ func (c *abstainingConn) Send(head []byte, body ...[]byte) {
 // The five honest ones vote and reach each other, and every quorum needs all of them.
 func slowNeededBroker(t *testing.T, fault string, sync, roundTrip time.Duration) *loaded {
 	l, active := startLoaded(t, 7, keepAll()), false
-	for _, id := range []wire.MemberID{5, 6} {
+	for _, id := range []wire.Seat{5, 6} {
 		l.Nodes[id].Kill()
 		l.Restart(id, func(c *broker.Config) { c.Network = abstaining{c.Network, &active} })
 		l.Await("all vote", 10*time.Second, l.AllVoting)
@@ -646,7 +646,7 @@ func TestAReplacedBrokerKeyIsShutOutWhereTheCAStays(t *testing.T) {
 			c.RunFor(6 * time.Second)
 
 			// A broker keeps one connection for agreement from each member, the newest.
-			for id := range wire.MemberID(victim) {
+			for id := range wire.Seat(victim) {
 				transport.KeepBroker(thief.Loop, thief.Network, order.Channel, thiefTrust, id, func(transport.Conn) transport.Handler {
 					return transport.Handler{}
 				})
@@ -851,15 +851,15 @@ type emptyStream struct {
 	l              *loaded
 	core           *client.Client
 	id             wire.StreamID
-	conns          map[wire.MemberID]transport.Conn
-	to             []wire.MemberID
+	conns          map[wire.Seat]transport.Conn
+	to             []wire.Seat
 	next, executed uint64
 }
 
 func (s *emptyStream) dial(to transport.Target) {
 	s.core.Network.Dial(s.core.Loop, channel.Stream, to, func(c transport.Conn) transport.Handler {
 		transport.Send(c, &wire.ToIntake{Stream: uint64(s.id)})
-		s.conns[to.Member] = c
+		s.conns[wire.Seat(to.Member)] = c
 		moved := false
 		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
 			return func() {
@@ -915,7 +915,7 @@ func TestEmptyBundlesThatRelaysWithholdDelayNobody(t *testing.T) {
 				identitytest.Stores(c.stores)(config)
 			})
 			silent := func(cfg *broker.Config) { cfg.Network = supplyingNothing{cfg.Network} }
-			for id := wire.MemberID(honest); int(id) < c.members; id++ {
+			for id := wire.Seat(honest); int(id) < c.members; id++ {
 				l.Nodes[id].Kill()
 				l.Restart(id, silent)
 				for k, p := range l.Nodes[id].Stores {
@@ -930,11 +930,11 @@ func TestEmptyBundlesThatRelaysWithholdDelayNobody(t *testing.T) {
 			for i := range 2 * honest {
 				core, _ := l.Client(wire.MemberID(honest+i%faulty), identity.Relay)
 				open := &wire.OpenStream{Address: fmt.Sprintf("hostile-%d:7400", i), Key: core.Credential.Peer.Key[:]}
-				s := &emptyStream{l: l, core: core, conns: map[wire.MemberID]transport.Conn{}}
+				s := &emptyStream{l: l, core: core, conns: map[wire.Seat]transport.Conn{}}
 				s.id = wire.StreamID(l.request(core, &wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, time.Second).GetStream().GetId())
 				for id := range c.members {
 					if leftOut := id < honest && (!c.same && (id+i)%honest < faulty || c.same && id < faulty); !leftOut || !c.withhold {
-						s.to = append(s.to, wire.MemberID(id))
+						s.to = append(s.to, wire.Seat(id))
 						s.dial(channel.Stream.ServersOf(l.Keys.Cluster, wire.MemberID(id))[0])
 					}
 				}

@@ -232,10 +232,10 @@ func TestVotersBackupsAreRecoveredFromBesideStoresThatWentOn(t *testing.T) {
 			for _, n := range l.Nodes {
 				n.Kill()
 			}
-			for id := range wire.MemberID(len(l.Nodes)) {
+			for id := range wire.Seat(len(l.Nodes)) {
 				disk := l.Nodes[id].Machine.Disk
 				disk.Restore(backups[disk])
-				folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+				folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
 				if err != nil || folder.Votes.SetMustRejoin(true) != nil {
 					t.Fatal("cannot mark the folder: ", err)
 				}
@@ -245,7 +245,7 @@ func TestVotersBackupsAreRecoveredFromBesideStoresThatWentOn(t *testing.T) {
 					}
 				}
 			}
-			for id := range wire.MemberID(len(l.Nodes)) {
+			for id := range wire.Seat(len(l.Nodes)) {
 				l.Restart(id)
 			}
 			l.RunFor(time.Minute)
@@ -299,10 +299,10 @@ func TestBrokersThatOrderAfterARecoveryCatchUpFromTheOnlyOneThatExecutes(t *test
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(4 * time.Second), RetentionBytes: 1 << 30, CheckpointBytes: 20_000})
 	l.appendMany(30, 2000)
 	l.RunFor(8 * time.Second) // until the first bundles are gone
-	for id := range wire.MemberID(3) {
+	for id := range wire.Seat(3) {
 		l.Nodes[id].Machine.Disk.Wipe()
 	}
-	for id := range wire.MemberID(3) {
+	for id := range wire.Seat(3) {
 		l.Restart(id, func(cfg *broker.Config) { cfg.Network = noRepair{cfg.Network} })
 	}
 	l.RunFor(2 * time.Second)
@@ -314,7 +314,7 @@ func TestBrokersThatOrderAfterARecoveryCatchUpFromTheOnlyOneThatExecutes(t *test
 	if s := l.status(0); s.Checkpoint > 0 {
 		t.Fatalf("a wiped broker has caught up already: %v", s)
 	}
-	for id := range wire.MemberID(4) {
+	for id := range wire.Seat(4) {
 		l.Nodes[id].Kill()
 		l.Restart(id)
 	}
@@ -371,18 +371,18 @@ func TestReportsOfAGivenUpHistoryOrderNoBundle(t *testing.T) {
 				n.Kill()
 			}
 			reports := l.firstHeldReports(6, height)
-			for id := range wire.MemberID(6) {
+			for id := range wire.Seat(6) {
 				disk := l.Nodes[id].Machine.Disk
 				disk.Restore(backups[id])
-				folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+				folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
 				if err != nil || folder.Votes.SetMustRejoin(true) != nil {
 					t.Fatal("cannot mark the folder: ", err)
 				}
 				l.Restart(id)
 			}
 			liar := l.Nodes[6].Machine.Start(identity.NewTrust(l.Keys.Cluster), l.Keys.Credential(6, identity.Broker))
-			for id := range wire.MemberID(6) {
-				target := func() transport.Target { return transport.BrokerOf(l.Keys.Cluster, id) }
+			for id := range wire.Seat(6) {
+				target := func() transport.Target { return transport.BrokerOf(l.Keys.Cluster, wire.MemberID(id)) }
 				transport.Keep(liar.Loop, liar.Network, order.Channel, target, func(conn transport.Conn) transport.Handler {
 					if replayed {
 						transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Due{Due: &wire.OrderDue{Reports: reports}}})
@@ -427,7 +427,7 @@ func TestStoresFollowTheConfigurationThatARecoveryKept(t *testing.T) {
 			for id := range 3 {
 				l.Nodes[id].Machine.Disk.Wipe()
 			}
-			for id := range wire.MemberID(4) {
+			for id := range wire.Seat(4) {
 				l.Restart(id)
 				if restart {
 					l.Nodes[id].Stores[0].Kill()
@@ -487,7 +487,7 @@ func TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled(t *testing.T) {
 			l.Restart(3)
 			l.RunFor(2 * time.Second)
 			plan := l.plan(3)
-			if !slices.Equal(plan.Whole(), []wire.MemberID{2}) || len(plan.Unheard()) > 0 {
+			if !slices.Equal(plan.Whole(), []wire.Seat{2}) || len(plan.Unheard()) > 0 {
 				t.Fatalf("the plan has %v as whole, and %v as unheard", plan.Whole(), plan.Unheard())
 			}
 			l.apply(plan)

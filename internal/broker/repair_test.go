@@ -114,7 +114,7 @@ func TestAProofOfAChangeThatIsNotYetInForceCutsOffNoBroker(t *testing.T) {
 			for _, node := range l.Nodes {
 				node.Kill()
 			}
-			for id := range wire.MemberID(7) {
+			for id := range wire.Seat(7) {
 				l.Restart(id, func(c *broker.Config) {
 					if id < 2 {
 						c.Network = earlyProverNetwork{c.Network, gang}
@@ -135,7 +135,7 @@ func TestAProofOfAChangeThatIsNotYetInForceCutsOffNoBroker(t *testing.T) {
 			proposed.Members[6].Ca, proposed.Members[6].BrokerKey = ca.Certificate, key.Public().(ed25519.PublicKey)
 			proposal := l.signAndSubmit(2, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: proposed}}})
 			gang.change = &wire.MembersChange{Version: 2, Proposal: proposal.Signed}
-			for member := wire.MemberID(3); member < 7; member++ {
+			for member := wire.Seat(3); member < 7; member++ {
 				l.RunFor(100 * time.Millisecond)
 				approval := l.signAndSubmit(member, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposal.ID[:]}}})
 				gang.change.Approvals = append(gang.change.Approvals, approval.Signed) // which the liars see in blocks
@@ -179,14 +179,14 @@ func TestAProofOfAChangeThatIsNotYetInForceCutsOffNoBroker(t *testing.T) {
 }
 
 // signAndSubmit has a member's admin send a request to every broker.
-func (l *loaded) signAndSubmit(member wire.MemberID, body *wire.Request) *identity.Request {
-	admin, p := l.Client(member, identity.Admin)
+func (l *loaded) signAndSubmit(member wire.Seat, body *wire.Request) *identity.Request {
+	admin, p := l.Client(wire.MemberID(member), identity.Admin)
 	body.Expires = l.Now().Add(control.Lifetime).UnixNano()
 	r, err := admin.Credential.SignRequest(l.Keys.Cluster, body)
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	for id := range wire.MemberID(len(l.Nodes)) {
+	for id := range wire.Seat(len(l.Nodes)) {
 		p.Network.Dial(p.Loop, channel.Request, admin.Target(id), func(conn transport.Conn) transport.Handler {
 			transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: r.Signed}})
 			return transport.Handler{}
@@ -246,7 +246,7 @@ func TestAGivenUpChangeInAFileHidesNoNewKey(t *testing.T) {
 			for _, node := range l.Nodes {
 				node.Kill()
 			}
-			for id := range wire.MemberID(3) {
+			for id := range wire.Seat(3) {
 				l.Restart(id)
 			}
 			core, _ := l.ClientWith(lost, 0, identity.Reader)
@@ -299,12 +299,12 @@ func TestAcknowledgedEventsOutliveDamageToOneHonestDiskAfterOthersJump(t *testin
 	l := startLoaded(t, 4, keepAll())
 	l.appendMany(1, 100)
 	late := true
-	for _, id := range []wire.MemberID{2, 3} {
+	for _, id := range []wire.Seat{2, 3} {
 		l.Nodes[id].Kill()
 		l.Restart(id, func(cfg *broker.Config) { cfg.Network = latePulls{cfg.Network, &late} })
 		l.Await("it votes", 5*time.Second, l.AllVoting)
 	}
-	for _, id := range []wire.MemberID{2, 3} {
+	for _, id := range []wire.Seat{2, 3} {
 		l.Cut(l.Relay(0).Machine, l.Nodes[id].Machine)
 	}
 	l.Await("both wait for a bundle", time.Minute, func() bool {
@@ -405,7 +405,7 @@ func TestReplacingDisksInTurnDoesNotStopAppends(t *testing.T) {
 			for _, id := range c.replaced {
 				l.Nodes[id].Kill()
 				l.Nodes[id].Machine.Disk.Wipe()
-				l.Restart(wire.MemberID(id))
+				l.Restart(wire.Seat(id))
 				for s := l.status(id); s.State != wire.BrokerStatus_VOTING || s.Checkpoint == 0 || s.MissingBlocks > 0; s = l.status(id) {
 					if l.RunFor(time.Millisecond); c.underLoad {
 						appendOne()

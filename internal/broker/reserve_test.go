@@ -122,7 +122,7 @@ func TestAClusterGoesOnAfterVotesHaveTakenAllTheirRoom(t *testing.T) {
 	for id, n := range l.Nodes {
 		n.Kill()
 		n.Machine.Disk.SetCapacity(64 << 20)
-		l.Restart(wire.MemberID(id), func(cfg *broker.Config) { cfg.Disk = refusing{cfg.Disk, "checkpoint-", &late} })
+		l.Restart(wire.Seat(id), func(cfg *broker.Config) { cfg.Disk = refusing{cfg.Disk, "checkpoint-", &late} })
 	}
 	l.Await("all vote", 5*time.Second, l.AllVoting)
 	l.leave(16 << 20)
@@ -227,8 +227,8 @@ func TestAClusterWithNoInodesLeftCanVoteToFreeThemAfterAnyNumberOfJoins(t *testi
 					_, err = n.Machine.Disk.Mount().Create(fmt.Sprint("other-", taken), 0)
 				}
 			}
-			for i := range wire.MemberID(60) {
-				core, _ := l.Client(i%4, identity.Worker)
+			for i := range wire.Seat(60) {
+				core, _ := l.Client(wire.MemberID(i%4), identity.Worker)
 				l.request(core, joinRequest(&wire.Join{Group: "other"}), time.Second)
 				l.RunFor(4 * time.Second)
 			}
@@ -292,13 +292,13 @@ func withoutInodesFor(t *testing.T, stores, chapters int, topics uint32, changes
 }
 
 // joins reports whether a member's worker is let in. Its session then lapses.
-func (l *loaded) joins(member wire.MemberID) bool {
-	core, _ := l.Client(member, identity.Worker)
+func (l *loaded) joins(member wire.Seat) bool {
+	core, _ := l.Client(wire.MemberID(member), identity.Worker)
 	defer l.RunFor(4 * time.Second)
 	return l.request(core, joinRequest(&wire.Join{Group: "other"}), time.Second).GetGroup() != nil
 }
 
-func (l *loaded) joinUntilRefused(member wire.MemberID) {
+func (l *loaded) joinUntilRefused(member wire.Seat) {
 	for range 60 {
 		if !l.joins(member) {
 			return
@@ -333,7 +333,7 @@ func TestTheInodesKeptForAVoteSufficeForAnExtractOfEachTopic(t *testing.T) {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
 			t.Parallel()
 			l := withoutInodes(t, stores, 1)
-			for member := range wire.MemberID(4) {
+			for member := range wire.Seat(4) {
 				l.joinUntilRefused(member)
 			}
 			before := l.oldestChapter()

@@ -67,7 +67,7 @@ func TestRestartingEachBrokerInTurnStallsNoEventForLong(t *testing.T) {
 		l.Await("it hands over", limit, func() bool { return !node.Broker.Leads() })
 		node.Kill()
 		flowUntil(l.AllVoting)
-		l.Restart(wire.MemberID(id))
+		l.Restart(wire.Seat(id))
 	}
 	flowUntil(l.AllVoting)
 	t.Logf("the slowest of %d events took %v", l.acked, longest)
@@ -177,9 +177,9 @@ func TestAMoveThatWasDecidedAndNotSyncedIsFinishedBesideADeadBroker(t *testing.T
 	l.appendMany(3, 1)
 	l.Nodes[0].Kill()
 	l.RunFor(2 * time.Second)
-	trusts := map[wire.MemberID]*identity.Trust{}
+	trusts := map[wire.Seat]*identity.Trust{}
 	restart := func() {
-		for id := wire.MemberID(1); id < 4; id++ {
+		for id := wire.Seat(1); id < 4; id++ {
 			l.Restart(id, func(c *broker.Config) { trusts[id] = c.Trust })
 		}
 	}
@@ -226,7 +226,7 @@ func TestAStoreThatMissedItsVotersMoveFindsIt(t *testing.T) {
 // One broker is dead, and a liar complains but casts no other vote, so term after term fails for want of the
 // restarted broker. It must not wait for a multiple of a timeout that each of those terms makes longer.
 func TestFailingTermsDoNotKeepARestartedBrokerFromVoting(t *testing.T) {
-	for restarted := range wire.MemberID(5) {
+	for restarted := range wire.Seat(5) {
 		for _, down := range []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second} {
 			t.Run(fmt.Sprint("broker ", restarted, " after ", down), func(t *testing.T) {
 				t.Parallel()
@@ -244,7 +244,7 @@ func TestFailingTermsDoNotKeepARestartedBrokerFromVoting(t *testing.T) {
 	}
 }
 
-func (l *loaded) wipe(ids ...wire.MemberID) {
+func (l *loaded) wipe(ids ...wire.Seat) {
 	for _, id := range ids {
 		l.Nodes[id].Machine.Disk.Wipe()
 	}
@@ -255,7 +255,7 @@ func (l *loaded) wipe(ids ...wire.MemberID) {
 }
 
 // plan gathers a plan, and has the admins of the first so many members sign its file one after another.
-func (l *loaded) plan(signers int, without ...wire.MemberID) *recovery.Plan {
+func (l *loaded) plan(signers int, without ...wire.Seat) *recovery.Plan {
 	l.t.Helper()
 	admin, _ := l.Client(0, identity.Admin)
 	var plan *recovery.Plan
@@ -265,10 +265,10 @@ func (l *loaded) plan(signers int, without ...wire.MemberID) *recovery.Plan {
 		}
 	}, without...)
 	l.Await("there is a plan", 5*time.Second, func() bool { return plan != nil })
-	for member := range wire.MemberID(signers) {
+	for member := range wire.Seat(signers) {
 		var err error
 		if plan, err = recovery.ParseFile(l.Keys.Cluster, plan.File()); err == nil {
-			err = plan.Sign(l.Keys.Credential(member, identity.Admin), l.Now())
+			err = plan.Sign(l.Keys.Credential(wire.MemberID(member), identity.Admin), l.Now())
 		}
 		if err != nil {
 			l.t.Fatal(err)
@@ -285,7 +285,7 @@ func (l *loaded) apply(plan *recovery.Plan) (refusals []error) {
 	return refusals
 }
 
-func (l *loaded) expectRecovered(ids ...wire.MemberID) {
+func (l *loaded) expectRecovered(ids ...wire.Seat) {
 	l.t.Helper()
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
 	if l.acked++; !l.append(2000, 20*time.Second) {
@@ -310,7 +310,7 @@ func TestThreeLostDisksAreRecoveredFromUnderEitherRules(t *testing.T) {
 			t.Fatalf("a wiped broker is %v", s)
 		}
 		plan := l.plan(5)
-		if got := plan.Marked(); !slices.Equal(got, []wire.MemberID{0, 3, 6}) || plan.LiarsToLose() != 2 || len(plan.Complete()) < 4 {
+		if got := plan.Marked(); !slices.Equal(got, []wire.Seat{0, 3, 6}) || plan.LiarsToLose() != 2 || len(plan.Complete()) < 4 {
 			t.Errorf("marked %v, complete %v, and a loss takes %d liars", got, plan.Complete(), plan.LiarsToLose())
 		}
 		l.apply(plan)
@@ -328,10 +328,10 @@ func TestMarkedBackupsAreRecoveredFromWithAMemberOutOfReach(t *testing.T) {
 	}
 	l.appendMany(30, 2000)
 	l.Nodes[6].Kill()
-	for id := range wire.MemberID(3) {
+	for id := range wire.Seat(3) {
 		disk := l.Nodes[id].Machine.Disk
 		disk.Restore(backups[id])
-		folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+		folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
 		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
 			t.Fatal("cannot mark the folder: ", err)
 		}
@@ -339,7 +339,7 @@ func TestMarkedBackupsAreRecoveredFromWithAMemberOutOfReach(t *testing.T) {
 	}
 	l.RunFor(2 * time.Second)
 	plan := l.plan(5)
-	if !slices.Equal(plan.Unheard(), []wire.MemberID{6}) || plan.LiarsToLose() != 1 {
+	if !slices.Equal(plan.Unheard(), []wire.Seat{6}) || plan.LiarsToLose() != 1 {
 		t.Errorf("unheard %v, and a loss takes %d liars", plan.Unheard(), plan.LiarsToLose())
 	}
 	l.apply(plan)
@@ -431,8 +431,8 @@ func TestEmptyDisksTakeAnOlderCheckpointIfNothingProvesTheNewest(t *testing.T) {
 	misstated := proto.CloneOf(plan.Statement.GetCheckpoints()[0])
 	misstated.Size--
 	plan.Statement.Checkpoints = slices.Insert(plan.Statement.Checkpoints, 0, misstated)
-	for member := range wire.MemberID(3) {
-		if err := plan.Sign(l.Keys.Credential(member, identity.Admin), l.Now()); err != nil {
+	for member := range wire.Seat(3) {
+		if err := plan.Sign(l.Keys.Credential(wire.MemberID(member), identity.Admin), l.Now()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -19,7 +19,7 @@ type Store struct {
 
 // StartStore is Start for the store that its member lists, or will list, at an address.
 func StartStore(cfg Config, address string) (*Store, error) {
-	folder, err := datadir.OpenStore(cfg.Disk, cfg.Genesis.ID, cfg.Notary.Broker)
+	folder, err := datadir.OpenStore(cfg.Disk, cfg.Genesis.ID, cfg.Notary.Member)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	}
 	var h *home.Home
 	s := store.Start(store.Config{
-		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Broker,
+		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Member,
 		Address: address, Disk: folder, Log: cfg.Log, Fatal: fatal,
 		Serving: func(serving bool) { h.SetServing(serving) },
 	})

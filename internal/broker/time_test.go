@@ -93,7 +93,7 @@ func TestAnIdleClientDatesItsRequestsRightAfterAnOutage(t *testing.T) {
 				n.Kill()
 			}
 			l.RunFor(2 * time.Minute)
-			for id := range wire.MemberID(down) {
+			for id := range wire.Seat(down) {
 				l.Restart(id)
 			}
 			l.lanesOf(core)
@@ -168,7 +168,7 @@ func TestSendsThatWaitOutAnOutageAndACertificateLandOnceInOrder(t *testing.T) {
 			send()
 			l.After(test.renewed, renew)
 			l.RunFor(outage)
-			for id := range wire.MemberID(len(l.Nodes)) {
+			for id := range wire.Seat(len(l.Nodes)) {
 				l.Restart(id)
 			}
 			l.Await("all vote", 20*time.Second, l.AllVoting)

@@ -97,7 +97,7 @@ func (l *loaded) replaceEveryDisk() {
 	for id := range l.Nodes {
 		l.Nodes[id].Kill()
 		l.Nodes[id].Machine.Disk.Wipe()
-		l.Restart(wire.MemberID(id))
+		l.Restart(wire.Seat(id))
 		l.Await("it has its history again", time.Minute, func() bool {
 			s := l.status(id)
 			return l.AllVoting() && s.Checkpoint > 0 && s.MissingBlocks == 0
@@ -223,7 +223,7 @@ func TestALedgerIsAnsweredWhileChaptersGoAndOneBrokerIsDown(t *testing.T) {
 			})
 			l.appendBoth("only")
 			// Brokers that started at different moments tend their disks at different moments.
-			for id := range wire.MemberID(3) {
+			for id := range wire.Seat(3) {
 				l.Nodes[id].Kill()
 				l.Restart(id)
 				l.RunFor(3300 * time.Millisecond)

@@ -60,8 +60,8 @@ func (u *upgrading) ask(c *client.Client, request *wire.Request) (result *wire.R
 
 func (u *upgrading) vote(without ...uint32) {
 	request := &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: control.Upgraded(u.Keys.Cluster, identity.NewestRules), Without: without}}}
-	for member := range wire.MemberID(3) {
-		admin, _ := u.Client(member, identity.Admin)
+	for member := range wire.Seat(3) {
+		admin, _ := u.Client(wire.MemberID(member), identity.Admin)
 		result, err := u.ask(admin, request)
 		if err != nil {
 			u.t.Fatal(err)
@@ -193,7 +193,7 @@ func copyOf(d *simhost.Disk) *simhost.Disk {
 func (l *loaded) swapStoreDisk(id, k int, contents simhost.Snapshot) {
 	l.Nodes[id].Stores[k].Kill()
 	l.storeDisk(id, k).Restore(contents)
-	l.RestartStore(wire.MemberID(id), k)
+	l.RestartStore(wire.Seat(id), k)
 }
 
 // awaitWhole waits for the last member.
@@ -247,19 +247,19 @@ func (l *loaded) expectStored(stores ...int) {
 }
 
 // listStores changes the stores of a member to some of those that it began with.
-func (l *loaded) listStores(id wire.MemberID, stores ...int) {
+func (l *loaded) listStores(id wire.Seat, stores ...int) {
 	l.t.Helper()
 	admin, _ := l.Client(0, identity.Admin)
 	l.RunFor(time.Second)
 	next, addresses := proto.CloneOf(admin.Trust.Cluster().Config), []string{}
 	for _, k := range stores {
-		addresses = append(addresses, identitytest.StoreAddress(id, k))
+		addresses = append(addresses, identitytest.StoreAddress(wire.MemberID(id), k))
 	}
 	next.Version++
 	identity.SetStores(next.Members[id], addresses...)
 	request := &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}
-	for member := range wire.MemberID(3) {
-		admin, _ := l.Client(member, identity.Admin)
+	for member := range wire.Seat(3) {
+		admin, _ := l.Client(wire.MemberID(member), identity.Admin)
 		result := l.request(admin, request, 10*time.Second)
 		if result.GetProposal() == nil {
 			l.t.Fatalf("the change of stores gave %v", result)
@@ -323,7 +323,7 @@ func TestADrainedStoreIsCopiedWithoutPeers(t *testing.T) {
 			}
 			l.listStores(3, rest...)
 			l.awaitWhole()
-			for id := range wire.MemberID(3) {
+			for id := range wire.Seat(3) {
 				l.RestartStore(id, 0)
 				l.RestartStore(id, 1)
 			}
@@ -359,8 +359,8 @@ func TestAStoresHistoryIsRefilledWithoutCrossingAVoter(t *testing.T) {
 	l.RunFor(time.Second)
 	read := func() (bytes int) {
 		for _, n := range l.Nodes {
-			for member := range wire.MemberID(len(l.Nodes)) {
-				bytes += n.Usage.ReadFrom(member)
+			for member := range wire.Seat(len(l.Nodes)) {
+				bytes += n.Usage.ReadFrom(wire.MemberID(member))
 			}
 		}
 		return bytes

@@ -17,7 +17,7 @@ type accusation struct {
 
 // Accuse remembers that a broker signed something false, and hands any evidence to
 // every broker, now and whenever it connects.
-func (c *Client) Accuse(liar wire.MemberID, e *wire.Evidence) {
+func (c *Client) Accuse(liar wire.Seat, e *wire.Evidence) {
 	c.Connect()
 	if c.closed {
 		return
@@ -42,7 +42,7 @@ func (c *Client) Accuse(liar wire.MemberID, e *wire.Evidence) {
 }
 
 // Caught reports whether this client has seen the broker's present key sign something false.
-func (c *Client) Caught(broker wire.MemberID) bool {
+func (c *Client) Caught(broker wire.Seat) bool {
 	if c.brokers == nil || c.brokers[broker].accused == nil {
 		return false
 	}

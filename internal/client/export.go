@@ -38,7 +38,7 @@ func (c *Client) Export(known *identity.Cluster, deadline time.Duration, done fu
 	c.Connect()
 	e := &export{
 		Client: c, known: known, latest: Changes{Cluster: known}, done: done,
-		versions: make([]uint64, known.Size()), asking: make([]bool, known.Size()),
+		versions: make([]uint64, known.Seats()), asking: make([]bool, known.Seats()),
 	}
 	e.timers = []loop.Timer{
 		loop.Every(c.Loop, exportPause, e.ask),
@@ -61,7 +61,7 @@ func (e *export) ask() {
 		e.end(fmt.Errorf("%w: %w", ErrRefused, err))
 		return
 	}
-	for id := range wire.MemberID(e.known.Size()) {
+	for id := range e.known.Seats() {
 		if e.asking[id] || e.versions[id] == e.latest.Cluster.Version() {
 			continue
 		}
@@ -82,8 +82,8 @@ func (e *export) ask() {
 
 // channelTo does not ask who answers for a broker whose key is replaced. That one cannot show the new key
 // until it has this export, and may be among the only f+1 that have the change.
-func (e *export) channelTo(id wire.MemberID) transport.Channel {
-	if bytes.Equal(e.known.Member(id).GetBrokerKey(), e.Trust.Cluster().Member(id).GetBrokerKey()) {
+func (e *export) channelTo(id wire.Seat) transport.Channel {
+	if bytes.Equal(e.known.Broker(id).GetBrokerKey(), e.Trust.Cluster().Broker(id).GetBrokerKey()) {
 		return channel.Request
 	}
 	return channel.Members

@@ -40,7 +40,7 @@ func (c *Client) Compare(filed []*wire.MembersChange, patience time.Duration, do
 	// Only an ordered read that came before the answers shows that what they lack is not just yet to come.
 	described := c.history.described
 	var shown [][]*wire.MembersChange // by each broker that has come to its end
-	waiting, ended := cluster.Size(), false
+	waiting, ended := len(cluster.Roster().Held()), false
 	end := func() {
 		if ended {
 			return
@@ -58,7 +58,7 @@ func (c *Client) Compare(filed []*wire.MembersChange, patience time.Duration, do
 		done(Comparison{standing, inForce})
 	}
 	timer := c.Loop.After(min(patience, askingPatience), end)
-	for id := range wire.MemberID(cluster.Size()) {
+	for _, id := range cluster.Roster().Held() {
 		c.walkChanges(channel.Request, id, cluster.First(), func(Changes) {}, func(changes Changes, err error) {
 			if err == nil {
 				shown = append(shown, changes.Proofs)

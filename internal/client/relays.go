@@ -46,12 +46,12 @@ func (c *Client) AskOfRelay(relay *wire.StreamInfo, done func(RelayNews)) (cance
 	q.grace = loop.NewAlarm(c.Loop, func() { c.endQuery(q) })
 	c.queries = append(c.queries, q)
 	for id, b := range c.brokers {
-		q.sendTo(wire.MemberID(id), b.link.Conn())
+		q.sendTo(wire.Seat(id), b.link.Conn())
 	}
 	return func() { c.forgetQuery(q) }
 }
 
-func (q *relayQuery) sendTo(id wire.MemberID, conn transport.Conn) {
+func (q *relayQuery) sendTo(id wire.Seat, conn transport.Conn) {
 	if conn != nil && q.answers[id] == nil {
 		transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Relays{Relays: q.query}})
 	}
@@ -61,7 +61,7 @@ func (q *relayQuery) answered() int {
 	return quorum.Count(q.answers, func(a *wire.RelayNews) bool { return a != nil })
 }
 
-func (c *Client) heardOfRelays(id wire.MemberID, news *wire.RelayNews) {
+func (c *Client) heardOfRelays(id wire.Seat, news *wire.RelayNews) {
 	i := slices.IndexFunc(c.queries, func(q *relayQuery) bool { return q.query.Number == news.Number })
 	if i < 0 {
 		return

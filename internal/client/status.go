@@ -35,20 +35,20 @@ func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus))
 	c.lastPoll++
 	p := &poll{
 		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done, cluster: c.Trust.Cluster(),
-		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Size()),
-		asked:    make([]time.Time, c.Trust.Cluster().Size()),
-		askedAt:  make([]string, c.Trust.Cluster().Size()),
+		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Seats()),
+		asked:    make([]time.Time, c.Trust.Cluster().Seats()),
+		askedAt:  make([]string, c.Trust.Cluster().Seats()),
 		ticker:   loop.Every(c.Loop, pollEvery, c.settlePolls),
 	}
 	c.polls = append(c.polls, p)
 	for id, b := range c.brokers {
 		if conn := b.link.Conn(); conn != nil {
-			c.ask(p, wire.MemberID(id), conn)
+			c.ask(p, wire.Seat(id), conn)
 		}
 	}
 }
 
-func (c *Client) ask(p *poll, id wire.MemberID, conn transport.Conn) {
+func (c *Client) ask(p *poll, id wire.Seat, conn transport.Conn) {
 	if address := c.brokers[id].link.Address(); address != p.askedAt[id] {
 		p.askedAt[id], p.statuses[id] = address, nil
 	}
@@ -56,7 +56,7 @@ func (c *Client) ask(p *poll, id wire.MemberID, conn transport.Conn) {
 	transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Status{Status: p.number}})
 }
 
-func (c *Client) polled(id wire.MemberID, number uint64, status *wire.BrokerStatus) {
+func (c *Client) polled(id wire.Seat, number uint64, status *wire.BrokerStatus) {
 	if i := slices.IndexFunc(c.polls, func(p *poll) bool { return p.number == number }); i >= 0 {
 		trip := c.Loop.Now().Sub(c.polls[i].asked[id])
 		ahead := time.Unix(0, status.Clock).Sub(c.Loop.Wall().Add(-trip / 2))
@@ -84,7 +84,7 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 	}
 	for id := range statuses {
 		var problem string
-		switch address := c.Target(wire.MemberID(id)).Address; {
+		switch address := c.Target(wire.Seat(id)).Address; {
 		case statuses[id] != nil && p.askedAt[id] == address:
 			continue
 		case statuses[id] != nil && late:
@@ -93,7 +93,7 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 			return nil
 		case c.closed:
 			problem = "the client is closed"
-		case c.brokers[id].link.Err() != nil && (late || c.knewMember(p, wire.MemberID(id))):
+		case c.brokers[id].link.Err() != nil && (late || c.knewMember(p, wire.Seat(id))):
 			problem = c.brokers[id].link.Err().Error()
 		case late:
 			problem = "it did not answer in time"
@@ -114,7 +114,7 @@ func (c *Client) mayLearnOfChanges(p *poll) bool {
 	if quorum.Count(p.statuses, func(s *wire.BrokerStatus) bool { return s != nil }) >= p.cluster.Quorum() {
 		return false
 	}
-	if !c.follower.asking && p.followed < p.cluster.Size() {
+	if !c.follower.asking && p.followed < p.cluster.Roster().Size() {
 		p.followed++
 		c.follow()
 	}
@@ -126,7 +126,7 @@ func (c *Client) Stale() bool { return c.isStale() }
 
 // knewMember reports whether the poll began with a member's current CA and address.
 // If not, a failed dial says nothing about its broker.
-func (c *Client) knewMember(p *poll, id wire.MemberID) bool {
+func (c *Client) knewMember(p *poll, id wire.Seat) bool {
 	now := c.Trust.Cluster()
-	return now.Issuer(id) == p.cluster.Issuer(id) && now.Member(id).GetAddress() == p.cluster.Member(id).GetAddress()
+	return now.Issuer(now.MemberAt(id)) == p.cluster.Issuer(p.cluster.MemberAt(id)) && now.Broker(id).GetAddress() == p.cluster.Broker(id).GetAddress()
 }

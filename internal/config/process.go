@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ecdh"
 	"fmt"
@@ -124,7 +125,7 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 		return nil, err
 	}
 	member := id.Cluster.Member(id.Credential.Member)
-	if key, _ := id.Cluster.BrokerKey(id.Credential.Member); key != id.Credential.Peer.Key {
+	if !bytes.Equal(id.Cluster.Member(id.Credential.Member).GetBrokerKey(), id.Credential.Peer.Key[:]) {
 		return nil, fmt.Errorf("%s: the key is not the broker key that the cluster file lists for %s: if its keys were replaced, use a file from tallylog cluster export", path, member.Name)
 	}
 	// A data folder that is in use may name its cluster, so it is judged when it is opened.

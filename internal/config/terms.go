@@ -217,4 +217,13 @@ func MemberNames(c *wire.Cluster, ids []uint32) []string {
 	return names
 }
 
+// BrokerNames spells out a list of seats.
+func BrokerNames(c *identity.Cluster, seats []uint32) []string {
+	names := make([]string, len(seats))
+	for i, seat := range seats {
+		names[i] = c.Broker(wire.Seat(seat)).GetName()
+	}
+	return names
+}
+
 func duration(nanos int64) Duration { return Duration{time.Duration(nanos)} }

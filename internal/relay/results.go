@@ -27,7 +27,7 @@ type witness struct {
 }
 
 // check verifies a broker's results, off the loop.
-func (s *stream) check(from wire.MemberID, m *wire.ToRelay) ([]claim, error) {
+func (s *stream) check(from wire.Seat, m *wire.ToRelay) ([]claim, error) {
 	if len(m.Bundles) > 2*windowBundles {
 		return nil, errBadResults
 	}
@@ -42,7 +42,7 @@ func (s *stream) check(from wire.MemberID, m *wire.ToRelay) ([]claim, error) {
 	}
 	claims := make([]claim, len(fresh))
 	for i, outcome := range fresh {
-		if len(outcome.Results) > batch.MaxBatches || wire.MemberID(m.Root.Broker) != from {
+		if len(outcome.Results) > batch.MaxBatches || wire.Seat(m.Root.Broker) != from {
 			return nil, errBadResults
 		}
 		claims[i] = claim{root: m.Root, outcome: outcome, tree: batch.ResultTree(outcome.Results)}

@@ -40,8 +40,8 @@ type Write struct {
 }
 
 // NewWriter gives fatal any error of the disk other than want of space.
-func NewWriter(l loop.Loop, disk Disk, members int, log *slog.Logger, fatal func(error)) *Writer {
-	return &Writer{loop: l, disk: disk, log: log, fatal: fatal, Finished: func() {}, queue: fair.NewQueue[Write](members)}
+func NewWriter(l loop.Loop, disk Disk, log *slog.Logger, fatal func(error)) *Writer {
+	return &Writer{loop: l, disk: disk, log: log, fatal: fatal, Finished: func() {}, queue: fair.NewQueue[Write]()}
 }
 
 // Add queues a bundle. The caller calls Start once it has added all that it has.

@@ -19,7 +19,7 @@ func Join(cfg Config, source Source) (live, history *Peers) {
 }
 
 // All gives the filed bundles that a member supplies within a time, and says which those are.
-func All(l loop.Loop, peers *Peers, from wire.MemberID, parts []payloads.Part, wait time.Duration, done func([]*batch.Bundle, []bool)) {
+func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait time.Duration, done func([]*batch.Bundle, []bool)) {
 	var bundles []*batch.Bundle
 	got, left := make([]bool, len(parts)), len(parts)
 	deadline := l.After(wait, func() {

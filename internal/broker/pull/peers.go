@@ -53,7 +53,8 @@ func (p *Peers) Follow(pulls bool) {
 	}
 	old := p.servers
 	p.follows, p.servers = cluster, nil
-	for id := wire.MemberID(0); pulls && int(id) < cluster.Size(); id++ {
+	for seat := wire.Seat(0); pulls && seat < cluster.Seats(); seat++ {
+		id := cluster.MemberAt(seat)
 		for _, to := range Channel.ServersOf(cluster, id) {
 			if i := slices.IndexFunc(old, func(s *server) bool { return s.Target == to }); i >= 0 {
 				p.servers = append(p.servers, old[i])
@@ -78,12 +79,12 @@ func (p *Peers) dial(to transport.Target) *server {
 	return s
 }
 
-// Ask pulls a bundle from a member, at its least burdened server. It calls done at most once, and
+// Ask pulls a bundle from a broker, at its least burdened server. It calls done at most once, and
 // never before it returns, with the verified bundle or nil. A member that stays connected may never answer.
-func (p *Peers) Ask(from wire.MemberID, m *wire.Pull, done func(*batch.Bundle)) {
+func (p *Peers) Ask(from wire.Seat, m *wire.Pull, done func(*batch.Bundle)) {
 	best, now := -1, p.cfg.Loop.Now()
 	for i, s := range p.servers {
-		if s.Member == from && s.link.Conn() != nil && (best < 0 || s.burden(now) < p.servers[best].burden(now)) {
+		if s.Member == p.follows.MemberAt(from) && s.link.Conn() != nil && (best < 0 || s.burden(now) < p.servers[best].burden(now)) {
 			best = i
 		}
 	}

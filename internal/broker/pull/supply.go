@@ -52,7 +52,7 @@ type asked struct {
 
 // Supply answers other members' pulls.
 func Supply(cfg Config, source Source) {
-	suppliers := make([]*supplier, cfg.Trust.Cluster().Size())
+	suppliers := make([]*supplier, cfg.Trust.Cluster().Members())
 	for i := range suppliers {
 		suppliers[i] = &supplier{cfg: cfg, source: source, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
 	}

@@ -20,7 +20,7 @@ func TestBundlesFiledAfterAJumpSurviveARestart(t *testing.T) {
 		must(t, st.Bundles.Append(o.Bundles))
 	}
 	var peers []*node
-	for id := range wire.MemberID(6) {
+	for id := range wire.Seat(6) {
 		peers = append(peers, c.start(id+1))
 	}
 	n := c.start(0)

@@ -27,7 +27,7 @@ type answer struct {
 
 // peer is a broker that can be asked.
 type peer struct {
-	id      wire.MemberID
+	id      wire.Seat
 	loop    loop.Loop
 	link    *transport.Link
 	delay   measure.Average[time.Duration]
@@ -43,7 +43,7 @@ type call struct {
 
 func dialPeers(cfg *Config, connected func(*peer)) []*peer {
 	var peers []*peer
-	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
+	for id := range cfg.Trust.Cluster().Seats() {
 		if id == cfg.Notary.Broker {
 			continue
 		}

@@ -51,8 +51,8 @@ func must(t *testing.T, err error) {
 func newCluster(t *testing.T, eventSize int) *cluster {
 	keys := identitytest.New(7, 1).Cheap()
 	c := &cluster{World: simhost.New(1), t: t, script: datadirtest.NewScript(keys, blocks, 5, eventSize)}
-	for id := range wire.MemberID(7) {
-		c.machines = append(c.machines, c.Machine(keys.Cluster.Member(id).GetAddress()))
+	for id := range wire.Seat(7) {
+		c.machines = append(c.machines, c.Machine(keys.Cluster.Member(wire.MemberID(id)).GetAddress()))
 		if id > 0 {
 			must(t, c.script.Play(c.open(id), 0, blocks))
 		}
@@ -60,16 +60,16 @@ func newCluster(t *testing.T, eventSize int) *cluster {
 	return c
 }
 
-func (c *cluster) open(id wire.MemberID) *datadir.Dir {
-	st, err := datadir.Open(c.machines[id].Disk.Mount(), c.script.Keys.Cluster.ID, id)
+func (c *cluster) open(id wire.Seat) *datadir.Dir {
+	st, err := datadir.Open(c.machines[id].Disk.Mount(), c.script.Keys.Cluster.ID, wire.MemberID(id))
 	must(c.t, err)
 	must(c.t, st.Tend())
 	return st
 }
 
-func (c *cluster) start(id wire.MemberID, lies ...string) *node {
+func (c *cluster) start(id wire.Seat, lies ...string) *node {
 	keys := c.script.Keys
-	trust, credential := identity.NewTrust(keys.Cluster), keys.Credential(id, identity.Broker)
+	trust, credential := identity.NewTrust(keys.Cluster), keys.Credential(wire.MemberID(id), identity.Broker)
 	n := &node{Process: c.machines[id].Start(trust, credential), store: c.open(id), trust: trust}
 	changes := c.changes
 	network, _ := liar.Wrap(liar.Config{
@@ -89,14 +89,14 @@ func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 	return n
 }
 
-func (c *cluster) hub(p *simhost.Process, trust *identity.Trust, id wire.MemberID, st *datadir.Dir) *hub.Hub {
+func (c *cluster) hub(p *simhost.Process, trust *identity.Trust, id wire.Seat, st *datadir.Dir) *hub.Hub {
 	return hub.New(hub.Config{
-		Loop: p.Loop, Network: p.Network, Trust: trust, Self: id, Own: st.Bundles.Store, Floor: st.Trimmed, Doubt: func() { st.Doubt(0) }, Log: p.Log,
+		Loop: p.Loop, Network: p.Network, Trust: trust, Self: wire.MemberID(id), Own: st.Bundles.Store, Floor: st.Trimmed, Doubt: func() { st.Doubt(0) }, Log: p.Log,
 		Delayed: func() bool { return c.delayed }, Fatal: func(err error) { c.t.Errorf("broker %d: %v", id, err) },
 	})
 }
 
-func (c *cluster) startAll(ids ...wire.MemberID) {
+func (c *cluster) startAll(ids ...wire.Seat) {
 	for _, id := range ids {
 		c.start(id)
 	}
@@ -121,7 +121,7 @@ func (c *cluster) expectWhole(n *node, limit time.Duration) {
 }
 
 // flip damages the first of a broker's files of a kind.
-func (c *cluster) flip(id wire.MemberID, kind string, offset int64) {
+func (c *cluster) flip(id wire.Seat, kind string, offset int64) {
 	c.t.Helper()
 	d := c.machines[id].Disk
 	names, err := d.Mount().List()
@@ -167,7 +167,7 @@ func TestABrokerThatTheQuorumNeedsRecoversWithTwoPeersSilent(t *testing.T) {
 }
 
 func TestACheckpointNeedsAQuorumHeardAndMoreThanFHolders(t *testing.T) {
-	for name, wiped := range map[string][]wire.MemberID{"three peers heard": nil, "two holders": {3, 4, 5, 6}} {
+	for name, wiped := range map[string][]wire.Seat{"three peers heard": nil, "two holders": {3, 4, 5, 6}} {
 		c := newCluster(t, 100)
 		c.startAll(1, 2)
 		for _, id := range wiped {
@@ -188,8 +188,10 @@ func TestReplacedKeysCannotProveACheckpoint(t *testing.T) {
 	c.startAll(4, 5, 6) // with stolen keys, they answer first and tell of no change
 	chain, fresh := controltest.New(c.script.Keys), identitytest.New(7, 2)
 	var restarted []*control.Report
-	for id := wire.MemberID(6); id >= 4; id-- {
-		change := chain.Change(func(next *wire.Cluster) { next.Members[id].BrokerKey = fresh.Cluster.Member(id).BrokerKey })
+	for id := wire.Seat(6); id >= 4; id-- {
+		change := chain.Change(func(next *wire.Cluster) {
+			next.Members[id].BrokerKey = fresh.Cluster.Member(wire.MemberID(id)).BrokerKey
+		})
 		chain.State.Apply(chain.Block(append(chain.Reports(), restarted...)))
 		chain.Decide(nil, change...)
 		chain.Decide(nil)
@@ -209,7 +211,7 @@ func TestALargeCheckpointArrivesWhileNewerOnesReplaceIt(t *testing.T) {
 	c.script = datadirtest.NewScript(c.script.Keys, 60, 5, 100)
 	c.script.States[5] = make([]byte, 3<<20)
 	var peers []*node
-	for id := range wire.MemberID(4) {
+	for id := range wire.Seat(4) {
 		c.machines[id+1].Disk.Wipe()
 		c.machines[id+1].Latency = 100 * time.Millisecond
 		peers = append(peers, c.start(id+1))
@@ -282,7 +284,7 @@ func TestFillingGoesOnAtOnceWhenAPeerComesBack(t *testing.T) {
 	for _, away := range []time.Duration{17 * time.Second, 21 * time.Second} {
 		c := newCluster(t, 100)
 		var peers []*node
-		for id := range wire.MemberID(4) {
+		for id := range wire.Seat(4) {
 			peers = append(peers, c.start(1+id))
 		}
 		n := c.start(0)

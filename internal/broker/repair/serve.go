@@ -36,7 +36,7 @@ type server struct {
 }
 
 func serve(cfg *Config) {
-	servers := make([]*server, cfg.Trust.Cluster().Size())
+	servers := make([]*server, cfg.Trust.Cluster().Members())
 	for i := range servers {
 		servers[i] = &server{cfg: cfg, allowance: rate.NewLimiter(serveRate, serveBurst)}
 	}
@@ -80,7 +80,7 @@ func (s *server) next() {
 		})
 	}
 	// A member that lists stores supplies bundles from those alone.
-	if m.Kind == wire.RepairAsk_BUNDLES && len(s.cfg.Trust.Cluster().Stores(s.cfg.Notary.Broker)) == 0 {
+	if m.Kind == wire.RepairAsk_BUNDLES && len(s.cfg.Trust.Cluster().Stores(s.cfg.Notary.Member)) == 0 {
 		s.readBundles(m, r, send)
 	} else {
 		l.Go(func() { s.read(m, r) }, send)

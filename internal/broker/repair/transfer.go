@@ -117,7 +117,7 @@ func (t *transfer) outdated(p *poll) bool { return t.cfg.Trust.Cluster() != p.cl
 
 func (p *poll) add(from *peer, signed *wire.Signed) {
 	var offer wire.CheckpointOffer
-	if wire.MemberID(signed.GetBroker()) != from.id || len(signed.GetBody()) > maxOfferBytes || p.cluster.Open(DomainOffer, signed, &offer) != nil {
+	if wire.Seat(signed.GetBroker()) != from.id || len(signed.GetBody()) > maxOfferBytes || p.cluster.Open(DomainOffer, signed, &offer) != nil {
 		return
 	}
 	p.claims = append(p.claims, offer.Settled)

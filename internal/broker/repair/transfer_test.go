@@ -32,9 +32,9 @@ func TestACheckpointComesFromALateHolderWhenTheQuickOnesFail(t *testing.T) {
 }
 
 func TestABrokerTakesACheckpointForStableOnlyOnTheWordOfMoreThanFPeers(t *testing.T) {
-	for knowing, want := range map[wire.MemberID]uint64{2: 0, 3: blocks} {
+	for knowing, want := range map[wire.Seat]uint64{2: 0, 3: blocks} {
 		c := newCluster(t, 100)
-		for id := range wire.MemberID(4) {
+		for id := range wire.Seat(4) {
 			if n := c.start(id + 1); id < knowing {
 				n.store.NoteCopied(blocks)
 			}
@@ -51,7 +51,7 @@ func TestADownloadLeavesAPeerThatSlowsDownUnlessNoOtherHasIt(t *testing.T) {
 	for othersDamaged, limit := range map[bool]time.Duration{false: 15 * time.Second, true: 2 * time.Minute} {
 		c := newCluster(t, 100)
 		c.script.States[5] = make([]byte, 10<<20)
-		for id := wire.MemberID(1); id <= 4; id++ {
+		for id := wire.Seat(1); id <= 4; id++ {
 			c.machines[id].Disk.Wipe()
 			c.machines[id].Latency = time.Duration(id) * 5 * time.Millisecond
 			must(t, c.script.Play(c.start(id).store, 0, 5))

@@ -12,7 +12,7 @@ import (
 
 // pull leaves the bundle in memory, where an order to keep it finds it.
 func (v *voter) pull(e *wire.Errand) {
-	v.store.peers.Ask(wire.MemberID(e.Member), e.Pull, func(b *batch.Bundle) {
+	v.store.peers.Ask(wire.Seat(e.Broker), e.Pull, func(b *batch.Bundle) {
 		var manifest []byte
 		if b != nil {
 			v.store.pulled.add(b.Ref, []*batch.Bundle{b}, b.Size())

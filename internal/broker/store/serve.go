@@ -142,7 +142,7 @@ func parseBundles(list *wire.PartList, body []byte) ([]*batch.Bundle, error) {
 func (s *Store) refill(m *wire.Refill, r reply) (func(), error) {
 	parts, err := storelink.ParseParts(m.GetBundles())
 	return func() {
-		pull.All(s.cfg.Loop, s.history, wire.MemberID(m.Member), parts, time.Duration(m.Wait), func(bundles []*batch.Bundle, got []bool) {
+		pull.All(s.cfg.Loop, s.history, wire.Seat(m.Broker), parts, time.Duration(m.Wait), func(bundles []*batch.Bundle, got []bool) {
 			s.onDisk(r, func(a *wire.StoreAnswer) ([]byte, error) {
 				a.Held = got
 				return nil, s.cfg.Disk.Mend(bundles)

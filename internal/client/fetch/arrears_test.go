@@ -9,7 +9,7 @@ import (
 
 // The consumer returns to the sources that it began with, once it has forgiven them.
 func TestLiarsThatWithholdNowAndThenGetEverFewerChances(t *testing.T) {
-	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	r := newRig(t, setup{lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 	c, stalls := r.consume(1, 0), 0
 	for range 40 {
 		for i := range 30 {

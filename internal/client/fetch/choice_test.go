@@ -19,7 +19,7 @@ func TestTwoLyingSourcesAreReplacedAndRemembered(t *testing.T) {
 		t.Run(lie, func(t *testing.T) {
 			t.Parallel()
 			bothCopies(t, func(t *testing.T, copies wire.Copies) {
-				r := newRig(t, setup{copies: copies, lies: map[wire.MemberID]string{1: lie, 2: lie}})
+				r := newRig(t, setup{copies: copies, lies: map[wire.Seat]string{1: lie, 2: lie}})
 				r.lying = false
 				// Between them they have none, one or both of the liars, carrying bytes or not.
 				var consumers []*consumer
@@ -54,9 +54,9 @@ func TestTwoLyingSourcesAreReplacedAndRemembered(t *testing.T) {
 func TestAForgerIsConvictedWithEvidenceThatHolds(t *testing.T) {
 	bothCopies(t, func(t *testing.T, copies wire.Copies) {
 		// With digest copies, broker 1 sends the bytes and broker 2 only heads.
-		for _, liar := range []wire.MemberID{1, 2} {
+		for _, liar := range []wire.Seat{1, 2} {
 			for _, late := range []time.Duration{0, 3 * ms, 12 * ms} {
-				r := newRig(t, setup{copies: copies, lies: map[wire.MemberID]string{liar: "forge"}})
+				r := newRig(t, setup{copies: copies, lies: map[wire.Seat]string{liar: "forge"}})
 				r.lying = false
 				c := r.consume(1, 0)
 				r.flow(50*ms, 0)
@@ -114,7 +114,7 @@ func TestASourceThatIsAheadKeepsItsPlaceWhileOthersOweVerifiedEvents(t *testing.
 }
 
 func TestADrippingSourceIsReplaced(t *testing.T) {
-	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "drip", 3: "drip"}})
+	r := newRig(t, setup{lies: map[wire.Seat]string{1: "drip", 3: "drip"}})
 	c := r.consume(1, 0)
 	r.flow(3*time.Second, 0)
 	c.mustHaveWaitedAtMost(100 * ms)
@@ -148,7 +148,7 @@ func TestDeadFrozenAndCutOffSourcesAreReplaced(t *testing.T) {
 }
 
 func TestSourcesThatAllKeepQuietAreFoundOutByHeight(t *testing.T) {
-	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	r := newRig(t, setup{lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 	c := r.consume(1, 0)
 	r.idle(time.Second)
 	r.brokers[3].cutOff = true
@@ -242,7 +242,7 @@ func TestEveryEventArrivesThroughRandomFaults(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, setup{
 				seed: seed, copies: wire.Copies(seed % 2), cacheBytes: 64 << 10 << (seed % 5), lanes: 1024,
-				lies: map[wire.MemberID]string{1: lies[seed/2%8], 3: lies[seed/3%8]},
+				lies: map[wire.Seat]string{1: lies[seed/2%8], 3: lies[seed/3%8]},
 			})
 			consumers := []*consumer{r.consume(1, 0, 1), r.consume(2, 2), r.consume(0, lanesUpTo(1024)...)}
 			random := r.world.Rand()
@@ -355,7 +355,7 @@ func TestSourcesThatSendABacklogOutOfStepBringNoSpare(t *testing.T) {
 }
 
 func TestLiarsThatBeginToWithholdABacklogAreReplaced(t *testing.T) {
-	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	r := newRig(t, setup{lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 	r.lying = false
 	for range 100 {
 		r.append(1, 100_000, 0)
@@ -376,7 +376,7 @@ func TestANewOwnerThatStartsOnLiarsWaitsLittleForAQuietLaneOrALargeRun(t *testin
 		"large": func(r *rig) { r.append(400, 1000, 0) },
 	} {
 		for id := range wire.WorkerID(brokers) {
-			r := newRig(t, setup{seed: uint64(id), cacheBytes: 1, lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+			r := newRig(t, setup{seed: uint64(id), cacheBytes: 1, lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 			before(r)
 			c := r.consume(id + 1)
 			r.world.RunFor(50 * ms)

@@ -21,7 +21,7 @@ func TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment(t *testing.T) 
 			c := r.consume(1, lanesUpTo(test.lanes)...)
 			r.flow(time.Second, 0)
 			dripping := c.sourceIDs()[:2]
-			for id := range wire.MemberID(7) {
+			for id := range wire.Seat(7) {
 				r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: test.honest << 10}
 			}
 			for _, id := range dripping {

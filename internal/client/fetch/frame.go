@@ -15,7 +15,7 @@ type frame struct {
 }
 
 // openFrame runs off the loop.
-func openFrame(c *identity.Cluster, topic wire.TopicID, from wire.MemberID, down *wire.FeedDown, body []byte) (*frame, error) {
+func openFrame(c *identity.Cluster, topic wire.TopicID, from wire.Seat, down *wire.FeedDown, body []byte) (*frame, error) {
 	if len(down.Parts)+len(down.Notices) > delivery.FrameParts {
 		return nil, errProtocol
 	}

@@ -32,7 +32,7 @@ func hideALoss(t *testing.T, r *rig) {
 	r.world.RunFor(2 * time.Second)
 	kept := r.brokers[0].latest
 	for id, b := range r.brokers {
-		b.cutOff = !slices.Contains(c.sourceIDs(), wire.MemberID(id))
+		b.cutOff = !slices.Contains(c.sourceIDs(), wire.Seat(id))
 	}
 	r.brokers[c.sourceIDs()[0]].understated = kept.Height
 	r.log.Advance(blockTime)

@@ -15,7 +15,7 @@ func TestSourcesThatDripTheirFramesBuyNoPatience(t *testing.T) {
 			r := newRig(t, setup{lanes: lanes})
 			c := r.consume(1, lanesUpTo(lanes)...)
 			r.flow(time.Second, 0)
-			for _, id := range []wire.MemberID{1, 2} {
+			for _, id := range []wire.Seat{1, 2} {
 				r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: 100 << 10}
 			}
 			for range 10 {
@@ -32,7 +32,7 @@ func TestSourcesThatDripTheirFramesBuyNoPatience(t *testing.T) {
 // The backlog's f+1 copies take 12 s to pass the link.
 func TestABacklogPassesAFullLinkAboutOnce(t *testing.T) {
 	const lanes, events, size = 16, 64, 4 << 10
-	for name, lies := range map[string]map[wire.MemberID]string{"from honest sources": nil, "beside two that withhold": {1: "withhold", 2: "withhold"}} {
+	for name, lies := range map[string]map[wire.Seat]string{"from honest sources": nil, "beside two that withhold": {1: "withhold", 2: "withhold"}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, setup{lies: lies})
 			for range events {

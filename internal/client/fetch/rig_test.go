@@ -41,7 +41,7 @@ type setup struct {
 	lanes      uint32
 	copies     wire.Copies
 	cacheBytes int64
-	lies       map[wire.MemberID]string
+	lies       map[wire.Seat]string
 	// thirdRelease has the brokers answer queries as that release does.
 	thirdRelease bool
 }
@@ -63,7 +63,7 @@ type rig struct {
 	starts    map[uint32]uint64   // of the lanes, for queries
 	lying     bool
 	tally     liar.Tally
-	accused   map[wire.MemberID]int // evidence handed in
+	accused   map[wire.Seat]int // evidence handed in
 	clients   []*simhost.Process
 	// Every worker has this certificate, and a session that owns no lane.
 	credential *identity.Credential
@@ -94,7 +94,7 @@ func newRig(t testing.TB, s setup) *rig {
 	}).Cheap()
 	r := &rig{
 		setup: s, t: t, world: simhost.New(s.seed), keys: keys, log: statetest.New(keys), lying: true,
-		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{}, accused: map[wire.MemberID]int{},
+		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{}, accused: map[wire.Seat]int{},
 		heights: map[uint32][]uint64{},
 	}
 	r.credential = keys.Credential(0, identity.Reader|identity.Worker)
@@ -105,7 +105,7 @@ func newRig(t testing.TB, s setup) *rig {
 		})
 	}
 	r.workers, _ = r.workers.With(sessions)
-	for id := range wire.MemberID(brokers) {
+	for id := range wire.Seat(brokers) {
 		r.brokers = append(r.brokers, r.startBroker(id))
 	}
 	r.log.Executed = r.executed
@@ -113,9 +113,9 @@ func newRig(t testing.TB, s setup) *rig {
 	return r
 }
 
-func (r *rig) startBroker(id wire.MemberID) *broker {
+func (r *rig) startBroker(id wire.Seat) *broker {
 	b := &broker{rig: r, trust: identity.NewTrust(r.keys.Cluster)}
-	p := r.world.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
+	p := r.world.Machine(r.keys.Cluster.Member(wire.MemberID(id)).Address).Start(b.trust, r.keys.Credential(wire.MemberID(id), identity.Broker))
 	network := p.Network
 	if lie := r.lies[id]; lie != "" {
 		network, _ = liar.Wrap(liar.Config{
@@ -150,7 +150,7 @@ func (r *rig) startOver() {
 	clear(r.appended)
 	for id, b := range r.brokers {
 		b.process.Kill()
-		r.brokers[id] = r.startBroker(wire.MemberID(id))
+		r.brokers[id] = r.startBroker(wire.Seat(id))
 	}
 	r.log = statetest.New(r.keys)
 	r.log.Executed = r.executed
@@ -158,7 +158,7 @@ func (r *rig) startOver() {
 }
 
 func (r *rig) judge(_ wire.MemberID, e *wire.Evidence) {
-	broker := wire.MemberID(e.Broker)
+	broker := wire.Seat(e.Broker)
 	if _, err := evidence.Verify(r.keys.Cluster, e); err != nil || r.lies[broker] == "" {
 		r.t.Fatalf("bad evidence against broker %d: %v", broker, err)
 	}
@@ -174,7 +174,7 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 	}
 	for id, b := range r.brokers {
 		if !b.cutOff {
-			block := feed.BlockOf(r.log.Signed(wire.MemberID(id), o))
+			block := feed.BlockOf(r.log.Signed(wire.Seat(id), o))
 			block.Lanes, block.Workers = trimmed{block.Lanes, b.start}, r.workers
 			b.latest, b.unpublished = block, append(b.unpublished, block)
 		}
@@ -415,7 +415,7 @@ func (c *consumer) mustCatchUp(limit time.Duration) {
 	}
 }
 
-func (c *consumer) sourceIDs() (ids []wire.MemberID) {
+func (c *consumer) sourceIDs() (ids []wire.Seat) {
 	for _, s := range c.active {
 		ids = append(ids, s.id)
 	}
@@ -423,10 +423,10 @@ func (c *consumer) sourceIDs() (ids []wire.MemberID) {
 	return ids
 }
 
-func (c *consumer) mustAvoid(bad ...wire.MemberID) {
+func (c *consumer) mustAvoid(bad ...wire.Seat) {
 	c.rig.t.Helper()
 	ids := c.sourceIDs()
-	if len(ids) != c.wanted() || slices.ContainsFunc(bad, func(id wire.MemberID) bool { return slices.Contains(ids, id) }) {
+	if len(ids) != c.wanted() || slices.ContainsFunc(bad, func(id wire.Seat) bool { return slices.Contains(ids, id) }) {
 		c.rig.t.Fatalf("the sources are %v, want %d that are not %v", ids, c.wanted(), bad)
 	}
 }

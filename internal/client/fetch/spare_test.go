@@ -21,7 +21,7 @@ func (c *consumer) added() (sources uint64) {
 }
 
 // pause stops a broker for as long as a busy link may stop.
-func (r *rig) pause(id wire.MemberID) {
+func (r *rig) pause(id wire.Seat) {
 	r.brokers[id].process.Freeze()
 	r.flow(200*ms, 0)
 	r.brokers[id].process.Thaw()
@@ -47,7 +47,7 @@ func TestOneSpareHidesSourcesThatPauseInTurnAndGoesWhenTheyNoLongerDo(t *testing
 }
 
 func TestBesideTwoLiarsAWorkerSettlesOnGoodSourcesAndASpare(t *testing.T) {
-	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	r := newRig(t, setup{lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 	c := r.consume(1, 0)
 	r.flow(2*time.Second, 0)
 	c.delay = 0
@@ -79,7 +79,7 @@ func TestAConsumerThatWasItselfStoppedAddsNoSpare(t *testing.T) {
 
 // Two liars can starve two honest members of bundles, and then any other's pause holds a lane up.
 func TestBesideTwoLiarsAWorkerKeepsEveryHonestSourceWhileSomeAreLateInSpells(t *testing.T) {
-	r := newRig(t, setup{lies: map[wire.MemberID]string{5: "withhold", 6: "withhold"}})
+	r := newRig(t, setup{lies: map[wire.Seat]string{5: "withhold", 6: "withhold"}})
 	c := r.consume(3, 0)
 	spells := func(count int) {
 		for i := range count {
@@ -146,7 +146,7 @@ func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoSpare(t *testing.T) {
 
 func TestANewWorkerWithASpareGetsItsFirstEventsAtOnceBesideTwoLiars(t *testing.T) {
 	for id := range wire.WorkerID(brokers) {
-		r := newRig(t, setup{seed: uint64(id), lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+		r := newRig(t, setup{seed: uint64(id), lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
 		r.append(1, 100, 0)
 		c := r.consume(id + 1)
 		c.choice.spareUntil = r.world.Now().Add(spareStay)

@@ -102,8 +102,8 @@ type buffer struct {
 	lastBytes, lastEvents int
 }
 
-func newBuffer(wake func(), now func() time.Time, members int) *buffer {
-	return &buffer{wake: wake, now: now, growth: private.Overhead(members)}
+func newBuffer(wake func(), now func() time.Time, readers int) *buffer {
+	return &buffer{wake: wake, now: now, growth: private.Overhead(readers)}
 }
 
 // SizeWithinLimits returns the encoded size of events, or says which limit they pass.

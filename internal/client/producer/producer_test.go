@@ -105,7 +105,7 @@ func TestAllBrokersLosingPowerLosesNothing(t *testing.T) {
 			n.Machine.PowerLoss()
 		}
 		for id := range wire.MemberID(7) {
-			c.Restart(id)
+			c.Restart(wire.Seat(id))
 		}
 		load(c, 2*time.Second, s)
 	}
@@ -127,7 +127,7 @@ func TestAfterALongOutageNoDeadRelayKeepsAProducerWaiting(t *testing.T) {
 		c.RunFor(40 * time.Second)
 		for id := range wire.MemberID(7) {
 			if id != dead {
-				c.Restart(id)
+				c.Restart(wire.Seat(id))
 			}
 		}
 		c.RunFor(2 * time.Second)

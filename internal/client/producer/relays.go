@@ -114,7 +114,7 @@ func (rs *relays) choose() *wire.StreamInfo {
 	var best []*wire.StreamInfo
 	bestRank := blamed
 	for _, s := range rs.streams {
-		if s.Embedded && s.Address != rs.p.cfg.Client.Target(wire.MemberID(s.Member)).Address {
+		if s.Embedded && s.Address != rs.p.cfg.Client.Trust.Cluster().Member(wire.MemberID(s.Member)).GetAddress() {
 			continue // the broker has moved, and its old stream has yet to close
 		}
 		if r := rs.rank(s); r < bestRank {

@@ -19,9 +19,9 @@ import (
 // done gets for each broker why it was not heard, or nil. Call it on the client's loop.
 //
 // The last block may be under the keys before the latest, so give the oldest configuration at hand as from.
-func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error), without ...wire.MemberID) {
+func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error), without ...wire.Seat) {
 	known := c.Trust.Cluster()
-	unheard := make([]error, known.Size())
+	unheard := make([]error, known.Seats())
 	for _, id := range without {
 		unheard[id] = errors.New("it was left out")
 	}
@@ -31,7 +31,7 @@ func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, do
 			Gather(c, from, patience, done, without...) // some brokers may be at other addresses
 			return
 		}
-		challenge := make([]byte, known.Size()*identity.NonceSize)
+		challenge := make([]byte, int(known.Seats())*identity.NonceSize)
 		for id, account := range signedAccounts(known, answers, unheard) {
 			copy(challenge[id*identity.NonceSize:][:identity.NonceSize], account.GetNonce())
 		}
@@ -40,7 +40,7 @@ func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, do
 			for id, account := range signedAccounts(known, answers, unheard) {
 				switch _, proven := recovery.FollowChanges(from, answers[id:id+1]); {
 				case unheard[id] != nil:
-				case !recovery.Meets(account, wire.MemberID(id), challenge):
+				case !recovery.Meets(account, wire.Seat(id), challenge):
 					unheard[id] = errors.New("it restarted while it was being asked")
 				case account.GetMembersVersion() > proven.Version():
 					unheard[id] = errors.New("it claims a change of members, and gave no proof of it")
@@ -60,7 +60,7 @@ func Standing(c *client.Client, filed recovery.Filed, patience time.Duration, do
 		done(filed, nil)
 		return
 	}
-	askAll(c, &wire.RecoveryAsk{}, patience, make([]error, filed.Cluster.Size()), func(answers []*wire.RecoveryAnswer) {
+	askAll(c, &wire.RecoveryAsk{}, patience, make([]error, filed.Cluster.Seats()), func(answers []*wire.RecoveryAnswer) {
 		standing, doubt := filed.Standing(answers)
 		c.Trust.Replace(filed.Cluster, standing.Cluster)
 		done(standing, doubt)
@@ -86,7 +86,7 @@ func signedAccounts(keys *identity.Cluster, answers []*wire.RecoveryAnswer, unhe
 // Deliver hands a signed plan to every broker. It gives done, for each, why it did not take it, or nil.
 func Deliver(c *client.Client, plan *recovery.Plan, patience time.Duration, done func(refusals []error)) {
 	c.Trust.Set(plan.Cluster)
-	refusals := make([]error, plan.Cluster.Size())
+	refusals := make([]error, plan.Cluster.Seats())
 	askAll(c, &wire.RecoveryAsk{Recovery: plan.Signed(c.Loop.Wall())}, patience, refusals, func([]*wire.RecoveryAnswer) { done(refusals) })
 }
 
@@ -106,7 +106,7 @@ func askAccounts(c *client.Client, from *identity.Cluster, ask *wire.RecoveryAsk
 				next()
 				continue
 			}
-			c.ChangesOf(wire.MemberID(id), proven, func(rest client.Changes, _ error) {
+			c.ChangesOf(wire.Seat(id), proven, func(rest client.Changes, _ error) {
 				answer.Changes = append(answer.Changes, rest.Proofs...) // Gather says if they are still too few
 				next()
 			})
@@ -122,7 +122,7 @@ func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, fai
 			done(answers)
 		}
 	}
-	for id := range wire.MemberID(len(failures)) {
+	for id := range wire.Seat(len(failures)) {
 		if failures[id] != nil {
 			next()
 			continue
@@ -136,7 +136,7 @@ func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, fai
 	}
 }
 
-func askOne(c *client.Client, id wire.MemberID, ask *wire.RecoveryAsk, patience time.Duration, done func(*wire.RecoveryAnswer, error)) {
+func askOne(c *client.Client, id wire.Seat, ask *wire.RecoveryAsk, patience time.Duration, done func(*wire.RecoveryAnswer, error)) {
 	var conn transport.Conn
 	ended := false
 	end := func(answer *wire.RecoveryAnswer, err error) {

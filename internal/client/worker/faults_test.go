@@ -92,7 +92,7 @@ func TestBrokerFaultsCostNoWorkerALane(t *testing.T) {
 		}
 		c.RunFor(8 * time.Second)
 		for _, id := range ids {
-			c.Restart(id)
+			c.Restart(wire.Seat(id))
 		}
 	}
 	for name, fault := range map[string]func(*cluster){
@@ -142,7 +142,7 @@ func TestAWorkerWhoseConnectionsAreNotProbedKeepsItsLanesThroughAPowerLoss(t *te
 	}
 	c.RunFor(2 * time.Second)
 	for id := range c.Nodes {
-		c.Restart(wire.MemberID(id))
+		c.Restart(wire.Seat(id))
 	}
 	c.RunFor(15 * time.Second)
 	c.wantUndisturbed(members...)
@@ -154,7 +154,7 @@ func (c *cluster) corrupt(lies ...string) *liar.Tally {
 	tally, gang := &liar.Tally{}, []wire.MemberID{5, 6}
 	for _, id := range gang {
 		c.Nodes[id].Kill()
-		c.Restart(id, func(b *broker.Config) {
+		c.Restart(wire.Seat(id), func(b *broker.Config) {
 			b.Network, b.Disk = liar.Wrap(liar.Config{
 				Loop: b.Loop, Network: b.Network, Disk: b.Disk, Trust: b.Trust, Credential: b.Credential, Notary: b.Notary,
 				Lies: lies, Gang: gang, Active: func() bool { return true }, Tally: tally,
@@ -195,7 +195,7 @@ func TestAWorkerThatFetchedNothingCannotCommitEvenWithTwoBrokersHelp(t *testing.
 	}
 	commit := &wire.Commit{Worker: id, Lanes: []*wire.LaneCommit{{Epoch: 1, Offset: 10}}}
 	for _, broker := range []wire.MemberID{5, 6, 5} {
-		commit.Vouchers = append(commit.Vouchers, c.Keys.Notary(broker).Sign(group.DomainVoucher, voucher))
+		commit.Vouchers = append(commit.Vouchers, c.Keys.Notary(wire.Seat(broker)).Sign(group.DomainVoucher, voucher))
 	}
 	if verdict := c.submit(core, &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}).Lanes[0]; verdict.Code != wire.LaneVerdict_UNVOUCHED {
 		t.Errorf("the commit got %v", verdict)

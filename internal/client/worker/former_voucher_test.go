@@ -16,7 +16,7 @@ func underThirdRules(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) }
 // signed is what brokers 0 to 2 would sign for the rogue. Those of older releases named no topic.
 func (r *earlyRig) signed(topic uint32) (vouchers []*wire.Signed) {
 	for broker := range wire.MemberID(3) {
-		vouchers = append(vouchers, r.Keys.Notary(broker).Sign(group.DomainVoucher, &wire.Voucher{
+		vouchers = append(vouchers, r.Keys.Notary(wire.Seat(broker)).Sign(group.DomainVoucher, &wire.Voucher{
 			Group: identitytest.Group, Topic: topic, Worker: earlyWorker, WorkerKey: r.rogue.Credential.Peer.Key[:],
 			Ranges: []*wire.VouchedRange{{Epoch: earlyEpoch, To: earlyEvents}},
 		}))

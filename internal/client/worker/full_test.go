@@ -30,7 +30,7 @@ func TestAGroupThatFilledEveryDiskDrainsThem(t *testing.T) {
 	for id, n := range c.Nodes {
 		n.Kill()
 		n.Machine.Disk.SetCapacity(24 << 20)
-		c.Restart(wire.MemberID(id))
+		c.Restart(wire.Seat(id))
 	}
 	var writers timers
 	for member := range wire.MemberID(7) {

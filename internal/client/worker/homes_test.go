@@ -46,7 +46,7 @@ func TestAWorkerKeepsItsLanesWhileItsHomesAreLost(t *testing.T) {
 	}{
 		"killed": {
 			func(c *cluster, m wire.MemberID, k int) { c.Nodes[m].Stores[k].Kill() },
-			func(c *cluster, m wire.MemberID, k int) { c.RestartStore(m, k) },
+			func(c *cluster, m wire.MemberID, k int) { c.RestartStore(wire.Seat(m), k) },
 		},
 		"frozen": {
 			func(c *cluster, m wire.MemberID, k int) { c.Nodes[m].Stores[k].Freeze() },

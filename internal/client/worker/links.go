@@ -35,9 +35,9 @@ type links struct {
 // of the session can come then.
 func newLinks(c *client.Client, shutOut func(error)) *links {
 	ls := &links{client: c}
-	for broker := range c.Trust.Cluster().Size() {
-		open := func(conn transport.Conn) transport.Handler { return ls.open(broker, conn) }
-		ls.links = append(ls.links, c.Keep(channel.Presence, wire.MemberID(broker), open))
+	for broker := range c.Trust.Cluster().Seats() {
+		open := func(conn transport.Conn) transport.Handler { return ls.open(int(broker), conn) }
+		ls.links = append(ls.links, c.Keep(channel.Presence, broker, open))
 	}
 	seconds := 0
 	ls.watch = loop.Every(c.Loop, time.Second, func() {

@@ -55,7 +55,7 @@ func wantLanesKeptThough(t *testing.T, late func(broker, place int) bool) *clust
 	var held []uint32
 	for id, n := range c.Nodes {
 		n.Kill()
-		c.Restart(wire.MemberID(id), func(b *broker.Config) {
+		c.Restart(wire.Seat(id), func(b *broker.Config) {
 			b.Network = lateLanes{b.Network, func(lane uint32) bool { return slices.Contains(held, lane) && late(id, slices.Index(held, lane)) }}
 		})
 		c.Await("every broker votes", 10*time.Second, c.AllVoting)

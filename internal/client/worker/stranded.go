@@ -59,7 +59,7 @@ func (ls *links) whenInReach(join func()) {
 	}
 	c, cluster := ls.client, ls.client.Trust.Cluster()
 	var sources []*transport.Link
-	for broker := range wire.MemberID(cluster.Size()) {
+	for broker := range cluster.Seats() {
 		sources = append(sources, c.Keep(delivery.Channel, broker, func(transport.Conn) transport.Handler { return transport.Handler{} }))
 	}
 	up := func(link *transport.Link) bool { return link.Conn() != nil }

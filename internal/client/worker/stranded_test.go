@@ -243,7 +243,7 @@ func TestAnOutageOfStoresCostsNoLaneBesideAWorkerThatClaimsToReachThem(t *testin
 	core, _ := c.Client(3, identity.Worker)
 	id := c.submit(core, &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}).Worker
 	for broker := range wire.MemberID(4) {
-		core.Keep(channel.Presence, broker, func(conn transport.Conn) transport.Handler {
+		core.Keep(channel.Presence, wire.Seat(broker), func(conn transport.Conn) transport.Handler {
 			loop.Every(core.Loop, seldom, func() { transport.Send(conn, &wire.Heartbeat{Worker: id, Reach: wire.Heartbeat_ENOUGH}) })
 			return transport.Handler{}
 		})
@@ -255,7 +255,7 @@ func TestAnOutageOfStoresCostsNoLaneBesideAWorkerThatClaimsToReachThem(t *testin
 	}
 	c.RunFor(fourTimeouts + time.Second)
 	for broker := range wire.MemberID(4) {
-		c.RestartStore(broker, 0)
+		c.RestartStore(wire.Seat(broker), 0)
 	}
 	c.RunFor(5 * time.Second)
 	c.wantUndisturbed(honest)

@@ -13,7 +13,7 @@ func ofKind(kind wire.Vote_Kind) func(packet) bool {
 
 // proposal is a first round's, by its leader.
 func (w *world) proposal(b *Block) *Message {
-	return &Message{Vote: w.sign(wire.MemberID(b.Term%uint64(len(w.nodes))), about(Write, b.Term, b)), Block: b}
+	return &Message{Vote: w.sign(wire.Seat(b.Term%uint64(len(w.nodes))), about(Write, b.Term, b)), Block: b}
 }
 
 // lockedOnA returns a world in which all have locked a block at height 1, and none has decided it.
@@ -92,8 +92,8 @@ func TestALockOnAParentThatWasNotDecidedCountsForNothing(t *testing.T) {
 
 // The marked broker may have decided the old block, accepted the one that was written ahead of it, and forgotten both.
 func TestAMarkedBrokerWaitsAgainAboveABlockOfTheOldTerms(t *testing.T) {
-	whole := []wire.MemberID{2, 3}
-	for term, want := range map[uint64][]wire.MemberID{0: whole, RecoveryGap: nil} {
+	whole := []wire.Seat{2, 3}
+	for term, want := range map[uint64][]wire.Seat{0: whole, RecoveryGap: nil} {
 		w := four(t)
 		n, b := w.nodes[1], newBlock(1, term, "A")
 		n.core.Resume(RecoveryGap, nil, whole)

@@ -12,7 +12,7 @@ import (
 type audit struct {
 	t         testing.TB
 	witnesses int
-	sent      map[wire.MemberID][]Claim
+	sent      map[wire.Seat][]Claim
 	accepts   map[Claim]int
 	// chosen is, for a height, the first ACCEPT that the liars could make a decision of.
 	chosen map[uint64]Claim
@@ -21,12 +21,12 @@ type audit struct {
 }
 
 type ballot struct {
-	voter wire.MemberID
+	voter wire.Seat
 	Claim
 }
 
 func newAudit(t testing.TB, witnesses int) *audit {
-	return &audit{t, witnesses, map[wire.MemberID][]Claim{}, map[Claim]int{}, map[uint64]Claim{}, map[uint64][]Claim{}, map[ballot]bool{}}
+	return &audit{t, witnesses, map[wire.Seat][]Claim{}, map[Claim]int{}, map[uint64]Claim{}, map[uint64][]Claim{}, map[ballot]bool{}}
 }
 
 func (a *audit) check(v *Vote, ahead bool) {

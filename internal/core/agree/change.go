@@ -42,12 +42,12 @@ func (c *Core) followKeys() {
 		return
 	}
 	c.keys = now
-	replaced := func(broker wire.MemberID) bool {
+	replaced := func(broker wire.Seat) bool {
 		old, _ := before.BrokerKey(broker)
 		key, _ := now.BrokerKey(broker)
 		return old != key
 	}
-	for id := range wire.MemberID(len(c.complaints)) {
+	for id := range wire.Seat(len(c.complaints)) {
 		if replaced(id) {
 			c.complaints[id] = nil
 		}

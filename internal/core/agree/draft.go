@@ -27,12 +27,12 @@ func IsDraft(w *wire.Agreement) bool {
 }
 
 // OpenFrom is Open for a message that came straight from a broker, and so may be that broker's draft.
-func OpenFrom(from wire.MemberID, cluster *identity.Cluster, w *wire.Agreement, openBlock func([]byte) (*Block, error)) (*Message, error) {
+func OpenFrom(from wire.Seat, cluster *identity.Cluster, w *wire.Agreement, openBlock func([]byte) (*Block, error)) (*Message, error) {
 	if !IsDraft(w) {
 		return Open(cluster, w, openBlock)
 	}
 	claim, err := ReadClaim(w.Vote)
-	if err != nil || claim.Kind != Write || w.Vote.Broker != uint32(from) || cluster.Member(from) == nil {
+	if err != nil || claim.Kind != Write || w.Vote.Broker != uint32(from) || cluster.Broker(from) == nil {
 		return nil, errors.New("a draft that is not its sender's WRITE")
 	}
 	block, err := openBlock(w.Block)

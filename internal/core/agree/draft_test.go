@@ -63,8 +63,8 @@ func TestALeaderThatForgetsItsDraftIsNoLiar(t *testing.T) {
 func TestALeaderThatSignsTwoDraftsIsExposed(t *testing.T) {
 	w := newWorld(t, identitytest.New(7, 1).Cheap())
 	followers := w.nodes[1:]
-	w.liars = []wire.MemberID{0}
-	exposers := map[wire.MemberID]bool{}
+	w.liars = []wire.Seat{0}
+	exposers := map[wire.Seat]bool{}
 	w.observe = func(n *node, out Output) { exposers[n.id] = exposers[n.id] || len(out.Lies) > 0 }
 	for i, label := range []string{"A", "A", "A", "B", "B", "B"} {
 		draft, vote := w.proposal(newBlock(1, 0, label)).Split()
@@ -80,9 +80,9 @@ func TestALeaderThatSignsTwoDraftsIsExposed(t *testing.T) {
 func TestAStrayWriteDrawsTheLeadersOnlyToItsSenderAndOnce(t *testing.T) {
 	w := four(t)
 	n := w.nodes[1]
-	w.liars = []wire.MemberID{3}
+	w.liars = []wire.Seat{3}
 	w.deliver(n, w.proposal(newBlock(1, 0, "A")))
-	var shownTo []wire.MemberID
+	var shownTo []wire.Seat
 	w.observe = func(_ *node, out Output) {
 		for _, s := range out.Sends {
 			if s.Message.Vote.Voter() == 0 {

@@ -64,7 +64,7 @@ func TestProposalIsCheckedAgainstItsEvidence(t *testing.T) {
 	onA := append(w.votes(unlocked, 0, 2), w.sign(1, Claim{Kind: Change, Height: 1, Term: 2, Block: a.Hash}))
 	onB := append(w.votes(unlocked, 0, 2), w.sign(1, Claim{Kind: Change, Height: 1, Term: 2, Block: b.Hash, LockTerm: 1}))
 	for name, c := range map[string]struct {
-		leader  wire.MemberID
+		leader  wire.Seat
 		term    uint64
 		offer   Message
 		written bool

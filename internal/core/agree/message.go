@@ -91,7 +91,7 @@ func Peek(w *wire.Agreement) (Claim, error) {
 
 // Open does all the checks of a message that need no state, so it can run anywhere.
 func Open(cluster *identity.Cluster, w *wire.Agreement, openBlock func([]byte) (*Block, error)) (*Message, error) {
-	if max(len(w.Certificate), len(w.Changes)) > cluster.Size() {
+	if max(len(w.Certificate), len(w.Changes)) > cluster.Roster().Size() {
 		return nil, errors.New("more votes than brokers")
 	}
 	m := &Message{LeaderSignature: w.LeaderSignature, Ahead: w.Ahead}

@@ -16,7 +16,7 @@ import (
 //
 // The brokers that have forgotten nothing may lock another block until they leave the old terms.
 // So a core that has forgotten is given them as whole, and votes only once each has sent a CHANGE.
-func (c *Core) Resume(floor uint64, lock *Message, whole []wire.MemberID) {
+func (c *Core) Resume(floor uint64, lock *Message, whole []wire.Seat) {
 	if floor > c.floor || floor == c.floor && (len(c.awaited) > 0 || c.height != c.resumed) { // a replayed plan must not stop it again
 		c.whole, c.awaited = whole, whole
 	}
@@ -37,8 +37,8 @@ func (c *Core) inherit(lock *Message) {
 
 // Awaited lists the whole brokers that have not shown, at this height, that they have left the old terms.
 // A CHANGE of a term that the core has yet to enter may hold a lock that its own could not name.
-func (c *Core) Awaited() []wire.MemberID {
-	return slices.DeleteFunc(slices.Clone(c.awaited), func(id wire.MemberID) bool {
+func (c *Core) Awaited() []wire.Seat {
+	return slices.DeleteFunc(slices.Clone(c.awaited), func(id wire.Seat) bool {
 		return c.changes.reaches(id, c.floor) && c.changes[id].Vote.Term <= c.term
 	})
 }

@@ -21,7 +21,7 @@ func TestAResumedBrokerCastsNoVoteInAnOldTermThatComplaintsOpen(t *testing.T) {
 
 // An author can make two plans from one round of accounts, and they then share a term.
 func TestOnlyTheSamePlanSparesASecondWaitForWholeBrokers(t *testing.T) {
-	core, whole := four(t).nodes[1].core, []wire.MemberID{3}
+	core, whole := four(t).nodes[1].core, []wire.Seat{3}
 	core.Resume(RecoveryGap, nil, nil)
 	if core.Resume(RecoveryGap, nil, whole); len(core.Awaited()) > 0 {
 		t.Error("a plan for the same height stopped it again")

@@ -102,7 +102,7 @@ func (c *Core) exposeLeader() {
 }
 
 // show passes the leader's WRITE on to a broker, once.
-func (c *Core) show(write *Message, to wire.MemberID) {
+func (c *Core) show(write *Message, to wire.Seat) {
 	if c.shown[to] != write && !c.leads() {
 		c.shown[to] = write
 		c.out.Sends = append(c.out.Sends, Send{To: to, Message: &Message{Vote: write.Vote}})

@@ -56,8 +56,8 @@ func TestTranscripts(t *testing.T) {
 type script struct {
 	*world
 	labels map[proof.Hash]string
-	events []string                   // of the current command, in order
-	actors map[string][]wire.MemberID // of each event
+	events []string               // of the current command, in order
+	actors map[string][]wire.Seat // of each event
 }
 
 func newScript(t *testing.T) *script {
@@ -111,7 +111,7 @@ func (s *script) run(text string) string {
 		}
 		out.WriteString(line)
 		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
-			s.events, s.actors = nil, map[string][]wire.MemberID{}
+			s.events, s.actors = nil, map[string][]wire.Seat{}
 			s.command(words[0], append(words[1:], "")[0], words[min(2, len(words)):])
 			for _, event := range s.events {
 				fmt.Fprintf(&out, "    %-9s %s\n", fmt.Sprint(slices.Sorted(slices.Values(s.actors[event]))), event)
@@ -122,7 +122,7 @@ func (s *script) run(text string) string {
 }
 
 func (s *script) command(verb, who string, args []string) {
-	among := func(id wire.MemberID) bool { return strings.Contains(who, fmt.Sprint(id)) }
+	among := func(id wire.Seat) bool { return strings.Contains(who, fmt.Sprint(id)) }
 	each := map[string]func(*node){
 		"propose":  func(n *node) { s.propose(n, args[0]) },
 		"forge":    func(n *node) { s.forge(n, args[0]) },
@@ -148,8 +148,8 @@ func (s *script) command(verb, who string, args []string) {
 
 func (s *script) forge(victim *node, label string) {
 	stage, leader := victim.core.Stage(), victim.core.Leader()
-	s.liars = []wire.MemberID{leader}
-	changes := map[wire.MemberID]*Vote{leader: s.sign(leader, Claim{Kind: Change, Height: stage.Height, Term: stage.Term})}
+	s.liars = []wire.Seat{leader}
+	changes := map[wire.Seat]*Vote{leader: s.sign(leader, Claim{Kind: Change, Height: stage.Height, Term: stage.Term})}
 	for _, p := range s.flying {
 		if p.message.Claim().Kind == Change && p.from != leader {
 			changes[p.from] = p.message.Vote

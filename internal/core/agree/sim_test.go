@@ -58,7 +58,7 @@ func newSim(t *testing.T, keys *identitytest.Keys, seed uint64) *sim {
 	s := &sim{world: newWorld(t, keys), rand: rand.New(rand.NewPCG(seed, 0)), stormy: seed%2 == 1}
 	s.drafts = seed%4 >= 2
 	for _, id := range s.rand.Perm(len(s.nodes))[:keys.Cluster.Faulty()] {
-		s.liars = append(s.liars, wire.MemberID(id))
+		s.liars = append(s.liars, wire.Seat(id))
 	}
 	s.honest = slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(s.liars, n.id) })
 	if twins := s.rand.IntN(3) == 0; twins {
@@ -162,7 +162,7 @@ func (s *sim) offer(victim *node, m *Message) {
 
 // forgeProposal offers a new block or any that was ever locked, with the CHANGEs that
 // it has seen of any round, and the liars' own that admit to no lock.
-func (s *sim) forgeProposal(leader wire.MemberID, stage Stage) *Message {
+func (s *sim) forgeProposal(leader wire.Seat, stage Stage) *Message {
 	m := &Message{
 		Block:   newBlock(stage.Height, stage.Term, pick(s.rand, []string{"x", "y", "z", invalidLabel})),
 		Changes: s.votes(Claim{Kind: Change, Height: stage.Height, Term: stage.Term}, s.liars...),

@@ -9,7 +9,7 @@ import (
 // liar cannot fill memory.
 type tally []*Message
 
-func newTally(cluster *identity.Cluster) tally { return make(tally, cluster.Size()) }
+func newTally(cluster *identity.Cluster) tally { return make(tally, cluster.Seats()) }
 
 // count adds a vote to t, unless its voter has one there of the same or a later term.
 func (c *Core) count(t tally, m *Message) {
@@ -23,7 +23,7 @@ func (c *Core) count(t tally, m *Message) {
 }
 
 // reaches reports whether the broker has a vote of this term or a later one.
-func (t tally) reaches(broker wire.MemberID, term uint64) bool {
+func (t tally) reaches(broker wire.Seat, term uint64) bool {
 	return t[broker] != nil && t[broker].Vote.Term >= term
 }
 

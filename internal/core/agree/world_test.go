@@ -20,7 +20,7 @@ type world struct {
 	nodes   []*node
 	flying  []packet
 	decided []*Message // the first decision of each height
-	liars   []wire.MemberID
+	liars   []wire.Seat
 	audit   *audit
 	// observe, if set, is told of each output before it is carried out.
 	observe func(*node, Output)
@@ -29,28 +29,28 @@ type world struct {
 }
 
 type node struct {
-	id             wire.MemberID
+	id             wire.Seat
 	core           *Core
 	disk, unsynced []*Message
 	waiting        []Send
 }
 
 type packet struct {
-	from    wire.MemberID
+	from    wire.Seat
 	to      *node
 	message *Message
 }
 
 func newWorld(t testing.TB, keys *identitytest.Keys) *world {
 	w := &world{t: t, keys: keys, audit: newAudit(t, keys.Cluster.Witnesses())}
-	for id := range wire.MemberID(keys.Cluster.Size()) {
+	for id := range keys.Cluster.Seats() {
 		w.add(id)
 	}
 	return w
 }
 
 // add starts a node. A second one with the same id is a twin.
-func (w *world) add(id wire.MemberID) {
+func (w *world) add(id wire.Seat) {
 	n := &node{id: id}
 	w.nodes = append(w.nodes, n)
 	w.restart(n)
@@ -168,7 +168,7 @@ func (w *world) send(from *node, s Send) {
 // deliver takes a message through its wire form, as a broker would. A draft comes from the broker that it names.
 func (w *world) deliver(to *node, m *Message) {
 	sent := m.Wire()
-	if opened, err := OpenFrom(wire.MemberID(sent.GetVote().GetBroker()), w.keys.Cluster, sent, openBlock); err == nil && to.core.Stage().Needs(opened.Claim()) {
+	if opened, err := OpenFrom(wire.Seat(sent.GetVote().GetBroker()), w.keys.Cluster, sent, openBlock); err == nil && to.core.Stage().Needs(opened.Claim()) {
 		to.core.StepAhead(opened)
 		to.core.Step(opened)
 		w.collect(to)
@@ -214,10 +214,10 @@ func (w *world) flow(passes func(packet) bool) {
 	}
 }
 
-func (w *world) sign(voter wire.MemberID, c Claim) *Vote { return Sign(w.keys.Notary(voter), c) }
+func (w *world) sign(voter wire.Seat, c Claim) *Vote { return Sign(w.keys.Notary(voter), c) }
 
 // votes has each of the voters sign one claim.
-func (w *world) votes(c Claim, voters ...wire.MemberID) []*Vote {
+func (w *world) votes(c Claim, voters ...wire.Seat) []*Vote {
 	var votes []*Vote
 	for _, voter := range voters {
 		votes = append(votes, w.sign(voter, c))

@@ -78,7 +78,7 @@ func TestTwoLyingClocksCannotMoveTime(t *testing.T) {
 		c := newChain()
 		var lies []*control.Report
 		for i, liar := range []wire.MemberID{5, 5, 6} {
-			lies = append(lies, control.SignReport(c.Keys.Cluster, c.Keys.Notary(liar), &wire.Report{Height: uint64(i + 1), Clock: lie, Steady: lie}))
+			lies = append(lies, control.SignReport(c.Keys.Cluster, c.Keys.Notary(wire.Seat(liar)), &wire.Report{Height: uint64(i + 1), Clock: lie, Steady: lie}))
 		}
 		c.Advance(time.Second / 2)
 		if got := c.State.Apply(c.Block(append(c.Reports()[:3], lies...))); got.Time != c.Now || got.Steady != c.Now {

@@ -69,7 +69,7 @@ func (s *State) middle(reports []*Report, reading func(*wire.Report) int64) (int
 
 // highestOfEach returns each broker's highest reading among the reports from a height on.
 func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) int64) []int64 {
-	highest := map[wire.MemberID]int64{}
+	highest := map[wire.Seat]int64{}
 	for _, r := range reports {
 		if old, ok := highest[r.Broker()]; r.Body.GetHeight() >= from && (!ok || reading(r.Body) > old) {
 			highest[r.Broker()] = reading(r.Body)
@@ -137,7 +137,7 @@ func (s *State) start(reports []*Report) {
 	if s.time-s.settled >= int64(maxStep) { // it jumped under the first rules
 		s.steps = s.steps.with(&wire.TimeStep{Height: s.height, From: s.settled, To: s.time}, s.cluster.Rules())
 	}
-	for broker := range wire.MemberID(s.cluster.Size()) {
+	for broker := range s.cluster.Seats() {
 		s.voidReports(broker)
 	}
 }

@@ -165,7 +165,7 @@ func TestElapsedTimeNeverGainsOnRealTime(t *testing.T) {
 				if broker < 5 {
 					body.Steady = stopwatches[broker].Read(now, body.Clock)
 				}
-				signed = append(signed, control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body))
+				signed = append(signed, control.SignReport(c.Keys.Cluster, c.Keys.Notary(wire.Seat(broker)), body))
 			}
 			from := 7 * rapid.IntRange(0, len(signed)/7-1).Draw(t, "reports")
 			before := c.State.Elapsed()

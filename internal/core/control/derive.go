@@ -11,7 +11,7 @@ import (
 
 // claim is one broker's holding.
 type claim struct {
-	broker  wire.MemberID
+	broker  wire.Seat
 	holding *wire.Holding
 }
 
@@ -51,7 +51,7 @@ func (s *State) bundlesIn(reports []*Report) []batch.Ref {
 func agreedHash(claims []claim, number uint64, need int) (proof.Hash, bool) {
 	type tally struct {
 		hash    proof.Hash
-		last    wire.MemberID
+		last    wire.Seat
 		brokers int
 	}
 	tallies := make([]tally, 0, 4)

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -33,11 +35,11 @@ type Due struct {
 	// Time is what the block's steady time would be, if at least IdleStep later; otherwise 0.
 	Time int64
 
-	height   uint64     // of the state that it was taken from
-	version  uint64     // that the reports put in force, or 0
-	revokers []revokers // at that height
-	corrects bool       // block time, by a step
-	disks    []*Report  // those that are news of a disk
+	height   uint64                     // of the state that it was taken from
+	version  uint64                     // that the reports put in force, or 0
+	revokers map[wire.MemberID]revokers // at that height
+	corrects bool                       // block time, by a step
+	disks    []*Report                  // those that are news of a disk
 }
 
 // Due returns what the leader owes this broker now, or nil if nothing.
@@ -52,8 +54,8 @@ func (p *Pool) DueWithin(s *State, pay func(*identity.Request) bool) *Due {
 	if due == nil {
 		return nil
 	}
-	due.revokers = slices.Clone(s.revokers)
-	for _, q := range inTurn(p.queues, s.height) {
+	due.revokers = maps.Clone(s.revokers)
+	for _, q := range inTurn(p.queues.Values(), s.height) {
 		taken, broke := 0, false
 		for _, r := range s.inOrder(q.requests) {
 			first := taken < DuePerMember

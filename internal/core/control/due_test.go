@@ -96,10 +96,10 @@ func TestAnHonestLeadersBlockIsValidWhateverClocksSay(t *testing.T) {
 		step := rapid.SampledFrom([]time.Duration{time.Second, -time.Second}).Draw(t, "step")
 		near := rapid.Int64Range(0, 4)
 		report := func(broker wire.MemberID) *control.Report {
-			body := c.Report(broker, falseHoldings()[:rapid.SampledFrom([]int{0, control.Window}).Draw(t, "holdings")]...).Body
+			body := c.Report(wire.Seat(broker), falseHoldings()[:rapid.SampledFrom([]int{0, control.Window}).Draw(t, "holdings")]...).Body
 			body.Steady += near.Draw(t, "stopwatch") * int64(10*time.Millisecond)
 			body.Clock += int64(step) + near.Draw(t, "calendar")*int64(10*time.Millisecond)
-			return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
+			return control.SignReport(c.Keys.Cluster, c.Keys.Notary(wire.Seat(broker)), body)
 		}
 		leader, follower := poolOf(), poolOf()
 		for broker := range wire.MemberID(7) {

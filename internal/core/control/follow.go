@@ -47,7 +47,7 @@ func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster,
 	// An approver may have been revoked since the lock. The confirmations show that it counted then.
 	members := map[wire.MemberID]bool{}
 	for _, r := range append(p.approvals, p.Request) {
-		if r.Peer.Roles.Has(identity.Admin) {
+		if r.Peer.Roles.Has(identity.Admin) && c.Votes(r.Peer.Member) {
 			members[r.Peer.Member] = true
 		}
 	}
@@ -69,7 +69,7 @@ func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster,
 
 // openProposal undoes proposal.signed, and checks every signature.
 func openProposal(c *identity.Cluster, signed *wire.MembersChange) (*proposal, error) {
-	if max(len(signed.GetApprovals()), len(signed.GetConfirmations())) > c.Size() {
+	if max(len(signed.GetApprovals()), len(signed.GetConfirmations())) > c.Roster().Size() {
 		return nil, errors.New("more approvals or confirmations than members")
 	}
 	request, err := c.OpenRequest(signed.GetProposal())

@@ -34,7 +34,7 @@ type governance struct {
 	changes   []*wire.MembersChange // only ever appended to
 	history   []*wire.AppliedChange // likewise
 	beacon    []byte                // as in wire.AppliedChange
-	paidAt    []int64               // elapsed time at which each member's changes stop counting
+	paidAt    wire.PerMember[int64] // elapsed time at which each member's changes stop counting
 	awaited   []uint32              // brokers that have not yet reported under their new keys
 	rooms     revocationRooms
 
@@ -59,6 +59,9 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 	}
 	if s.cluster.Rules() >= identity.FourthRules && r.Body.GetWithdraw() == nil && r.Body.GetRevoke() == nil && padding(r) > maxPadding {
 		return &wire.Result{Refusal: wire.Refuse(wire.Refusal_LIMIT, "a proposal or approval may have %d bytes of nonce and padding", maxPadding)}
+	}
+	if r.Body.GetRevoke() == nil && !s.cluster.Votes(r.Peer.Member) {
+		return &wire.Result{Refusal: wire.Refuse(wire.Refusal_DENIED, "only a member with a seat may propose or approve")}
 	}
 	s.lapse()
 	var p *proposal
@@ -102,7 +105,7 @@ func (s *State) lapsed(r *identity.Request) bool {
 
 // pace counts one costly change against a member.
 func (s *State) pace(member wire.MemberID) *wire.Refusal {
-	if !Spend(&s.paidAt[member], s.elapsed, changePeriod, changeBurst*changePeriod) {
+	if !Spend(s.paidAt.Of(member), s.elapsed, changePeriod, changeBurst*changePeriod) {
 		return wire.Refuse(wire.Refusal_LIMIT, "a member may propose or revoke once in %v, after a burst of %d", changePeriod, changeBurst)
 	}
 	return nil
@@ -206,15 +209,15 @@ func (s *State) after(p *proposal) *identity.Cluster {
 // succeed returns the cluster that a proposed configuration makes of c. Revocations
 // are each member's own: they are no part of a proposal, and last until no certificate of their time counts.
 func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, error) {
-	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > c.Size()+identity.MaxTopics+identity.MaxGroups {
+	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > int(c.Members())+identity.MaxTopics+identity.MaxGroups {
 		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", identity.MaxTopics, identity.MaxGroups)
 	}
-	banned := 0
-	for _, m := range proposed.GetMembers() {
+	banned := c.Roster().Size() - len(c.Roster().Held()) // an empty seat has no admins either
+	for id, m := range proposed.GetMembers() {
 		if len(m.GetRevoked()) > 0 {
 			return nil, fmt.Errorf("a proposal cannot list revoked certificates, as it does for member %.80q", m.GetName())
 		}
-		if m.GetBanned() {
+		if m.GetBanned() && c.Votes(wire.MemberID(id)) {
 			banned++
 		}
 	}

@@ -172,7 +172,8 @@ func TestABanStopsClientsAndRelaysButNotTheBroker(t *testing.T) {
 }
 
 func TestReplacedKeysCountNowhereFromTheNextHeight(t *testing.T) {
-	c, pool, cache := newChain(), control.NewPool(7), new(control.Cache)
+	c, cache := newChain(), new(control.Cache)
+	pool := control.NewPool(c.State.Cluster())
 	old := c.Keys.Credential(6, identity.Reader)
 	reports, ping := c.Reports(), c.Ping(old)
 	reports[4] = c.Report(6)
@@ -270,7 +271,7 @@ func TestSecretApprovalsOfAWithdrawnProposalProveNothing(t *testing.T) {
 		forged.Approvals = append(forged.Approvals, approval.Signed)
 	}
 	for _, liar := range []wire.MemberID{3, 4} {
-		confirmation := c.Keys.Notary(liar).Sign(control.DomainConfirmation, &wire.Approve{Proposal: change[0].ID[:]})
+		confirmation := c.Keys.Notary(wire.Seat(liar)).Sign(control.DomainConfirmation, &wire.Approve{Proposal: change[0].ID[:]})
 		forged.Confirmations = append(forged.Confirmations, confirmation)
 	}
 	if _, err := control.Follow(c.Keys.Cluster, forged); err == nil {

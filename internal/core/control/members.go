@@ -15,7 +15,7 @@ import (
 
 // changedMembers lists those whose keys, address or stores differ between two configurations.
 func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
-	for id := range wire.MemberID(c.Size()) {
+	for id := range c.Members() {
 		if !sameContact(c.Member(id), next.Member(id)) {
 			changed = append(changed, id)
 		}
@@ -67,10 +67,13 @@ func (s *State) checkMembers(next *identity.Cluster) *wire.Refusal {
 	if len(changed) > 0 && s.cluster.Rules() >= identity.FourthRules && s.bringsBackCA(next, changed[0]) {
 		return wire.Refuse(wire.Refusal_INVALID, "%s has given up that CA, whose revoked certificates could work again: make a new one", next.Member(changed[0]).GetName())
 	}
-	if len(changed) == 0 || len(s.awaited) < max(s.cluster.Faulty(), 1) || slices.Contains(s.awaited, uint32(changed[0])) {
+	if len(changed) == 0 || len(s.awaited) < max(s.cluster.Faulty(), 1) {
 		return nil
 	}
-	first := s.cluster.Member(wire.MemberID(s.awaited[0]))
+	if seat, votes := s.cluster.SeatOf(changed[0]); !votes || slices.Contains(s.awaited, uint32(seat)) {
+		return nil
+	}
+	first := s.cluster.Broker(wire.Seat(s.awaited[0]))
 	return wire.Refuse(wire.Refusal_CONFLICT, "too many brokers have yet to start with their new keys: start that of %s first", first.GetName())
 }
 
@@ -93,9 +96,10 @@ func (s *State) bringsBackCA(next *identity.Cluster, id wire.MemberID) bool {
 // await notes the brokers that the next configuration gives new keys.
 func (s *State) await(next *identity.Cluster) {
 	for _, id := range changedMembers(s.cluster, next) {
+		seat, votes := s.cluster.SeatOf(id)
 		rekeyed := !bytes.Equal(s.cluster.Member(id).GetBrokerKey(), next.Member(id).GetBrokerKey())
-		if rekeyed && !s.firstRules() && !slices.Contains(s.awaited, uint32(id)) {
-			s.awaited = append(s.awaited, uint32(id))
+		if rekeyed && !s.firstRules() && votes && !slices.Contains(s.awaited, uint32(seat)) {
+			s.awaited = append(s.awaited, uint32(seat))
 		}
 	}
 }

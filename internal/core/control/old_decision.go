@@ -44,7 +44,7 @@ func (s *State) checkOldDecision(b *Block) error {
 func (s *State) decidedBy(encoded []byte) uint64 {
 	const fieldsEach = 4 // of a vote, with the one that holds it
 	var w wire.Agreement
-	if wire.DecodeAtMost(fieldsEach*s.cluster.Size(), encoded, &w) != nil || len(w.GetCertificate()) == 0 {
+	if wire.DecodeAtMost(fieldsEach*s.cluster.Roster().Size(), encoded, &w) != nil || len(w.GetCertificate()) == 0 {
 		return 0
 	}
 	m, err := agree.Open(s.cluster, &wire.Agreement{Certificate: w.GetCertificate()}, nil)

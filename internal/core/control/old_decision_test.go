@@ -41,9 +41,9 @@ func TestARecoveryConfirmsOnlyAKeptBlockThatTheOldTermsDecided(t *testing.T) {
 			claim := agree.Claim{Kind: agree.Accept, Height: uint64(c.height), Block: blocks[c.height-1].Hash}
 			c.edit(&claim)
 			for voter := range wire.MemberID(c.voters) {
-				decision.Certificate = append(decision.Certificate, agree.Sign(keys.Notary(voter), claim).Signed)
+				decision.Certificate = append(decision.Certificate, agree.Sign(keys.Notary(wire.Seat(voter)), claim).Signed)
 			}
-			pool, state := control.NewPool(4), chain.State.Clone() // by way of a snapshot
+			pool, state := control.NewPool(chain.State.Cluster()), chain.State.Clone() // by way of a snapshot
 			pool.NoteOldDecision(decision)
 			for _, r := range chain.Reports() {
 				pool.AddReport(r)

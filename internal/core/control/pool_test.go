@@ -13,12 +13,15 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+var seven = identitytest.New(7, 1).Cluster
+
 func poolOf(reports ...*control.Report) *control.Pool {
-	pool := control.NewPool(7)
+	pool := control.NewPool(seven)
 	for _, r := range reports {
 		pool.AddReport(r)
 	}
@@ -163,7 +166,7 @@ func anyReport(t *rapid.T, c *controltest.Chain, broker wire.MemberID) (*control
 		}
 	}
 	c.Now = controltest.Start.UnixNano() + rapid.Int64Range(0, int64(time.Second)).Draw(t, "clock")
-	return c.Report(broker, held...), held
+	return c.Report(wire.Seat(broker), held...), held
 }
 
 func twoStreams() *controltest.Chain {
@@ -186,7 +189,7 @@ func TestDerivedBundlesMatchANaiveCount(t *testing.T) {
 				if holders[ref] == nil {
 					holders[ref] = map[wire.MemberID]bool{}
 				}
-				holders[ref][report.Broker()] = true
+				holders[ref][wire.MemberID(report.Broker())] = true
 			}
 		}
 		var want []batch.Ref
@@ -229,7 +232,7 @@ func TestAnHonestLeaderMeetsEveryFollowersEvidence(t *testing.T) {
 		var dues []*control.Due
 		for i, pool := range pools {
 			if due := pool.Due(c.State); due != nil {
-				pools[0].AddEvidence(wire.MemberID(i), due.Reports, due.Requests)
+				pools[0].AddEvidence(wire.Seat(i), due.Reports, due.Requests)
 				dues = append(dues, due)
 			}
 		}
@@ -260,7 +263,7 @@ func BenchmarkBlock(b *testing.B) {
 			held = append(held, batch.Ref{Stream: stream.ID, Number: stream.Next}, batch.Ref{Stream: stream.ID, Number: stream.Next + 1})
 		}
 		for broker := range wire.MemberID(7) {
-			pool.AddReport(c.Report(broker, held...))
+			pool.AddReport(c.Report(wire.Seat(broker), held...))
 		}
 		for range 10 {
 			if err := pool.AddRequest(c.State, c.Ping(worker)); err != nil {

@@ -13,7 +13,7 @@ func (b *Block) ProvenCheckpoint(witnesses int) (height uint64, hash proof.Hash)
 		height uint64
 		hash   proof.Hash
 	}
-	backers := map[checkpoint][]wire.MemberID{}
+	backers := map[checkpoint][]wire.Seat{}
 	for _, r := range b.Reports {
 		sum, ok := proof.ToHash(r.Body.GetCheckpointHash())
 		named := checkpoint{r.Body.GetCheckpoint(), sum}

@@ -45,7 +45,9 @@ func TestEveryPastReadershipIsWhatItsVersionHad(t *testing.T) {
 		return func(next *wire.Cluster) { next.Members[member].ReadingKey = bytes.Repeat([]byte{b}, 32) }
 	}
 	readers := func(ids ...uint32) edit {
-		return func(next *wire.Cluster) { next.Topics[0].Readers, next.Groups = ids, nil }
+		return func(next *wire.Cluster) {
+			next.Topics[0].Readers, next.Topics[0].Private, next.Groups = ids, false, nil
+		}
 	}
 	describe := func(op *wire.DescribeCluster) *wire.ClusterInfo {
 		return do(c, c.Sign(admin(c, 0), &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: op}})).GetCluster()

@@ -23,7 +23,7 @@ func (s *State) rebaseProposals(now *identity.Cluster) {
 		if now.Rules() != base.Rules() || membersChanged && len(changedMembers(base, wanted)) > 0 {
 			return true
 		}
-		merged, ok := merge(Unchanged(base), Unchanged(wanted), Unchanged(now))
+		merged, ok := merge(Unchanged(base), base.Rules().Read(Unchanged(wanted)), Unchanged(now))
 		if !ok || proto.Size(merged) > MaxRequestBytes {
 			return true
 		}

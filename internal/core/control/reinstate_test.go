@@ -34,7 +34,7 @@ func newCA(id wire.MemberID) func(*wire.Cluster) {
 
 // openingWith returns a recovery's first block, and the pool of a broker whose plan has those changes.
 func openingWith(c *controltest.Chain, changes ...*wire.MembersChange) (*control.Block, *control.Pool) {
-	pool := control.NewPool(4)
+	pool := control.NewPool(c.State.Cluster())
 	for _, r := range c.Reports() {
 		pool.AddReport(r)
 	}

@@ -71,12 +71,12 @@ func SignReport(c *identity.Cluster, notary *identity.Notary, body *wire.Report)
 }
 
 func newReport(c *identity.Cluster, signed *wire.Signed, body *wire.Report) *Report {
-	key, _ := c.BrokerKey(wire.MemberID(signed.GetBroker()))
+	key, _ := c.BrokerKey(wire.Seat(signed.GetBroker()))
 	return &Report{Signed: signed, Body: body, key: key}
 }
 
 // Broker returns who made the report.
-func (r *Report) Broker() wire.MemberID { return wire.MemberID(r.Signed.GetBroker()) }
+func (r *Report) Broker() wire.Seat { return wire.Seat(r.Signed.GetBroker()) }
 
 // Current reports whether the key that signed the report is still its broker's.
 func (r *Report) Current(c *identity.Cluster) bool {

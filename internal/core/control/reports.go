@@ -26,7 +26,7 @@ func (s *State) counting(reports []*Report) []*Report {
 }
 
 // voidReports ends the reports that a broker made before the block in hand.
-func (s *State) voidReports(broker wire.MemberID) {
+func (s *State) voidReports(broker wire.Seat) {
 	if !s.firstRules() {
 		s.reportsFrom[broker] = s.height
 	}
@@ -34,7 +34,7 @@ func (s *State) voidReports(broker wire.MemberID) {
 
 // HasRejoined reports whether a block after the first may have ordered a rejoin of that broker.
 // The first block ends all brokers' reports, and so does leaving the first rules, which keep no record of rejoins.
-func (s *State) HasRejoined(broker wire.MemberID) bool { return s.reportsFrom[broker] > 1 }
+func (s *State) HasRejoined(broker wire.Seat) bool { return s.reportsFrom[broker] > 1 }
 
 // checkReports says why the next block may not have these reports, if it may not.
 func (s *State) checkReports(reports []*Report) error {
@@ -67,7 +67,7 @@ func without(reports []*Report, i int) []*Report { return slices.Concat(reports[
 
 // crowded reports whether one broker has more of the reports than a block may hold.
 func crowded(reports []*Report) bool {
-	counts := map[wire.MemberID]int{}
+	counts := map[wire.Seat]int{}
 	return slices.ContainsFunc(reports, func(r *Report) bool {
 		counts[r.Broker()]++
 		return counts[r.Broker()] > reportsPerBroker

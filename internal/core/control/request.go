@@ -170,16 +170,16 @@ type admission struct {
 	state  *State
 	now    clock
 	taken  map[identity.RequestID]bool
-	shares []share // by member
+	shares wire.PerMember[share]
 }
 
 func (s *State) admit(now clock) *admission {
-	return &admission{s, now, map[identity.RequestID]bool{}, make([]share, s.cluster.Size())}
+	return &admission{state: s, now: now, taken: map[identity.RequestID]bool{}}
 }
 
 // full reports whether the block can take no more of an author's requests.
 func (a *admission) full(author identity.Peer) bool {
-	return a.shares[author.Member].full(a.state.used.counts[author.Member] - adminsRoom(author))
+	return a.shares.Get(author.Member).full(a.state.used.counts[author.Member] - adminsRoom(author))
 }
 
 // take adds a request to the block, or says why not.
@@ -194,7 +194,7 @@ func (a *admission) take(r *identity.Request) error {
 		return ErrBusy
 	}
 	a.taken[r.ID] = true
-	a.shares[r.Peer.Member].add(a.state.weight(r))
+	a.shares.Of(r.Peer.Member).add(a.state.weight(r))
 	return nil
 }
 
@@ -210,14 +210,14 @@ func (s share) full(used int) bool {
 
 // spend records that a block's requests have executed.
 func (s *State) spend(requests []*identity.Request) {
-	shares := make([]share, s.cluster.Size())
+	var shares wire.PerMember[share]
 	for _, r := range requests {
-		shares[r.Peer.Member].add(s.weight(r))
+		shares.Of(r.Peer.Member).add(s.weight(r))
 		if IsRevocation(r) {
 			s.revokers[r.Peer.Member] = s.revokers[r.Peer.Member].with(r.Peer.Key, s.height)
 		}
 	}
-	for member, share := range shares {
+	for member, share := range shares.All() {
 		if share.full(s.used.counts[member]) {
 			s.sated[member] = s.height
 		}

@@ -54,7 +54,7 @@ func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
 
 // endsBroker takes serial numbers of the right length.
 func endsBroker(c *identity.Cluster, member wire.MemberID, serials [][]byte) bool {
-	key, _ := c.BrokerKey(member)
+	key, _ := identity.ToPublicKey(c.Member(member).GetBrokerKey())
 	broker := identity.Peer{Key: key, Serial: key.Serial()}
 	return slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(broker) })
 }

@@ -16,7 +16,7 @@ func TestARevokedCertificateTakesNoneOfItsMembersShare(t *testing.T) {
 	stolen, worker := c.Keys.Credential(0, identity.Reader), c.Keys.Credential(0, identity.Worker)
 	c.Decide(nil, c.Revoke(stolen))
 
-	pool := control.NewPool(7)
+	pool := control.NewPool(c.State.Cluster())
 	for _, r := range c.Reports() {
 		pool.AddReport(r)
 	}
@@ -27,7 +27,7 @@ func TestARevokedCertificateTakesNoneOfItsMembersShare(t *testing.T) {
 		t.Errorf("a broker drops the worker's request: %v", err)
 	}
 
-	follower := control.NewPool(7)
+	follower := control.NewPool(c.State.Cluster())
 	for _, r := range c.Reports() {
 		follower.AddReport(r)
 	}

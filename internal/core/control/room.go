@@ -59,7 +59,7 @@ func (d Disks) atMost(c *identity.Cluster, figure func(*wire.DiskReport) uint64)
 
 // witnessed returns the highest figure that f+1 brokers reach.
 func witnessed[T cmp.Ordered](c *identity.Cluster, d Disks, figure func(*wire.DiskReport) T) T {
-	highest := make([]T, c.Size())
+	highest := make([]T, c.Seats())
 	for broker, r := range d {
 		highest[broker] = max(highest[broker], figure(r))
 	}
@@ -72,7 +72,7 @@ func diskOf(r *Report) *wire.DiskReport {
 
 // highestDisks goes by the highest figure that each broker has in some reports.
 func highestDisks[T cmp.Ordered](c *identity.Cluster, reports []*Report, figure func(*wire.DiskReport) T) Disks {
-	disks := make(Disks, c.Size())
+	disks := make(Disks, c.Seats())
 	for _, r := range reports {
 		if disk := diskOf(r); figure(disk) > figure(disks[r.Broker()]) {
 			disks[r.Broker()] = disk
@@ -86,7 +86,7 @@ func (s *State) noteDisks(reports []*Report) Disks {
 	if s.cluster.Rules() < identity.FourthRules {
 		return highestDisks(s.cluster, reports, (*wire.DiskReport).GetRoom)
 	}
-	disks := make(Disks, s.cluster.Size())
+	disks := make(Disks, s.cluster.Seats())
 	for broker, known := range s.disks {
 		if s.height-known.GetHeight() < ReportLife {
 			disks[broker] = known
@@ -124,7 +124,7 @@ func (s *State) diskNews(reports []*Report) (news []*Report) {
 
 // worthOfDisks is 0 if no report is news, and grows with any that is later news of its broker than the rest.
 func (s *State) worthOfDisks(reports []*Report) (sum uint64) {
-	latest := map[wire.MemberID]uint64{}
+	latest := map[wire.Seat]uint64{}
 	for _, r := range s.diskNews(reports) {
 		if before, height := latest[r.Broker()], r.Body.GetHeight(); height > before {
 			latest[r.Broker()], sum = height, sum+height-before

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -14,8 +15,11 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
-		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
+		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: slices.Clip(s.history),
 		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks,
+	}
+	for member, paidAt := range s.paidAt.All() {
+		snapshot.ChangesPaidAt[member] = *paidAt
 	}
 	if !s.firstRules() {
 		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
@@ -50,7 +54,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	s.restoreClock(snapshot)
 	copy(s.reportsFrom, snapshot.GetReportsFrom())
 	for _, disk := range snapshot.GetDisks() {
-		if cluster.Member(wire.MemberID(disk.GetBroker())) == nil {
+		if cluster.Broker(wire.Seat(disk.GetBroker())) == nil {
 			return nil, errors.New("snapshot has the disk of an unknown broker")
 		}
 		s.disks[disk.GetBroker()] = disk
@@ -70,7 +74,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	if err := s.restoreGovernance(snapshot); err != nil {
 		return nil, fmt.Errorf("snapshot's proposal: %w", err)
 	}
-	if err := s.used.restore(snapshot.GetUsed()); err != nil {
+	if err := s.used.restore(cluster, snapshot.GetUsed()); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -82,7 +86,7 @@ func (s *State) Clone() *State {
 	if err != nil {
 		panic("control: a state's own snapshot does not fit: " + err.Error())
 	}
-	copy(clone.revokers, s.revokers)
+	clone.revokers = maps.Clone(s.revokers)
 	return clone
 }
 
@@ -90,7 +94,11 @@ func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
 	s.history, s.beacon = slices.Clip(snapshot.GetHistory()), snapshot.GetBeacon()
 	s.rooms, s.lastBlocks = snapshot.GetRevocationRooms(), snapshot.GetLastBlocks()
-	copy(s.paidAt, snapshot.GetChangesPaidAt())
+	for member, paidAt := range snapshot.GetChangesPaidAt() {
+		if paidAt != 0 {
+			*s.paidAt.Of(wire.MemberID(member)) = paidAt
+		}
+	}
 	for _, signed := range snapshot.GetProposals() {
 		p, err := openProposal(s.cluster, signed)
 		if err != nil {

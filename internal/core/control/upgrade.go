@@ -33,7 +33,7 @@ func (s *State) proposed(op *wire.Propose) *wire.Cluster { return s.cluster.Rule
 func (s *State) checkRules(op *wire.Propose) *wire.Refusal {
 	c := s.cluster
 	rules, raises := s.raises(op)
-	unknown := func(broker uint32) bool { return c.Member(wire.MemberID(broker)) == nil }
+	unknown := func(broker uint32) bool { return c.Broker(wire.Seat(broker)) == nil }
 	switch without := op.GetWithout(); {
 	case !raises && len(without) > 0:
 		return wire.Refuse(wire.Refusal_INVALID, "only an upgrade can go without brokers")
@@ -78,7 +78,7 @@ func (s *State) approved(p *proposal) bool {
 }
 
 func (s *State) allHave(rules identity.Rules, reports []*Report, without []uint32) bool {
-	for broker := range wire.MemberID(s.cluster.Size()) {
+	for _, broker := range s.cluster.Roster().Held() {
 		has := func(r *Report) bool {
 			return r.Broker() == broker && identity.Rules(r.Body.GetNewestRules()) >= rules && r.Body.GetSteady() > s.steady-int64(claimLife)
 		}

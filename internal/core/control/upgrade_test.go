@@ -31,11 +31,11 @@ func carryUpgrade(c *controltest.Chain, without ...uint32) *identity.Request {
 // claims returns a report from every broker. Those named say that they have laterRules.
 func claims(c *controltest.Chain, upgraded ...wire.MemberID) (reports []*control.Report) {
 	for broker := range wire.MemberID(7) {
-		body := c.Report(broker).Body
+		body := c.Report(wire.Seat(broker)).Body
 		if slices.Contains(upgraded, broker) {
 			body.NewestRules = uint32(laterRules)
 		}
-		reports = append(reports, control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body))
+		reports = append(reports, control.SignReport(c.Keys.Cluster, c.Keys.Notary(wire.Seat(broker)), body))
 	}
 	return reports
 }

@@ -22,7 +22,7 @@ const (
 // drops whole maps, and a snapshot shares each list instead of sorting it.
 type usedSet struct {
 	buckets map[bucketKey]*bucket
-	counts  []int // by member
+	counts  map[wire.MemberID]int
 }
 
 type bucketKey struct {
@@ -35,8 +35,8 @@ type bucket struct {
 	list []byte // the same, in order of execution; only ever appended to
 }
 
-func newUsedSet(members int) usedSet {
-	return usedSet{map[bucketKey]*bucket{}, make([]int, members)}
+func newUsedSet() usedSet {
+	return usedSet{map[bucketKey]*bucket{}, map[wire.MemberID]int{}}
 }
 
 func secondOf(t int64) int64 { return t / int64(time.Second) }
@@ -86,9 +86,9 @@ func (u *usedSet) snapshot() []*wire.UsedRequests {
 	return lists
 }
 
-func (u *usedSet) restore(lists []*wire.UsedRequests) error {
+func (u *usedSet) restore(c *identity.Cluster, lists []*wire.UsedRequests) error {
 	for _, list := range lists {
-		if int64(list.GetMember()) >= int64(len(u.counts)) || len(list.GetIds())%shortIDSize != 0 {
+		if c.Member(wire.MemberID(list.GetMember())) == nil || len(list.GetIds())%shortIDSize != 0 {
 			return errors.New("malformed list of used requests")
 		}
 		for id := range slices.Chunk(list.GetIds(), shortIDSize) {

@@ -45,7 +45,7 @@ func newFixture(tb testing.TB, lanes int, edits ...func(*wire.Cluster)) *fixture
 		peers: map[wire.MemberID]identity.Peer{},
 	}
 	for broker := range wire.MemberID(7) {
-		f.notaries = append(f.notaries, f.keys.Notary(broker))
+		f.notaries = append(f.notaries, f.keys.Notary(wire.Seat(broker)))
 	}
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 	f.env = Env{Cluster: f.keys.Cluster, Height: 1, Time: start.UnixNano(), Settled: start.UnixNano(), Steady: start.UnixNano(), Lanes: f.ends}

@@ -53,7 +53,7 @@ func (gs *Groups) take(env Env, member wire.MemberID, bytes uint64) {
 		return
 	}
 	if gs.state.ReserveTaken == nil {
-		gs.state.ReserveTaken = make([]uint64, env.Cluster.Size())
+		gs.state.ReserveTaken = make([]uint64, env.Cluster.Members())
 	}
 	gs.state.ReserveTaken[member] += bytes
 }

@@ -14,7 +14,8 @@ const SilenceLifetime = 2 * time.Second
 // silence notes one broker's statement. A session ends once 2f+1 brokers have recently called it
 // silent. While as many call it unheard, it keeps its lanes, but others are given lanes first.
 func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
-	if !peer.Roles.Has(identity.Broker) {
+	seat, votes := env.Cluster.SeatOf(peer.Member)
+	if !votes || !peer.Roles.Has(identity.Broker) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
 	}
 	until := statement.GetTime() + int64(SilenceLifetime)
@@ -23,9 +24,9 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 	}
 	state := func(untils *[]int64) (stands bool) {
 		if *untils == nil {
-			*untils = make([]int64, env.Cluster.Size())
+			*untils = make([]int64, env.Cluster.Seats())
 		}
-		(*untils)[peer.Member] = max((*untils)[peer.Member], until)
+		(*untils)[seat] = max((*untils)[seat], until)
 		return quorumStands(env, *untils)
 	}
 	for _, id := range statement.GetWorkers() {

@@ -73,7 +73,7 @@ func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
 	}
 	for from < to {
 		// How far each broker vouches, from here on without a gap.
-		reach := slices.Repeat([]uint64{from}, v.env.Cluster.Size())
+		reach := slices.Repeat([]uint64{from}, int(v.env.Cluster.Seats()))
 		for broker := range reach {
 			for _, r := range v.ranges[voucherKey{uint32(broker), lane}] {
 				if r.Epoch == epoch && r.From <= from {

@@ -22,7 +22,7 @@ func (p *producers) idled(env group.Env, s *session) {
 		p.endIdle(env, s)
 		return
 	}
-	use := &p.members[s.holder.Member]
+	use := p.members.Of(s.holder.Member)
 	s.away, use.away = true, insertByEnd(use.away, s)
 }
 
@@ -35,7 +35,7 @@ func (p *producers) clearAway(s *session) {
 	if !s.away {
 		return
 	}
-	use := &p.members[s.holder.Member]
+	use := p.members.Of(s.holder.Member)
 	at, _ := slices.BinarySearchFunc(use.away, s, byEnd)
 	s.away, use.away = false, slices.Delete(use.away, at, at+1)
 }

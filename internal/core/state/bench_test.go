@@ -39,7 +39,7 @@ func newLoad(lanes, producers, eventsPerBatch int) *load {
 		for j := range events {
 			events[j] = statetest.Event(uint32(random.IntN(lanes)), value)
 		}
-		p := l.OpenProducer(wire.MemberID(i%l.Keys.Cluster.Size()), fmt.Sprint("p", i))
+		p := l.OpenProducer(wire.MemberID(i)%l.Keys.Cluster.Members(), fmt.Sprint("p", i))
 		p.Cursor = make([]byte, 8)
 		lists[i%len(lists)] = append(lists[i%len(lists)], p.Next(events...))
 	}

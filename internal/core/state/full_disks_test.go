@@ -24,7 +24,7 @@ func idleWithFull(l *statetest.Log, full int, d time.Duration) (last *state.Outc
 		for broker, r := range reports[:full] {
 			body := proto.CloneOf(r.Body)
 			body.Room = wire.Room_ROOM_RESERVE
-			reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.MemberID(broker)), body)
+			reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.Seat(broker)), body)
 		}
 		last = l.Machine.Execute(l.State.Apply(l.Block(reports)).Block, nil)
 	}

@@ -17,11 +17,11 @@ import (
 // reportsOf has the first three brokers say that their reserves are gone, if they are full.
 func reportsOf(l *statetest.Log, full bool, brokers ...wire.MemberID) (reports []*control.Report) {
 	for _, broker := range brokers {
-		body := proto.CloneOf(l.Report(broker).Body)
+		body := proto.CloneOf(l.Report(wire.Seat(broker)).Body)
 		if full && broker < 3 {
 			body.Room, body.BundleBytes = wire.Room_ROOM_RESERVE, 1
 		}
-		reports = append(reports, control.SignReport(l.Keys.Cluster, l.Keys.Notary(broker), body))
+		reports = append(reports, control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.Seat(broker)), body))
 	}
 	return reports
 }

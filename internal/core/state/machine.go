@@ -41,7 +41,7 @@ func New(genesis *identity.Cluster) *Machine {
 		control:   control.New(genesis),
 		root:      genesis.ID,
 		lanes:     newLaneView(nil).withTopics(genesis.Config.GetTopics()),
-		producers: newProducers(genesis.Size()),
+		producers: newProducers(),
 		groups:    group.New(),
 	}
 }

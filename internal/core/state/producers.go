@@ -28,7 +28,7 @@ type producers struct {
 	last     wire.SessionID
 	sessions map[wire.SessionID]*session
 	names    map[nameKey]name
-	members  []memberUse
+	members  wire.PerMember[memberUse]
 }
 
 // session is one opening of a producer. Nothing that it points to is ever overwritten,
@@ -75,8 +75,8 @@ type memberUse struct {
 	away []*session
 }
 
-func newProducers(members int) producers {
-	return producers{sessions: map[wire.SessionID]*session{}, names: map[nameKey]name{}, members: make([]memberUse, members)}
+func newProducers() producers {
+	return producers{sessions: map[wire.SessionID]*session{}, names: map[nameKey]name{}}
 }
 
 func (s *session) nameKey() nameKey { return nameKey{s.holder.Member, s.name} }
@@ -108,7 +108,7 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 	if denial := holder.Denial(identity.KindProducer, op.GetName()); denial != nil {
 		return nil, denial
 	}
-	key, use := nameKey{holder.Member, op.GetName()}, &p.members[holder.Member]
+	key, use := nameKey{holder.Member, op.GetName()}, p.members.Of(holder.Member)
 	last, known := p.names[key]
 	if key.name != "" && !known {
 		if err := identity.CheckName("producer", key.name); err != nil {
@@ -221,7 +221,7 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 		return wire.Refuse(wire.Refusal_FENCED, "producer session %d no longer has a name to forget", s.id)
 	}
 	delete(p.names, s.nameKey())
-	p.members[peer.Member].names--
+	p.members.Of(peer.Member).names--
 	return nil
 }
 
@@ -232,7 +232,7 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	}
 	p.clearAway(s)
 	s.ended, s.active, s.cursor = why, env.Elapsed, nil
-	use := &p.members[s.holder.Member]
+	use := p.members.Of(s.holder.Member)
 	use.open--
 	use.ended = insertByEnd(use.ended, s)
 	for len(use.ended) > maxProducers(env) {
@@ -263,7 +263,7 @@ func (p *producers) sweep(env group.Env) {
 			p.forget(s, len(s.results))
 		}
 	}
-	for member := range p.members {
-		p.fitWindows(env, wire.MemberID(member))
+	for member := range p.members.All() {
+		p.fitWindows(env, member)
 	}
 }

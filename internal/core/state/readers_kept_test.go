@@ -23,7 +23,9 @@ func TestBrokersAgreeOnAStaleBatchInTheBlockThatChangesItsReadersAgain(t *testin
 	if err != nil {
 		t.Fatal(err)
 	}
-	reopen := l.Change(func(c *wire.Cluster) { c.Topics[0].Readers = l.Keys.Cluster.Topic(1).Readers })
+	reopen := l.Change(func(c *wire.Cluster) {
+		c.Topics[0].Readers, c.Topics[0].Private = l.Keys.Cluster.Topic(1).Readers, false
+	})
 	block := l.Decide([]batch.Ref{bundles[0].Ref}, reopen...).Block
 	one, other := l.Machine.Execute(block, bundles), restarted.Execute(block, bundles)
 	if one.Cluster.Private(1) {

@@ -25,7 +25,7 @@ const (
 // remember keeps the result of a session's last batch, and drops those that its producer has.
 func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result []byte) {
 	s.results = append(s.results, result)
-	p.members[s.holder.Member].windowBytes += len(result) + resultOverhead
+	p.members.Of(s.holder.Member).windowBytes += len(result) + resultOverhead
 	known := min(max(b.Acked, s.oldest()), s.next-1) - s.oldest()
 	p.forget(s, max(int(known), len(s.results)-SessionWindow))
 	if env.Cluster.Rules() == identity.FirstRules {
@@ -56,7 +56,7 @@ func (s *session) toldOtherwise(acked uint64, told []byte) bool {
 // been quiet longest. Those that are away lose all before any other loses one, and of the others,
 // each one's last result goes last. It frees a quarter at once, so that the search is rare.
 func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
-	use := &p.members[member]
+	use := p.members.Of(member)
 	if use.windowBytes <= MemberWindowBytes || env.Cluster.Rules() == identity.FirstRules {
 		return
 	}
@@ -82,7 +82,7 @@ func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
 
 // surplus counts the oldest results that a session must forget for its member to keep at most limit bytes.
 func (p *producers) surplus(s *session, limit int) (count int) {
-	for over := p.members[s.holder.Member].windowBytes - limit; over > 0 && count < len(s.results); count++ {
+	for over := p.members.Of(s.holder.Member).windowBytes - limit; over > 0 && count < len(s.results); count++ {
 		over -= len(s.results[count]) + resultOverhead
 	}
 	return count
@@ -94,7 +94,7 @@ func (p *producers) forget(s *session, count int) {
 		return
 	}
 	for _, result := range s.results[:count] {
-		p.members[s.holder.Member].windowBytes -= len(result) + resultOverhead
+		p.members.Of(s.holder.Member).windowBytes -= len(result) + resultOverhead
 		if s.begun > 0 {
 			s.forgotten = batch.AfterResult(s.forgotten, result)
 		}

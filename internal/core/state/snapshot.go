@@ -150,7 +150,7 @@ func restoreLanes(c *identity.Cluster, saved []*wire.TopicSnapshot) (LaneView, e
 }
 
 func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (producers, error) {
-	p := newProducers(c.Size())
+	p := newProducers()
 	p.last = wire.SessionID(saved.GetLastSession())
 	for _, w := range saved.GetSessions() {
 		holder := identity.PeerFromWire(w.GetHolder())
@@ -160,7 +160,7 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 		forgotten, _ := proof.ToHash(w.Forgotten) // which is left out while it is zero
 		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away, w.Begun, forgotten}
 		p.sessions[s.id] = s
-		use := &p.members[holder.Member]
+		use := p.members.Of(holder.Member)
 		for _, result := range s.results {
 			use.windowBytes += len(result) + resultOverhead
 		}
@@ -173,7 +173,7 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 			use.away = append(use.away, s)
 		}
 	}
-	for _, use := range p.members {
+	for _, use := range p.members.All() {
 		slices.SortFunc(use.ended, byEnd)
 		slices.SortFunc(use.away, byEnd)
 	}
@@ -183,7 +183,7 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 			return p, errMalformed
 		}
 		p.names[nameKey{member, w.Name}] = name{wire.SessionID(w.Session), w.Cursor}
-		p.members[member].names++
+		p.members.Of(member).names++
 	}
 	return p, nil
 }

@@ -70,7 +70,7 @@ func TestHonestCommitsAtFullLoadFitTheirShare(t *testing.T) {
 		voucher.Ranges = append(voucher.Ranges, &wire.VouchedRange{Lane: 500 + lane, Epoch: 1000, From: 1 << 33, To: 1 << 34})
 	}
 	for broker := range wire.MemberID(3) {
-		commit.Vouchers = append(commit.Vouchers, l.Keys.Notary(broker).Sign(identity.DomainVoucher, voucher))
+		commit.Vouchers = append(commit.Vouchers, l.Keys.Notary(wire.Seat(broker)).Sign(identity.DomainVoucher, voucher))
 	}
 	if share := fullShare(l, worker, commit); len(share) < 100 {
 		t.Errorf("a block takes %d of a member's commits", len(share))

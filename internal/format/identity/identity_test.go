@@ -47,7 +47,8 @@ func TestFingerprintIsTheSameWithDefaultsSpelledOut(t *testing.T) {
 func TestBadConfigurationsAreNamed(t *testing.T) {
 	c := identitytest.New(7, 1).Cluster
 	for want, edit := range map[string]func(*wire.Cluster){
-		"3f+1 members":            func(w *wire.Cluster) { w.Members = w.Members[:6] },
+		"3f+1 members":            func(w *wire.Cluster) { w.Members, w.Rules = w.Members[:6], uint32(identity.FourthRules) },
+		"held by a member":        func(w *wire.Cluster) { w.Members = w.Members[:6] },
 		"list of members":         func(w *wire.Cluster) { w.Members[0].Name = "other" },
 		"share a key":             func(w *wire.Cluster) { w.Members[1].Ca = w.Members[0].Ca },
 		"share the address":       func(w *wire.Cluster) { w.Members[1].Address = w.Members[0].Address },
@@ -193,7 +194,7 @@ func TestProofNeedsOneRootFromEnoughDistinctBrokers(t *testing.T) {
 	leaf := wire.Encode(&wire.Result{Request: []byte("id")})
 	tree := proof.NewTree([]proof.Hash{{1}, proof.Sum(proof.KindResult, leaf)})
 	sign := func(broker wire.MemberID, height uint64, root proof.Hash) *wire.Signed {
-		return keys.Notary(broker).Sign(identity.DomainRoot, &wire.Root{Height: height, Tree: root[:]})
+		return keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, &wire.Root{Height: height, Tree: root[:]})
 	}
 	a, b, c := sign(0, 5, tree.Root()), sign(1, 5, tree.Root()), sign(2, 5, tree.Root())
 	forged := &wire.Signed{Broker: 2, Body: a.Body, Signature: a.Signature}
@@ -242,7 +243,7 @@ func FuzzNext(f *testing.F) {
 		if wire.Decode(b, &config) != nil {
 			return
 		}
-		if next, err := c.Next(&config); err == nil && (next.ID != c.ID || next.Size() != c.Size()) {
+		if next, err := c.Next(&config); err == nil && (next.ID != c.ID || next.Members() != c.Members() || next.Roster().Hash() != c.Roster().Hash()) {
 			t.Errorf("became another cluster: %v", next.Config)
 		}
 	})

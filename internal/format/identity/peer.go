@@ -112,6 +112,8 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 	switch {
 	case m == nil || !slices.Contains(c.members[p.Member].issuers, p.Issuer):
 		return fmt.Errorf("certificate %s is not from the current CA of member %d", p.Name, p.Member)
+	case p.Roles.Has(Broker|Relay) && !c.Votes(p.Member):
+		return fmt.Errorf("member %s has no seat, so it runs no broker or relay", m.Name)
 	case c.Revoked(p):
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)
 	case c.Rules() >= FourthRules && c.Replaced(p):

@@ -9,14 +9,21 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Private reports whether producers encrypt a topic's events: whether its readers are not all the members.
-func (c *Cluster) Private(topic wire.TopicID) bool {
-	return PrivateUnder(c.Rules(), c.Topic(topic), c.Size())
+// Private reports whether producers encrypt a topic's events.
+func (c *Cluster) Private(topic wire.TopicID) bool { return c.PrivateUnder(c.Rules(), c.Topic(topic)) }
+
+// PrivateUnder is Private for a topic as it was at any time. Before the fifth rules the members
+// were the founders, and a topic was private unless they all read it.
+func (c *Cluster) PrivateUnder(rules Rules, t *wire.Topic) bool {
+	if rules >= FifthRules {
+		return t.GetPrivate()
+	}
+	return t != nil && len(t.Readers) < len(c.first.Members) && rules >= ThirdRules
 }
 
-// PrivateUnder is Private for a configuration of any time.
-func PrivateUnder(rules Rules, t *wire.Topic, members int) bool {
-	return t != nil && len(t.Readers) < members && rules >= ThirdRules
+// leavesOutVoter reports whether a topic must be private, since every voter stores its events.
+func (c *Cluster) leavesOutVoter(t *wire.Topic) bool {
+	return slices.ContainsFunc(c.roster.Held(), func(seat wire.Seat) bool { return !slices.Contains(t.Readers, uint32(c.MemberAt(seat))) })
 }
 
 // Readers lists the members that may read a topic.
@@ -30,8 +37,13 @@ func (c *Cluster) Readers(topic wire.TopicID) (readers []wire.MemberID) {
 }
 
 // ReadingKeys returns those of a private topic's readers, as wire.Readership has them.
-func ReadingKeys(topic *wire.Topic, members []*wire.Member) (keys [][]byte) {
-	if len(topic.GetReaders()) == len(members) {
+func (c *Cluster) ReadingKeys(topic wire.TopicID) [][]byte {
+	return c.ReadingKeysUnder(c.Rules(), c.Topic(topic), c.Config.Members)
+}
+
+// ReadingKeysUnder is ReadingKeys for a topic and members as they were at any time.
+func (c *Cluster) ReadingKeysUnder(rules Rules, topic *wire.Topic, members []*wire.Member) (keys [][]byte) {
+	if !c.PrivateUnder(rules, topic) {
 		return nil
 	}
 	for _, id := range topic.GetReaders() {
@@ -54,7 +66,7 @@ func (c *Cluster) Readership(topic wire.TopicID) *wire.Readership {
 	if c.beacon == nil && c.Version() > 1 {
 		return nil
 	}
-	return &wire.Readership{Keys: ReadingKeys(c.Topic(topic), c.Config.Members), Beacon: c.beacon, LatestVersion: c.Version()}
+	return &wire.Readership{Keys: c.ReadingKeys(topic), Beacon: c.beacon, LatestVersion: c.Version()}
 }
 
 // WithBeacon returns the same cluster with the beacon of its version, or with none.

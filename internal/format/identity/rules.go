@@ -50,7 +50,9 @@ var fourthRulesFields = map[protoreflect.FullName]bool{
 }
 
 // fifthRulesFields are those that requests gained with the fifth rules.
-var fifthRulesFields = map[protoreflect.FullName]bool{}
+var fifthRulesFields = map[protoreflect.FullName]bool{
+	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true,
+}
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {

@@ -86,6 +86,13 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			g.AllowSkips = false
 		}
 	}
+	if r < FifthRules && (len(config.GetRoster()) > 0 || slices.ContainsFunc(config.GetTopics(), (*wire.Topic).GetPrivate)) {
+		config = proto.CloneOf(config)
+		config.Roster = nil
+		for _, t := range config.Topics {
+			t.Private = false
+		}
+	}
 	return config
 }
 

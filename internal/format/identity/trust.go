@@ -101,7 +101,7 @@ func (c *Cluster) Instead(config *wire.Cluster) (*Cluster, error) {
 		return c, nil
 	}
 	next, err := c.WithBeacon(nil).with(config)
-	if err == nil && next.Size() != c.Size() {
+	if err == nil && (next.Members() != c.Members() || next.roster.Hash() != c.roster.Hash()) {
 		return nil, errors.New("the cluster's list of members cannot change")
 	}
 	return next, err

@@ -277,7 +277,7 @@ func TestNoWriterCanMakeAClientWaitForAKey(t *testing.T) {
 	wantErr(t, "a client that lacks the present key", ErrNoReadingKey)(readerWith(0).Open(f.cluster, e, origin, f.ask))
 	f.change(func(c *wire.Cluster) { c.Members[0].ReadingKey = c.Members[6].ReadingKey })
 	wantErr(t, "a former key", ErrUnreadable)(readerWith(0, f.keys[6]).Open(f.cluster, e, origin, f.ask))
-	f.change(func(c *wire.Cluster) { c.Topics[0].Readers = c.Topics[0].Writers })
+	f.change(func(c *wire.Cluster) { c.Topics[0].Readers, c.Topics[0].Private = c.Topics[0].Writers, false })
 	wantErr(t, "a topic that needs no key", ErrUnreadable)(readerWith(0).Open(f.cluster, e, origin, f.ask))
 }
 
@@ -289,7 +289,7 @@ func TestAnEventIsNotGivenUpWhileItsKeyIsInTheFile(t *testing.T) {
 	}
 	f.change(func(c *wire.Cluster) { c.Members[0].ReadingKey = c.Members[6].ReadingKey })
 	wantErr(t, "a former key that was added late", nil)(started(f.keys[6]).Open(f.cluster, e, origin, f.ask))
-	f.change(func(c *wire.Cluster) { c.Topics[0].Readers = c.Topics[0].Writers })
+	f.change(func(c *wire.Cluster) { c.Topics[0].Readers, c.Topics[0].Private = c.Topics[0].Writers, false })
 	wantErr(t, "a topic that has since been opened to all", nil)(started().Open(f.cluster, e, origin, f.ask))
 	fileless := NewReader(0, nil, func() ([]*ecdh.PrivateKey, error) { return nil, errors.New("no file") })
 	wantErr(t, "the same with no file", ErrUnreadable)(fileless.Open(f.cluster, e, origin, f.ask))

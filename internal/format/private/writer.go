@@ -94,7 +94,7 @@ func (w *Writer) next(c *identity.Cluster, topic wire.TopicID) (*envelope, uint3
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	e := w.topics[topic]
-	if e != nil && e.checked < c.Version() && slices.EqualFunc(e.keys, identity.ReadingKeys(c.Topic(topic), c.Config.Members), bytes.Equal) {
+	if e != nil && e.checked < c.Version() && slices.EqualFunc(e.keys, c.ReadingKeys(topic), bytes.Equal) {
 		e.checked = c.Version()
 	}
 	if e == nil || e.checked < c.Version() || e.version < min(w.floor, c.Version()) || e.used == math.MaxUint32 {

@@ -43,6 +43,7 @@ const (
 	KindEventSecret
 	KindBeacon
 	KindSessionResults
+	KindRoster
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -69,14 +69,16 @@ func (Copies) EnumDescriptor() ([]byte, []int) {
 
 // Cluster is one version of the configuration that all members share.
 type Cluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 1 is the cluster file
-	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Topics        []*Topic               `protobuf:"bytes,3,rep,name=topics,proto3" json:"topics,omitempty"`
-	Groups        []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
-	Name          string                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
-	Rules         uint32                 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"` // the version of the rules; 0 stands for 1, which had no number
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 1 is the cluster file
+	Members  []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Topics   []*Topic               `protobuf:"bytes,3,rep,name=topics,proto3" json:"topics,omitempty"`
+	Groups   []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Settings *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Name     string                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Rules    uint32                 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"` // the version of the rules; 0 stands for 1, which had no number
+	// An encoded Roster, from the fifth rules. As a message, a torn one would fail to decode here and not where the field is unknown.
+	Roster        []byte `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,127 @@ func (x *Cluster) GetRules() uint32 {
 	return 0
 }
 
+func (x *Cluster) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+// Roster says whose brokers vote.
+type Roster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // 1 is the founders'
+	Faulty        uint32                 `protobuf:"varint,2,opt,name=faulty,proto3" json:"faulty,omitempty"` // f
+	Seats         []*RosterSeat          `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Roster) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Roster) GetFaulty() uint32 {
+	if x != nil {
+		return x.Faulty
+	}
+	return 0
+}
+
+func (x *Roster) GetSeats() []*RosterSeat {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+// RosterSeat keeps its place in the list. With no member it is empty, and counts as a broker that is down.
+type RosterSeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *uint32                `protobuf:"varint,1,opt,name=member,proto3,oneof" json:"member,omitempty"`
+	Closed        bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"` // it has no member and does not count at all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterSeat) Reset() {
+	*x = RosterSeat{}
+	mi := &file_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterSeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterSeat) ProtoMessage() {}
+
+func (x *RosterSeat) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterSeat.ProtoReflect.Descriptor instead.
+func (*RosterSeat) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RosterSeat) GetMember() uint32 {
+	if x != nil && x.Member != nil {
+		return *x.Member
+	}
+	return 0
+}
+
+func (x *RosterSeat) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -178,7 +301,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +313,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +326,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetName() string {
@@ -278,13 +401,14 @@ type Topic struct {
 	Readers        []uint32               `protobuf:"varint,5,rep,packed,name=readers,proto3" json:"readers,omitempty"`
 	RetentionAge   int64                  `protobuf:"varint,6,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`       // 0 for the cluster's
 	RetentionBytes uint64                 `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"` // 0 to share what other topics do not reserve
+	Private        bool                   `protobuf:"varint,8,opt,name=private,proto3" json:"private,omitempty"`                                     // from the fifth rules: producers encrypt its events
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topic) Reset() {
 	*x = Topic{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +420,7 @@ func (x *Topic) String() string {
 func (*Topic) ProtoMessage() {}
 
 func (x *Topic) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +433,7 @@ func (x *Topic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topic.ProtoReflect.Descriptor instead.
 func (*Topic) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Topic) GetId() uint32 {
@@ -361,6 +485,13 @@ func (x *Topic) GetRetentionBytes() uint64 {
 	return 0
 }
 
+func (x *Topic) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
 type Group struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -378,7 +509,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +521,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +534,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetName() string {
@@ -485,7 +616,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +628,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +641,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetRetentionAge() int64 {
@@ -587,7 +718,7 @@ type CertifiedPeer struct {
 
 func (x *CertifiedPeer) Reset() {
 	*x = CertifiedPeer{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +730,7 @@ func (x *CertifiedPeer) String() string {
 func (*CertifiedPeer) ProtoMessage() {}
 
 func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +743,7 @@ func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedPeer.ProtoReflect.Descriptor instead.
 func (*CertifiedPeer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CertifiedPeer) GetMember() uint32 {
@@ -682,7 +813,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\btallylog\"\xfb\x01\n" +
+	"\rcluster.proto\x12\btallylog\"\x93\x02\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.tallylog.MemberR\amembers\x12'\n" +
@@ -690,7 +821,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x0f.tallylog.GroupR\x06groups\x12.\n" +
 	"\bsettings\x18\x05 \x01(\v2\x12.tallylog.SettingsR\bsettings\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\xed\x01\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\x12\x16\n" +
+	"\x06roster\x18\b \x01(\fR\x06roster\"d\n" +
+	"\x06Roster\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06faulty\x18\x02 \x01(\rR\x06faulty\x12*\n" +
+	"\x05seats\x18\x03 \x03(\v2\x14.tallylog.RosterSeatR\x05seats\"L\n" +
+	"\n" +
+	"RosterSeat\x12\x1b\n" +
+	"\x06member\x18\x01 \x01(\rH\x00R\x06member\x88\x01\x01\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closedB\t\n" +
+	"\a_member\"\xed\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +
@@ -702,7 +843,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06stores\x18\a \x03(\fR\x06stores\x12\x1f\n" +
 	"\vreading_key\x18\b \x01(\fR\n" +
 	"readingKey\x12\x1b\n" +
-	"\tformer_ca\x18\t \x01(\fR\bformerCa\"\xc3\x01\n" +
+	"\tformer_ca\x18\t \x01(\fR\bformerCa\"\xdd\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -710,7 +851,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\awriters\x18\x04 \x03(\rR\awriters\x12\x18\n" +
 	"\areaders\x18\x05 \x03(\rR\areaders\x12#\n" +
 	"\rretention_age\x18\x06 \x01(\x03R\fretentionAge\x12'\n" +
-	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\"\x9d\x02\n" +
+	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\x12\x18\n" +
+	"\aprivate\x18\b \x01(\bR\aprivate\"\x9d\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
@@ -761,27 +903,30 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cluster_proto_goTypes = []any{
 	(Copies)(0),           // 0: tallylog.Copies
 	(*Cluster)(nil),       // 1: tallylog.Cluster
-	(*Member)(nil),        // 2: tallylog.Member
-	(*Topic)(nil),         // 3: tallylog.Topic
-	(*Group)(nil),         // 4: tallylog.Group
-	(*Settings)(nil),      // 5: tallylog.Settings
-	(*CertifiedPeer)(nil), // 6: tallylog.CertifiedPeer
+	(*Roster)(nil),        // 2: tallylog.Roster
+	(*RosterSeat)(nil),    // 3: tallylog.RosterSeat
+	(*Member)(nil),        // 4: tallylog.Member
+	(*Topic)(nil),         // 5: tallylog.Topic
+	(*Group)(nil),         // 6: tallylog.Group
+	(*Settings)(nil),      // 7: tallylog.Settings
+	(*CertifiedPeer)(nil), // 8: tallylog.CertifiedPeer
 }
 var file_cluster_proto_depIdxs = []int32{
-	2, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
-	3, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
-	4, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
-	5, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
-	0, // 4: tallylog.Group.copies:type_name -> tallylog.Copies
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
+	5, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
+	6, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
+	7, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
+	3, // 4: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
+	0, // 5: tallylog.Group.copies:type_name -> tallylog.Copies
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -789,13 +934,14 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_cluster_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

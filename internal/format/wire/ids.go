@@ -1,7 +1,16 @@
 package wire
 
-// MemberID is a member's position in the cluster file, and names its broker too.
+// MemberID names an organisation, by its place in the configuration's list. Running hashes, ledgers
+// and envelopes hold it, so it is never reused and has no small bound: keep what each member has in a
+// PerMember. A message's field that is called member holds one.
 type MemberID uint32
+
+// NoMember is who holds an empty seat.
+const NoMember = ^MemberID(0)
+
+// Seat names a voting broker, by its place in the roster, and indexes arrays. It need not equal its
+// member's id, and never converts to one. A message's field that is called broker or leader holds one.
+type Seat uint32
 
 // TopicID names a topic. Ids start at 1 and are never reused.
 type TopicID uint32

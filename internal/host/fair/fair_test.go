@@ -13,7 +13,7 @@ import (
 )
 
 func TestAFloodDelaysAnotherMemberByOneItem(t *testing.T) {
-	q := fair.NewQueue[string](2)
+	q := fair.NewQueue[string]()
 	for range 100 {
 		q.Push(0, "flood", 1000)
 	}

@@ -5,7 +5,7 @@ import "github.com/tallyway/tallylog/internal/format/wire"
 // Queue keeps each member's items in order, and serves next the member that has
 // been served the fewest bytes, so a flood from one delays the others by one item.
 type Queue[T any] struct {
-	lines []line[T]
+	lines wire.PerMember[line[T]]
 	level int64 // bytes served to the member that went last, before it went
 }
 
@@ -22,12 +22,12 @@ type sized[T any] struct {
 	bytes int
 }
 
-// NewQueue returns an empty queue for that many members.
-func NewQueue[T any](members int) *Queue[T] { return &Queue[T]{lines: make([]line[T], members)} }
+// NewQueue returns an empty queue.
+func NewQueue[T any]() *Queue[T] { return &Queue[T]{} }
 
 // Push adds an item at the end of a member's line.
 func (q *Queue[T]) Push(member wire.MemberID, item T, bytes int) {
-	l := &q.lines[member]
+	l := q.lines.Of(member)
 	// Idle time earns no credit.
 	l.served = max(l.served, q.level)
 	l.items = append(l.items, sized[T]{item, bytes})
@@ -36,7 +36,7 @@ func (q *Queue[T]) Push(member wire.MemberID, item T, bytes int) {
 
 // Pause keeps a member's items from being taken, for as long as paused is true.
 func (q *Queue[T]) Pause(member wire.MemberID, paused bool) {
-	l := &q.lines[member]
+	l := q.lines.Of(member)
 	if l.paused && !paused {
 		l.served = max(l.served, q.level)
 	}
@@ -44,12 +44,12 @@ func (q *Queue[T]) Pause(member wire.MemberID, paused bool) {
 }
 
 // Ration has Take pause a member once it has taken so many of its items, which must be at least one.
-func (q *Queue[T]) Ration(member wire.MemberID, items int) { q.lines[member].ration = items }
+func (q *Queue[T]) Ration(member wire.MemberID, items int) { q.lines.Of(member).ration = items }
 
 // Len returns how many items can be taken.
 func (q *Queue[T]) Len() (n int) {
-	for i := range q.lines {
-		if l := &q.lines[i]; !l.paused {
+	for _, l := range q.lines.All() {
+		if !l.paused {
 			n += len(l.items)
 		}
 	}
@@ -57,7 +57,7 @@ func (q *Queue[T]) Len() (n int) {
 }
 
 // Bytes returns how much a member has waiting.
-func (q *Queue[T]) Bytes(member wire.MemberID) int { return q.lines[member].bytes }
+func (q *Queue[T]) Bytes(member wire.MemberID) int { return q.lines.Of(member).bytes }
 
 // Take removes up to count items that together fit in bytes, or one that does not.
 func (q *Queue[T]) Take(count, bytes int) []T {
@@ -83,8 +83,8 @@ func (q *Queue[T]) Take(count, bytes int) []T {
 
 func (q *Queue[T]) next() *line[T] {
 	var least *line[T]
-	for i := range q.lines {
-		if l := &q.lines[i]; len(l.items) > 0 && !l.paused && (least == nil || l.served < least.served) {
+	for _, l := range q.lines.All() {
+		if len(l.items) > 0 && !l.paused && (least == nil || l.served < least.served) {
 			least = l
 		}
 	}

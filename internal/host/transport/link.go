@@ -31,6 +31,9 @@ const (
 // ErrSilent is why a caller left a server that it had stopped hearing.
 var ErrSilent = errors.New("the server has gone silent")
 
+// ErrEmptySeat is why there is no connection to a seat that nobody holds.
+var ErrEmptySeat = errors.New("the seat is empty")
+
 // Link is a connection that is dialled again whenever it is down. Use it only on its loop.
 type Link struct {
 	loop    loop.Loop
@@ -67,9 +70,17 @@ func KeepAny(l loop.Loop, network Network, ch Channel, targets func() []Target, 
 	return k
 }
 
-// KeepBroker starts a link to the part of a member's broker that answers a channel, wherever trust says that it listens.
-func KeepBroker(l loop.Loop, network Network, ch Channel, trust *identity.Trust, member wire.MemberID, open Opener) *Link {
-	return KeepAny(l, network, ch, func() []Target { return ch.ServersOf(trust.Cluster(), member) }, open)
+// KeepBroker starts a link to the part of a seat's broker that answers a channel, whoever trust says that is and wherever it listens.
+func KeepBroker(l loop.Loop, network Network, ch Channel, trust *identity.Trust, seat wire.Seat, open Opener) *Link {
+	return KeepAny(l, network, ch, func() []Target {
+		c := trust.Cluster()
+		return ch.ServersOf(c, c.MemberAt(seat))
+	}, open)
+}
+
+// KeepOwnVoter starts a store's link to the voter of its member.
+func KeepOwnVoter(l loop.Loop, network Network, ch Channel, trust *identity.Trust, self wire.MemberID, open Opener) *Link {
+	return Keep(l, network, ch, func() Target { return BrokerOf(trust.Cluster(), self) }, open)
 }
 
 // Conn returns the connection, or nil while the link is down.
@@ -126,6 +137,10 @@ func (k *Link) dial() { k.attempt(k.choice.pick(), k.opened, k.down) }
 
 // attempt is Network.Dial, cut short if there is another server to try.
 func (k *Link) attempt(to Target, open Opener, failed func(error)) {
+	if to.Member == wire.NoMember {
+		k.loop.Post(func() { failed(ErrEmptySeat) })
+		return
+	}
 	if !k.choice.several() {
 		k.network.Dial(k.loop, k.channel, to, open, failed)
 		return

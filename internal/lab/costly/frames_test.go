@@ -17,7 +17,7 @@ func BenchmarkFrame(b *testing.B) {
 	h := newHostile()
 	commit, revoke := h.Sign(h.client, h.Requests()["commit"]()).Signed, h.Sign(h.client, h.Requests()["revoke"]()).Signed
 	var commits []*identity.Request
-	for range 128 * h.Cluster.Size() {
+	for range 128 * h.Cluster.Roster().Size() {
 		commits = append(commits, h.Sign(h.client, h.Requests()["commit"]()))
 	}
 	block := h.Block(h.Reports(), commits...).Bytes

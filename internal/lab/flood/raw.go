@@ -54,7 +54,7 @@ func (f flooder) raw(ctx context.Context, start func(*client.Client) error) erro
 // pump keeps a connection to every broker as full as it can. Open returns the
 // connection's handler, and a function that sends one frame if it has one.
 func (f flooder) pump(c *client.Client, ch transport.Channel, open func(transport.Conn) (transport.Handler, func() bool)) {
-	for id := range wire.MemberID(c.Trust.Cluster().Size()) {
+	for id := range c.Trust.Cluster().Seats() {
 		var send func() bool
 		link := transport.Keep(c.Loop, c.Network, ch, func() transport.Target { return c.Target(id) }, func(conn transport.Conn) (h transport.Handler) {
 			h, send = open(conn)
@@ -85,7 +85,7 @@ func oneEventBatches(c *client.Client) ([]*batch.Batch, error) {
 // stream opens a stream, and sends the same batches in every bundle that brokers have room for.
 // A member has one stream an address, so it gives that of the broker so many places after its own.
 func (f flooder) stream(c *client.Client, places int, batches []*batch.Batch) {
-	address := c.Target(wire.MemberID((f.Member + places) % c.Trust.Cluster().Size())).Address
+	address := c.Target(wire.Seat(f.Member+places) % c.Trust.Cluster().Seats()).Address
 	open := &wire.OpenStream{Address: address, Key: c.Credential.Peer.Key[:], Embedded: true}
 	c.Submit(&wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, control.Lifetime, func(result *wire.Result, err error) {
 		if err != nil {
@@ -153,7 +153,7 @@ func badSignatures(ctx context.Context, f flooder) error {
 // connections shakes hands without a pause, and holds the latest connections open.
 func connections(ctx context.Context, f flooder) error {
 	return f.raw(ctx, func(c *client.Client) error {
-		for id := range wire.MemberID(c.Trust.Cluster().Size()) {
+		for id := range c.Trust.Cluster().Seats() {
 			var open []transport.Conn
 			var dial func()
 			dial = func() {

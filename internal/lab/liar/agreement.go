@@ -95,7 +95,8 @@ func agreementFrame(m *wire.Agreement) []byte {
 }
 
 func (l *liar) gangLeads(term uint64) bool {
-	return slices.Contains(l.Gang, wire.MemberID(term%uint64(l.Trust.Cluster().Size())))
+	cluster := l.Trust.Cluster()
+	return slices.Contains(l.Gang, cluster.MemberAt(cluster.Roster().Leader(term)))
 }
 
 // sign makes the ballot's vote say what its claim now does.
@@ -133,14 +134,23 @@ func equivocate(l *liar, told func()) {
 	})
 }
 
+// honestVoters lists the members with a seat that are not of the gang, by seat.
+func (l *liar) honestVoters() (honest []wire.MemberID) {
+	cluster := l.Trust.Cluster()
+	for _, seat := range cluster.Roster().Held() {
+		if m := cluster.MemberAt(seat); !slices.Contains(l.Gang, m) {
+			honest = append(honest, m)
+		}
+	}
+	return honest
+}
+
 // censor, as leader, leaves out the requests of the last honest member and the bundles
 // of every stream of odd id, and decides valid blocks as fast as it can.
 func censor(l *liar, told func()) {
 	cluster := l.Trust.Cluster()
-	victim := wire.MemberID(cluster.Size() - 1)
-	for slices.Contains(l.Gang, victim) {
-		victim--
-	}
+	honest := l.honestVoters()
+	victim := honest[len(honest)-1]
 	l.tapVotes(func(b ballot) {
 		if l.editBlock(b, func(block *wire.Block) {
 			block.Requests = slices.DeleteFunc(block.Requests, func(r *wire.SignedRequest) bool { return r.Member == uint32(victim) })

@@ -43,12 +43,7 @@ func (l *liar) filterBundles(told func(), open func(to wire.MemberID) (keep func
 
 // sendToFew keeps its relay's bundles from f honest brokers. They are ordered all the same, so those must pull.
 func sendToFew(l *liar, told func()) {
-	var starved []wire.MemberID
-	for m := wire.MemberID(0); len(starved) < l.Trust.Cluster().Faulty(); m++ {
-		if !slices.Contains(l.Gang, m) {
-			starved = append(starved, m)
-		}
-	}
+	starved := l.honestVoters()[:l.Trust.Cluster().Faulty()]
 	l.filterBundles(told, func(to wire.MemberID) func([]byte) bool {
 		return func([]byte) bool { return !slices.Contains(starved, to) }
 	})

@@ -24,7 +24,7 @@ func (l *liar) isInner(ch transport.Channel, peer wire.MemberID) bool {
 
 // tapPassed taps the streams that stores pass to their voter, whose bodies are manifests.
 func (l *liar) tapPassed(open func(link) tap) {
-	for m := range wire.MemberID(l.Trust.Cluster().Size()) {
+	for m := range l.Trust.Cluster().Members() {
 		l.tap(pass.Channel(m), open)
 	}
 }
@@ -90,7 +90,7 @@ type posing struct {
 
 func (n *posing) Dial(on loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
 	l, cluster := n.liar, n.liar.Trust.Cluster()
-	victim := wire.MemberID(on.Rand().IntN(cluster.Size()))
+	victim := cluster.MemberAt(cluster.Roster().Held()[on.Rand().IntN(len(cluster.Roster().Held()))])
 	if !l.Active() || !l.isInner(ch, to.Member) || slices.Contains(l.Gang, victim) || n.dials.Add(1)%2 == 0 {
 		n.Network.Dial(on, ch, to, open, failed)
 		return

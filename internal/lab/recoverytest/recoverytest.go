@@ -36,7 +36,7 @@ func BackUp(t testing.TB, cluster *tallytest.Cluster) *Backup {
 	var err error
 	b.profile, err = config.LoadProfile(cluster.AdminProfile())
 	b.must(err)
-	for member := range b.profile.Cluster.Size() {
+	for member := range int(b.profile.Cluster.Seats()) {
 		settings, err := config.LoadBroker(devnet.Dir(filepath.Dir(cluster.AdminProfile())).Broker(member))
 		b.must(err)
 		b.brokers = append(b.brokers, settings)

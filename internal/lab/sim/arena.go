@@ -26,7 +26,7 @@ type arena struct {
 	*run
 	topic        wire.TopicID
 	members      []*client.Client
-	hostile      wire.MemberID
+	hostile      wire.Seat
 	sessions     []*modelled
 	producer     *producer.Producer
 	rates        []int // events a step, by lane
@@ -37,17 +37,17 @@ type arena struct {
 // modelled is one session.
 type modelled struct {
 	id      uint64
-	member  wire.MemberID
+	member  wire.Seat
 	leaving bool
 	// reach, if set, is how far it commits. Otherwise it commits to the end.
 	reach func(number int, l *wire.GroupLaneInfo) uint64
 }
 
 func (r *run) newArena(lanes int) *arena {
-	n := r.keys.Cluster.Size()
-	a := &arena{run: r, hostile: wire.MemberID(r.rand.IntN(n)), rates: make([]int, lanes)}
-	for member := range wire.MemberID(n) {
-		c, _ := r.steadyProcess(fmt.Sprint("arena-", member), r.keys.Cluster, r.keys.Credential(member, identity.Clients))
+	n := len(r.plan.characters)
+	a := &arena{run: r, hostile: wire.Seat(r.rand.IntN(n)), rates: make([]int, lanes)}
+	for member := range wire.Seat(n) {
+		c, _ := r.steadyProcess(fmt.Sprint("arena-", member), r.keys.Cluster, r.keys.Credential(r.plan.member(int(member)), identity.Clients))
 		a.members = append(a.members, c)
 	}
 	r.addAdmins() // who follow the configuration
@@ -114,7 +114,7 @@ func (a *arena) await(what string, c *client.Client, call func(done func(error))
 	}
 }
 
-func (a *arena) submit(member wire.MemberID, op *wire.GroupRequest, done func(*wire.Result)) {
+func (a *arena) submit(member wire.Seat, op *wire.GroupRequest, done func(*wire.Result)) {
 	c := a.members[member]
 	c.Loop.Post(func() {
 		c.Submit(&wire.Request{Op: &wire.Request_Group{Group: op}}, requestDeadline, func(result *wire.Result, _ error) { done(result) })
@@ -122,7 +122,7 @@ func (a *arena) submit(member wire.MemberID, op *wire.GroupRequest, done func(*w
 }
 
 // join starts a session, which begins to act once it has its id.
-func (a *arena) join(member wire.MemberID) *modelled {
+func (a *arena) join(member wire.Seat) *modelled {
 	s := &modelled{member: member}
 	a.sessions = append(a.sessions, s)
 	a.submit(member, &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: arenaName}}}, func(result *wire.Result) {
@@ -132,8 +132,8 @@ func (a *arena) join(member wire.MemberID) *modelled {
 }
 
 // joinAll starts so many sessions of each member that passes the test, and lets them settle.
-func (a *arena) joinAll(each int, of func(wire.MemberID) bool) (joined []*modelled) {
-	for member := range wire.MemberID(len(a.members)) {
+func (a *arena) joinAll(each int, of func(wire.Seat) bool) (joined []*modelled) {
+	for member := range wire.Seat(len(a.members)) {
 		for i := 0; i < each && of(member); i++ {
 			joined = append(joined, a.join(member))
 		}
@@ -142,7 +142,7 @@ func (a *arena) joinAll(each int, of func(wire.MemberID) bool) (joined []*modell
 	return joined
 }
 
-func (a *arena) honest(m wire.MemberID) bool { return m != a.hostile }
+func (a *arena) honest(m wire.Seat) bool { return m != a.hostile }
 
 // rest plays until every session is in or out, and no lane is moving.
 func (a *arena) rest() {
@@ -181,7 +181,7 @@ func (a *arena) step() {
 	}
 	a.await("describing the group", a.members[0], func(done func(error)) {
 		describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: arenaName}}}
-		a.submit(wire.MemberID(a.rand.IntN(len(a.members))), describe, func(result *wire.Result) {
+		a.submit(wire.Seat(a.rand.IntN(len(a.members))), describe, func(result *wire.Result) {
 			if info := result.GetGroup().GetInfo(); info != nil {
 				a.info = info
 				a.descriptions.judge(a.run, info, true)
@@ -222,7 +222,7 @@ func (a *arena) vouched(s *modelled, lanes ...*wire.LaneCommit) *wire.Commit {
 	}
 	commit, cluster := &wire.Commit{Worker: s.id, Lanes: lanes, Leaving: s.leaving}, a.exported.Cluster()
 	voucher.Topic = cluster.VouchedTopic(arenaName)
-	for _, b := range a.brokers[:cluster.Size()] {
+	for _, b := range a.brokers[:cluster.Seats()] {
 		if b.notary.InForce(cluster) && len(commit.Vouchers) < cluster.Witnesses() {
 			commit.Vouchers = append(commit.Vouchers, b.notary.Sign(identity.DomainVoucher, voucher))
 		}
@@ -246,7 +246,7 @@ func (a *arena) replace(old []*modelled) {
 	a.rest()
 }
 
-func (a *arena) lanesOf(member wire.MemberID) int {
+func (a *arena) lanesOf(member wire.Seat) int {
 	return quorum.Count(a.info.GetLanes(), func(l *wire.GroupLaneInfo) bool {
 		return slices.ContainsFunc(a.sessions, func(s *modelled) bool { return s.id == l.Owner && s.member == member })
 	})

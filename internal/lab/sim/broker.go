@@ -18,7 +18,8 @@ type brokerNode struct {
 	*server
 	stores    []*storeNode // gone ones too
 	restocked int          // addresses that have been proposed
-	id        wire.MemberID
+	id        wire.Seat
+	member    wire.MemberID
 	character character
 	notary    *identity.Notary
 	stolen    *identity.Notary // the last of its keys that was
@@ -36,24 +37,25 @@ type brokerNode struct {
 
 func (r *run) addBrokers() {
 	for id := range r.plan.characters {
-		r.addBroker(wire.MemberID(id))
+		r.addBroker(wire.Seat(id))
 	}
 	for id, c := range r.plan.characters {
 		if c == twinned {
-			r.addBroker(wire.MemberID(id))
+			r.addBroker(wire.Seat(id))
 		}
 	}
 }
 
-func (r *run) addBroker(id wire.MemberID) {
-	b := &brokerNode{id: id, character: r.plan.characters[id], notary: r.keys.Notary(id)}
-	b.server = r.newServer(b, r.keys.Cluster.Member(id).Address, r.keys.Credential(id, identity.Broker), b.start)
-	if err := datadir.Create(b.Disk.Mount(), r.keys.Cluster.ID, id); err != nil {
+func (r *run) addBroker(id wire.Seat) {
+	member := r.plan.member(int(id))
+	b := &brokerNode{id: id, member: member, character: r.plan.characters[id], notary: r.keys.Notary(id)}
+	b.server = r.newServer(b, r.keys.Cluster.Member(member).Address, r.keys.Credential(member, identity.Broker), b.start)
+	if err := datadir.Create(b.Disk.Mount(), r.keys.Cluster.ID, member); err != nil {
 		r.violate(StaysUp, "%s: %v", b.Address, err)
 	}
 	r.brokers = append(r.brokers, b)
 	b.backUp()
-	for _, address := range r.keys.Cluster.Stores(id) {
+	for _, address := range r.keys.Cluster.Stores(member) {
 		b.addStore(address)
 	}
 	b.operate()

@@ -17,7 +17,7 @@ func (r *run) restartUnderLiar() {
 	for _, b := range r.brokers {
 		b.keepDown(0)
 	}
-	for range r.keys.Cluster.Size() {
+	for range r.keys.Cluster.Seats() {
 		r.runUntil(time.Second, func() bool { return false })
 		if leader := r.leader(); leader.character != lying {
 			leader.kill()

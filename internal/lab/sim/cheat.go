@@ -56,7 +56,7 @@ func (w *groupWorker) forgeVouchers(l *worker.Lane, to uint64) (vouchers []*wire
 		Ranges: []*wire.VouchedRange{{Lane: l.Number, Epoch: l.Epoch, To: to}},
 		Topic:  w.client.Trust.Cluster().VouchedTopic(identitytest.Group),
 	}
-	for broker := range wire.MemberID(w.run.keys.Cluster.Faulty()) {
+	for broker := range wire.Seat(w.run.keys.Cluster.Faulty()) {
 		signed := w.run.keys.Notary(broker).Sign(group.DomainVoucher, voucher)
 		vouchers = append(vouchers, signed, signed)
 	}

@@ -113,7 +113,7 @@ func (a *arena) paddedCommits() {
 // sessionFlood has one member's sessions wait for the others' next deploy.
 func (a *arena) sessionFlood() {
 	old := a.joinAll(24/(len(a.members)-1), a.honest)
-	a.joinAll(48, func(m wire.MemberID) bool { return m == a.hostile })
+	a.joinAll(48, func(m wire.Seat) bool { return m == a.hostile })
 	a.replace(old)
 	if held := a.lanesOf(a.hostile); held > len(a.rates)/2 && len(a.info.Penalties) == 0 {
 		a.violate(FairLanes, "after a deploy, the member with the most sessions holds %d of %d lanes", held, len(a.rates))
@@ -122,7 +122,7 @@ func (a *arena) sessionFlood() {
 
 // crashLoops gets all members but one held back, and then replaces their workers.
 func (a *arena) crashLoops() {
-	a.joinAll(1, func(m wire.MemberID) bool { return m == a.hostile })
+	a.joinAll(1, func(m wire.Seat) bool { return m == a.hostile })
 	old := a.joinAll(1, a.honest)
 	for range 10 {
 		for _, s := range a.joinAll(1, a.honest) {
@@ -168,7 +168,7 @@ func (a *arena) halfPace() {
 // timedJoins has f members pass one lane among their idle workers. Each other lane has a worker
 // of its own, so when the owner leaves, the worker with the fewest is the one that has just joined.
 func (a *arena) timedJoins() {
-	after := func(n int) wire.MemberID { return (a.hostile + wire.MemberID(n)) % wire.MemberID(len(a.members)) }
+	after := func(n int) wire.Seat { return (a.hostile + wire.Seat(n)) % wire.Seat(len(a.members)) }
 	faulty := a.keys.Cluster.Faulty()
 	for i := range len(a.rates) - 1 {
 		a.join(after(faulty + i))
@@ -207,7 +207,7 @@ func (a *arena) othersLate(than int) bool {
 // madeAgain deletes the group and makes another of its name, while a real worker is frozen.
 func (a *arena) madeAgain() {
 	a.replace(a.joinAll(1, a.honest))
-	c, process := a.steadyProcess("arena-worker", a.exported.Cluster(), a.keys.Credential(a.hostile, identity.Worker))
+	c, process := a.steadyProcess("arena-worker", a.exported.Cluster(), a.keys.Credential(a.plan.member(int(a.hostile)), identity.Worker))
 	joins := 0
 	c.Loop.Post(func() {
 		observer := worker.Observer{Joined: func(wire.WorkerID) { joins++ }}

@@ -48,14 +48,14 @@ func disaster(r *run, lasts time.Duration) string {
 		}
 	}
 	switch {
-	case len(r.plan.gang()) > 0 && r.rand.IntN(2) == 0:
+	case len(r.plan.liars()) > 0 && r.rand.IntN(2) == 0:
 		r.afterPrivateLock(survivors, wipe)
 	case r.rand.IntN(3) == 0:
 		wipe()
 	default:
 		r.afterPrivateDecision(lost, survivors[1:], wipe)
 	}
-	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin)), survivors: survivors}).watch()
+	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(r.voters()[0], identity.Admin)), survivors: survivors}).watch()
 	return "all but " + strings.Join(names, " ")
 }
 
@@ -84,7 +84,7 @@ type rescuer struct {
 	run       *run
 	admin     *client.Client
 	survivors []*brokerNode
-	without   []wire.MemberID // liars that an earlier plan waited for in vain
+	without   []wire.Seat // liars that an earlier plan waited for in vain
 	signed    []*recovery.Plan
 }
 
@@ -112,7 +112,7 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 		s.watch()
 		return
 	}
-	for _, liar := range r.plan.gang() {
+	for _, liar := range r.plan.liars() {
 		if len(plan.Awaiting(liar)) > 0 && !slices.Contains(s.without, liar) {
 			r.result.Fired["recovery-without"]++
 			s.without = append(s.without, liar)
@@ -123,7 +123,7 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	if plan.Made().After(now) {
 		now = plan.Made()
 	}
-	for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
+	for _, member := range r.voters()[:r.keys.Cluster.Quorum()] {
 		if err := plan.Sign(r.keys.Credential(member, identity.Admin), now); err != nil {
 			r.violate(StaysUp, "signing a recovery plan: %v", err)
 		}
@@ -162,7 +162,7 @@ func (b *brokerNode) isNewcomer() bool {
 // handOutClusterFile restarts with the newest file each broker whose own has no survivor's address.
 func (s *rescuer) handOutClusterFile() {
 	for _, b := range s.run.brokers {
-		known := func(survivor *brokerNode) bool { return b.cluster.Member(survivor.id).Address == survivor.Address }
+		known := func(survivor *brokerNode) bool { return b.cluster.Member(survivor.member).Address == survivor.Address }
 		if current := s.run.exported.Cluster(); len(s.survivors) > 0 && !slices.ContainsFunc(s.survivors, known) && b.notary.InForce(current) {
 			b.cluster = current
 			b.kill()

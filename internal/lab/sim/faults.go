@@ -241,7 +241,7 @@ func wipeAll(b *brokerNode, lasts time.Duration) {
 	}
 }
 
-func (r *run) leader() *brokerNode { return r.brokers[r.witness.term%uint64(r.keys.Cluster.Size())] }
+func (r *run) leader() *brokerNode { return r.brokers[r.keys.Cluster.Roster().Leader(r.witness.term)] }
 
 func killLeader(r *run, lasts time.Duration) string {
 	b := r.leader()

@@ -96,6 +96,7 @@ type flooder struct {
 	*client.Client
 	run     *run
 	process *simhost.Process
+	seat    wire.Seat
 	member  wire.MemberID
 	victim  *brokerNode // of the floods that need only one
 }
@@ -105,7 +106,7 @@ func (r *run) addFlooder() {
 		return
 	}
 	own := r.brokers[len(r.brokers)-1]
-	machine, credential := r.Machine("flooder"), r.keys.Credential(own.id, identity.Clients|identity.Relay)
+	machine, credential := r.Machine("flooder"), r.keys.Credential(own.member, identity.Clients|identity.Relay)
 	if r.plan.flood.asBroker {
 		machine, credential = own.Machine, own.credential
 	}
@@ -114,7 +115,7 @@ func (r *run) addFlooder() {
 	p := machine.Start(trust, credential)
 	f := &flooder{
 		Client: client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}),
-		run:    r, process: p, member: own.id, victim: r.brokers[0],
+		run:    r, process: p, member: own.member, seat: own.id, victim: r.brokers[0],
 	}
 	judge := r.plan.flood.start(f)
 	r.After(r.plan.storm, func() {

@@ -95,12 +95,12 @@ func (f *flooder) signatures() (perSecond float64, burst int) {
 // withholdBundles gives each of its streams to one honest broker, and to its own, which
 // takes all that comes. That makes f+1 reports, so the rest pull.
 func withholdBundles(f *flooder) func() {
-	own, cluster := f.run.brokers[f.member], f.Trust.Cluster()
+	own, cluster := f.run.brokers[f.seat], f.Trust.Cluster()
 	unheld := func(c transport.Conn) transport.Conn { return &unheldConn{c} }
 	own.wrapCallers(channel.Stream, unheld)
 	own.wrapCallers(pass.Channel(f.member), unheld)
 	var streams []*floodStream
-	for _, b := range f.run.brokers[:f.member] {
+	for _, b := range f.run.brokers[:f.seat] {
 		streams = append(streams, f.openStream("to-"+b.Address, []*brokerNode{own, b}, f.tinyBatches))
 	}
 	return func() {
@@ -150,7 +150,7 @@ func hoardResults(f *flooder) func() {
 			unused = append(unused, wire.SessionID(result.GetProducer().GetSession()))
 		})
 	}
-	s := f.openStream("hoard:1", f.run.brokers[:f.member], func() (batches []*batch.Batch) {
+	s := f.openStream("hoard:1", f.run.brokers[:f.seat], func() (batches []*batch.Batch) {
 		if len(unused) > 0 {
 			batches, unused = append(batches, f.batch(unused[0], events)), unused[1:]
 		}

@@ -34,7 +34,7 @@ func (f *flooder) pump(conn func() transport.Conn, frames ...transport.Frame) {
 }
 
 // keep keeps a connection to a broker, which it greets with any heads, and whose answers it ignores.
-func (f *flooder) keep(ch transport.Channel, to wire.MemberID, greeting ...[]byte) func() transport.Conn {
+func (f *flooder) keep(ch transport.Channel, to wire.Seat, greeting ...[]byte) func() transport.Conn {
 	return f.Keep(ch, to, func(c transport.Conn) transport.Handler {
 		for _, head := range greeting {
 			c.Send(head)
@@ -46,7 +46,7 @@ func (f *flooder) keep(ch transport.Channel, to wire.MemberID, greeting ...[]byt
 // redial sends one head on each of a stream of new connections.
 func (f *flooder) redial(ch transport.Channel, head []byte) {
 	loop.Every(f.Loop, 2*pumpEvery, func() {
-		f.Network.Dial(f.Loop, ch, transport.Target{Member: f.victim.id, Address: f.victim.front(ch).Address}, func(c transport.Conn) transport.Handler {
+		f.Network.Dial(f.Loop, ch, transport.Target{Member: f.victim.member, Address: f.victim.front(ch).Address}, func(c transport.Conn) transport.Handler {
 			c.Send(head)
 			return transport.Handler{}
 		}, func(error) {})

@@ -14,7 +14,7 @@ import (
 )
 
 func (f *flooder) author() *costly.Author {
-	return &costly.Author{Cluster: f.Trust.Cluster(), Peer: f.Credential.Peer, Notary: f.run.keys.Notary(f.member), Rand: f.run.rand, Group: sandbox}
+	return &costly.Author{Cluster: f.Trust.Cluster(), Peer: f.Credential.Peer, Notary: f.run.keys.Notary(f.seat), Rand: f.run.rand, Group: sandbox}
 }
 
 // submitRequests keeps the dearest requests of some operations under way.

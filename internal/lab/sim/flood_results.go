@@ -20,9 +20,9 @@ const linkedAfter, relinkedAfter = 2 * time.Second, 600 * time.Millisecond
 func skipResults(f *flooder) func() {
 	drops := 0
 	unlinked := func(b *brokerNode) bool {
-		return b.id != f.member && (!b.alive() || f.run.Elapsed() <= max(linkedAfter, b.restarted+relinkedAfter))
+		return b.id != f.seat && (!b.alive() || f.run.Elapsed() <= max(linkedAfter, b.restarted+relinkedAfter))
 	}
-	f.run.brokers[f.member].wrapCallers(channel.Stream, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
+	f.run.brokers[f.seat].wrapCallers(channel.Stream, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
 	f.victim.wrapCallers(channel.Produce, func(c transport.Conn) transport.Conn {
 		return &droppedConn{c, func() {
 			if !slices.ContainsFunc(f.run.brokers, unlinked) {

@@ -16,7 +16,7 @@ type folders struct {
 }
 
 func (b *brokerNode) open(folder disk.FS) (*datadir.Dir, error) {
-	return datadir.Open(folder, b.run.keys.Cluster.ID, b.id)
+	return datadir.Open(folder, b.run.keys.Cluster.ID, b.member)
 }
 
 func mountCopy(snapshot simhost.Snapshot) disk.FS {
@@ -31,7 +31,7 @@ func (b *brokerNode) openCopy(take func(*simhost.Disk) simhost.Snapshot, stores 
 		return f, err
 	}
 	for _, s := range stores {
-		folder, err := datadir.OpenStore(mountCopy(take(s.Disk)), b.run.keys.Cluster.ID, b.id)
+		folder, err := datadir.OpenStore(mountCopy(take(s.Disk)), b.run.keys.Cluster.ID, b.member)
 		if err != nil {
 			return f, err
 		}

@@ -21,7 +21,7 @@ const exportEvery = 300 * time.Millisecond
 func reconfigure(r *run, _ time.Duration) string {
 	next := r.nextConfig()
 	anchor := slices.Index(r.plan.characters, sound)
-	var changed []wire.MemberID
+	var changed []wire.Seat
 	struck := some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8}))
 	if r.exported.Cluster().Rules() != identity.FirstRules && r.rand.IntN(4) > 0 {
 		struck = []*brokerNode{pick(r.rand, r.brokers)}
@@ -30,10 +30,10 @@ func reconfigure(r *run, _ time.Duration) string {
 		if b.character != sound {
 			continue
 		}
-		member := next.Members[b.id]
-		member.BrokerKey = r.brokerKey(b.id, next.Version).Public().(ed25519.PublicKey)
+		member := next.Members[b.member]
+		member.BrokerKey = r.brokerKey(b.member, next.Version).Public().(ed25519.PublicKey)
 		if int(b.id) != anchor && r.rand.IntN(2) == 0 {
-			member.Address = fmt.Sprintf("broker-%d:%d", b.id, 7400+next.Version)
+			member.Address = fmt.Sprintf("broker-%d:%d", b.member, 7400+next.Version)
 		}
 		changed = append(changed, b.id)
 	}
@@ -43,7 +43,7 @@ func reconfigure(r *run, _ time.Duration) string {
 
 func (r *run) addAdmins() {
 	if r.admins == nil {
-		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
+		for _, member := range r.voters()[:r.keys.Cluster.Quorum()] {
 			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
 		}
 		r.export()
@@ -123,7 +123,7 @@ func (r *run) checkRekeyed(next *identity.Cluster) {
 
 // rekeyed counts the brokers whose keys differ between two configurations.
 func rekeyed(c, next *identity.Cluster) (count int) {
-	for id := range wire.MemberID(c.Size()) {
+	for id := range c.Members() {
 		if !slices.Equal(c.Member(id).BrokerKey, next.Member(id).BrokerKey) {
 			count++
 		}
@@ -135,10 +135,10 @@ func rekeyed(c, next *identity.Cluster) (count int) {
 func (b *brokerNode) operate() {
 	r := b.run
 	cluster := r.exported.Cluster()
-	if member := cluster.Member(b.id); !slices.Equal(member.BrokerKey, b.cluster.Member(b.id).BrokerKey) {
+	if member := cluster.Member(b.member); !slices.Equal(member.BrokerKey, b.cluster.Member(b.member).BrokerKey) {
 		for version := range cluster.Version() + 1 {
-			if key := r.brokerKey(b.id, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {
-				b.notary, b.credential = identity.NewNotary(cluster, b.id, key), r.keys.BrokerCredential(b.id, key)
+			if key := r.brokerKey(b.member, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {
+				b.notary, b.credential = identity.NewNotary(cluster, b.member, key), r.keys.BrokerCredential(b.member, key)
 			}
 		}
 		for _, s := range b.servers() {

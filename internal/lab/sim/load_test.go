@@ -157,7 +157,7 @@ func (l *load) addGroup(name string, workers int) *consumers {
 	l.groups = append(l.groups, g)
 	honest := slices.DeleteFunc(slices.Clone(l.brokers), func(b *brokerNode) bool { return b.character == lying })
 	for i := range workers {
-		l.addWorker(g, honest[i%len(honest)].id, 0)
+		l.addWorker(g, wire.MemberID(honest[i%len(honest)].id), 0)
 	}
 	return g
 }

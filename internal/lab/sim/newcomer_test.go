@@ -18,7 +18,7 @@ func TestTheAdminsExcuseOnlyASurvivorThatIsNotEnrolledAndHasNotVoted(t *testing.
 	} {
 		r := &run{keys: identitytest.New(4, 1), witness: &witness{}}
 		b := &brokerNode{server: &server{node: &node{run: r, Machine: &simhost.Machine{Disk: simhost.NewDisk(0)}}}}
-		created := datadir.Create(b.Disk.Mount(), r.keys.Cluster.ID, b.id)
+		created := datadir.Create(b.Disk.Mount(), r.keys.Cluster.ID, wire.MemberID(b.id))
 		folder, err := b.open(b.Disk.Mount())
 		if err := errors.Join(created, err); err != nil {
 			t.Fatal(err)

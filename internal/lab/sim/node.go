@@ -66,7 +66,7 @@ func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 
 // addClient adds a node of a random member, whose program needs a client.
 func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
-	member := wire.MemberID(r.rand.IntN(r.keys.Cluster.Size()))
+	member := wire.MemberID(pick(r.rand, r.keys.Cluster.Config.Groups[0].Members))
 	return r.addClientAs(name, r.limited(member, roles, "group:"+identitytest.Group, "producer:outbox-*", "topic:"+identitytest.Topic), program)
 }
 
@@ -79,7 +79,7 @@ func (r *run) addClientAs(name string, credential *identity.Credential, program 
 	return n
 }
 
-func (r *run) accuse(broker wire.MemberID) {
+func (r *run) accuse(broker wire.Seat) {
 	if r.plan.characters[broker].honest() {
 		r.violate(Blameless, "broker %d is taken for a liar", broker)
 	}

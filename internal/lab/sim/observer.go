@@ -143,7 +143,7 @@ func (b *brokerNode) unsettled(height uint64) error {
 	}
 	s := b.broker.Status()
 	for _, liar := range s.Liars {
-		b.run.accuse(wire.MemberID(liar))
+		b.run.accuse(wire.Seat(liar))
 	}
 	if s.State != wire.BrokerStatus_VOTING || s.Executed < height {
 		return fmt.Errorf("%s is %v, and has decided %d and executed %d of %d", b.Address, s.State, s.Height, s.Executed, height)

@@ -38,7 +38,7 @@ func (c character) honest() bool { return c == sound || c == forgetful || c == d
 // of fault, since one that is always present would mask the others.
 type plan struct {
 	rules      identity.Rules // that the cluster is founded with
-	characters []character    // by member
+	characters []character    // by seat
 	stores     []int          // that each lists at first
 	lies       []string
 	honestFor  time.Duration // before the lies begin
@@ -144,12 +144,31 @@ func (p *plan) has(name string) bool {
 	return slices.ContainsFunc(p.faults, func(f fault) bool { return f.name == name })
 }
 
-// gang is the members whose brokers lie.
-func (p *plan) gang() (members []wire.MemberID) {
+// member returns who has a seat, or had it if it is empty.
+func (p *plan) member(seat int) wire.MemberID { return wire.MemberID(seat) }
+
+// liars is the brokers that lie.
+func (p *plan) liars() (seats []wire.Seat) {
 	for id, c := range p.characters {
 		if c == lying {
-			members = append(members, wire.MemberID(id))
+			seats = append(seats, wire.Seat(id))
 		}
+	}
+	return seats
+}
+
+// gang is their members.
+func (p *plan) gang() (members []wire.MemberID) {
+	for _, seat := range p.liars() {
+		members = append(members, p.member(int(seat)))
+	}
+	return members
+}
+
+// voters lists the members that have a seat, by seat.
+func (r *run) voters() (members []wire.MemberID) {
+	for _, seat := range r.keys.Cluster.Roster().Held() {
+		members = append(members, r.keys.Cluster.MemberAt(seat))
 	}
 	return members
 }

@@ -24,9 +24,9 @@ func (n liarsNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targe
 	inner := slices.ContainsFunc(innerChannels, func(prefix string) bool { return strings.HasPrefix(ch.Name, prefix) })
 	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
 		handler := open(c)
-		if inner && to.Member != n.liar.id {
+		if inner && to.Member != n.liar.member {
 			handler.Receive = func(transport.Frame) (func(), error) {
-				n.liar.run.violate(OwnKeyOnly, "%s has answered member %d on %s", to.Address, n.liar.id, ch.Name)
+				n.liar.run.violate(OwnKeyOnly, "%s has answered member %d on %s", to.Address, n.liar.member, ch.Name)
 				return nil, errInjected
 			}
 		}

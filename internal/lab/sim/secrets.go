@@ -76,7 +76,7 @@ func (r *run) addSecrets() {
 	if !r.plan.secrets {
 		return
 	}
-	n := r.keys.Cluster.Size()
+	n := int(r.keys.Cluster.Members())
 	s := &secrets{run: r, keys: make([][]*ecdh.PrivateKey, n), reached: map[wire.MemberID]uint64{}}
 	r.secrets = s
 	for _, hostile := range []bool{false, true} {

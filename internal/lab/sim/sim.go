@@ -84,7 +84,7 @@ type run struct {
 	history *check.History
 	result  *Result
 
-	brokers   []*brokerNode // by member, and then the twins
+	brokers   []*brokerNode // by seat, and then the twins
 	clients   []*node       // relays too
 	reader    *node
 	admins    []*client.Client

@@ -94,7 +94,7 @@ func (b *brokerNode) front(ch transport.Channel) *server {
 	return b.server
 }
 
-func (b *brokerNode) listed() []string { return b.run.exported.Cluster().Stores(b.id) }
+func (b *brokerNode) listed() []string { return b.run.exported.Cluster().Stores(b.member) }
 
 // lost reports whether the voter has died for good, or all its listed stores have.
 func (b *brokerNode) lost() bool {
@@ -110,14 +110,14 @@ func restock(r *run, _ time.Duration) string {
 	if r.exported.Cluster().Rules() < identity.ThirdRules {
 		return ""
 	}
-	b := r.brokers[r.rand.IntN(r.keys.Cluster.Size())]
+	b := r.brokers[r.rand.IntN(len(r.plan.characters))]
 	stores := some(r.rand, b.listed(), pick(r.rand, []float64{0, 0.6, 0.6, 1}))
 	for range min(r.rand.IntN(3), maxStores-len(stores)) {
-		stores = append(stores, identitytest.StoreAddress(b.id, maxStores+b.restocked))
+		stores = append(stores, identitytest.StoreAddress(b.member, maxStores+b.restocked))
 		b.restocked++
 	}
 	next := r.nextConfig()
-	identity.SetStores(next.Members[b.id], stores...)
+	identity.SetStores(next.Members[b.member], stores...)
 	r.propose(next)
 	return fmt.Sprint(b.Address, " to ", stores)
 }

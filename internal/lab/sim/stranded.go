@@ -101,9 +101,9 @@ func (b *brokerNode) synced(d *simhost.Disk) simhost.Snapshot {
 // takeStray returns once the member has reported a bundle that no other has. Its relay is then dead.
 func (b *brokerNode) takeStray() (holder *storeNode, ref batch.Ref) {
 	r := b.run
-	c, process := r.steadyProcess("stray", r.exported.Cluster(), r.keys.Credential(b.id, identity.Clients|identity.Relay))
+	c, process := r.steadyProcess("stray", r.exported.Cluster(), r.keys.Credential(b.member, identity.Clients|identity.Relay))
 	defer process.Kill()
-	f, sent := &flooder{Client: c, run: r, process: process, member: b.id}, false
+	f, sent := &flooder{Client: c, run: r, process: process, member: b.member, seat: b.id}, false
 	stream := f.openStream("stray:1", []*brokerNode{b}, func() []*batch.Batch {
 		if sent {
 			return nil

@@ -56,7 +56,7 @@ func (r *run) steal(from int) {
 func (r *run) proposeKey(b *brokerNode) {
 	next := r.nextConfig()
 	if b.notary.InForce(r.exported.Cluster()) {
-		next.Members[b.id].BrokerKey = r.brokerKey(b.id, next.Version).Public().(ed25519.PublicKey)
+		next.Members[b.member].BrokerKey = r.brokerKey(b.member, next.Version).Public().(ed25519.PublicKey)
 		r.propose(next)
 	}
 }
@@ -79,7 +79,7 @@ func (b *brokerNode) exposeToTheft(config *broker.Config) {
 }
 
 // checkTerm judges the term of an honest broker's vote.
-func (w *witness) checkTerm(voter wire.MemberID, term uint64) {
+func (w *witness) checkTerm(voter wire.Seat, term uint64) {
 	// A broker that has lost its disk goes by old keys again, and may join the thief for one change of leader.
 	forgets := slices.ContainsFunc(w.run.plan.characters, func(c character) bool { return c != sound && c != doomed && c != lying })
 	// One honest broker that has taken a plan, and f liars or thieves, lead the rest to any term up to the plan's.

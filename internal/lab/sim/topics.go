@@ -101,7 +101,7 @@ func (r *run) addTopics() {
 	t := &topics{topicsPlan: r.plan.topics, run: r, busy: laneOf("busy"), quiet: laneOf("quiet"), held: laneOf("held")}
 	t.stored = -t.early
 	// A producer trusts its own member's relay, which could set its pace.
-	member := wire.MemberID(slices.IndexFunc(r.plan.characters, func(c character) bool { return c != lying }))
+	member := r.plan.member(slices.IndexFunc(r.plan.characters, func(c character) bool { return c != lying }))
 	r.topics, t.client = t, r.steadyClient("topics", r.keys.Credential(member, identity.Clients))
 	r.result.Fired["several topics: "+t.name]++
 	for _, s := range r.servers() {

@@ -39,7 +39,7 @@ func (m memberDelays) current() time.Duration {
 	return m.latest
 }
 
-func newDelays(members, faulty int) *delays {
+func newDelays(members wire.MemberID, faulty int) *delays {
 	return &delays{faulty: faulty, members: make([]memberDelays, members)}
 }
 

@@ -12,7 +12,7 @@ import (
 // overWindow has each member send so many MiB a second to a cluster that takes first one
 // time to execute them and then another. It returns those that end up past the window.
 func overWindow(rates []int, first, then time.Duration) (over []int, delayed bool) {
-	w, start := NewWindow(len(rates), 2), time.Unix(0, 0)
+	w, start := NewWindow(wire.MemberID(len(rates)), 2), time.Unix(0, 0)
 	payload, now := make([]byte, 32<<20), start
 	const ticks = 200
 	for tick := range uint64(ticks) {

@@ -27,8 +27,8 @@ func proved(value string) *wire.EventProof {
 }
 
 func attested(a *wire.Attested) *wire.Attested {
-	for broker := range wire.MemberID(keys.Cluster.Size()) {
-		a.Attestations = append(a.Attestations, keys.Notary(broker).Sign(evidence.DomainAttestation, evidence.Attestation(a.Query, a.Answer)))
+	for broker := range keys.Cluster.Members() {
+		a.Attestations = append(a.Attestations, keys.Notary(wire.Seat(broker)).Sign(evidence.DomainAttestation, evidence.Attestation(a.Query, a.Answer)))
 	}
 	return a
 }

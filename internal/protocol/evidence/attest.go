@@ -27,7 +27,7 @@ func Attests(c *identity.Cluster, signed *wire.Signed, a *wire.Attested) bool {
 // VerifyAttested returns nil if f+1 distinct brokers stand by an untrusted answer.
 func VerifyAttested(c *identity.Cluster, a *wire.Attested) error {
 	signers, all := map[uint32]bool{}, a.GetAttestations()
-	for _, signed := range all[:min(len(all), c.Size())] {
+	for _, signed := range all[:min(len(all), c.Roster().Size())] {
 		if Attests(c, signed, a) {
 			signers[signed.Broker] = true
 		}

@@ -45,8 +45,8 @@ func TestAForgeryThatOneReaderSawIsKnownToAll(t *testing.T) {
 	})
 
 	auditor, _ := c.Client(3, identity.Admin)
-	queries, got := query.NewClient(auditor), map[wire.MemberID]*wire.Evidence{}
-	for _, accused := range []wire.MemberID{forger, 2} {
+	queries, got := query.NewClient(auditor), map[wire.Seat]*wire.Evidence{}
+	for _, accused := range []wire.Seat{forger, 2} {
 		queries.Evidence(accused, []int{0, 3}, time.Second, func(e *wire.Evidence) { got[accused] = e })
 	}
 	c.Await("both queries end", 2*time.Second, func() bool { return len(got) == 2 })

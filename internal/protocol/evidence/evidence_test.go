@@ -22,7 +22,7 @@ const liar = 6
 var keys = identitytest.New(7, 1)
 
 // claim is a broker's signed head for a lane of one-letter events, seen from an offset.
-func claim(broker wire.MemberID, events string, offset uint64) *wire.HeadClaim {
+func claim(broker wire.Seat, events string, offset uint64) *wire.HeadClaim {
 	c, head := &wire.HeadClaim{}, lane.Head{}
 	for _, letter := range []byte(events) {
 		digest := proof.Hash{letter}
@@ -76,7 +76,7 @@ func TestOnlyAFalseHeadConvicts(t *testing.T) {
 	}
 }
 
-func root(broker wire.MemberID, height uint64, tree byte) *wire.Signed {
+func root(broker wire.Seat, height uint64, tree byte) *wire.Signed {
 	return keys.Notary(broker).Sign(identity.DomainRoot, &wire.Root{Height: height, Tree: bytes.Repeat([]byte{tree}, proof.Size)})
 }
 
@@ -91,7 +91,7 @@ func TestOnlyARootThatContradictsWitnessesOfItsBlockConvicts(t *testing.T) {
 	}
 }
 
-func vote(broker wire.MemberID, term uint64, block byte) *wire.Signed {
+func vote(broker wire.Seat, term uint64, block byte) *wire.Signed {
 	return keys.Notary(broker).Sign(agree.DomainVote, &wire.Vote{Kind: wire.Vote_WRITE, Height: 9, Term: term, Block: bytes.Repeat([]byte{block}, proof.Size)})
 }
 

@@ -48,22 +48,22 @@ type piece struct {
 // holds reports whether all the keys that signed the piece are still in force.
 func (p *piece) holds(now *identity.Cluster) bool {
 	for _, broker := range signers(p.evidence) {
-		then, _ := p.cluster.BrokerKey(wire.MemberID(broker))
-		if key, _ := now.BrokerKey(wire.MemberID(broker)); key != then {
+		then, _ := p.cluster.BrokerKey(wire.Seat(broker))
+		if key, _ := now.BrokerKey(wire.Seat(broker)); key != then {
 			return false
 		}
 	}
 	return true
 }
 
-func fileName(broker wire.MemberID) string { return fmt.Sprint("evidence-", broker) }
+func fileName(broker wire.Seat) string { return fmt.Sprint("evidence-", broker) }
 
 // NewKeeper loads what was kept, and so blocks.
 func NewKeeper(cfg Config) *Keeper {
 	cluster := cfg.Trust.Cluster()
-	n := cluster.Size()
-	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n), offers: make([]*wire.Evidence, n*n)}
-	for broker := range wire.MemberID(n) {
+	n := cluster.Seats()
+	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n), offers: make([]*wire.Evidence, int(n)*int(cluster.Members()))}
+	for broker := range n {
 		if err := k.load(cluster, broker); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			cfg.Log.Warn("ignoring evidence that is damaged, or signed by a replaced key", "peer", broker, "error", err)
 		}
@@ -71,7 +71,7 @@ func NewKeeper(cfg Config) *Keeper {
 	return k
 }
 
-func (k *Keeper) load(cluster *identity.Cluster, broker wire.MemberID) error {
+func (k *Keeper) load(cluster *identity.Cluster, broker wire.Seat) error {
 	data, err := disk.ReadFile(k.cfg.Disk, fileName(broker))
 	if err != nil {
 		return err
@@ -92,8 +92,8 @@ func (k *Keeper) keep(cluster *identity.Cluster, e *wire.Evidence) {
 }
 
 // Against returns the evidence against a broker that holds under the present keys and recoveries, or nil.
-func (k *Keeper) Against(broker wire.MemberID) *wire.Evidence {
-	if cluster := k.cfg.Trust.Cluster(); cluster.Member(broker) != nil {
+func (k *Keeper) Against(broker wire.Seat) *wire.Evidence {
+	if cluster := k.cfg.Trust.Cluster(); cluster.Broker(broker) != nil {
 		if p := k.kept[broker].Load(); p != nil && p.holds(cluster) && k.stands(p.evidence) {
 			return p.evidence
 		}
@@ -108,7 +108,7 @@ func (k *Keeper) stands(e *wire.Evidence) bool {
 // Liars lists the brokers that there is evidence against.
 func (k *Keeper) Liars() (brokers []uint32) {
 	for broker := range uint32(len(k.kept)) {
-		if k.Against(wire.MemberID(broker)) != nil {
+		if k.Against(wire.Seat(broker)) != nil {
 			brokers = append(brokers, broker)
 		}
 	}
@@ -117,9 +117,9 @@ func (k *Keeper) Liars() (brokers []uint32) {
 
 // Offer takes untrusted evidence from a member, to check in its turn.
 func (k *Keeper) Offer(from wire.MemberID, e *wire.Evidence) {
-	if n := len(k.kept); int64(e.GetBroker()) < int64(n) && k.Against(wire.MemberID(e.GetBroker())) == nil {
+	if n := len(k.kept); int64(e.GetBroker()) < int64(n) && k.Against(wire.Seat(e.GetBroker())) == nil {
 		k.cfg.Loop.Post(func() {
-			k.offers[int(e.GetBroker())*n+int(from)] = e
+			k.offers[int(e.GetBroker())*len(k.offers)/n+int(from)] = e
 			k.checkNext()
 		})
 	}
@@ -130,7 +130,7 @@ func (k *Keeper) checkNext() {
 		e := k.offers[k.next]
 		k.offers[k.next] = nil
 		k.next = (k.next + 1) % len(k.offers)
-		if e == nil || k.Against(wire.MemberID(e.Broker)) != nil {
+		if e == nil || k.Against(wire.Seat(e.Broker)) != nil {
 			continue
 		}
 		k.checking = true
@@ -145,12 +145,12 @@ func (k *Keeper) checkNext() {
 
 // check runs off the loop.
 func (k *Keeper) check(e *wire.Evidence) {
-	cluster, broker := k.cfg.Trust.Cluster(), wire.MemberID(e.Broker)
+	cluster, broker := k.cfg.Trust.Cluster(), wire.Seat(e.Broker)
 	lie, err := Verify(cluster, e)
 	if err != nil || !k.stands(e) {
 		return
 	}
-	k.cfg.Log.Error("a broker was caught lying", "peer", broker, "member", cluster.Member(broker).GetName(), "lie", lie)
+	k.cfg.Log.Error("a broker was caught lying", "peer", broker, "member", cluster.Broker(broker).GetName(), "lie", lie)
 	if err := disk.WriteFile(k.cfg.Disk, fileName(broker), wire.Encode(e)); err != nil {
 		k.cfg.Log.Warn("the evidence is kept only until this broker stops", "error", err)
 	}

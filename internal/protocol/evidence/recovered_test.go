@@ -12,7 +12,7 @@ import (
 func falseRoot(recovery, height uint64) *wire.Evidence {
 	var roots []*wire.Signed
 	for broker, tree := range []string{"false", "true", "true", "true"} {
-		roots = append(roots, keys.Notary(wire.MemberID(broker)).Sign(identity.DomainRoot, &wire.Root{Height: height, Tree: []byte(tree), Recovery: recovery}))
+		roots = append(roots, keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, &wire.Root{Height: height, Tree: []byte(tree), Recovery: recovery}))
 	}
 	return evidence.FalseRoots(keys.Cluster, roots)[0]
 }

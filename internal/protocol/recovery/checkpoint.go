@@ -15,17 +15,17 @@ import (
 const MaxOffered = 8
 
 // Backers is, for each checkpoint, the brokers that have signed for it.
-type Backers map[control.Checkpoint]map[wire.MemberID]bool
+type Backers map[control.Checkpoint]map[wire.Seat]bool
 
 // Expect adds a checkpoint, with no broker for it yet.
 func (b Backers) Expect(c control.Checkpoint) {
 	if b[c] == nil {
-		b[c] = map[wire.MemberID]bool{}
+		b[c] = map[wire.Seat]bool{}
 	}
 }
 
 // Add counts a broker for a checkpoint.
-func (b Backers) Add(c control.Checkpoint, broker wire.MemberID) {
+func (b Backers) Add(c control.Checkpoint, broker wire.Seat) {
 	b.Expect(c)
 	b[c][broker] = true
 }
@@ -38,7 +38,7 @@ func (b Backers) AddReports(keys *identity.Cluster, encodedBlock []byte) {
 		var r wire.Report
 		_ = wire.Decode(signed.GetBody(), &r) // Open refuses it too
 		hash, _ := proof.ToHash(r.GetCheckpointHash())
-		backers, broker := b[control.Checkpoint{Height: r.GetCheckpoint(), Hash: hash}], wire.MemberID(signed.GetBroker())
+		backers, broker := b[control.Checkpoint{Height: r.GetCheckpoint(), Hash: hash}], wire.Seat(signed.GetBroker())
 		if backers != nil && !backers[broker] && keys.Open(control.DomainReport, signed, &r) == nil {
 			backers[broker] = true
 		}
@@ -67,7 +67,7 @@ func (p *Plan) backedOffers(blocks []*agree.Message) []control.Offer {
 	var offers []control.Offer
 	for id, a := range p.Accounts {
 		for _, o := range OffersOf(first(MaxOffered, a.GetCheckpoints())) {
-			backers.Add(o.Checkpoint, wire.MemberID(id))
+			backers.Add(o.Checkpoint, wire.Seat(id))
 			if !slices.Contains(offers, o) {
 				offers = append(offers, o)
 			}

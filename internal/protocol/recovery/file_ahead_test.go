@@ -23,7 +23,7 @@ func TestTheLastBlockCountsThoughTheReplacementOfAVotersKeyWasLost(t *testing.T)
 	// If a broker says that it has the change, its proof was left out, and the old key may have leaked.
 	for membersVersion, height := range map[uint64]uint64{0: 10, exported.Version(): 0} {
 		var answers []*wire.RecoveryAnswer
-		for id := wire.MemberID(1); id < 4; id++ {
+		for id := wire.Seat(1); id < 4; id++ {
 			answers = append(answers, &wire.RecoveryAnswer{Account: keys.Notary(id).Sign(recovery.DomainAccount, &wire.RecoveryAccount{
 				Challenge: slices.Concat(nonce(0), nonce(1), nonce(2), nonce(3)), Nonce: nonce(byte(id)),
 				Height: 10, Decision: certified(agree.Accept, 10, 2, 3), MembersVersion: membersVersion,

@@ -18,7 +18,7 @@ type Filed struct {
 // Standing returns the file without the changes that f+1 of the answers show to be given up.
 // If fewer say so of others, doubt tells what to do about it.
 func (f Filed) Standing(answers []*wire.RecoveryAnswer) (_ Filed, doubt error) {
-	standing := slices.Repeat([]int{len(f.Changes)}, f.Cluster.Size())
+	standing := slices.Repeat([]int{len(f.Changes)}, int(f.Cluster.Seats()))
 	for _, answer := range answers {
 		var account wire.RecoveryAccount
 		if len(f.Changes) == 0 || f.Cluster.Open(DomainAccount, answer.GetAccount(), &account) != nil {
@@ -34,7 +34,7 @@ func (f Filed) Standing(answers []*wire.RecoveryAnswer) (_ Filed, doubt error) {
 	n, least := slices.Sorted(slices.Values(standing))[f.Cluster.Witnesses()-1], slices.Min(standing)
 	if least < n {
 		doubt = fmt.Errorf("the broker of %s says that a recovery gave up version %d, which is in the cluster file: if the members confirm that, keep only its first %d [[change]] entries",
-			f.Cluster.Member(wire.MemberID(slices.Index(standing, least))).GetName(), f.Changes[least].GetVersion(), least)
+			f.Cluster.Broker(wire.Seat(slices.Index(standing, least))).GetName(), f.Changes[least].GetVersion(), least)
 	}
 	if n < len(f.Changes) {
 		f.Changes = f.Changes[:n]
@@ -66,7 +66,7 @@ func (f Filed) ReadPlan(file []byte) (*Plan, error) {
 	_, latest := FollowChanges(f.Cluster, source.GetAnswers())
 	for _, answer := range source.GetAnswers() {
 		signed := answer.GetAccount()
-		if member := latest.Member(wire.MemberID(signed.GetBroker())); member != nil && latest.Open(DomainAccount, signed, new(wire.RecoveryAccount)) != nil {
+		if member := latest.Broker(wire.Seat(signed.GetBroker())); member != nil && latest.Open(DomainAccount, signed, new(wire.RecoveryAccount)) != nil {
 			return nil, Doubting(fmt.Errorf("the account of %[1]s is not signed with the key that this cluster file has for it: "+
 				"use the same cluster file as the plan's author, or plan again with --without %[1]s", member.GetName()), doubt)
 		}

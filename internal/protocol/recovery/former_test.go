@@ -17,7 +17,7 @@ func TestAdminsWithOldAndNewKeysChooseOneDecision(t *testing.T) {
 	latest := identitytest.Changed(keys.Cluster, func(c *wire.Cluster) {
 		c.Members[3].BrokerKey = keys.Key("new").Public().(ed25519.PublicKey)
 	})
-	account := func(voters ...wire.MemberID) *wire.RecoveryAccount {
+	account := func(voters ...wire.Seat) *wire.RecoveryAccount {
 		w := &wire.Agreement{Block: wire.Encode(&wire.Block{Height: 10, Term: 2})}
 		claim := agree.Claim{Kind: agree.Accept, Height: 10, Term: 2, Block: proof.Sum(proof.KindBlock, w.Block)}
 		for _, id := range voters {

@@ -30,18 +30,18 @@ func fileAfter(t *testing.T, keys *identitytest.Keys, edits ...func(*wire.Cluste
 	return recovery.Filed{Cluster: cluster, Changes: changes}
 }
 
-func move(id wire.MemberID) func(*wire.Cluster) {
+func move(id wire.Seat) func(*wire.Cluster) {
 	return func(c *wire.Cluster) { c.Members[id].Address = "moved-" + c.Members[id].Address }
 }
 
-func rekey(id wire.MemberID) func(*wire.Cluster) {
+func rekey(id wire.Seat) func(*wire.Cluster) {
 	return func(c *wire.Cluster) {
 		c.Members[id].BrokerKey = keys.Key("new " + c.Members[id].Name).Public().(ed25519.PublicKey)
 	}
 }
 
 // answersOf has some brokers show block 10 under their first keys, but for what edit changes.
-func answersOf(edit func(wire.MemberID, *wire.RecoveryAccount, *wire.RecoveryAnswer), brokers ...wire.MemberID) (answers []*wire.RecoveryAnswer) {
+func answersOf(edit func(wire.Seat, *wire.RecoveryAccount, *wire.RecoveryAnswer), brokers ...wire.Seat) (answers []*wire.RecoveryAnswer) {
 	for _, id := range brokers {
 		answer, account := &wire.RecoveryAnswer{}, &wire.RecoveryAccount{
 			Challenge: slices.Concat(nonce(0), nonce(1), nonce(2), nonce(3)), Nonce: nonce(byte(id)),
@@ -58,11 +58,11 @@ func answersOf(edit func(wire.MemberID, *wire.RecoveryAccount, *wire.RecoveryAns
 
 // underNewKey signs an answer again, with the key that rekey gave its broker.
 func underNewKey(t *testing.T, c *identity.Cluster, answer *wire.RecoveryAnswer) *wire.RecoveryAnswer {
-	id, account := wire.MemberID(answer.GetAccount().GetBroker()), new(wire.RecoveryAccount)
+	id, account := wire.Seat(answer.GetAccount().GetBroker()), new(wire.RecoveryAccount)
 	if err := wire.Decode(answer.GetAccount().GetBody(), account); err != nil {
 		t.Fatal(err)
 	}
-	answer.Account = identity.NewNotary(c, id, keys.Key("new "+c.Member(id).GetName())).Sign(recovery.DomainAccount, account)
+	answer.Account = identity.NewNotary(c, wire.MemberID(id), keys.Key("new "+c.Member(wire.MemberID(id)).GetName())).Sign(recovery.DomainAccount, account)
 	return answer
 }
 
@@ -87,7 +87,7 @@ func wantRefusal(t *testing.T, err error, words ...string) {
 // Broker 0's key was replaced after the backups. Only some of the certificates have its vote.
 func TestAdminsWithAndWithoutALostReplacementSignOneStatement(t *testing.T) {
 	newest := fileAfter(t, keys, rekey(0))
-	answers := answersOf(func(id wire.MemberID, a *wire.RecoveryAccount, _ *wire.RecoveryAnswer) {
+	answers := answersOf(func(id wire.Seat, a *wire.RecoveryAccount, _ *wire.RecoveryAnswer) {
 		switch id {
 		case 1:
 			a.Decision = certified(agree.Accept, 10, 2, 4)
@@ -107,7 +107,7 @@ func TestAdminsWithAndWithoutALostReplacementSignOneStatement(t *testing.T) {
 // Broker 3's backup is of a history that replaced its key, and that a recovery gave up. The kept block has a vote of the old one.
 func TestNoPlanPassesOverABlockForTheKeysOfAnotherHistory(t *testing.T) {
 	lost := fileAfter(t, keys, rekey(3))
-	answers := answersOf(func(id wire.MemberID, a *wire.RecoveryAccount, answer *wire.RecoveryAnswer) {
+	answers := answersOf(func(id wire.Seat, a *wire.RecoveryAccount, answer *wire.RecoveryAnswer) {
 		a.Decision = certify(agree.Accept, &wire.Block{Height: 10, Term: agree.RecoveryGap + 2, ClusterVersion: 2}, 4)
 		if a.Decision.Certificate = a.Decision.Certificate[1:]; id == 3 {
 			a.Decision, a.MembersVersion, answer.Changes = nil, lost.Cluster.Version(), lost.Changes
@@ -126,8 +126,8 @@ func TestNoPlanReinstatesAChangeThatARecoveryGaveUp(t *testing.T) {
 	stale := fileAfter(t, keys, func(c *wire.Cluster) {
 		c.Members[3].Ca, c.Members[3].FormerCa = identitytest.New(4, 2).Authority(3).Certificate, c.Members[3].Ca
 	})
-	toldBy := func(brokers ...wire.MemberID) []*wire.RecoveryAnswer {
-		return answersOf(func(id wire.MemberID, a *wire.RecoveryAccount, _ *wire.RecoveryAnswer) {
+	toldBy := func(brokers ...wire.Seat) []*wire.RecoveryAnswer {
+		return answersOf(func(id wire.Seat, a *wire.RecoveryAccount, _ *wire.RecoveryAnswer) {
 			if slices.Contains(brokers, id) {
 				a.Recoveries = []*wire.Recovery{{Height: 5, Term: agree.RecoveryGap, Steady: 1, Version: 1}}
 			}
@@ -153,7 +153,7 @@ func TestNoPlanReinstatesAChangeThatARecoveryGaveUp(t *testing.T) {
 func TestAPlanIsReadPastAGivenUpChangeInTheFile(t *testing.T) {
 	stale := fileAfter(t, keys, func(c *wire.Cluster) { c.Settings.CheckpointBytes = 1 << 20 }, move(3))
 	inForce := fileAfter(t, keys, rekey(0))
-	answers := answersOf(func(_ wire.MemberID, a *wire.RecoveryAccount, answer *wire.RecoveryAnswer) {
+	answers := answersOf(func(_ wire.Seat, a *wire.RecoveryAccount, answer *wire.RecoveryAnswer) {
 		a.MembersVersion, answer.Changes = inForce.Cluster.Version(), inForce.Changes
 	}, 1, 2, 3)
 	answers = append(answers, underNewKey(t, inForce.Cluster, answersOf(nil, 0)[0]))
@@ -180,7 +180,7 @@ func TestNoPlanReinstatesChangesThatTheKeptConfigurationRefuses(t *testing.T) {
 		if _, err := keys.Cluster.Instead(kept); err != nil {
 			t.Fatal(err)
 		}
-		p := planUnder(t, newest.Cluster, answersOf(func(_ wire.MemberID, a *wire.RecoveryAccount, _ *wire.RecoveryAnswer) {
+		p := planUnder(t, newest.Cluster, answersOf(func(_ wire.Seat, a *wire.RecoveryAccount, _ *wire.RecoveryAnswer) {
 			a.Configuration, a.Decision = kept, certify(agree.Accept, &wire.Block{Height: 10, ClusterVersion: kept.Version}, 3)
 		}, 0, 1, 2, 3))
 		if err := p.MendKeys(newest.Changes); err != nil || (len(p.Statement.GetReinstated()) > 0) != (edit == nil) {

@@ -14,10 +14,10 @@ import (
 // signedCopies returns a plan's file as each of the first three members has signed it.
 func signedCopies(t *testing.T, known *identity.Cluster) (copies [][]byte, now time.Time) {
 	now = time.Unix(0, keys.Credential(0, identity.Admin).Peer.NotBefore).Add(time.Hour)
-	for member := range wire.MemberID(3) {
+	for member := range wire.Seat(3) {
 		p, err := recovery.ParseFile(known, mustPlan(t, func([]*wire.RecoveryAccount) {}).File())
 		if err == nil {
-			err = p.Sign(keys.Credential(member, identity.Admin), now)
+			err = p.Sign(keys.Credential(wire.MemberID(member), identity.Admin), now)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -20,7 +20,7 @@ func (p *Plan) leaveOutLoneLocks() (term uint64) {
 		past := func(m *agree.Message) bool { return m.Certificate.Height > lock.Certificate.Height }
 		own := p.proof(agree.Accept, a.GetDecision())
 		if quorum.Count(decisions, past) >= p.Cluster.Quorum() && (own == nil || !past(own)) {
-			p.Accounts[id], p.Outvoted, term = nil, append(p.Outvoted, wire.MemberID(id)), max(term, lock.Certificate.Term)
+			p.Accounts[id], p.Outvoted, term = nil, append(p.Outvoted, wire.Seat(id)), max(term, lock.Certificate.Term)
 		}
 	}
 	return term

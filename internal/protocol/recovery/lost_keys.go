@@ -63,7 +63,7 @@ func (p *Plan) reinstate(lost []*wire.MembersChange) error {
 	}
 	for _, id := range p.describers() {
 		if err := p.wouldReinstate(p.Accounts[id], lost); err != nil {
-			return fmt.Errorf("the broker of %s would refuse them: %w", p.Cluster.Member(id).GetName(), err)
+			return fmt.Errorf("the broker of %s would refuse them: %w", p.Cluster.Broker(id).GetName(), err)
 		}
 	}
 	if latest.Version() > p.Cluster.Version() {
@@ -74,7 +74,7 @@ func (p *Plan) reinstate(lost []*wire.MembersChange) error {
 }
 
 // describers lists the brokers that are at the plan's last block, and tell of the configuration there.
-func (p *Plan) describers() []wire.MemberID {
+func (p *Plan) describers() []wire.Seat {
 	return p.brokers(func(a *wire.RecoveryAccount) bool {
 		other := a.GetDecision() != nil && p.Statement.GetDecision() != nil && !bytes.Equal(a.GetDecision().GetBlock(), p.Statement.GetDecision().GetBlock())
 		return a.GetConfiguration() != nil && a.GetHeight() == p.Statement.GetHeight() && !other
@@ -96,9 +96,9 @@ func (p *Plan) wouldReinstate(a *wire.RecoveryAccount, lost []*wire.MembersChang
 
 // moved lists the brokers that were heard at other addresses than the kept ones, which may be nil.
 // Each can still dial those that stayed, but no two of them can connect.
-func (p *Plan) moved(kept *identity.Cluster) []wire.MemberID {
-	return slices.DeleteFunc(p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil }), func(id wire.MemberID) bool {
-		return kept == nil || kept.Member(id).GetAddress() == p.Cluster.Member(id).GetAddress()
+func (p *Plan) moved(kept *identity.Cluster) []wire.Seat {
+	return slices.DeleteFunc(p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil }), func(id wire.Seat) bool {
+		return kept == nil || kept.Broker(id).GetAddress() == p.Cluster.Broker(id).GetAddress()
 	})
 }
 
@@ -108,19 +108,20 @@ func (p *Plan) CheckKeys() error {
 	if kept == nil {
 		return nil
 	}
-	var strangers, absent []wire.MemberID
-	for id := range wire.MemberID(kept.Size()) {
+	var strangers, absent []wire.Seat
+	for _, id := range kept.Roster().Held() {
+		member := kept.MemberAt(id)
 		switch {
 		// That the former CA is kept is not enough: a broker or store may take up a renewed certificate at any moment.
-		case !kept.HasIssuer(id, p.Cluster.Issuer(id)) || !bytes.Equal(kept.Member(id).GetBrokerKey(), p.Cluster.Member(id).GetBrokerKey()):
+		case !kept.HasIssuer(member, p.Cluster.Issuer(member)) || !bytes.Equal(kept.Broker(id).GetBrokerKey(), p.Cluster.Broker(id).GetBrokerKey()):
 			strangers = append(strangers, id)
 		case p.Accounts[id] == nil:
 			absent = append(absent, id)
 		}
 	}
-	left := kept.Size() - len(strangers)
+	left := len(kept.Roster().Held()) - len(strangers)
 	if left-len(absent) >= kept.Quorum() {
-		moved := slices.DeleteFunc(p.moved(kept), func(id wire.MemberID) bool { return slices.Contains(strangers, id) })
+		moved := slices.DeleteFunc(p.moved(kept), func(id wire.Seat) bool { return slices.Contains(strangers, id) })
 		if left-len(absent)-max(len(moved)-1, 0) >= kept.Quorum() {
 			return nil
 		}
@@ -137,9 +138,10 @@ func (p *Plan) CheckKeys() error {
 
 // checkIssuer refuses a signature that brokers would not count.
 func (p *Plan) checkIssuer(s *wire.RecoverySignature) error {
-	if kept, id := p.keptKeys(), wire.MemberID(s.GetMember()); kept != nil && kept.Member(id) != nil {
+	if kept, id := p.keptKeys(), wire.MemberID(s.GetMember()); kept != nil && kept.Votes(id) {
 		if _, err := kept.Authenticate(id, s.GetCertificate()); err != nil {
-			return fmt.Errorf("%w, so brokers would not count it: have other members sign, or %s", ErrLostCA, p.wayBack(kept, id))
+			seat, _ := kept.SeatOf(id)
+			return fmt.Errorf("%w, so brokers would not count it: have other members sign, or %s", ErrLostCA, p.wayBack(kept, seat))
 		}
 	}
 	return nil
@@ -158,10 +160,10 @@ func (p *Plan) cutBack(kept *identity.Cluster) string {
 	return fmt.Sprintf("keep only the first %d [[change]] entries of the cluster file (see \"If changes of keys were lost\" in docs/recovery.md)", changes)
 }
 
-func (p *Plan) wayBack(kept *identity.Cluster, members ...wire.MemberID) string {
+func (p *Plan) wayBack(kept *identity.Cluster, brokers ...wire.Seat) string {
 	var files []string
-	for _, id := range members {
-		files = append(files, fmt.Sprintf("%s as *.crt%s", kept.Member(id).GetName(), FormerSuffix(kept.Issuer(id))))
+	for _, id := range brokers {
+		files = append(files, fmt.Sprintf("%s as *.crt%s", kept.Broker(id).GetName(), FormerSuffix(kept.Issuer(kept.MemberAt(id)))))
 	}
 	return fmt.Sprintf("put back the certificates and keys of version %d (cert renew kept those of %s), and %s", kept.Version(), strings.Join(files, ", "), p.cutBack(kept))
 }

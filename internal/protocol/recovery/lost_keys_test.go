@@ -16,12 +16,12 @@ import (
 )
 
 // changeCAs returns the configuration in which some members have begun to change to the CAs of fresh, and its proof.
-func changeCAs(t *testing.T, keys, fresh *identitytest.Keys, members ...wire.MemberID) (*identity.Cluster, []*wire.MembersChange, time.Time) {
+func changeCAs(t *testing.T, keys, fresh *identitytest.Keys, members ...wire.Seat) (*identity.Cluster, []*wire.MembersChange, time.Time) {
 	chain := controltest.New(keys)
 	var changes []*wire.MembersChange
 	for _, id := range members {
 		chain.Decide(nil, chain.Change(func(c *wire.Cluster) {
-			c.Members[id].Ca, c.Members[id].FormerCa = fresh.Authority(id).Certificate, c.Members[id].Ca
+			c.Members[id].Ca, c.Members[id].FormerCa = fresh.Authority(wire.MemberID(id)).Certificate, c.Members[id].Ca
 		})...)
 		changes = append(changes, chain.Decide(nil).MembersChanges...)
 	}
@@ -33,7 +33,7 @@ func changeCAs(t *testing.T, keys, fresh *identitytest.Keys, members ...wire.Mem
 }
 
 // planKeeping makes a plan from the accounts of the first brokers, of which one has some changes.
-func planKeeping(t *testing.T, keys *identitytest.Keys, exported *identity.Cluster, heard wire.MemberID, changes []*wire.MembersChange) *recovery.Plan {
+func planKeeping(t *testing.T, keys *identitytest.Keys, exported *identity.Cluster, heard wire.Seat, changes []*wire.MembersChange) *recovery.Plan {
 	var answers []*wire.RecoveryAnswer
 	for id := range heard {
 		account := &wire.RecoveryAccount{Challenge: slices.Concat(nonce(0), nonce(1), nonce(2), nonce(3)), Nonce: nonce(byte(id))}
@@ -66,16 +66,16 @@ func TestASignatureUnderACAThatThePlanGivesUpIsRefused(t *testing.T) {
 func TestAPlanIsRefusedIfLostChangesOfCALeaveNoQuorum(t *testing.T) {
 	keys, fresh := identitytest.New(4, 1), identitytest.New(4, 2)
 	for name, c := range map[string]struct {
-		changed []wire.MemberID
+		changed []wire.Seat
 		kept    int
-		heard   wire.MemberID
+		heard   wire.Seat
 		refusal string
 	}{
-		"two are lost":                           {[]wire.MemberID{2, 3}, 0, 4, "first 0 [[change]]"},
-		"one of two is lost":                     {[]wire.MemberID{2, 3}, 1, 4, ""},
-		"two of three are lost":                  {[]wire.MemberID{1, 2, 3}, 1, 4, "first 1 [[change]]"},
-		"one is lost, and its broker is unheard": {[]wire.MemberID{3}, 0, 3, ""},
-		"one is lost, and another is unheard":    {[]wire.MemberID{2}, 0, 3, "start the brokers of " + keys.Cluster.Member(3).GetName()},
+		"two are lost":                           {[]wire.Seat{2, 3}, 0, 4, "first 0 [[change]]"},
+		"one of two is lost":                     {[]wire.Seat{2, 3}, 1, 4, ""},
+		"two of three are lost":                  {[]wire.Seat{1, 2, 3}, 1, 4, "first 1 [[change]]"},
+		"one is lost, and its broker is unheard": {[]wire.Seat{3}, 0, 3, ""},
+		"one is lost, and another is unheard":    {[]wire.Seat{2}, 0, 3, "start the brokers of " + keys.Cluster.Member(3).GetName()},
 	} {
 		exported, changes, _ := changeCAs(t, keys, fresh, c.changed...)
 		err := planKeeping(t, keys, exported, c.heard, changes[:c.kept]).CheckKeys()

@@ -14,7 +14,7 @@ import (
 func (p *Plan) checkOtherKeys() error {
 	term := lastTerm(p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision))
 	for _, answer := range p.source.GetAnswers() {
-		id := wire.MemberID(answer.GetAccount().GetBroker())
+		id := wire.Seat(answer.GetAccount().GetBroker())
 		if int(id) >= len(p.Accounts) || p.proof(agree.Accept, p.Accounts[id].GetDecision()) != nil {
 			continue
 		}
@@ -30,7 +30,7 @@ func (p *Plan) checkOtherKeys() error {
 	return nil
 }
 
-func (p *Plan) otherKeys(holder wire.MemberID, height uint64) error {
+func (p *Plan) otherKeys(holder wire.Seat, height uint64) error {
 	_, proven := FollowChanges(p.Cluster.First(), p.source.GetAnswers())
 	others := p.brokers(func(a *wire.RecoveryAccount) bool { return a.GetMembersVersion() > proven.Version() })
 	cause := "which claim a change of members without its proof: plan again with --without for them"
@@ -39,5 +39,5 @@ func (p *Plan) otherKeys(holder wire.MemberID, height uint64) error {
 		cause = "so the disks are of different histories: ask the members which a recovery gave up, and plan again with --without for its brokers"
 	}
 	return fmt.Errorf("the broker of %s has block %d, under other keys than those of %s, %s",
-		p.Cluster.Member(holder).GetName(), height, strings.Join(p.Names(others), ", "), cause)
+		p.Cluster.Broker(holder).GetName(), height, strings.Join(p.Names(others), ", "), cause)
 }

@@ -37,7 +37,7 @@ type Plan struct {
 	Accounts []*wire.RecoveryAccount
 
 	// Outvoted lists the brokers that were heard, and that the plan takes for unheard.
-	Outvoted []wire.MemberID
+	Outvoted []wire.Seat
 
 	source     *wire.RecoveryPlan
 	kept       *identity.Cluster // after the last change of members that the brokers have, which may be before the cluster file's
@@ -47,7 +47,7 @@ type Plan struct {
 
 // NewPlan works out the statement that untrusted answers lead to.
 func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, error) {
-	p := &Plan{source: &wire.RecoveryPlan{Answers: answers}, Accounts: make([]*wire.RecoveryAccount, known.Size())}
+	p := &Plan{source: &wire.RecoveryPlan{Answers: answers}, Accounts: make([]*wire.RecoveryAccount, known.Seats())}
 	p.former, p.Cluster = FollowChanges(known, answers)
 	if err := p.openAccounts(); err != nil {
 		return nil, err
@@ -102,16 +102,16 @@ func (p *Plan) openAccounts() error {
 		if challenge == nil {
 			challenge = account.GetChallenge()
 		}
-		if !Meets(account, wire.MemberID(answer.GetAccount().GetBroker()), challenge) {
+		if !Meets(account, wire.Seat(answer.GetAccount().GetBroker()), challenge) {
 			return errors.New("the brokers' accounts are of different moments")
 		}
 		if account.GetMembersVersion() > p.Cluster.Version() {
 			return fmt.Errorf("the broker of %s knows of a change of members in version %d, and the proof of it is left out",
-				p.Cluster.Member(wire.MemberID(answer.GetAccount().GetBroker())).GetName(), account.GetMembersVersion())
+				p.Cluster.Broker(wire.Seat(answer.GetAccount().GetBroker())).GetName(), account.GetMembersVersion())
 		}
 		p.Accounts[answer.GetAccount().GetBroker()] = account
 	}
-	if heard := p.Cluster.Size() - len(p.Unheard()); heard < p.Cluster.Quorum() {
+	if heard := len(p.Cluster.Roster().Held()) - len(p.Unheard()); heard < p.Cluster.Quorum() {
 		return fmt.Errorf("only %d brokers gave an account, and it takes %d to go on: start those of %s",
 			heard, p.Cluster.Quorum(), strings.Join(p.Names(p.Unheard()), ", "))
 	}
@@ -120,7 +120,7 @@ func (p *Plan) openAccounts() error {
 
 // Meets reports whether an account answers a challenge that names the broker's own run. If all
 // of a plan's do, none can have been given before a loss that another tells of.
-func Meets(account *wire.RecoveryAccount, id wire.MemberID, challenge []byte) bool {
+func Meets(account *wire.RecoveryAccount, id wire.Seat, challenge []byte) bool {
 	at := int(id) * identity.NonceSize
 	return bytes.Equal(account.GetChallenge(), challenge) && at+identity.NonceSize <= len(challenge) &&
 		bytes.Equal(challenge[at:at+identity.NonceSize], account.GetNonce())
@@ -249,20 +249,20 @@ func (p *Plan) Needed() bool {
 }
 
 // Unheard lists the brokers that gave no account.
-func (p *Plan) Unheard() []wire.MemberID {
+func (p *Plan) Unheard() []wire.Seat {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return a == nil })
 }
 
 // Marked lists the brokers that say that they may have forgotten votes.
-func (p *Plan) Marked() []wire.MemberID {
+func (p *Plan) Marked() []wire.Seat {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil && !a.GetWhole() })
 }
 
 // Whole lists the brokers that say that they have forgotten nothing.
-func (p *Plan) Whole() []wire.MemberID { return p.brokers((*wire.RecoveryAccount).GetWhole) }
+func (p *Plan) Whole() []wire.Seat { return p.brokers((*wire.RecoveryAccount).GetWhole) }
 
 // Ahead lists the brokers that claim to have decided or locked a block above the statement's, and could not prove it.
-func (p *Plan) Ahead() []wire.MemberID {
+func (p *Plan) Ahead() []wire.Seat {
 	return p.brokers(func(a *wire.RecoveryAccount) bool {
 		lock, _ := agree.Peek(a.GetLock()) // no lock has no height
 		return a.GetHeight() > p.Statement.GetHeight() || lock.Height > p.Statement.GetHeight() && p.proof(agree.Write, a.GetLock()) == nil
@@ -270,7 +270,7 @@ func (p *Plan) Ahead() []wire.MemberID {
 }
 
 // Withheld returns the brokers that have traces of blocks which the plan gives up, and the highest of those.
-func (p *Plan) Withheld() (ids []wire.MemberID, highest uint64) {
+func (p *Plan) Withheld() (ids []wire.Seat, highest uint64) {
 	kept := p.Statement.GetHeight()
 	if p.Statement.GetLock() != nil {
 		kept++
@@ -285,7 +285,7 @@ func (p *Plan) Withheld() (ids []wire.MemberID, highest uint64) {
 // CheckSearches refuses a plan that gives up blocks whose bundles a broker may yet find.
 func (p *Plan) CheckSearches() error {
 	ids, _ := p.Withheld()
-	ids = slices.DeleteFunc(ids, func(id wire.MemberID) bool { return !p.Accounts[id].GetSearching() })
+	ids = slices.DeleteFunc(ids, func(id wire.Seat) bool { return !p.Accounts[id].GetSearching() })
 	if len(ids) == 0 {
 		return nil
 	}
@@ -294,41 +294,41 @@ func (p *Plan) CheckSearches() error {
 }
 
 // Awaiting lists the brokers that say that they took an earlier plan, and still wait for that broker's lock.
-func (p *Plan) Awaiting(whole wire.MemberID) []wire.MemberID {
+func (p *Plan) Awaiting(whole wire.Seat) []wire.Seat {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return slices.Contains(a.GetAwaited(), uint32(whole)) })
 }
 
 // Executed lists the brokers that say that they have executed the statement's block, and so had all its events.
-func (p *Plan) Executed() []wire.MemberID {
+func (p *Plan) Executed() []wire.Seat {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil && a.GetExecuted() >= p.Statement.GetHeight() })
 }
 
 // Complete lists the brokers that say that they have executed the statement's block, and have no gap in their history.
-func (p *Plan) Complete() []wire.MemberID {
-	return slices.DeleteFunc(p.Executed(), func(id wire.MemberID) bool { return p.Accounts[id].GetMissingBlocks() > 0 })
+func (p *Plan) Complete() []wire.Seat {
+	return slices.DeleteFunc(p.Executed(), func(id wire.Seat) bool { return p.Accounts[id].GetMissingBlocks() > 0 })
 }
 
 // LiarsToLose is how many of the whole brokers must have lied for a decided block to be
-// given up. Such a block has 2f+1 voters, and an honest, whole one would have shown it or its
+// given up. Such a block has all but f as voters, and an honest, whole one would have shown it or its
 // lock. At 0, the marked and unheard brokers are a quorum by themselves.
 func (p *Plan) LiarsToLose() int {
-	return max(p.Cluster.Quorum()-quorum.Count(p.Accounts, func(a *wire.RecoveryAccount) bool { return !a.GetWhole() }), 0)
+	return max(len(p.Whole())-p.Cluster.Faulty(), 0)
 }
 
-func (p *Plan) brokers(test func(*wire.RecoveryAccount) bool) (ids []wire.MemberID) {
+func (p *Plan) brokers(test func(*wire.RecoveryAccount) bool) (ids []wire.Seat) {
 	for id, a := range p.Accounts {
-		if test(a) {
-			ids = append(ids, wire.MemberID(id))
+		if p.Cluster.Broker(wire.Seat(id)) != nil && test(a) {
+			ids = append(ids, wire.Seat(id))
 		}
 	}
 	return ids
 }
 
 // Names returns members' names.
-func (p *Plan) Names(ids []wire.MemberID) []string {
+func (p *Plan) Names(ids []wire.Seat) []string {
 	names := []string{}
 	for _, id := range ids {
-		names = append(names, p.Cluster.Member(id).GetName())
+		names = append(names, p.Cluster.Broker(id).GetName())
 	}
 	return names
 }

@@ -30,7 +30,7 @@ func certified(kind wire.Vote_Kind, height, term uint64, voters int) *wire.Agree
 
 func certify(kind wire.Vote_Kind, block *wire.Block, voters int) *wire.Agreement {
 	w := &wire.Agreement{Block: wire.Encode(block)}
-	for id := range wire.MemberID(voters) {
+	for id := range wire.Seat(voters) {
 		claim := agree.Claim{Kind: kind, Height: block.Height, Term: block.Term, Block: proof.Sum(proof.KindBlock, w.Block)}
 		w.Certificate = append(w.Certificate, agree.Sign(keys.Notary(id), claim).Signed)
 	}
@@ -52,7 +52,7 @@ func planWith(edit func(accounts []*wire.RecoveryAccount)) (*recovery.Plan, erro
 	var answers []*wire.RecoveryAnswer
 	for id, a := range accounts {
 		if a != nil {
-			answers = append(answers, &wire.RecoveryAnswer{Account: keys.Notary(wire.MemberID(id)).Sign(recovery.DomainAccount, a)})
+			answers = append(answers, &wire.RecoveryAnswer{Account: keys.Notary(wire.Seat(id)).Sign(recovery.DomainAccount, a)})
 		}
 	}
 	return recovery.NewPlan(keys.Cluster, answers)
@@ -122,8 +122,8 @@ func TestAPlanNeedsAQuorumOfAccountsOfOneMoment(t *testing.T) {
 
 func TestOnlyDistinctMembersAdminsCountInJoinedCopies(t *testing.T) {
 	now := time.Unix(0, keys.Credential(0, identity.Admin).Peer.NotBefore).Add(time.Hour)
-	signedBy := func(p *recovery.Plan, member wire.MemberID) []byte {
-		if err := p.Sign(keys.Credential(member, identity.Admin), now); err != nil {
+	signedBy := func(p *recovery.Plan, member wire.Seat) []byte {
+		if err := p.Sign(keys.Credential(wire.MemberID(member), identity.Admin), now); err != nil {
 			t.Fatal(err)
 		}
 		return p.File()
@@ -201,7 +201,7 @@ func TestAccountsFromBeforeALossMakeNoPlan(t *testing.T) {
 // reporting returns a decision whose block has the reports of brokers 0 and 1 for a checkpoint.
 func reporting(height, term uint64, c *wire.OfferedCheckpoint) *wire.Agreement {
 	block := &wire.Block{Height: height, Term: term}
-	for id := range wire.MemberID(2) {
+	for id := range wire.Seat(2) {
 		block.Reports = append(block.Reports, keys.Notary(id).Sign(control.DomainReport, &wire.Report{Checkpoint: c.Height, CheckpointHash: c.Hash}))
 	}
 	return certify(agree.Accept, block, 3)

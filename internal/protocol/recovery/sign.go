@@ -49,7 +49,7 @@ func (p *Plan) Signed(now time.Time) *wire.SignedRecovery {
 // Authorised returns nil if the admins of 2f+1 members have signed. Certificates are judged
 // by a clock, since block time stands still while the cluster is stopped.
 func Authorised(c *identity.Cluster, r *wire.SignedRecovery, now time.Time) error {
-	if len(r.GetSignatures()) > c.Size() {
+	if len(r.GetSignatures()) > c.Roster().Size() {
 		return errors.New("the plan has more signatures than there are members")
 	}
 	if good := len(goodSignatures(c, r.GetStatement(), r.GetSignatures(), now)); good < c.Quorum() {
@@ -75,6 +75,8 @@ func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySigna
 		return err
 	case !peer.Roles.Has(identity.Admin):
 		return fmt.Errorf("certificate %s lacks the role admin", peer.Name)
+	case !c.Votes(peer.Member):
+		return fmt.Errorf("the member of certificate %s has no seat", peer.Name)
 	case !c.Verify(peer.Key, domainStatement, statement, s.GetSignature()):
 		return identity.ErrSignature
 	}

@@ -33,13 +33,13 @@ func TestNoProofOfAChangeOfKeysCanHideALock(t *testing.T) {
 		"block 11 changes the key, and a liar's answer has the proof":   {keys.Notary(6), nil, change},
 		"the key changed long ago, and the author leaves the proof out": {identity.NewNotary(chain.State.Cluster(), 6, key), change, nil},
 	} {
-		notary := func(id wire.MemberID) *identity.Notary {
+		notary := func(id wire.Seat) *identity.Notary {
 			if id == 6 {
 				return test.sixth
 			}
 			return keys.Notary(id)
 		}
-		votes := func(kind wire.Vote_Kind, height uint64, voters ...wire.MemberID) *wire.Agreement {
+		votes := func(kind wire.Vote_Kind, height uint64, voters ...wire.Seat) *wire.Agreement {
 			w := &wire.Agreement{Block: wire.Encode(&wire.Block{Height: height})}
 			for _, id := range voters {
 				claim := agree.Claim{Kind: kind, Height: height, Block: proof.Sum(proof.KindBlock, w.Block)}
@@ -51,7 +51,7 @@ func TestNoProofOfAChangeOfKeysCanHideALock(t *testing.T) {
 		plan := func(changes []*wire.MembersChange) (*recovery.Plan, error) {
 			challenge := slices.Concat(nonce(0), nonce(1), nonce(2), nonce(3), nonce(4), nonce(5), nonce(6))
 			var answers []*wire.RecoveryAnswer
-			for id := range wire.MemberID(7) {
+			for id := range wire.Seat(7) {
 				a := &wire.RecoveryAccount{
 					Challenge: challenge, Nonce: nonce(byte(id)), Whole: id > 2, Height: 10, Executed: 10, Decision: votes(agree.Accept, 10, 0, 1, 2, 3, 4),
 					MembersVersion: signedVersion,

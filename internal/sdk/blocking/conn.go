@@ -39,7 +39,7 @@ var (
 )
 
 // Dial connects in the background. Both dial and lied may be nil. For forgetful, see client.Config.
-func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.MemberID), forgetful bool) *Conn {
+func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.Seat), forgetful bool) *Conn {
 	c := &Conn{Profile: profile, Loop: on, done: make(chan struct{})}
 	trust := identity.NewTrust(profile.Cluster, profile.Changes...)
 	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})

@@ -108,7 +108,7 @@ func (c *Conn) EvidenceAgainst(ctx context.Context, accused int, holders []int) 
 		return nil
 	}
 	e, _ := Await(ctx, c, func(done func(*wire.Evidence, error)) func() {
-		return c.queries.Evidence(wire.MemberID(accused), holders, min(TimeLeft(ctx), evidenceTimeout), func(e *wire.Evidence) { done(e, nil) })
+		return c.queries.Evidence(wire.Seat(accused), holders, min(TimeLeft(ctx), evidenceTimeout), func(e *wire.Evidence) { done(e, nil) })
 	})
 	return e
 }

@@ -24,10 +24,10 @@ type Broker struct {
 }
 
 func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied bool) Broker {
-	member := cluster.Member(wire.MemberID(id))
-	b := Broker{BrokerStatus: &wire.BrokerStatus{Problem: Printable(a.Problem)}, ID: id, Member: member.Name, Address: member.Address, Lied: lied}
+	member := cluster.Broker(wire.Seat(id))
+	b := Broker{BrokerStatus: &wire.BrokerStatus{Problem: Printable(a.Problem)}, ID: id, Member: member.GetName(), Address: member.GetAddress(), Lied: lied}
 	if a.State != wire.BrokerStatus_VOTING && a.State != wire.BrokerStatus_RECOVERING {
-		for _, address := range cluster.Stores(wire.MemberID(id)) {
+		for _, address := range cluster.Stores(cluster.MemberAt(wire.Seat(id))) {
 			b.Stores = append(b.Stores, &wire.StoreCondition{Address: address, State: wire.StoreCondition_UNREACHABLE, Problem: "its broker does not answer"})
 		}
 		return b
@@ -36,8 +36,8 @@ func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied boo
 	b.Problem, b.Version = Printable(a.Problem), Printable(a.Version)
 	b.MustRejoin = a.MustRejoin && a.State == wire.BrokerStatus_RECOVERING
 	b.Stores, b.Links = vetStores(b.Stores), nil
-	for peer := range cluster.Size() {
-		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {
+	for peer := range cluster.Seats() {
+		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return wire.Seat(l.Broker) == peer }); i >= 0 && int(peer) != id {
 			b.Links = append(b.Links, a.Links[i])
 		}
 	}

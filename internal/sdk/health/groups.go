@@ -17,7 +17,7 @@ type LateGroup struct {
 
 // lateGroups gives the counts that f+1 brokers reach.
 func lateGroups(cluster *identity.Cluster, answers []*wire.BrokerStatus) []LateGroup {
-	type counts struct{ lanes, owned [identity.MaxMembers]uint32 } // by broker
+	type counts struct{ lanes, owned [identity.MaxSeats]uint32 } // by broker
 	groups := map[string]*counts{}
 	for broker, a := range answers {
 		for _, g := range a.Late[:min(len(a.Late), identity.MaxGroups)] {

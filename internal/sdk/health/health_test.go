@@ -23,13 +23,13 @@ var (
 type answers []*wire.BrokerStatus
 
 func healthyAnswers() answers {
-	all := make(answers, seven.Size())
+	all := make(answers, seven.Roster().Size())
 	for id := range all {
 		all[id] = &wire.BrokerStatus{
 			State: wire.BrokerStatus_VOTING, Clock: noon.UnixNano(), ExecutedTime: noon.Add(-time.Second).UnixNano(),
 			CertificateExpires: noon.AddDate(1, 0, 0).UnixNano(),
 		}
-		for peer := range seven.Size() {
+		for peer := range seven.Roster().Size() {
 			all[id].Links = append(all[id].Links, &wire.BrokerLink{Broker: uint32(peer), Voting: true})
 		}
 	}

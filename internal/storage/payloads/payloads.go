@@ -97,11 +97,11 @@ type Stores interface {
 	Keep(l loop.Loop, at ID, m wire.MemberID, b *batch.Bundle, done func(error))
 	// Pull has a store ask another member for a bundle. done gets its manifest, which Keep takes like one
 	// that the store passed, or all of it at Own, or nil. It never runs if that member stays silent.
-	Pull(l loop.Loop, at ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle))
+	Pull(l loop.Loop, at ID, from wire.Seat, ref batch.Ref, done func(*batch.Bundle))
 	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
 	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
 	// Refill is Mend for filed bundles that a store first pulls from a member, who has a time to supply them.
-	Refill(l loop.Loop, from wire.MemberID, names []Name, wait time.Duration, done func(got []bool, err error))
+	Refill(l loop.Loop, from wire.Seat, names []Name, wait time.Duration, done func(got []bool, err error))
 	// Skip tells a store not to write a bundle whose manifest it passed for a relay of member m.
 	Skip(at ID, m wire.MemberID, ref batch.Ref)
 	// Loose lists the loose bundles of every store, or the first of very many.

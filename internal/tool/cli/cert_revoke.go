@@ -78,7 +78,7 @@ func sparesBroker(ctx context.Context, conn *blocking.Conn, number string) error
 		return err
 	}
 	broker, err := blocking.Await(ctx, conn, func(done func(identity.Peer, error)) func() {
-		conn.Network.Dial(conn.Loop, channel.Request, conn.Core.Target(conn.Core.Credential.Member), func(c transport.Conn) transport.Handler {
+		conn.Network.Dial(conn.Loop, channel.Request, transport.BrokerOf(conn.Cluster(), conn.Core.Credential.Member), func(c transport.Conn) transport.Handler {
 			c.Close()
 			done(c.Peer(), nil)
 			return transport.Handler{}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -72,7 +71,7 @@ for a private topic: that takes the --profile of one of its readers.`,
 // offlineReader opens events with the profile's keys, or with none if no profile is named.
 func (a *app) offlineReader() (*private.Reader, error) {
 	if a.profilePath() == "" {
-		return private.NewReader(identity.MaxMembers, nil, nil), nil
+		return private.NewReader(wire.NoMember, nil, nil), nil
 	}
 	profile, err := config.LoadProfile(a.profilePath())
 	if err != nil {

@@ -26,9 +26,10 @@ type planView struct {
 }
 
 func (a *app) printPlan(p *recovery.Plan) error {
-	var signers []wire.MemberID
+	var signers []wire.Seat
 	for _, s := range p.Signed(time.Now()).GetSignatures() {
-		signers = append(signers, wire.MemberID(s.GetMember()))
+		seat, _ := p.Cluster.SeatOf(wire.MemberID(s.GetMember())) // or it would not count
+		signers = append(signers, seat)
 	}
 	slices.Sort(signers)
 	v := planView{
@@ -39,7 +40,7 @@ func (a *app) printPlan(p *recovery.Plan) error {
 	return a.print(v, func(t *table) {
 		t.row("MEMBER", "BROKER", "DECIDED", "EXECUTED")
 		for id, account := range p.Accounts {
-			name := p.Cluster.Member(wire.MemberID(id)).GetName()
+			name := p.Cluster.Broker(wire.Seat(id)).GetName()
 			switch {
 			case account == nil:
 				t.row(name, "NOT HEARD", "-", "-")
@@ -64,7 +65,7 @@ func (a *app) printPlan(p *recovery.Plan) error {
 
 // planRisks says in sentences what may be lost, and what may keep the plan from working.
 func planRisks(p *recovery.Plan) []string {
-	names := func(ids []wire.MemberID) string { return strings.Join(p.Names(ids), ", ") }
+	names := func(ids []wire.Seat) string { return strings.Join(p.Names(ids), ", ") }
 	var risks []string
 	add := func(format string, args ...any) { risks = append(risks, fmt.Sprintf(format, args...)) }
 	height := p.Statement.GetHeight()
@@ -96,7 +97,7 @@ func planRisks(p *recovery.Plan) []string {
 	if len(p.Outvoted) > 0 {
 		add("Left out: %s. They locked a block under an earlier plan, and a quorum has since gone on from the blocks that it gave up.", names(p.Outvoted))
 	}
-	if unheard := slices.DeleteFunc(p.Unheard(), func(id wire.MemberID) bool { return slices.Contains(p.Outvoted, id) }); len(unheard) > 0 {
+	if unheard := slices.DeleteFunc(p.Unheard(), func(id wire.Seat) bool { return slices.Contains(p.Outvoted, id) }); len(unheard) > 0 {
 		add("Not heard: %s. Any later block that only they hold is given up, so start them and plan again if you can.", names(unheard))
 	}
 	if ahead := p.Ahead(); len(ahead) > 0 {
@@ -104,7 +105,7 @@ func planRisks(p *recovery.Plan) []string {
 	}
 	for _, id := range p.Whole() {
 		if awaiting := p.Awaiting(id); len(awaiting) > 0 {
-			name := p.Cluster.Member(id).GetName()
+			name := p.Cluster.Broker(id).GetName()
 			add("These took an earlier plan, and still wait for %s to show its lock: %s. If this plan does not help, plan again with --without %s, "+
 				"which counts it as not heard.", name, names(awaiting), name)
 		}

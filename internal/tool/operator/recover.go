@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -31,13 +30,14 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	if err := mayRecover(c); err != nil {
 		return nil, nil, err
 	}
-	var leftOut []wire.MemberID
+	var leftOut []wire.Seat
 	for _, name := range without {
-		id := slices.IndexFunc(c.Profile.Cluster.Config.GetMembers(), func(m *wire.Member) bool { return m.GetName() == name })
-		if id < 0 {
+		id, known := c.Profile.Cluster.MemberNamed(name)
+		seat, votes := c.Profile.Cluster.SeatOf(id)
+		if !known || !votes {
 			return nil, nil, fmt.Errorf("member %q %w", name, tallylog.ErrNotFound)
 		}
-		leftOut = append(leftOut, wire.MemberID(id))
+		leftOut = append(leftOut, seat)
 	}
 	type gathered struct {
 		plan    *recovery.Plan
@@ -141,7 +141,7 @@ func byMember(c *blocking.Conn, failures []error) Unheard {
 	unheard := Unheard{}
 	for id, err := range failures {
 		if err != nil {
-			unheard[c.Cluster().Config.GetMembers()[id].GetName()] = health.Printable(err.Error())
+			unheard[c.Cluster().Broker(wire.Seat(id)).GetName()] = health.Printable(err.Error())
 		}
 	}
 	return unheard

@@ -161,7 +161,7 @@ func (s *stopped) loseDisksFrom(first wire.MemberID) {
 			s.disk(int(id)).Wipe()
 			s.mark(s.disk(int(id)))
 		}
-		s.Restart(id)
+		s.Restart(wire.Seat(id))
 	}
 	s.RunFor(3 * time.Second)
 }
@@ -170,7 +170,7 @@ func TestABrokerThatHasFilledAGapInItsVotesCanHandOnThoseBlocks(t *testing.T) {
 	t.Parallel()
 	s := damaged(t)
 	for id := range wire.MemberID(len(s.Nodes)) {
-		s.Restart(id)
+		s.Restart(wire.Seat(id))
 	}
 	s.Await("every broker votes", 20*time.Second, s.AllVoting)
 	s.produce("a2", firstLane)(1)
@@ -207,7 +207,7 @@ func TestAPlanNamesTheBlocksAboveAGapInALogWithNoMark(t *testing.T) {
 	t.Parallel()
 	s := damaged(t)
 	s.loseDisksFrom(1)
-	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.MemberID{0}) || highest < uint64(len(s.values)) {
+	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{0}) || highest < uint64(len(s.values)) {
 		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
 	}
 }

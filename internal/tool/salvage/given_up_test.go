@@ -72,7 +72,7 @@ func forked(t *testing.T, rules identity.Rules, lost, kept int) (*stopped, []*si
 
 func (s *stopped) restartAll() {
 	for id := range wire.MemberID(len(s.Nodes)) {
-		s.Restart(id)
+		s.Restart(wire.Seat(id))
 	}
 	s.Await("every broker votes", time.Minute, s.AllVoting)
 }

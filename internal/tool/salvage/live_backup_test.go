@@ -76,7 +76,7 @@ func (s *stopped) restore(backups ...*backup) {
 			s.disk(id).Restore(b.take("").to.Snapshot())
 			s.mark(s.disk(id))
 		}
-		s.Restart(wire.MemberID(id))
+		s.Restart(wire.Seat(id))
 	}
 	s.RunFor(3 * time.Second)
 }
@@ -94,7 +94,7 @@ func (s *stopped) expectRecovery(least int) {
 	s.produce("b", firstLane)(1)
 	s.stop()
 	for id := range wire.MemberID(len(s.Nodes)) {
-		s.Restart(id)
+		s.Restart(wire.Seat(id))
 	}
 	s.Await("every broker votes again", 20*time.Second, s.AllVoting)
 	s.produce("c", firstLane)(1)
@@ -143,7 +143,7 @@ func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
 		s.RunFor(300 * time.Millisecond)
 		s.stop()
 		s.restore(older, nil, nil, torn)
-		if ids, _ := s.plan().Withheld(); !slices.Equal(ids, []wire.MemberID{3}) {
+		if ids, _ := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{3}) {
 			t.Errorf("the plan says that it gives up blocks of brokers %v", ids)
 		}
 		s.expectRecovery(9)
@@ -213,14 +213,14 @@ func TestMarkedBrokersWhoseStoresAreDownGiveNothingUp(t *testing.T) {
 	for id, n := range s.Nodes {
 		n.Stores[0].Kill()
 		s.mark(s.disk(id))
-		s.Restart(wire.MemberID(id))
+		s.Restart(wire.Seat(id))
 	}
 	s.RunFor(10 * time.Second)
 	if err := s.plan().CheckSearches(); err == nil || !strings.Contains(err.Error(), "stores") {
 		t.Fatalf("with the stores down, the plan says: %v", err)
 	}
 	for id := range wire.MemberID(len(s.Nodes)) {
-		s.RestartStore(id, 0)
+		s.RestartStore(wire.Seat(id), 0)
 	}
 	s.RunFor(5 * time.Second)
 	s.expectRecovery(11)
@@ -282,7 +282,7 @@ func TestInspectAndThePlanTellOfABackupWithNoCheckpoint(t *testing.T) {
 		t.Errorf("the problems are %q", problems)
 	}
 	s.restore(nil, nil, nil, b)
-	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.MemberID{3}) || highest < 60 {
+	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{3}) || highest < 60 {
 		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
 	}
 }
@@ -376,7 +376,7 @@ func TestABackupOfAVoterAndALaterOneOfItsStoreAreRecovered(t *testing.T) {
 		t.Errorf("%d events were exported", len(values))
 	}
 	for id := range wire.MemberID(len(s.Nodes)) {
-		s.RestartStore(id, 0)
+		s.RestartStore(wire.Seat(id), 0)
 	}
 	s.restore(nil, nil, nil, voter)
 	s.expectRecovery(8)
@@ -387,7 +387,7 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesOnlyOtherMembersStoresHave(t *testin
 	t.Parallel()
 	s, voter := voterBackupBesideOthersStores(t, 2100) // the first votes are trimmed, so an empty voter must jump
 	for id := range wire.MemberID(len(s.Nodes)) {
-		s.RestartStore(id, 0)
+		s.RestartStore(wire.Seat(id), 0)
 	}
 	s.restore(nil, nil, nil, voter)
 	s.RunFor(10 * time.Second)
@@ -442,7 +442,7 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas(t *testing.T) {
 			s.mark(s.disk(id))
 		}
 		if id != 0 {
-			s.Restart(wire.MemberID(id))
+			s.Restart(wire.Seat(id))
 		}
 	}
 	s.RunFor(10 * time.Second)
@@ -491,7 +491,7 @@ func TestABackupOfAStoreThatOutlastsACheckpointIsExportedAndRecovered(t *testing
 		}
 		own.Restore(store.to.Snapshot())
 		for id := range wire.MemberID(len(s.Nodes)) {
-			s.RestartStore(id, 0)
+			s.RestartStore(wire.Seat(id), 0)
 		}
 		s.restore(nil, nil, nil, voter)
 		s.expectRecovery(events)

@@ -237,7 +237,7 @@ func (s *stopped) restartAroundLast() {
 		if id != survivor {
 			s.disk(int(id)).Wipe()
 		}
-		s.Restart(id)
+		s.Restart(wire.Seat(id))
 	}
 	s.RunFor(2 * time.Second)
 }

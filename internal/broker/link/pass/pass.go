@@ -4,6 +4,7 @@
 package pass
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -30,8 +31,8 @@ func Channel(member wire.MemberID) transport.Channel {
 // Sibling reports whether the other end of c has the broker key of the member self.
 // The broker's role is not enough, since every member's broker has that.
 func Sibling(trust *identity.Trust, self wire.MemberID, c transport.Conn) bool {
-	key, ok := trust.Cluster().BrokerKey(self)
-	return ok && c.Peer().Member == self && c.Peer().Key == key
+	peer := c.Peer()
+	return peer.Member == self && bytes.Equal(peer.Key[:], trust.Cluster().Member(self).GetBrokerKey())
 }
 
 // Siblings wraps an opener, so that it gets only the connections that Sibling accepts.

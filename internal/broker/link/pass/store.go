@@ -106,7 +106,7 @@ func (g *passage) count(bytes int) {
 // NewPasser answers channel.Stream, but turns relays away until Open.
 func NewPasser(cfg Config) *Passer {
 	p := &Passer{cfg: cfg}
-	for range cfg.Trust.Cluster().Size() {
+	for range cfg.Trust.Cluster().Members() {
 		p.members = append(p.members, &member{
 			Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
 			checks: rate.NewLimiter(rate.Limit(p.budget()), credit.Burst(p.budget())), waiting: map[batch.Ref][]waiting{},

@@ -48,7 +48,7 @@ func (n network) Serve(l loop.Loop, ch transport.Channel, open transport.Opener)
 	if ch.Name != channel.Stream.Name {
 		return
 	}
-	for member := range wire.MemberID(n.trust.Cluster().Size()) {
+	for member := range n.trust.Cluster().Members() {
 		n.Network.Serve(l, Channel(member), Siblings(n.trust, n.self, func(c transport.Conn) transport.Handler {
 			return n.accept(l, member, c, open)
 		}))

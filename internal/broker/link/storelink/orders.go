@@ -35,7 +35,7 @@ func (o Order) Append(b []byte) []byte {
 }
 
 // ParseOrders reads a list that Append made.
-func ParseOrders(b []byte, members int) ([]Order, error) {
+func ParseOrders(b []byte, members wire.MemberID) ([]Order, error) {
 	orders := make([]Order, 0, len(b)/orderSize)
 	for one := range slices.Chunk(b, orderSize) {
 		if len(one) < orderSize || Verb(one[0]) > VerbPut || le.Uint32(one[1:]) >= uint32(members) {

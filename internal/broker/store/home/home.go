@@ -77,8 +77,8 @@ func (h *Home) SetServing(serving bool) {
 }
 
 func (h *Home) keep(ch transport.Channel, open transport.Opener) *transport.Link {
-	cfg, self := h.cfg, h.cfg.Notary.Broker
-	return transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, self, pass.Siblings(cfg.Trust, self, open))
+	cfg, self := h.cfg, h.cfg.Notary.Member
+	return transport.KeepOwnVoter(cfg.Loop, cfg.Network, ch, cfg.Trust, self, pass.Siblings(cfg.Trust, self, open))
 }
 
 // settle serves consumers while all connections are up, once the voter has sent a block. So the

@@ -42,7 +42,7 @@ type checkpoints struct {
 
 func startCheckpoints(cfg *Config, written func()) *checkpoints {
 	cs := &checkpoints{cfg: cfg, written: written, hashes: newComparison("checkpoint", cfg.Trust.Cluster(), cfg.Notary.Broker)}
-	cs.whole = make([]uint64, cfg.Trust.Cluster().Size())
+	cs.whole = make([]uint64, cfg.Trust.Cluster().Seats())
 	_ = cs.noteLatest() // no peer has been heard, so none can differ
 	cs.tend()
 	cs.extract()
@@ -68,7 +68,7 @@ func (cs *checkpoints) reported(r *control.Report) error {
 	return err
 }
 
-func (cs *checkpoints) noteWhole(broker wire.MemberID, height uint64, lacksChapters bool) {
+func (cs *checkpoints) noteWhole(broker wire.Seat, height uint64, lacksChapters bool) {
 	if height = min(height, cs.hashes.matched[broker]); !lacksChapters && height > cs.whole[broker] {
 		cs.whole[broker] = height
 		cs.cfg.Store.NoteCopied(quorum.Reached(cs.cfg.Trust.Cluster().Quorum(), cs.whole))

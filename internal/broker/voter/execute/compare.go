@@ -32,7 +32,7 @@ type claim struct {
 // comparison sets this broker's roots, or its checkpoints, against those that peers report.
 type comparison struct {
 	what    string
-	self    wire.MemberID
+	self    wire.Seat
 	cluster *identity.Cluster
 	recent  []claim  // this broker's, by rising height
 	ahead   []claim  // by peer: one for a height not yet reached here
@@ -41,8 +41,8 @@ type comparison struct {
 	matched []uint64 // by broker: the highest height at which it had the same hash
 }
 
-func newComparison(what string, c *identity.Cluster, self wire.MemberID) *comparison {
-	n := c.Size()
+func newComparison(what string, c *identity.Cluster, self wire.Seat) *comparison {
+	n := c.Seats()
 	return &comparison{what: what, self: self, cluster: c, ahead: make([]claim, n), differs: make([]bool, n), matched: make([]uint64, n), terms: make([]uint64, n)}
 }
 
@@ -54,13 +54,13 @@ func (c *comparison) own(height uint64, hash []byte) error {
 	for peer, theirs := range c.ahead {
 		if theirs.height > 0 && theirs.height <= height {
 			c.ahead[peer] = claim{}
-			c.compare(wire.MemberID(peer), theirs)
+			c.compare(wire.Seat(peer), theirs)
 		}
 	}
 	return c.verdict()
 }
 
-func (c *comparison) peer(peer wire.MemberID, height uint64, hash []byte) error {
+func (c *comparison) peer(peer wire.Seat, height uint64, hash []byte) error {
 	switch {
 	case peer == c.self || len(hash) == 0:
 	case height <= c.height():
@@ -73,17 +73,17 @@ func (c *comparison) peer(peer wire.MemberID, height uint64, hash []byte) error 
 }
 
 // forget drops what a peer has claimed and this broker has not matched.
-func (c *comparison) forget(peer wire.MemberID) { c.ahead[peer], c.differs[peer] = claim{}, false }
+func (c *comparison) forget(peer wire.Seat) { c.ahead[peer], c.differs[peer] = claim{}, false }
 
 // place notes which history a broker is in. A peer that has come to a later one takes back its claims.
-func (c *comparison) place(broker wire.MemberID, term uint64) {
+func (c *comparison) place(broker wire.Seat, term uint64) {
 	if agree.Supersedes(term, c.terms[broker]) {
 		c.forget(broker)
 	}
 	c.terms[broker] = term
 }
 
-func (c *comparison) compare(peer wire.MemberID, theirs claim) {
+func (c *comparison) compare(peer wire.Seat, theirs claim) {
 	i, found := slices.BinarySearchFunc(c.recent, theirs.height, func(own claim, height uint64) int { return cmp.Compare(own.height, height) })
 	if !found {
 		return

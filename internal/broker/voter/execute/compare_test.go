@@ -40,7 +40,7 @@ func TestACheckpointIsStableOnlyWithAQuorumOfEqualHashes(t *testing.T) {
 
 func TestAfterARecoveryOnlyPeersThatHavePassedItShowADivergence(t *testing.T) {
 	c, theirs := newComparison("root", identitytest.New(7, 1).Cluster, 0), []byte("theirs")
-	for _, id := range []wire.MemberID{0, 1, 2, 4} {
+	for _, id := range []wire.Seat{0, 1, 2, 4} {
 		c.place(id, agree.RecoveryGap)
 	}
 	err := errors.Join(c.own(1, []byte("ours")), c.peer(1, 1, theirs), c.peer(2, 1, theirs), c.peer(3, 1, theirs))

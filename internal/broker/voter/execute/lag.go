@@ -23,7 +23,7 @@ type lag struct {
 }
 
 func newLag(cfg *Config) *lag {
-	return &lag{cfg: cfg, theirs: make([]uint64, cfg.Trust.Cluster().Size()), wiped: cfg.Store.Votes.MustRejoin()}
+	return &lag{cfg: cfg, theirs: make([]uint64, cfg.Trust.Cluster().Seats()), wiped: cfg.Store.Votes.MustRejoin()}
 }
 
 func (l *lag) note(r *control.Report) { l.theirs[r.Broker()] = r.Body.GetCheckpoint() }

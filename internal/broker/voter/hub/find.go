@@ -50,9 +50,9 @@ func (h *Hub) findAtPeers(l loop.Loop, ref batch.Ref, found func(bool)) {
 	}); i >= 0 {
 		at = payloads.ID(stores[i].Id)
 	}
-	members := h.cfg.Trust.Cluster().Size()
-	left := members
-	for from := range wire.MemberID(members) { // this member's own answer is nil
+	seats := h.cfg.Trust.Cluster().Roster().Held()
+	left := len(seats)
+	for _, from := range seats { // this member's own answer is nil
 		h.Pull(l, at, from, ref, func(b *batch.Bundle) {
 			if left--; b != nil || left == 0 {
 				found(b != nil)

@@ -11,13 +11,13 @@ import (
 )
 
 // Pull implements payloads.Stores.
-func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle)) {
+func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.Seat, ref batch.Ref, done func(*batch.Bundle)) {
 	finish := func(b *batch.Bundle) { h.deliver(l, func() { done(b) }) }
 	h.cfg.Loop.Post(func() {
 		if at == payloads.Own {
 			h.peers.Ask(from, pull.For(ref), finish)
 		} else if r := h.find(at); r != nil {
-			transport.Send(r.conn, &wire.ToStore{Pull: &wire.Errand{Number: r.pulls.Put(finish), Member: uint32(from), Pull: pull.For(ref)}})
+			transport.Send(r.conn, &wire.ToStore{Pull: &wire.Errand{Number: r.pulls.Put(finish), Broker: uint32(from), Pull: pull.For(ref)}})
 		} else {
 			finish(nil)
 		}

@@ -20,7 +20,7 @@ const maxRefillWait = storelink.CallPatience * storelink.TickEvery / 2
 const unsuppliedFor = 600
 
 // Refill implements payloads.Stores.
-func (h *Hub) Refill(l loop.Loop, from wire.MemberID, names []payloads.Name, wait time.Duration, done func(got []bool, err error)) {
+func (h *Hub) Refill(l loop.Loop, from wire.Seat, names []payloads.Name, wait time.Duration, done func(got []bool, err error)) {
 	finish := func(got []bool, err error) { h.deliver(l, func() { done(got, err) }) }
 	parts := payloads.Wholes(names)
 	h.cfg.Loop.Post(func() {
@@ -35,7 +35,7 @@ func (h *Hub) Refill(l loop.Loop, from wire.MemberID, names []payloads.Name, wai
 			finish(nil, payloads.ErrGone)
 			return
 		}
-		refill := &wire.Refill{Member: uint32(from), Bundles: storelink.ListParts(parts, true), Wait: int64(min(wait, maxRefillWait))}
+		refill := &wire.Refill{Broker: uint32(from), Bundles: storelink.ListParts(parts, true), Wait: int64(min(wait, maxRefillWait))}
 		r.bulk.Call(storelink.Call{Message: &wire.StoreCall{Kind: &wire.StoreCall_Refill{Refill: refill}}, Done: func(a *wire.StoreAnswer, _ []byte) {
 			if delete(r.unsupplied, from); !slices.Contains(a.GetHeld(), true) {
 				r.unsupplied[from] = h.ticks
@@ -48,7 +48,7 @@ func (h *Hub) Refill(l loop.Loop, from wire.MemberID, names []payloads.Name, wai
 // toRefill takes the stores in turn, so that no link carries a whole refill. It passes over slow ones and
 // those with under half the room of the roomiest, unless the rest have got nothing from the member, which
 // they may be unable to reach. It may return nil.
-func (h *Hub) toRefill(from wire.MemberID) *remote {
+func (h *Hub) toRefill(from wire.Seat) *remote {
 	best := h.roomiest()
 	able := slices.DeleteFunc(slices.Clone(h.up), func(r *remote) bool { return !r.listed || r.health.Low })
 	if len(able) == 0 {

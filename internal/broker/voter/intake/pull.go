@@ -29,7 +29,7 @@ const (
 
 // holder is a peer that bundles can be pulled from.
 type holder struct {
-	id    wire.MemberID
+	id    wire.Seat
 	delay measure.Average[time.Duration] // raised by each failure
 	owed  int                            // answers to come
 }
@@ -62,9 +62,10 @@ type puller struct {
 }
 
 func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batch.Bundle)) *puller {
-	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, gaps: make([]int, cfg.Trust.Cluster().Size()), store: store, arrived: arrived}
-	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
-		if id != cfg.Self {
+	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, gaps: make([]int, cfg.Trust.Cluster().Members()), store: store, arrived: arrived}
+	cluster := cfg.Trust.Cluster()
+	for _, id := range cluster.Roster().Held() {
+		if cluster.MemberAt(id) != cfg.Self {
 			p.holders = append(p.holders, &holder{id: id, delay: measure.Average[time.Duration]{Mean: firstDelay}})
 		}
 	}
@@ -109,7 +110,7 @@ func (p *puller) need(ref batch.Ref) {
 }
 
 // offer asks each of the peers that report an unordered bundle once.
-func (p *puller) offer(member wire.MemberID, ref batch.Ref, from []wire.MemberID) {
+func (p *puller) offer(member wire.MemberID, ref batch.Ref, from []wire.Seat) {
 	if p.pulls[ref] == nil && p.gaps[member] < maxGapPulls {
 		untried := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return !slices.Contains(from, h.id) })
 		p.gaps[member]++

@@ -85,7 +85,7 @@ type shares struct {
 }
 
 func newShares(cfg *Config) *shares {
-	ss := &shares{cfg: cfg, of: make([]*share, cfg.Trust.Cluster().Size())}
+	ss := &shares{cfg: cfg, of: make([]*share, cfg.Trust.Cluster().Members())}
 	for i := range ss.of {
 		ss.of[i] = &share{
 			valve:     fair.NewValve(cfg.Loop),

@@ -59,7 +59,7 @@ func (st *stores) any() bool { return st.cfg.split() || len(st.connected) > 1 }
 
 func (st *stores) add(id payloads.ID) {
 	if st.get(id) == nil {
-		st.connected = append(st.connected, &store{id: id, unwritten: make([]int, st.cfg.Trust.Cluster().Size())})
+		st.connected = append(st.connected, &store{id: id, unwritten: make([]int, st.cfg.Trust.Cluster().Members())})
 	}
 	st.refresh()
 }

@@ -41,7 +41,7 @@ func (h *hoarder) takeOver(stream wire.StreamID) {
 	p := c.Nodes[6].Machine.Start(trust, c.Keys.Credential(6, identity.Broker))
 	h.process, h.conns = p, nil
 	for _, id := range everyone[:5] {
-		transport.KeepBroker(p.Loop, p.Network, order.Channel, trust, id, func(conn transport.Conn) transport.Handler {
+		transport.KeepBroker(p.Loop, p.Network, order.Channel, trust, wire.Seat(id), func(conn transport.Conn) transport.Handler {
 			h.conns = append(h.conns, conn)
 			return transport.Handler{Receive: transport.Decoding(func(m *wire.OrderFrame, _ []byte) (func(), error) {
 				transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: &wire.OrderHello{}}})
@@ -62,7 +62,7 @@ func (h *hoarder) spend() {
 		due.Reports = append(due.Reports, h.reports[id].Signed)
 	}
 	for _, id := range everyone[5:] {
-		due.Reports = append(due.Reports, control.SignReport(h.Keys.Cluster, h.Keys.Notary(id), h.reports[2].Body).Signed)
+		due.Reports = append(due.Reports, control.SignReport(h.Keys.Cluster, h.Keys.Notary(wire.Seat(id)), h.reports[2].Body).Signed)
 	}
 	for _, conn := range h.conns {
 		transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Due{Due: due}})
@@ -76,7 +76,7 @@ func TestReportsOfWipedStoresCannotOrderWhatNobodyHolds(t *testing.T) {
 		"the voter restarts too": func(r *rogue, id wire.MemberID) {
 			r.Nodes[id].Kill()
 			r.wipeStore(id)
-			r.Restart(id)
+			r.Restart(wire.Seat(id))
 			r.Await("it votes", 30*time.Second, func() bool { return r.Nodes[id].Broker.Status().State == wire.BrokerStatus_VOTING })
 		},
 	} {
@@ -111,7 +111,7 @@ func TestReportsFromBeforeEveryBrokerRestartedCannotOrderWhatNobodyHolds(t *test
 		}
 		r.wipeStore(id)
 		for _, id := range everyone {
-			r.Restart(id)
+			r.Restart(wire.Seat(id))
 		}
 		r.Await("all vote", 10*time.Second, r.AllVoting)
 		r.RunFor(time.Second)
@@ -127,7 +127,7 @@ func TestReportsFromBeforeEveryBrokerRestartedCannotOrderWhatNobodyHolds(t *test
 func (r *rogue) wipeStore(id wire.MemberID) {
 	r.Nodes[id].Stores[0].Kill()
 	r.Nodes[id].Stores[0].Machine.Disk.Wipe()
-	r.RestartStore(id, 0)
+	r.RestartStore(wire.Seat(id), 0)
 }
 
 // With f other members gone, nothing is ordered without this one's reports. The relay moves only when it is told to.
@@ -175,7 +175,7 @@ func TestAFailedStoreOfANeededMemberDelaysNoBundleByASecond(t *testing.T) {
 func TestAVoterWithStoresTakesNoStreamItself(t *testing.T) {
 	r := newRogue(t, start(t, identitytest.Stores(1)))
 	for _, id := range everyone {
-		r.sendAt(r.core.Target(id), r.bundle(0, r.batch(1)))
+		r.sendAt(r.core.Target(wire.Seat(id)), r.bundle(0, r.batch(1)))
 	}
 	if r.expectExecuted(0, 0); slices.Contains(r.closed[:], false) {
 		t.Errorf("the voters closed these connections: %v", r.closed)
@@ -187,7 +187,7 @@ func TestTheRelayInsideAVoterWithStoresGivesGuestsTheLeastWindow(t *testing.T) {
 	c := start(t, identitytest.Stores(1, 0))
 	grant := func(from, to wire.MemberID) (bytes int64) {
 		core, _ := c.Client(from, identity.Producer)
-		core.Network.Dial(core.Loop, channel.Produce, core.Target(to), func(transport.Conn) transport.Handler {
+		core.Network.Dial(core.Loop, channel.Produce, core.Target(wire.Seat(to)), func(transport.Conn) transport.Handler {
 			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
 				return func() { bytes = m.Grant }, nil
 			})}
@@ -205,11 +205,11 @@ func TestUnorderedBundlesOutliveRestarts(t *testing.T) {
 	for name, restart := range map[string]func(*rogue, wire.MemberID){
 		"of stores": func(r *rogue, id wire.MemberID) {
 			r.Nodes[id].Stores[0].Machine.PowerLoss()
-			r.RestartStore(id, 0)
+			r.RestartStore(wire.Seat(id), 0)
 		},
 		"of voters": func(r *rogue, id wire.MemberID) {
 			r.Nodes[id].Machine.PowerLoss()
-			r.Restart(id)
+			r.Restart(wire.Seat(id))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -64,7 +64,7 @@ func TestLyingLeadersThatOverlapHeightsAreReplaced(t *testing.T) {
 	for _, lie := range []string{"equivocate", "censor", "replay-requests"} {
 		t.Run(lie, func(t *testing.T) {
 			c := newCluster(t, 7, 1)
-			c.gang, c.brokers[0].lies, c.brokers[1].lies = []wire.MemberID{0, 1}, []string{lie}, []string{lie}
+			c.gang, c.brokers[0].lies, c.brokers[1].lies = []wire.Seat{0, 1}, []string{lie}, []string{lie}
 			c.runFar()
 			healthy := c.blocksAhead()
 			c.lying = true
@@ -120,7 +120,7 @@ func TestADiskThatLacksOneVoteOfTwoHeightsIsNoticed(t *testing.T) {
 				order = order[1:]
 			}
 			sent := map[agree.Claim]bool{}
-			c.withhold(func(from, _ wire.MemberID, claim agree.Claim) bool {
+			c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
 				step := agree.Claim{Kind: claim.Kind, Height: claim.Height}
 				sent[step] = sent[step] || from == leader.id
 				return from != leader.id && claim.Height >= height && (claim.Kind == agree.Accept || lacks == agree.Write)

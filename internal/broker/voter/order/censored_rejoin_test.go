@@ -16,14 +16,14 @@ func TestACensorIsReplacedWhileAnHonestBrokerWaitsToRejoin(t *testing.T) {
 	for name, denyVoting := range map[string]bool{"liars say that they vote": false, "liars say that they do not vote": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7, 1)
-			c.gang = []wire.MemberID{0, 1}
+			c.gang = []wire.Seat{0, 1}
 			c.brokers[0].lies, c.brokers[1].lies = []string{"censor"}, []string{"censor"}
 			c.run()
 			c.openStream()
 
 			restarted := c.brokers[6]
 			restarted.process.Kill()
-			c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+			c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 				if ping := frame.GetPing(); denyVoting && ping != nil && slices.Contains(c.gang, from) && to != restarted.id {
 					ping.Voting = false
 				}

@@ -29,7 +29,7 @@ func playRandomFaults(t *testing.T, seed uint64, distance time.Duration) {
 	c := newCluster(t, 4+3*int(seed%4/3), seed)
 	faulty := c.brokers[c.Rand().IntN(len(c.brokers))]
 	if c.lying = seed%2 == 0; c.lying {
-		c.gang, faulty.lies = []wire.MemberID{faulty.id}, []string{lies[c.Rand().IntN(len(lies))]}
+		c.gang, faulty.lies = []wire.Seat{faulty.id}, []string{lies[c.Rand().IntN(len(lies))]}
 	}
 	c.Latency = simhost.Delay{Min: distance, Max: distance + 2*time.Millisecond, Rare: 0.01, Spike: 100 * time.Millisecond}
 	c.start(c.brokers...)

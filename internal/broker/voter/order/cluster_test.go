@@ -34,17 +34,17 @@ type cluster struct {
 	longest time.Duration   // between two new blocks
 	bundles int
 
-	gang             []wire.MemberID
+	gang             []wire.Seat
 	lying            bool
 	losingComplaints bool
-	edit             func(from, to wire.MemberID, frame *wire.OrderFrame) // may be nil
+	edit             func(from, to wire.Seat, frame *wire.OrderFrame) // may be nil
 	told             liar.Tally
-	exposed          map[wire.MemberID]bool
+	exposed          map[wire.Seat]bool
 }
 
 type broker struct {
 	*simhost.Machine
-	id         wire.MemberID
+	id         wire.Seat
 	process    *simhost.Process
 	order      *order.Order
 	votes      *datadir.Votes
@@ -64,17 +64,17 @@ type broker struct {
 func newCluster(t testing.TB, n int, seed uint64, edits ...func(*wire.Cluster)) *cluster {
 	c := &cluster{
 		World: simhost.New(seed), t: t, keys: identitytest.New(n, 1, edits...).Cheap(),
-		sent: map[identity.RequestID]time.Duration{}, exposed: map[wire.MemberID]bool{},
+		sent: map[identity.RequestID]time.Duration{}, exposed: map[wire.Seat]bool{},
 	}
 	if os.Getenv("TALLYLOG_TEST_LOG") != "" {
 		c.Log = os.Stderr
 	}
-	for id := range wire.MemberID(n) {
-		b := &broker{Machine: c.Machine(c.keys.Cluster.Member(id).GetAddress()), id: id}
+	for id := range wire.Seat(n) {
+		b := &broker{Machine: c.Machine(c.keys.Cluster.Member(wire.MemberID(id)).GetAddress()), id: id}
 		b.SyncTime = 500 * time.Microsecond
-		c.must(datadir.Create(b.Disk.Mount(), c.keys.Cluster.ID, id))
+		c.must(datadir.Create(b.Disk.Mount(), c.keys.Cluster.ID, wire.MemberID(id)))
 		c.brokers = append(c.brokers, b)
-		c.clients = append(c.clients, c.keys.Credential(id, identity.Reader))
+		c.clients = append(c.clients, c.keys.Credential(wire.MemberID(id), identity.Reader))
 	}
 	return c
 }
@@ -108,9 +108,9 @@ func (c *cluster) start(brokers ...*broker) {
 }
 
 func (c *cluster) startFrom(b *broker, state *control.State) {
-	trust, credential := identity.NewTrust(c.keys.Cluster), c.keys.Credential(b.id, identity.Broker)
+	trust, credential := identity.NewTrust(c.keys.Cluster), c.keys.Credential(wire.MemberID(b.id), identity.Broker)
 	b.process = b.Start(trust, credential)
-	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
+	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, wire.MemberID(b.id))
 	c.must(err)
 	if b.state != nil {
 		birth := func(string) (uint64, error) { return 1, nil }
@@ -119,7 +119,7 @@ func (c *cluster) startFrom(b *broker, state *control.State) {
 	}
 	network, _ := liar.Wrap(liar.Config{
 		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential, Notary: c.keys.Notary(b.id),
-		Lies: b.lies, Gang: c.gang, Active: func() bool { return c.lying }, Tally: &c.told,
+		Lies: b.lies, Gang: c.hostileMembers(), Active: func() bool { return c.lying }, Tally: &c.told,
 	})
 	b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
 	b.order, err = order.New(order.Config{
@@ -161,10 +161,10 @@ func (c *cluster) decided(b *broker, d *control.Decided) {
 }
 
 func (c *cluster) lied(first, _ *wire.Signed) {
-	if !slices.Contains(c.gang, wire.MemberID(first.Broker)) {
+	if !slices.Contains(c.gang, wire.Seat(first.Broker)) {
 		c.t.Fatalf("honest broker %d voted twice", first.Broker)
 	}
-	c.exposed[wire.MemberID(first.Broker)] = true
+	c.exposed[wire.Seat(first.Broker)] = true
 }
 
 // load has the members' clients take turns to send a request to every broker.
@@ -173,13 +173,13 @@ func (c *cluster) load(period time.Duration) {
 	var next func()
 	next = func() {
 		turn++
-		c.submit(c.request(wire.MemberID(turn%len(c.clients))), c.brokers...)
+		c.submit(c.request(wire.Seat(turn%len(c.clients))), c.brokers...)
 		c.After(period, next)
 	}
 	next()
 }
 
-func (c *cluster) request(member wire.MemberID) *identity.Request {
+func (c *cluster) request(member wire.Seat) *identity.Request {
 	r, err := c.clients[member].SignRequest(c.keys.Cluster, &wire.Request{
 		Nonce:   fmt.Append(nil, c.Rand().Uint64()),
 		Expires: c.Now().Add(control.Lifetime).UnixNano(),
@@ -300,4 +300,11 @@ func (c *cluster) wantTerm(b *broker, term uint64) {
 	if got := b.term(); got != term {
 		c.t.Errorf("broker %d is in term %d, want %d", b.id, got, term)
 	}
+}
+
+func (c *cluster) hostileMembers() (members []wire.MemberID) {
+	for _, seat := range c.gang {
+		members = append(members, c.keys.Cluster.MemberAt(seat))
+	}
+	return members
 }

@@ -12,7 +12,7 @@ import (
 func TestLostComplaintsAreSentAgainThoughACensorKeepsDeciding(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 1)
-	c.gang, c.brokers[0].lies = []wire.MemberID{0}, []string{"censor"}
+	c.gang, c.brokers[0].lies = []wire.Seat{0}, []string{"censor"}
 	c.start(c.brokers...)
 	c.awaitProgress(2*time.Second, c.brokers...)
 	c.openStream()
@@ -29,7 +29,7 @@ func TestLostComplaintsAreSentAgainThoughACensorKeepsDeciding(t *testing.T) {
 type lossyNetwork struct {
 	transport.Network
 	cluster *cluster
-	from    wire.MemberID
+	from    wire.Seat
 }
 
 func (n lossyNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -47,7 +47,7 @@ func (n lossyNetwork) wrap(open transport.Opener) transport.Opener {
 type lossyConn struct {
 	transport.Conn
 	cluster *cluster
-	from    wire.MemberID
+	from    wire.Seat
 }
 
 func (c *lossyConn) Send(head []byte, body ...[]byte) {
@@ -59,7 +59,7 @@ func (c *lossyConn) Send(head []byte, body ...[]byte) {
 		}
 	}
 	if c.cluster.edit != nil && wire.Decode(head, &frame) == nil {
-		c.cluster.edit(c.from, c.Peer().Member, &frame)
+		c.cluster.edit(c.from, wire.Seat(c.Peer().Member), &frame)
 		head = wire.Encode(&frame)
 	}
 	c.Conn.Send(head, body...)

@@ -19,7 +19,7 @@ func (c *cluster) dawdle(gap time.Duration) {
 }
 
 // padded returns a request whose nonce has so many bytes more.
-func (c *cluster) padded(member wire.MemberID, bytes int) *identity.Request {
+func (c *cluster) padded(member wire.Seat, bytes int) *identity.Request {
 	r, err := c.clients[member].SignRequest(c.keys.Cluster, &wire.Request{
 		Nonce:   fmt.Append(make([]byte, bytes), c.Rand().Uint64()),
 		Expires: c.Now().Add(control.Lifetime).UnixNano(),
@@ -34,11 +34,11 @@ func (c *cluster) padded(member wire.MemberID, bytes int) *identity.Request {
 func TestLiarsCannotSetTheLimitsWhileAnHonestBrokerWaitsToRejoin(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 1)
-	c.gang = []wire.MemberID{0, 1}
+	c.gang = []wire.Seat{0, 1}
 	c.run()
 	restarted := c.brokers[6]
 	restarted.process.Kill()
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if pong := frame.GetPong(); pong != nil && from < 2 {
 			pong.SyncTime = int64(time.Hour)
 		}
@@ -56,7 +56,7 @@ func TestLiarsCannotSetTheLimitsWhileAnHonestBrokerWaitsToRejoin(t *testing.T) {
 func TestALargeRequestBuysALeaderNoTimeForSmallBlocks(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	c.gang = []wire.MemberID{0, 1}
+	c.gang = []wire.Seat{0, 1}
 	for _, b := range c.brokers {
 		b.Link = &simhost.Link{BytesPerSecond: 100_000_000 / 8}
 	}
@@ -89,7 +89,7 @@ func TestLargeRequestsAtOddTimesDeposeNoHonestLeader(t *testing.T) {
 			c.brokers[5].process.Kill()
 			c.brokers[6].process.Kill()
 			for range 20 {
-				c.submit(c.padded(wire.MemberID(5+c.Rand().IntN(2)), 500_000), c.brokers[:5]...)
+				c.submit(c.padded(wire.Seat(5+c.Rand().IntN(2)), 500_000), c.brokers[:5]...)
 				c.RunFor(time.Duration(c.Rand().Int64N(int64(3 * time.Second))))
 			}
 			for _, b := range c.brokers[:5] {
@@ -103,8 +103,8 @@ func TestLargeRequestsAtOddTimesDeposeNoHonestLeader(t *testing.T) {
 
 // backComplaints makes liars of brokers 5 and 6, who complain of every leader. One honest complaint then replaces it.
 func (c *cluster) backComplaints() {
-	c.gang = []wire.MemberID{5, 6}
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.gang = []wire.Seat{5, 6}
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if from >= 5 && frame.GetPing() != nil && c.Rand().IntN(4) == 0 {
 			complaint := agree.Sign(c.keys.Notary(from), agree.Claim{Kind: agree.Complaint, Term: 1 << 18})
 			frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
@@ -119,7 +119,7 @@ func TestABacklogDeposesNoLeaderOfAnEarlierRelease(t *testing.T) {
 	c.run()
 	c.brokers[0].order.Trust().NewestRules = identity.ThirdRules
 	c.RunFor(time.Second)
-	c.edit = func(_, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
 		if due := frame.GetDue(); due != nil && to == 0 {
 			due.Backlog = nil
 		}
@@ -145,7 +145,7 @@ func TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader(t *testing.T) {
 			t.Parallel()
 			c := running(t, 7, 1)
 			commit := &wire.Commit{}
-			for id := range wire.MemberID(flood.vouchers) {
+			for id := range wire.Seat(flood.vouchers) {
 				commit.Vouchers = append(commit.Vouchers, c.keys.Notary(id).Sign(identity.DomainVoucher, &wire.Voucher{}))
 			}
 			c.backComplaints()

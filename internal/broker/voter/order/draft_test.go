@@ -37,9 +37,9 @@ func TestAHeightWaitsForTwoSyncsUnderTheThirdRulesAndThreeBefore(t *testing.T) {
 func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	c.gang = []wire.MemberID{0}
+	c.gang = []wire.Seat{0}
 	others := map[agree.Claim]*wire.Signed{}
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		m := frame.GetAgreement()
 		claim, _ := agree.Peek(m)
 		switch {
@@ -73,7 +73,7 @@ func TestALeaderThatForgotItsDraftGoesOnAfterThatIsDecided(t *testing.T) {
 	var restore func()
 	var silenced, overlapped bool
 	var spare []*wire.Signed // the second proposal holds the leader's rejoin, so a block on top needs a report in place of its own
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		m := frame.GetAgreement()
 		claim, err := agree.Peek(m)
 		block, _ := control.OpenBlock(c.keys.Cluster, m.GetBlock(), nil)
@@ -117,7 +117,7 @@ func TestALeaderThatForgotItsDraftGoesOnAfterThatIsDecided(t *testing.T) {
 func TestAFollowerCannotSendDraftsInTheLeadersName(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	c.edit = func(wire.MemberID, wire.MemberID, *wire.OrderFrame) {}
+	c.edit = func(wire.Seat, wire.Seat, *wire.OrderFrame) {}
 	last := c.chain[len(c.chain)-1]
 	forged := control.NewBlock(c.keys.Cluster, last.Height+40, 0, last.Reports, nil)
 	vote := agree.Sign(c.keys.Notary(0), agree.Claim{Kind: agree.Write, Height: forged.Height, Block: forged.Hash}).Signed

@@ -22,8 +22,8 @@ func TestALogThatIsFoundedAgainIsNotTrusted(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 			again := c.brokers[2]
 			again.Disk.Wipe()
-			c.must(datadir.Create(again.Disk.Mount(), c.keys.Cluster.ID, again.id))
-			c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+			c.must(datadir.Create(again.Disk.Mount(), c.keys.Cluster.ID, wire.MemberID(again.id)))
+			c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 				if hello := frame.GetHello(); hello != nil {
 					hello.YourNewestVote, hello.YourNewestVoteAhead = nil, nil
 				} else if jumps {
@@ -75,7 +75,7 @@ func TestALateFirstStartFromACheckpointMakesUpAQuorum(t *testing.T) {
 func (c *cluster) setUpAgain(b *broker) {
 	b.PowerLoss()
 	b.Disk.Wipe()
-	c.must(datadir.Create(b.Disk.Mount(), c.keys.Cluster.ID, b.id))
+	c.must(datadir.Create(b.Disk.Mount(), c.keys.Cluster.ID, wire.MemberID(b.id)))
 }
 
 // Brokers 0 and 1 lie. They decide blocks with 2, 3 and 4, and then act as if they had never run. Honest broker 2 is set
@@ -83,7 +83,7 @@ func (c *cluster) setUpAgain(b *broker) {
 func TestABrokerSetUpAgainFromItsKeysBesideTwoLiarsForksNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 1)
-	c.gang = []wire.MemberID{0, 1, 2}
+	c.gang = []wire.Seat{0, 1, 2}
 	c.start(c.brokers[:5]...)
 	c.load(10 * time.Millisecond)
 	c.awaitProgress(10*time.Second, c.brokers[:5]...)
@@ -143,7 +143,7 @@ func (c *cluster) enrols(asked, asker *broker) (granted bool) {
 		b.PowerLoss()
 	}
 	var answered bool
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if answer := frame.GetEnrolment(); answer != nil && from == asked.id {
 			answered, granted = true, answer.GetGranted()
 		}

@@ -50,7 +50,7 @@ func TestABrokerThatStartsWithNoRoomToNoteItsVotesSendsNoneUntilThereIs(t *testi
 	b.process.Kill()
 
 	votes := 0
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if from == b.id && frame.GetAgreement().GetVote() != nil {
 			votes++
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // dropDecisions empties every answer to a broker that is behind.
-func dropDecisions(_, _ wire.MemberID, frame *wire.OrderFrame) {
+func dropDecisions(_, _ wire.Seat, frame *wire.OrderFrame) {
 	if answer := frame.GetDecisions(); answer != nil {
 		answer.Decisions = nil
 	}
@@ -73,14 +73,14 @@ func TestVotesOfTheNewTermsDoNotKeepABrokerFromTheSameBlock(t *testing.T) {
 	c.holdBack(agree.Accept)
 	s := c.plan(c.brokers...).Statement
 	height := s.Height + 1
-	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool { return claim.Kind == agree.Accept && to != 0 })
+	c.withhold(func(_, to wire.Seat, claim agree.Claim) bool { return claim.Kind == agree.Accept && to != 0 })
 	hide := c.edit
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		hide(from, to, frame)
 		dropDecisions(from, to, frame)
 	}
 	c.await(20*time.Second, "broker 0 to decide", func() bool { return c.brokers[0].height == height })
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		claim, err := agree.Peek(frame.GetAgreement())
 		if dropDecisions(from, to, frame); err == nil && claim.Kind == agree.Accept && (to != 3 || claim.Term < s.Term) || frame.GetSeam() != nil && to != 2 {
 			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
@@ -103,7 +103,7 @@ func TestBrokersThatTwoPlansSplitGoOnOnceThoseThatJumpedAreEmptied(t *testing.T)
 	t.Parallel()
 	c, s := giveUpBlocks(t, agree.Write)
 	old, heard := c.stateAt(uint64(len(c.chain))), c.brokers[:5]
-	c.edit = func(_, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
 		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && claim.Kind == agree.Write && to < 3 && len(frame.GetAgreement().Block) == 0 {
 			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
 		}

@@ -13,7 +13,7 @@ func TestAPeerIsLateWhileItsVotesOrReportsDoNotCome(t *testing.T) {
 	for name, trouble := range map[string]func(*cluster){
 		"slow disk": func(c *cluster) { c.brokers[4].SyncTime = 10 * time.Second },
 		"bad reports": func(c *cluster) {
-			c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+			c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 				if from == 4 && frame.Report != nil {
 					frame.Report.Signature = nil
 				}

@@ -15,7 +15,7 @@ import (
 func TestAReportNamesNoBundleThatTheBrokerMayHaveFreed(t *testing.T) {
 	c := running(t, 4, 1)
 	var reported []*wire.Holding
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if signed := frame.GetReport(); from == 3 && signed != nil {
 			report := new(wire.Report)
 			c.must(wire.Decode(signed.Body, report))

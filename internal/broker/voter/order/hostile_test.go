@@ -15,7 +15,7 @@ import (
 )
 
 // withLiars returns a healthy cluster of seven, in which two brokers then start to lie.
-func withLiars(t *testing.T, lie string, gang ...wire.MemberID) (c *cluster, healthy time.Duration) {
+func withLiars(t *testing.T, lie string, gang ...wire.Seat) (c *cluster, healthy time.Duration) {
 	c = newCluster(t, 7, 1)
 	c.gang = gang
 	for _, id := range gang {
@@ -55,7 +55,7 @@ func TestTwoLyingLeadersInARowAreReplaced(t *testing.T) {
 func TestLeaderThatCensorsABundleIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 1)
-	c.gang, c.brokers[0].lies = []wire.MemberID{0}, []string{"censor"}
+	c.gang, c.brokers[0].lies = []wire.Seat{0}, []string{"censor"}
 	c.start(c.brokers...)
 	c.awaitProgress(2*time.Second, c.brokers...)
 	c.openStream()
@@ -91,10 +91,12 @@ func TestBrokersStarvedOfProposalsKeepUp(t *testing.T) {
 func (c *cluster) impersonate(opened func(transport.Conn)) {
 	b := c.brokers[len(c.brokers)-1]
 	b.process.Kill()
-	c.gang = []wire.MemberID{b.id}
-	p := b.Start(identity.NewTrust(c.keys.Cluster), c.keys.Credential(b.id, identity.Broker))
+	c.gang = []wire.Seat{b.id}
+	p := b.Start(identity.NewTrust(c.keys.Cluster), c.keys.Credential(wire.MemberID(b.id), identity.Broker))
 	for _, other := range c.brokers[:b.id] {
-		target := func() transport.Target { return transport.Target{Member: other.id, Address: other.Address} }
+		target := func() transport.Target {
+			return transport.Target{Member: wire.MemberID(other.id), Address: other.Address}
+		}
 		transport.Keep(p.Loop, p.Network, order.Channel, target, func(conn transport.Conn) transport.Handler {
 			opened(conn)
 			return transport.Handler{}

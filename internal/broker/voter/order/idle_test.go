@@ -19,7 +19,7 @@ func TestAnIdleBrokerSendsLittleAndKeepsTime(t *testing.T) {
 	t.Parallel()
 	c := idle(t)
 	var frames int
-	c.edit = func(from, to wire.MemberID, _ *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, _ *wire.OrderFrame) {
 		if from == 3 && to == 4 {
 			frames++
 		}

@@ -28,10 +28,10 @@ func TestALeaderInheritsNoSlownessFromAnOutage(t *testing.T) {
 	for name, term := range map[string]uint64{"with no outage": 0, "after an outage": 14} {
 		t.Run(name, func(t *testing.T) {
 			c := running(t, 7, 1)
-			c.gang = []wire.MemberID{0, 1}
+			c.gang = []wire.Seat{0, 1}
 			if term > 0 {
 				c.brokers[6].process.Kill()
-				c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+				c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 					// Liar 1 makes up each quorum of complaints. Liar 0 must not, or it would resign its own term.
 					if from < 2 && frame.GetAgreement() != nil {
 						complaint := agree.Sign(c.keys.Notary(1), agree.Claim{Kind: agree.Complaint, Term: 1 << 18})

@@ -29,7 +29,7 @@ func TestALatePeerShowsAVotingBrokerAVoteThatItForgot(t *testing.T) {
 		b.process.Kill()
 		backups[b]()
 	}
-	c.edit = func(_, _ wire.MemberID, frame *wire.OrderFrame) { // so that its height stays where the disk left it
+	c.edit = func(_, _ wire.Seat, frame *wire.OrderFrame) { // so that its height stays where the disk left it
 		if frame.GetAgreement() != nil {
 			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
 		}

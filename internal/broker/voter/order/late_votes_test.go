@@ -15,13 +15,13 @@ import (
 )
 
 // show has a liar send some brokers a message, in place of its next ping to each.
-func (c *cluster) show(liar wire.MemberID, m *wire.Agreement, to ...wire.MemberID) {
+func (c *cluster) show(liar wire.Seat, m *wire.Agreement, to ...wire.Seat) {
 	c.t.Helper()
-	left, before := map[wire.MemberID]bool{}, c.edit
+	left, before := map[wire.Seat]bool{}, c.edit
 	for _, id := range to {
 		left[id] = true
 	}
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if before(from, to, frame); from == liar && left[to] && frame.GetPing() != nil {
 			frame.Content = &wire.OrderFrame_Agreement{Agreement: m}
 			delete(left, to)
@@ -36,15 +36,15 @@ func (c *cluster) show(liar wire.MemberID, m *wire.Agreement, to ...wire.MemberI
 func TestTwoLiarsAndOneLostDiskCannotForkARecovery(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	c.gang = []wire.MemberID{0, 1}
+	c.gang = []wire.Seat{0, 1}
 	height := uint64(len(c.chain)) + 3
 
 	// The leader proposes to 2, 3 and 4. Its friend's WRITE goes to 2 alone, which so becomes the only one to lock.
 	var block []byte
 	var claim agree.Claim
-	accepts := map[wire.MemberID]*wire.Signed{}
+	accepts := map[wire.Seat]*wire.Signed{}
 	holding := true
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		m := frame.GetAgreement()
 		vote, err := agree.Peek(m)
 		if err != nil || vote.Height != height || vote.Term > 0 {
@@ -80,7 +80,7 @@ func TestTwoLiarsAndOneLostDiskCannotForkARecovery(t *testing.T) {
 	c.RunFor(time.Second)
 	claim.Kind = agree.Accept
 	decision := &wire.Agreement{Block: block, Certificate: []*wire.Signed{agree.Sign(c.keys.Notary(0), claim).Signed, agree.Sign(c.keys.Notary(1), claim).Signed}}
-	for id := wire.MemberID(2); id <= 4 && accepts[id] != nil; id++ {
+	for id := wire.Seat(2); id <= 4 && accepts[id] != nil; id++ {
 		decision.Certificate = append(decision.Certificate, accepts[id])
 	}
 
@@ -104,11 +104,11 @@ func TestARecoveryKeepsABlockThatWasLockedAfterThePlanWasMade(t *testing.T) {
 		t.Fatal("the plan keeps a block")
 	}
 	// Brokers 0 to 2 decide the block, and forget it. The plan is for the runs that follow.
-	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(_, to wire.Seat, claim agree.Claim) bool {
 		return claim.Kind == agree.Accept && to >= 3 || claim.Kind == agree.Write && to >= 5 || claim.Height > height
 	})
 	hide := c.edit
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if hide(from, to, frame); frame.GetDecisions() != nil {
 			frame.GetDecisions().Decisions = nil
 		}
@@ -118,7 +118,7 @@ func TestARecoveryKeepsABlockThatWasLockedAfterThePlanWasMade(t *testing.T) {
 		b.Disk.Wipe()
 	}
 	// The CHANGEs of the two that have the lock never reach a leader.
-	c.withhold(func(from, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(from, to wire.Seat, claim agree.Claim) bool {
 		return claim.Height == height && (from == 3 || from == 4) && (claim.Kind != agree.Change || uint64(to) == claim.Term%7)
 	})
 	c.start(c.brokers[:3]...)
@@ -132,7 +132,7 @@ func TestARecoveryKeepsABlockThatWasLockedAfterThePlanWasMade(t *testing.T) {
 func TestAWholeBrokerThatShowsNoLockIsNamedAndCanBeLeftOut(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	c.withhold(func(from, _ wire.MemberID, _ agree.Claim) bool { return from == 6 })
+	c.withhold(func(from, _ wire.Seat, _ agree.Claim) bool { return from == 6 })
 	for _, b := range c.brokers[:3] {
 		b.Disk.Wipe()
 	}
@@ -154,9 +154,9 @@ func TestAWholeBrokerThatShowsNoLockIsNamedAndCanBeLeftOut(t *testing.T) {
 func TestAReplayedPlanDoesNotDisplaceALaterOneWhileABrokerCatchesUp(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	c.withhold(func(from, _ wire.MemberID, _ agree.Claim) bool { return from == 6 })
+	c.withhold(func(from, _ wire.Seat, _ agree.Claim) bool { return from == 6 })
 	silent := c.edit
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if silent(from, to, frame); frame.GetDecisions() != nil && to == 0 {
 			frame.GetDecisions().Decisions = nil
 		}

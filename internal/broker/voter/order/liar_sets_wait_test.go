@@ -11,7 +11,7 @@ import (
 func TestALiarCannotSetHowLongRestartedBrokersWaitToVote(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if pong := frame.GetPong(); pong != nil && from == 3 {
 			pong.SyncTime = int64(time.Hour)
 		}

@@ -10,7 +10,7 @@ import (
 func TestMoreThanFComplaintsOfTheLastTermStopNothing(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	for _, id := range []wire.MemberID{4, 5, 6} {
+	for _, id := range []wire.Seat{4, 5, 6} {
 		c.complainForEver(id)
 	}
 	c.RunFor(time.Second)
@@ -21,7 +21,7 @@ func TestMoreThanFComplaintsOfTheLastTermStopNothing(t *testing.T) {
 func TestLiarsThatMisreportThemselvesNeitherDeposeNorShieldALeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 1)
-	c.gang = []wire.MemberID{5, 6}
+	c.gang = []wire.Seat{5, 6}
 	c.brokers[5].lies, c.brokers[6].lies = []string{"misreport"}, []string{"misreport"}
 	c.run()
 	c.lying = true
@@ -33,7 +33,7 @@ func TestLiarsThatMisreportThemselvesNeitherDeposeNorShieldALeader(t *testing.T)
 		}
 	}
 	c.lying = false
-	c.gang = []wire.MemberID{0, 6} // the leader freezes in place of one liar
+	c.gang = []wire.Seat{0, 6} // the leader freezes in place of one liar
 	c.brokers[5].lies = nil
 	c.brokers[5].process.Kill()
 	c.start(c.brokers[5])
@@ -50,10 +50,10 @@ func TestLiarsThatMisreportThemselvesNeitherDeposeNorShieldALeader(t *testing.T)
 func TestACensorIsReplacedByBrokersThatAreAlwaysAStepBehind(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, 1)
-	c.gang, c.brokers[0].lies = []wire.MemberID{0}, []string{"censor"}
+	c.gang, c.brokers[0].lies = []wire.Seat{0}, []string{"censor"}
 	c.run()
 	c.openStream()
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		// Broker 1's word stands for that of an honest peer whom the liar serves first.
 		if ping := frame.GetPing(); ping != nil && from <= 1 {
 			ping.Height += 15

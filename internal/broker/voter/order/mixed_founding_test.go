@@ -14,7 +14,7 @@ import (
 func TestANewLogSaysThatPeersOfAnEarlierReleaseCannotEnrolIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) })
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if hello := frame.GetHello(); hello != nil && max(from, to) >= 2 {
 			hello.LogToEnrol = nil
 		}

@@ -17,7 +17,7 @@ type caller struct{ conn transport.Conn }
 
 func (c *cluster) call(to *broker, cluster *identity.Cluster, as *identity.Credential) *caller {
 	k, p := &caller{}, c.Machine("caller:1").Start(identity.NewTrust(cluster), as)
-	p.Network.Dial(p.Loop, order.Channel, transport.BrokerOf(cluster, to.id), func(conn transport.Conn) transport.Handler {
+	p.Network.Dial(p.Loop, order.Channel, transport.BrokerOf(cluster, wire.MemberID(to.id)), func(conn transport.Conn) transport.Handler {
 		k.conn = conn
 		return transport.Handler{Closed: func(error) { k.conn = nil }}
 	}, func(error) {})
@@ -29,7 +29,7 @@ func (c *cluster) call(to *broker, cluster *identity.Cluster, as *identity.Crede
 func TestANewKeyDisplacesTheOldAndNeverTheReverse(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		member wire.MemberID
+		member wire.Seat
 		floods bool
 	}{"of an earlier member": {0, false}, "of a later member": {3, false}, "whose thief has used up its allowance": {3, true}} {
 		t.Run(name, func(t *testing.T) {
@@ -43,7 +43,7 @@ func TestANewKeyDisplacesTheOldAndNeverTheReverse(t *testing.T) {
 			c.RunFor(50 * time.Millisecond)
 			b.order.Trust().Set(next)
 
-			old := c.keys.Credential(test.member, identity.Broker)
+			old := c.keys.Credential(wire.MemberID(test.member), identity.Broker)
 			thief := c.call(b, c.keys.Cluster, old)
 			if thief.conn == nil {
 				t.Fatal("the old key is not admitted")
@@ -54,7 +54,7 @@ func TestANewKeyDisplacesTheOldAndNeverTheReverse(t *testing.T) {
 					c.RunFor(20 * time.Millisecond)
 				}
 			}
-			heir := c.call(b, next, c.keys.BrokerCredential(test.member, key))
+			heir := c.call(b, next, c.keys.BrokerCredential(wire.MemberID(test.member), key))
 			if heir.conn == nil || thief.conn != nil {
 				t.Fatalf("the new key is connected: %v, and the old: %v", heir.conn != nil, thief.conn != nil)
 			}

@@ -12,7 +12,7 @@ import (
 // holdBack stops the cluster by withholding the votes of one kind for a height.
 func (c *cluster) holdBack(kind wire.Vote_Kind) {
 	height := uint64(len(c.chain)) + 3
-	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Height >= height && claim.Kind == kind })
+	c.withhold(func(_, _ wire.Seat, claim agree.Claim) bool { return claim.Height >= height && claim.Kind == kind })
 	c.await(time.Second, "the block before", func() bool {
 		return !slices.ContainsFunc(c.brokers, func(b *broker) bool { return b.height != height-1 })
 	})
@@ -23,7 +23,7 @@ func (c *cluster) holdBack(kind wire.Vote_Kind) {
 // Broker 3 dies after a wait, before they have decided. A second plan must bring the rest together.
 func (c *cluster) overtake(s *wire.RecoveryStatement, wait time.Duration) {
 	height := s.Height + 1
-	c.edit = func(_, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
 		claim, err := agree.Peek(frame.GetAgreement())
 		if answer := frame.GetDecisions(); answer != nil {
 			answer.Decisions = nil

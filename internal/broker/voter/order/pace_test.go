@@ -80,7 +80,7 @@ func TestLiarsThatLookSlowOnlyToTheLeaderCannotMakeItRestTooLong(t *testing.T) {
 			b.SyncTime = 100 * time.Microsecond
 		}
 		c.brokers[4].SyncTime = 20 * time.Millisecond
-		c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 			if pong := frame.GetPong(); pong != nil && from >= 5 && to == 0 {
 				pong.SyncTime = int64(time.Second)
 			}

@@ -25,7 +25,7 @@ type patience struct {
 	failures int           // terms that ended lately, though their leaders were in reach
 	changed  time.Duration // when that last rose or fell
 	needed   time.Duration // when a block last took longer than pings explain
-	absences [identity.MaxMembers]absence
+	absences [identity.MaxSeats]absence
 }
 
 // absence is the failures that may have been for want of one broker.
@@ -37,11 +37,11 @@ type absence struct {
 func (p *patience) fail(now time.Duration) { p.failures, p.changed = p.failures+1, now }
 
 // miss says that a broker was not voting at the last failure.
-func (p *patience) miss(id wire.MemberID) { p.absences[id].failures++ }
+func (p *patience) miss(id wire.Seat) { p.absences[id].failures++ }
 
 // pardon forgets the failures that a broker missed, now that it votes again. While it was away liars could fail
 // any term, however long, so those say nothing of the limits that are needed with it.
-func (p *patience) pardon(now time.Duration, id wire.MemberID) {
+func (p *patience) pardon(now time.Duration, id wire.Seat) {
 	if a := &p.absences[id]; a.failures > 0 && now >= a.pardonFrom {
 		a.pardonFrom = now + pardonEvery
 		p.forget(now, a.failures)

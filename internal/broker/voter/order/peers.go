@@ -16,7 +16,7 @@ import (
 const (
 	maxFrame = control.MaxBlockBytes + 2*answerBytes
 	// maxFields is more than any frame needs: the largest is an answer full of certificates.
-	maxFields = answerBlocks * 4 * identity.MaxMembers
+	maxFields = answerBlocks * 4 * identity.MaxSeats
 	// deadAfter, or a few timeouts if that is longer, ends a silent connection. A new
 	// one works at once after a partition, where an old one would wait for TCP.
 	deadAfter = time.Second
@@ -32,7 +32,7 @@ var Channel = transport.Channel{
 
 // peer is what this broker knows of another. All that a peer says of itself may be a lie.
 type peer struct {
-	id       wire.MemberID
+	id       wire.Seat
 	meter    fair.Meter
 	link     *link         // nil while down
 	dropped  bool          // its last link closed
@@ -65,14 +65,14 @@ type peer struct {
 	serving    bool          // the vote log is being read for it
 }
 
-func newPeer(l loop.Loop, id wire.MemberID) *peer {
+func newPeer(l loop.Loop, id wire.Seat) *peer {
 	return &peer{id: id, meter: fair.NewMeter(l, workPerSecond, workBurst)}
 }
 
 func (o *Order) connect() {
 	o.cfg.Trust.SetAgreed(o.state.Cluster())
 	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
-		p := o.peers[c.Peer().Member]
+		p := o.peerOf(c)
 		// Whoever has an outgoing key must not keep out the broker that has the new one.
 		succeeds := p.link != nil && o.succeeds(c, p.link.conn)
 		if p.id == o.self || !succeeds && (p.id < o.self && p.link != nil || p.meter.InDebt()) {
@@ -84,6 +84,12 @@ func (o *Order) connect() {
 	for id := range o.self {
 		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
 	}
+}
+
+// peerOf returns who is at the other end of a connection. Only a member with a seat is admitted as a broker.
+func (o *Order) peerOf(c transport.Conn) *peer {
+	seat, _ := o.state.Cluster().SeatOf(c.Peer().Member)
+	return o.peers[seat]
 }
 
 // succeeds reports whether one connection has the key that replaces the other's.
@@ -100,12 +106,13 @@ func (o *Order) isOutgoing(c transport.Conn) bool {
 // moved, and be unable to learn that without it. Both ends prefer the later one's connection.
 func (o *Order) dialBack() {
 	for _, p := range o.peers[o.self+1:] {
-		if p.link != nil || p.dialling || o.clock.now()-max(p.heard, p.dialled) < deadAfter {
+		if p.link != nil || p.dialling || o.state.Cluster().Broker(p.id) == nil || o.clock.now()-max(p.heard, p.dialled) < deadAfter {
 			continue
 		}
 		p.dialling = true
 		ended := func(error) { p.dialling, p.dialled = false, o.clock.now() }
-		o.cfg.Network.Dial(o.cfg.Loop, Channel, transport.BrokerOf(o.cfg.Trust.Cluster(), p.id), func(c transport.Conn) transport.Handler {
+		cluster := o.cfg.Trust.Cluster()
+		o.cfg.Network.Dial(o.cfg.Loop, Channel, transport.BrokerOf(cluster, cluster.MemberAt(p.id)), func(c transport.Conn) transport.Handler {
 			if ended(nil); p.link != nil {
 				c.Close()
 				return transport.Handler{}
@@ -118,7 +125,7 @@ func (o *Order) dialBack() {
 // opened makes a connection its peer's only one, and sends all that the peer may have missed.
 // An outgoing key never takes the place of the new one, whoever dialled.
 func (o *Order) opened(c transport.Conn) transport.Handler {
-	p := o.peers[c.Peer().Member]
+	p := o.peerOf(c)
 	if p.link != nil {
 		if o.succeeds(p.link.conn, c) {
 			c.Close()
@@ -156,7 +163,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 }
 
 // send writes a frame to one other broker, or to all.
-func (o *Order) send(to wire.MemberID, frame *wire.OrderFrame) {
+func (o *Order) send(to wire.Seat, frame *wire.OrderFrame) {
 	head := wire.Marshal(frame)
 	for _, p := range o.peers {
 		if p.link != nil && (to == agree.Everyone || to == p.id) {

@@ -113,7 +113,7 @@ func (o *Order) mayTrustLog() bool {
 	}
 	// It takes f+1 peers that have not been voting, so that liars alone cannot cut the wait short.
 	idle := quorum.Count(o.peers, func(p *peer) bool { return p.wasIdle })
-	if answered == cluster.Size() && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
+	if answered == len(cluster.Roster().Held()) && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
 		return true
 	}
 	return o.hasStalled()

@@ -45,7 +45,7 @@ func (c *cluster) wantRejoin(b *broker, since int) {
 	c.t.Helper()
 	for _, block := range c.chain[since:b.height] {
 		for _, r := range block.Requests {
-			if r.Body.GetRejoin() != nil && r.Peer.Member == b.id {
+			if r.Body.GetRejoin() != nil && r.Peer.Member == wire.MemberID(b.id) {
 				return
 			}
 		}
@@ -125,10 +125,10 @@ func TestComplaintsUnderAReplacedKeyAreNoSignOfDamage(t *testing.T) {
 	c := newCluster(t, 4, 1)
 	b, old := c.brokers[2], identitytest.New(4, 2).Cheap()
 	skip := &wire.Agreement{}
-	for id := range wire.MemberID(3) {
+	for id := range wire.Seat(3) {
 		skip.Certificate = append(skip.Certificate, agree.Sign(old.Notary(id), agree.Claim{Kind: agree.Complaint}).Signed)
 	}
-	folder, err := datadir.Open(b.Disk.Mount(), c.keys.Cluster.ID, b.id)
+	folder, err := datadir.Open(b.Disk.Mount(), c.keys.Cluster.ID, wire.MemberID(b.id))
 	c.must(err)
 	c.must(folder.Votes.Append([]datadir.VoteRecord{{Height: 1, Data: wire.Encode(skip)}}))
 	c.start(c.brokers[:3]...)

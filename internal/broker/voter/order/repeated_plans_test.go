@@ -12,7 +12,7 @@ import (
 func TestRepeatedPlansBuyTheNextLeaderNoTime(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
-	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == agree.Write })
+	c.withhold(func(_, _ wire.Seat, claim agree.Claim) bool { return claim.Kind == agree.Write })
 	c.RunFor(50 * time.Millisecond)
 	var term uint64
 	for range 8 {

@@ -15,7 +15,7 @@ func TestARecoveryAdmitsThatItMayHaveReplacedABlockBelowItsFirst(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
 	height := uint64(len(c.chain)) + 3
-	c.withhold(func(from, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(from, to wire.Seat, claim agree.Claim) bool {
 		inRound := claim.Height == height && claim.Term == 0 && claim.NamesBlock()
 		return inRound && from != 0 && to != 3 || claim.Height >= height && from == 3 || to == 3 && claim.Term > 0
 	})

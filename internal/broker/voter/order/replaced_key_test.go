@@ -17,9 +17,9 @@ import (
 )
 
 // complainForEver has a broker's next pings carry its complaint of the last term there is.
-func (c *cluster) complainForEver(id wire.MemberID) {
+func (c *cluster) complainForEver(id wire.Seat) {
 	complaint := agree.Sign(c.keys.Notary(id), agree.Claim{Kind: agree.Complaint, Term: math.MaxUint64})
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if from == id && frame.GetPing() != nil {
 			frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
 		}
@@ -41,13 +41,13 @@ func (c *cluster) replaceKey(b *broker) {
 	c.RunFor(500 * time.Millisecond)
 
 	state := c.stateAt(uint64(len(c.chain)))
-	trust, credential := identity.NewTrust(state.Cluster()), c.keys.BrokerCredential(b.id, key)
+	trust, credential := identity.NewTrust(state.Cluster()), c.keys.BrokerCredential(wire.MemberID(b.id), key)
 	b.process, b.height = b.Start(trust, credential), state.Height()
-	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
+	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, wire.MemberID(b.id))
 	c.must(err)
 	b.order, err = order.New(order.Config{
 		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential,
-		Notary: identity.NewNotary(c.keys.Cluster, b.id, key), Votes: folder.Votes, State: state, Log: b.process.Log,
+		Notary: identity.NewNotary(c.keys.Cluster, wire.MemberID(b.id), key), Votes: folder.Votes, State: state, Log: b.process.Log,
 		Fatal: func(err error) { c.t.Error(err) }, Decided: func(d *control.Decided) { c.decided(b, d) },
 		Reported: func(*control.Report, uint64) {}, Behind: func(uint64) {}, Rejoined: func() {},
 	})
@@ -59,7 +59,7 @@ func (c *cluster) replaceKey(b *broker) {
 func TestComplaintsUnderReplacedKeysCountNoLonger(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
-	for _, id := range []wire.MemberID{6, 5} {
+	for _, id := range []wire.Seat{6, 5} {
 		c.complainForEver(id)
 		c.replaceKey(c.brokers[id])
 		c.awaitProgress(time.Second, c.brokers...)
@@ -84,12 +84,12 @@ func TestAnAbandonedVoteUnderAReplacedKeyIsNoDamage(t *testing.T) {
 		next.Members[leader.id].BrokerKey = c.keys.Key("replacement").Public().(ed25519.PublicKey)
 	})
 	height, castAhead := uint64(math.MaxUint64), false
-	c.withhold(func(from, _ wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
 		castAhead = castAhead || from == leader.id && claim.Height > height
 		return claim.Height > height || from == leader.id && claim.Height == height
 	})
 	withhold := c.edit
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		// Without the others' confirmations, the leader's own blocks put no key in force.
 		if withhold(from, to, frame); to == leader.id && frame.Report != nil {
 			frame.Report = nil

@@ -166,7 +166,7 @@ func (o *Order) resumeAbove(r Resumption) error {
 	if o.rejoin.enrolment.pending {
 		o.distrustLog("it is new, and was not enrolled before a recovery")
 	}
-	var whole []wire.MemberID
+	var whole []wire.Seat
 	for _, p := range o.peers {
 		if o.rejoin.lost && p.id != o.self && r.GetWhole()[p.id] {
 			whole = append(whole, p.id)

@@ -51,8 +51,8 @@ func (c *cluster) resume(s *wire.RecoveryStatement, brokers ...*broker) {
 }
 
 // withhold turns the frames of agreement that lose picks into harmless ones.
-func (c *cluster) withhold(lose func(from, to wire.MemberID, claim agree.Claim) bool) {
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+func (c *cluster) withhold(lose func(from, to wire.Seat, claim agree.Claim) bool) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && lose(from, to, claim) {
 			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
 		}
@@ -65,14 +65,14 @@ func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
 	last := uint64(len(c.chain)) + 3
-	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(_, to wire.Seat, claim agree.Claim) bool {
 		return claim.Height >= last && (to >= 5 || to >= 3 && claim.Kind == agree.Accept)
 	})
 	c.await(time.Second, "the last block", func() bool { return len(c.chain) == int(last) })
 	for _, b := range c.brokers[:3] {
 		b.Disk.Wipe()
 	}
-	c.withhold(func(from, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(from, to wire.Seat, claim agree.Claim) bool {
 		return claim.Height == last && (from == 3 || from == 4) && (claim.Kind != agree.Change || uint64(to) == claim.Term%7)
 	})
 	c.start(c.brokers[:3]...)
@@ -89,7 +89,7 @@ func TestRecoveryKeepsALockThatOnlyThePlanCarries(t *testing.T) {
 	c := running(t, 7, 1)
 	last := uint64(len(c.chain)) + 3
 	var locked agree.Claim
-	c.withhold(func(from, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(from, to wire.Seat, claim agree.Claim) bool {
 		if from == 0 && claim.Kind == agree.Accept {
 			locked = claim
 		}
@@ -118,11 +118,11 @@ func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
 	last := uint64(len(c.chain)) + 3
-	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool {
+	c.withhold(func(_, to wire.Seat, claim agree.Claim) bool {
 		return claim.Height >= last && to != 3 && claim.Kind == agree.Accept
 	})
 	hide := c.edit
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 		if hide(from, to, frame); frame.GetDecisions() != nil && from == 3 {
 			frame.GetDecisions().Decisions = nil
 		}
@@ -135,7 +135,7 @@ func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
 	if s.Height != last || c.brokers[0].height == last {
 		t.Fatalf("the plan names height %d, and broker 0 is at %d, for a hidden block %d", s.Height, c.brokers[0].height, last)
 	}
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		// It sends no block and casts no vote, but for the CHANGE that the marked broker waits for.
 		if claim, err := agree.Peek(frame.GetAgreement()); from == 3 && err == nil && claim.Kind != agree.Change {
 			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
@@ -161,7 +161,7 @@ func giveUpBlocks(t *testing.T, withheld wire.Vote_Kind) (*cluster, *wire.Recove
 	c.Heal()
 	c.start(c.brokers[:3]...)
 	c.RunFor(3 * time.Second)
-	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == withheld })
+	c.withhold(func(_, _ wire.Seat, claim agree.Claim) bool { return claim.Kind == withheld })
 	s := c.recover(c.brokers[:5]...)
 	if int(s.Height)+5 > len(c.chain) {
 		t.Fatalf("the plan gives up only the blocks from %d to %d", s.Height, len(c.chain))
@@ -249,7 +249,7 @@ func missRecovery(t *testing.T, meanwhile func(*cluster)) {
 	meanwhile(c)
 	// Broker 0 stands for a liar that kept the old blocks, and is the only one to give any.
 	lying := true
-	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if answer := frame.GetDecisions(); answer != nil && lying {
 			if answer.Decisions = nil; from == 0 {
 				answer.Decisions = old[:min(len(old), 64)]

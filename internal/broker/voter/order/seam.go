@@ -108,7 +108,7 @@ func Seams(votes *datadir.Votes) (certificates []*wire.Agreement) {
 	return certificates
 }
 
-func (o *Order) sendSeams(to wire.MemberID, seams ...seam) {
+func (o *Order) sendSeams(to wire.Seat, seams ...seam) {
 	for _, s := range seams {
 		o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Seam{Seam: &wire.Agreement{Certificate: s.certificate}}})
 	}
@@ -118,7 +118,7 @@ func (o *Order) sendSeams(to wire.MemberID, seams ...seam) {
 func (l *link) checkSeam(certificate []*wire.Signed, cluster *identity.Cluster, a *arrival) error {
 	claim, err := agree.Peek(&wire.Agreement{Certificate: certificate})
 	oversized := func(s *wire.Signed) bool { return proto.Size(s) > maxVoteBytes }
-	if err != nil || len(certificate) > cluster.Size() || slices.ContainsFunc(certificate, oversized) {
+	if err != nil || len(certificate) > cluster.Roster().Size() || slices.ContainsFunc(certificate, oversized) {
 		return errors.New("a seam that is no certificate")
 	}
 	a.work += signatureWork*len(certificate) + scanWork

@@ -15,14 +15,14 @@ func TestNoVoteThatAPeerCanShowMarksAnIntactLog(t *testing.T) {
 	for seed := range uint64(4) {
 		c := newCluster(t, 4, seed)
 		c.runFar()
-		cast, shown, lossy := map[wire.MemberID][]*wire.Signed{}, 0, false
-		c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		cast, shown, lossy := map[wire.Seat][]*wire.Signed{}, 0, false
+		c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
 			if c.brokers[from].votes.MustRejoin() { // a rejoin would soon clear it
 				t.Fatalf("seed %d: broker %d distrusts its log", seed, from)
 			}
 			vote := frame.GetAgreement().GetVote()
 			if vote != nil && to == (from+1)%4 {
-				cast[wire.MemberID(vote.GetBroker())] = append(cast[wire.MemberID(vote.GetBroker())], vote)
+				cast[wire.Seat(vote.GetBroker())] = append(cast[wire.Seat(vote.GetBroker())], vote)
 			}
 			if hello, own := frame.GetHello(), cast[to]; hello != nil && len(own) > 0 {
 				recent := func() *wire.Signed { return own[len(own)-1-c.Rand().IntN(min(len(own), 6))] }

@@ -128,9 +128,9 @@ func (l layout) start(b *testing.B, waits *[]time.Duration) (c *brokertest.Clust
 		}
 	})
 	for member, n := range c.Nodes {
-		id := wire.MemberID(member)
+		id := wire.Seat(member)
 		withholds := l.withholds && member == len(c.Nodes)-1
-		clients := []*simhost.Process{c.Relay(id), produce(b, c, id, !withholds), consume(b, c, id, waits)}
+		clients := []*simhost.Process{c.Relay(wire.MemberID(id)), produce(b, c, id, !withholds), consume(b, c, id, waits)}
 		if withholds {
 			for _, other := range c.Nodes[c.Keys.Cluster.Witnesses():] {
 				c.Cut(clients[0].Machine, other.Stores[0].Machine)
@@ -154,17 +154,17 @@ func stagesOf(processes []*simhost.Process) (stages [measure.StageCount]measure.
 // costsOf returns a voter's totals so far, by the unit of their rates.
 func costsOf(n *brokertest.Node) map[string]float64 {
 	costs := map[string]float64{"blocks/s": float64(n.Broker.Status().GetHeight())}
-	for member := range wire.MemberID(7) {
+	for member := range wire.Seat(7) {
 		for _, calls := range []bool{false, true} {
-			costs["frames/s"] += float64(n.Usage.With(simhost.Party{Channel: order.Channel.Name, Member: member, Calls: calls}).Frames)
+			costs["frames/s"] += float64(n.Usage.With(simhost.Party{Channel: order.Channel.Name, Member: wire.MemberID(member), Calls: calls}).Frames)
 		}
 	}
 	return costs
 }
 
 // produce sends, every 3 ms, an event that holds the time, or is empty.
-func produce(b *testing.B, c *brokertest.Cluster, member wire.MemberID, timed bool) *simhost.Process {
-	core, process := c.Client(member, identity.Producer)
+func produce(b *testing.B, c *brokertest.Cluster, member wire.Seat, timed bool) *simhost.Process {
+	core, process := c.Client(wire.MemberID(member), identity.Producer)
 	producer.Open(producer.Config{Client: core}, 5*time.Second, func(p *producer.Producer, err error) {
 		if err != nil {
 			b.Fatal(err)
@@ -183,8 +183,8 @@ func produce(b *testing.B, c *brokertest.Cluster, member wire.MemberID, timed bo
 }
 
 // consume notes how long each of those events took.
-func consume(b *testing.B, c *brokertest.Cluster, member wire.MemberID, waits *[]time.Duration) *simhost.Process {
-	core, process := c.Client(member, identity.Reader)
+func consume(b *testing.B, c *brokertest.Cluster, member wire.Seat, waits *[]time.Duration) *simhost.Process {
+	core, process := c.Client(wire.MemberID(member), identity.Reader)
 	reader := fetch.NewReader(core, identitytest.TopicID, []fetch.Span{{To: math.MaxUint64}})
 	var take func([]fetch.Batch, error)
 	take = func(batches []fetch.Batch, err error) {

@@ -40,7 +40,7 @@ func (o *Order) tendVoiding() {
 }
 
 func (o *Order) noteVoided(r *identity.Request) {
-	if r.Peer.Member == o.self && bytes.Equal(r.Body.GetNonce(), o.voiding.nonce) {
+	if r.Peer.Member == o.cfg.Notary.Member && bytes.Equal(r.Body.GetNonce(), o.voiding.nonce) {
 		for _, done := range o.voiding.waiting {
 			done()
 		}

@@ -41,11 +41,11 @@ const (
 type watch struct {
 	due     *control.Due // nil between samples
 	since   time.Duration
-	shared  bool            // its evidence has gone to all
-	passed  bool            // a block was decided without it
-	awaited uint64          // the height that peers had reached when its time ran out
-	moved   int             // the bytes of its evidence, and of the blocks decided since
-	budgets []*rate.Limiter // by member
+	shared  bool   // its evidence has gone to all
+	passed  bool   // a block was decided without it
+	awaited uint64 // the height that peers had reached when its time ran out
+	moved   int    // the bytes of its evidence, and of the blocks decided since
+	budgets wire.PerMember[rate.Limiter]
 
 	// Any member can make large blocks seem likely, so the time for them is only lent. What a wait took beyond
 	// its own blocks' bytes must be explained by the next block, which may have been on the leader's link already.
@@ -65,11 +65,9 @@ type watch struct {
 
 // budget returns what is left for forwarding one member's requests.
 func (o *Order) budget(member wire.MemberID) *rate.Limiter {
-	w := &o.watch
-	for len(w.budgets) < len(o.peers) {
-		w.budgets = append(w.budgets, rate.NewLimiter(requestBudget/rate.Limit(len(o.peers)), control.MaxRequestBytes))
-	}
-	return w.budgets[member]
+	return o.watch.budgets.OrNew(member, func() *rate.Limiter {
+		return rate.NewLimiter(requestBudget/rate.Limit(o.state.Cluster().Roster().Size()), control.MaxRequestBytes)
+	})
 }
 
 func newWatch() watch { return watch{} }
@@ -160,7 +158,7 @@ func (o *Order) probe() {
 }
 
 // sendDue returns the bytes of the evidence. Only the leader has a use for the backlog.
-func (o *Order) sendDue(to wire.MemberID) int {
+func (o *Order) sendDue(to wire.Seat) int {
 	evidence := &wire.OrderDue{}
 	for _, r := range o.watch.due.Reports {
 		evidence.Reports = append(evidence.Reports, r.Signed)

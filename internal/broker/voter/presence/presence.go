@@ -64,7 +64,7 @@ type caller struct {
 // New starts answering workers.
 func New(config Config) *Presence {
 	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
-	for range config.Trust.Cluster().Size() {
+	for range config.Trust.Cluster().Members() {
 		p.meters = append(p.meters, fair.NewMeter(config.Loop, allowance, allowance))
 	}
 	config.Network.Serve(config.Loop, channel.Presence, p.open)

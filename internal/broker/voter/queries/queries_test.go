@@ -73,7 +73,7 @@ func newRig(heights ...uint64) *rig {
 		trust, h := identity.NewTrust(keys.Cluster), &history{records: records}
 		p := r.Machine(keys.Cluster.Member(id).Address).Start(trust, keys.Credential(id, identity.Broker))
 		s := New(Config{
-			Loop: p.Loop, Network: p.Network, Trust: trust, Notary: keys.Notary(id), History: h,
+			Loop: p.Loop, Network: p.Network, Trust: trust, Notary: keys.Notary(wire.Seat(id)), History: h,
 			Evidence: evidence.NewKeeper(evidence.Config{Loop: p.Loop, Trust: trust, Disk: p.Disk, Log: p.Log}),
 		})
 		s.Executed(height + control.Redecided)

@@ -81,8 +81,8 @@ type fetch struct {
 
 // New answers the query channel.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, queue: fair.NewQueue[job](cfg.Trust.Cluster().Size())}
-	for range cfg.Trust.Cluster().Size() {
+	s := &Server{cfg: cfg, queue: fair.NewQueue[job]()}
+	for range cfg.Trust.Cluster().Members() {
 		s.meters = append(s.meters, fair.NewMeter(cfg.Loop, bytesPerSecond, bytesPerSecond/4))
 	}
 	cfg.Network.Serve(cfg.Loop, channel.Query, s.accept)
@@ -195,7 +195,7 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*
 	case *wire.Query_Readership:
 		return s.readership(peer, q.Readership)
 	case *wire.Query_EvidenceAgainst:
-		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.MemberID(q.EvidenceAgainst))}, nil
+		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.Seat(q.EvidenceAgainst))}, nil
 	}
 	return refuse(wire.Refusal_INVALID, "the broker does not know this question"), nil
 }

@@ -44,7 +44,7 @@ func TestTheLargestEvidenceFitsInACall(t *testing.T) {
 	r := newRig()
 	c, _ := r.client()
 	head := &wire.FalseHead{Accused: &wire.HeadClaim{Links: make([]byte, evidence.MaxSize-1<<10)}}
-	for range identity.MaxMembers/3 + 1 {
+	for range identity.MaxSeats/3 + 1 {
 		signed := &wire.Signed{Broker: 1, Body: []byte{1}, Signature: []byte{1}}
 		head.Witnesses = append(head.Witnesses, &wire.HeadClaim{
 			Chain: []byte{1}, Links: []byte{1}, Path: &wire.Path{Turns: 1, Siblings: []byte{1}}, Root: signed, OnDemand: true,

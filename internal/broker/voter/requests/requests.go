@@ -28,7 +28,7 @@ const (
 )
 
 // maxCallFields is more than the fullest call has, which is evidence with the most witnesses.
-const maxCallFields = 8 * identity.MaxMembers
+const maxCallFields = 8 * identity.MaxSeats
 
 const (
 	// tidyEvery is how often expired requests are forgotten.
@@ -83,7 +83,7 @@ type waiter struct {
 func New(config Config) *Server {
 	cluster := config.Trust.Cluster()
 	s := &Server{config: config, version: cluster.Version(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
-	for range cluster.Size() {
+	for range cluster.Members() {
 		s.members = append(s.members, &member{
 			meters:  newMeters(config.Loop),
 			waiting: map[identity.RequestID]waiter{},

@@ -48,7 +48,7 @@ func newRig() *rig {
 	r := &rig{World: simhost.New(1), keys: identitytest.New(7, 1).Cheap()}
 	seen := map[identity.RequestID]bool{}
 	for id := range wire.MemberID(7) {
-		b := &broker{trust: identity.NewTrust(r.keys.Cluster), notary: r.keys.Notary(id), calls: map[wire.MemberID]int{}}
+		b := &broker{trust: identity.NewTrust(r.keys.Cluster), notary: r.keys.Notary(wire.Seat(id)), calls: map[wire.MemberID]int{}}
 		b.Process = r.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
 		b.front = requests.New(requests.Config{
 			MembersChanges: func() []*wire.MembersChange { return b.changes },
@@ -267,7 +267,7 @@ func (r *rig) approved(t *testing.T, next *identity.Cluster, admins ...*identity
 		change.Proposal, body = request.Signed, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: request.ID[:]}}}
 	}
 	for broker := range wire.MemberID(3) {
-		change.Confirmations = append(change.Confirmations, r.keys.Notary(broker).Sign(control.DomainConfirmation, body.GetApprove()))
+		change.Confirmations = append(change.Confirmations, r.keys.Notary(wire.Seat(broker)).Sign(control.DomainConfirmation, body.GetApprove()))
 	}
 	return change
 }

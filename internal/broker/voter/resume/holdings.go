@@ -17,7 +17,7 @@ import (
 // for it. It remembers what it has read, so that a call costs little however often it is made.
 type holdings struct {
 	store *datadir.Dir
-	self  wire.MemberID
+	self  wire.Seat
 
 	mu    sync.Mutex
 	known map[uint64]*holding

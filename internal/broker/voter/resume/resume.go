@@ -39,7 +39,7 @@ type Config struct {
 
 // Serve gives admins the broker's account, and takes their signed statements.
 func Serve(cfg Config) {
-	meters := make([]fair.Meter, cfg.Trust.Cluster().Size())
+	meters := make([]fair.Meter, cfg.Trust.Cluster().Members())
 	for i := range meters {
 		meters[i] = fair.NewMeter(cfg.Loop, callsPerSecond, callBurst)
 	}

@@ -10,7 +10,7 @@ import (
 
 // Conviction is a broker that signed for a false running hash.
 type Conviction struct {
-	Broker wire.MemberID
+	Broker wire.Seat
 	// Evidence is nil if the witnesses' heads are no longer at hand.
 	Evidence *wire.Evidence
 }

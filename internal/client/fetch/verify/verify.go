@@ -42,7 +42,7 @@ func (l *Lane) Verified() lane.Head { return l.verified }
 
 // Add starts a broker's copy, in place of any earlier one, at or before the verified end.
 // The receipt, if there is one, is given each of the copy's events.
-func (l *Lane) Add(broker wire.MemberID, from uint64, receipt *delivery.Receipt) *Copy {
+func (l *Lane) Add(broker wire.Seat, from uint64, receipt *delivery.Receipt) *Copy {
 	l.Remove(broker)
 	from = min(from, l.verified.End)
 	c := &Copy{lane: l, broker: broker, from: from, claimed: lane.Head{End: from}, known: from, receipt: receipt}
@@ -51,7 +51,7 @@ func (l *Lane) Add(broker wire.MemberID, from uint64, receipt *delivery.Receipt)
 }
 
 // Remove stops counting a broker's copy.
-func (l *Lane) Remove(broker wire.MemberID) {
+func (l *Lane) Remove(broker wire.Seat) {
 	l.copies = slices.DeleteFunc(l.copies, func(c *Copy) bool { return c.broker == broker })
 }
 

@@ -14,12 +14,12 @@ import (
 
 // offer is a part of one event, given to a new copy of a broker.
 type offer struct {
-	copyOf, signer wire.MemberID
+	copyOf, signer wire.Seat
 	lane           uint32
 	sent, signed   string
 }
 
-func sound(broker wire.MemberID, value string) offer { return offer{broker, broker, 0, value, value} }
+func sound(broker wire.Seat, value string) offer { return offer{broker, broker, 0, value, value} }
 
 func (o offer) part(t *testing.T, keys *identitytest.Keys) *verify.Part {
 	event := func(value string) lane.Event {

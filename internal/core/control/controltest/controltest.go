@@ -68,7 +68,7 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 }
 
 // Report returns a broker's report that it holds those bundles now.
-func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
+func (c *Chain) Report(broker wire.Seat, held ...batch.Ref) *control.Report {
 	body := &wire.Report{Clock: c.Now + c.Skew, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
 	if c.State.Cluster().Rules() > identity.FirstRules || c.installed > 0 { // or else as the release with those rules made it
 		body.Height, body.Steady = c.State.Height(), c.Steady()
@@ -82,7 +82,7 @@ func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report 
 func (c *Chain) Reports(held ...batch.Ref) []*control.Report {
 	reports := make([]*control.Report, c.Keys.Cluster.Quorum())
 	for broker := range reports {
-		reports[broker] = c.Report(wire.MemberID(broker), held...)
+		reports[broker] = c.Report(wire.Seat(broker), held...)
 	}
 	return reports
 }
@@ -120,7 +120,7 @@ func (c *Chain) Propose(admin *identity.Credential, edit func(*wire.Cluster)) *i
 	edit(op.Next)
 	if identity.RulesOf(op.Next) > current.Rules() {
 		c.installed = op.Next.Rules
-		for broker := current.Quorum(); broker < current.Size(); broker++ {
+		for broker := current.Quorum(); broker < current.Roster().Size(); broker++ {
 			op.Without = append(op.Without, uint32(broker))
 		}
 	}

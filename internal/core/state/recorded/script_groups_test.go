@@ -53,7 +53,7 @@ func (s *script) describeGroup(member wire.MemberID, name string) {
 func (s *script) vouch(w *worker, ranges []*wire.VouchedRange, brokers ...wire.MemberID) (signed []*wire.Signed) {
 	voucher := &wire.Voucher{Group: w.group, Worker: w.id, WorkerKey: w.credential.Peer.Key[:], Ranges: ranges, Topic: s.State.Cluster().VouchedTopic(w.group)}
 	for _, broker := range brokers {
-		signed = append(signed, s.Keys.Notary(broker).Sign(group.DomainVoucher, voucher))
+		signed = append(signed, s.Keys.Notary(wire.Seat(broker)).Sign(group.DomainVoucher, voucher))
 	}
 	return signed
 }

@@ -194,7 +194,7 @@ func (s *script) clocks() {
 				if broker < wrong {
 					s.Advance(jump)
 				}
-				reports = append(reports, s.Report(broker))
+				reports = append(reports, s.Report(wire.Seat(broker)))
 				if broker < wrong {
 					s.Advance(-jump)
 				}

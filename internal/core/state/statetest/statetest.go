@@ -88,7 +88,7 @@ func (l *Log) Append(events ...lane.Fields) *state.Outcome {
 }
 
 // Signed returns an outcome as one broker's executor would hand it on.
-func (l *Log) Signed(broker wire.MemberID, outcome *state.Outcome) *state.Executed {
+func (l *Log) Signed(broker wire.Seat, outcome *state.Outcome) *state.Executed {
 	return &state.Executed{Outcome: outcome, Signed: l.Keys.Notary(broker).Sign(identity.DomainRoot, outcome.Root)}
 }
 

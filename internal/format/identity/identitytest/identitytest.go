@@ -63,6 +63,21 @@ func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 	return k
 }
 
+// Seated is an edit for New that gives these members the seats, in order. wire.NoMember leaves one empty.
+func Seated(members ...wire.MemberID) func(*wire.Cluster) {
+	return func(config *wire.Cluster) {
+		roster := &wire.Roster{Number: 1, Faulty: uint32(identity.MostFaulty(len(members)))}
+		for _, m := range members {
+			seat := &wire.RosterSeat{}
+			if m != wire.NoMember {
+				seat.Member = new(uint32(m))
+			}
+			roster.Seats = append(roster.Seats, seat)
+		}
+		config.Roster = wire.Encode(roster)
+	}
+}
+
 // Stores is an edit for New that gives each member M the next of counts, in turn, of stores at store-M-K:7400.
 func Stores(counts ...int) func(*wire.Cluster) {
 	return func(config *wire.Cluster) {
@@ -116,7 +131,8 @@ func (k *Keys) issue(m wire.MemberID, name string, roles identity.Roles, key cry
 }
 
 // Notary signs a broker's statements.
-func (k *Keys) Notary(m wire.MemberID) *identity.Notary {
+func (k *Keys) Notary(seat wire.Seat) *identity.Notary {
+	m := k.Cluster.MemberAt(seat)
 	return identity.NewNotary(k.Cluster, m, k.brokerKey(m))
 }
 
