@@ -32,6 +32,7 @@ type Batch struct {
 	builder *batch.Builder
 	cursor  []byte   // nil to keep the last
 	short   [32]byte // holds a short cursor, so that setting one allocates nothing
+	runs    *batch.Trailer // nil unless its events are numbered
 	size    int
 	lanes   []uint32
 	topic   wire.TopicID // of all its events, or 0 if they differ
@@ -44,6 +45,8 @@ type Batch struct {
 	offsets []uint64
 	root    *wire.Root // that proved the offsets
 	err     error
+	// turnedBack is its result if err is ErrTurnedBack.
+	turnedBack *wire.BatchResult
 }
 
 // creditWait is how long a sealed batch waited for anything but the pace, which holds back no full one.
@@ -56,7 +59,7 @@ func (b *Batch) creditWait(pace time.Duration) time.Duration {
 }
 
 func (b *Batch) finish(offsets []uint64, err error) {
-	b.builder, b.sealed, b.offsets, b.err = nil, nil, offsets, err
+	b.builder, b.runs, b.sealed, b.offsets, b.err = nil, nil, nil, offsets, err
 	close(b.done)
 }
 
@@ -64,6 +67,7 @@ func (b *Batch) finish(offsets []uint64, err error) {
 type Ticket struct {
 	Batch      *Batch
 	start, end int
+	firstRun int
 }
 
 // Done closes once the outcome is final.
@@ -107,11 +111,13 @@ func newBuffer(wake func(), now func() time.Time, readers int) *buffer {
 }
 
 // SizeWithinLimits returns the encoded size of events, or says which limit they pass.
-func SizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
+func SizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) { return sizeWith(cursor, nil, events) }
+
+func sizeWith(cursor []byte, runs *batch.Trailer, events []lane.Fields) (int, error) {
 	overLimit := func(format string, args ...any) (int, error) {
 		return 0, fmt.Errorf("%w: %w: %s", client.ErrRefused, client.ErrLimit, fmt.Sprintf(format, args...))
 	}
-	size := 0
+	size := runs.Size()
 	for i := range events {
 		n := events[i].Size()
 		if n > lane.MaxEventSize {
@@ -130,8 +136,8 @@ func SizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
 	return size, nil
 }
 
-func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
-	size, err := SizeWithinLimits(cursor, events)
+func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) (Ticket, <-chan struct{}, error) {
+	size, err := sizeWith(cursor, runs, events)
 	if err != nil {
 		return Ticket{}, nil, err
 	}
@@ -146,7 +152,7 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 		}
 		return Ticket{}, bf.room, nil
 	}
-	b, fresh := bf.open(size, len(events), topicOf(events))
+	b, fresh := bf.open(size, len(events), topicOf(events), runs)
 	for i := range events {
 		b.builder.Add(&events[i])
 		b.lanes = append(b.lanes, events[i].Lane.Number)
@@ -166,7 +172,7 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 	if fresh && (!bf.awaited || len(bf.batches) > 1) || b.size >= fullBytes {
 		bf.wake()
 	}
-	return Ticket{b, len(b.lanes) - len(events), len(b.lanes)}, nil, nil
+	return Ticket{b, len(b.lanes) - len(events), len(b.lanes), b.join(runs)}, nil, nil
 }
 
 // topicOf returns the topic of all the events, or 0 if there is no one such topic.
@@ -181,10 +187,10 @@ func topicOf(events []lane.Fields) (topic wire.TopicID) {
 }
 
 // open returns a batch with room for so many more bytes and events of a topic.
-func (bf *buffer) open(size, events int, topic wire.TopicID) (b *Batch, fresh bool) {
+func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer) (b *Batch, fresh bool) {
 	if n := len(bf.batches); n > 0 {
 		b = bf.batches[n-1]
-		if b.size < fullBytes && bf.fits(b, size, events) {
+		if b.size < fullBytes && bf.fits(b, size, events) && b.takes(runs) {
 			if events == 0 || topic != 0 && topic == b.topic {
 				return b, false
 			} else if len(b.lanes)+events <= maxMixed {

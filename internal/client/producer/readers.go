@@ -107,7 +107,7 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 		}
 		events = append(events, f)
 	}
-	size, err := SizeWithinLimits(nil, events)
+	size, err := sizeWith(nil, b.runs, events)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ type Machine struct {
 	root      proof.Hash
 	lanes     LaneView
 	producers producers
+	writers   writers
 	groups    *group.Groups
 	retention retention
 
@@ -104,6 +105,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	}
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
 		m.producers.sweep(env)
+		m.writers.sweep(env)
 		out.Figures = m.figures(env)
 	}
 	out.Steps = m.lookUpSteps()

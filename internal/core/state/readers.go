@@ -56,9 +56,8 @@ func (m *Machine) readersOf(c *identity.Cluster, topic wire.TopicID) topicReader
 }
 
 // turnBack refuses a batch and uses up its sequence, so that no relay can bring it in beside its successor.
-func (p *producers) turnBack(env group.Env, s *session, b *batch.Batch) []byte {
-	result := refusalOf(env, b, &wire.Refusal{Code: wire.Refusal_READERS_CHANGED})
-	s.next, s.active, s.turnedBack = s.next+1, env.Elapsed, true
+func (p *producers) turnBack(env group.Env, s *session, b *batch.Batch, result []byte, withFollowers bool) []byte {
+	s.next, s.active, s.turnedBack = s.next+1, env.Elapsed, withFollowers
 	p.remember(env, s, b, result)
 	return result
 }

@@ -29,6 +29,7 @@ type Snapshot struct {
 	last      wire.SessionID
 	sessions  []session // in no order
 	names     map[nameKey]name
+	writers   writersSnapshot
 }
 
 // Snapshot returns the state as of the last executed block.
@@ -41,7 +42,7 @@ func (m *Machine) Snapshot() *Snapshot {
 	}
 	return &Snapshot{
 		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
-		retention: m.retention.snapshot(),
+		retention: m.retention.snapshot(), writers: m.writers.snapshot(),
 		last:      m.producers.last, sessions: sessions, names: maps.Clone(m.producers.names),
 	}
 }
@@ -50,6 +51,7 @@ func (m *Machine) Snapshot() *Snapshot {
 func (s *Snapshot) Encode() []byte {
 	message := &wire.StateSnapshot{
 		Rules: uint32(s.rules), Control: s.control, Root: s.root[:], Producers: s.producers(), Retention: s.retention, Groups: s.groups,
+		Writers: s.writers.encode(),
 	}
 	for _, topic := range s.lanes.topics {
 		chains := make([]byte, 0, len(topic.heads)*proof.Size)
@@ -122,6 +124,9 @@ func Restore(genesis *identity.Cluster, encoded []byte) (*Machine, error) {
 		return nil, err
 	}
 	if m.producers, err = restoreProducers(state.Cluster(), message.GetProducers()); err != nil {
+		return nil, err
+	}
+	if err = m.writers.restore(state.Cluster(), message.GetWriters()); err != nil {
 		return nil, err
 	}
 	if m.groups, err = group.Restore(message.GetGroups()); err != nil {

@@ -1,5 +1,7 @@
 package batch
 
+import "encoding/binary"
+
 // Sequences is where a writer's numbers start again from 0, as in Kafka.
 const Sequences = 1 << 31
 
@@ -11,3 +13,72 @@ const NoEntry Stamp = 1
 
 // StampOf returns the stamp of an entry whose last run is of that epoch, and ends just below next.
 func StampOf(epoch uint16, next uint32) Stamp { return 1<<48 | Stamp(epoch)<<32 | Stamp(next) }
+
+// Next returns the sequence after so many events from first.
+func Next(first, events uint32) uint32 { return (first + events) % Sequences }
+
+// InOrder reports whether a run of that epoch may be appended where the writer's entry has this stamp.
+// A first run must start at 0 unless it says otherwise, or it could overtake one that was turned back.
+func (r *Run) InOrder(epoch uint16, entry Stamp) bool {
+	return entry == StampOf(epoch, r.First) || entry == NoEntry && r.First == 0 || entry == r.Replaces
+}
+
+// KeptRuns is how many an entry has at most. A Kafka producer has as many unanswered.
+const KeptRuns = 5
+
+// KeptRun is a run that was appended.
+type KeptRun struct {
+	Epoch         uint16
+	First, Events uint32
+	Note          Note
+	Offset        uint64 // of its first event
+}
+
+// Entry is a writer's last runs in one lane, oldest first, and is empty if it has none. It is immutable.
+// Every checkpoint holds all entries, so each run is told by how it differs from the end of the one before:
+//
+//	note [8], and as varints: events, and the steps in epoch, sequence and offset
+type Entry []byte
+
+// Runs appends the entry's runs to a list.
+func (e Entry) Runs(list []KeptRun) []KeptRun {
+	number := func() uint64 {
+		n, size := binary.Uvarint(e)
+		e = e[max(size, 0):]
+		return n
+	}
+	var r KeptRun
+	for len(e) >= len(r.Note) {
+		before := r
+		r.Note, e = Note(e), e[len(r.Note):]
+		r.Events = uint32(number())
+		r.Epoch += uint16(number())
+		r.First = Next(before.First+before.Events, uint32(number()))
+		r.Offset += uint64(before.Events) + number()
+		list = append(list, r)
+	}
+	return list
+}
+
+// Stamp returns that of the entry as it is.
+func (e Entry) Stamp() Stamp {
+	runs := e.Runs(make([]KeptRun, 0, KeptRuns))
+	if len(runs) == 0 {
+		return NoEntry
+	}
+	last := runs[len(runs)-1]
+	return StampOf(last.Epoch, Next(last.First, last.Events))
+}
+
+// With returns the entry after one more run.
+func (e Entry) With(run KeptRun) Entry {
+	runs := append(e.Runs(make([]KeptRun, 0, KeptRuns+1)), run)
+	b, before := make([]byte, 0, 256), KeptRun{}
+	for _, r := range runs[max(len(runs)-KeptRuns, 0):] {
+		b = binary.AppendUvarint(append(b, r.Note[:]...), uint64(r.Events))
+		b = binary.AppendUvarint(b, uint64(r.Epoch-before.Epoch))
+		b = binary.AppendUvarint(b, uint64((r.First-before.First-before.Events)%Sequences))
+		b, before = binary.AppendUvarint(b, r.Offset-before.Offset-uint64(before.Events)), r
+	}
+	return append(Entry(nil), b...)
+}

@@ -1,0 +1,62 @@
+package producer_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+)
+
+func (s *sender) addRun(writer batch.WriterID, first uint32, e lane.Fields) producer.Ticket {
+	s.t.Helper()
+	ticket, room, err := s.AddRuns(&batch.Trailer{Writer: writer, Runs: []batch.Run{{Lane: e.Lane, Events: 1, First: first}}}, []lane.Fields{e})
+	if err != nil || room != nil {
+		s.t.Fatalf("the run was not taken: %v", err)
+	}
+	return ticket
+}
+
+func (s *sender) wantOffset(ticket producer.Ticket, want uint64) {
+	s.t.Helper()
+	if err := s.outcome(ticket); err != nil {
+		s.t.Fatal(err)
+	}
+	if _, offsets, _ := ticket.Outcome(); offsets[0] != want {
+		s.t.Fatalf("offset %d, want %d", offsets[0], want)
+	}
+}
+
+func TestRunsThatAreTurnedBackLeaveTheSessionWorking(t *testing.T) {
+	s := open(t, start(t), 0, "")
+	e, elsewhere := s.event(1)[0], lane.Fields{Lane: lane.ID{Topic: 1, Number: 1}}
+	s.wantOffset(s.addRun(1, 0, e), 0)
+	fresh, repeat, other := s.addRun(1, 0, elsewhere), s.addRun(1, 0, e), s.addRun(2, 0, e)
+	plain := s.send(nil)
+	if fresh.Batch != repeat.Batch || other.Batch == repeat.Batch || plain.Batch == other.Batch {
+		t.Fatal("a batch must join the runs of one writer, and nothing else")
+	}
+	if err := s.outcome(repeat); !errors.Is(err, producer.ErrTurnedBack) || repeat.NoRoom() {
+		t.Fatalf("the repeat: %v", err)
+	}
+	if fresh.Entry(0).Stamp() != batch.NoEntry || repeat.Entry(0).Stamp() != batch.StampOf(0, 1) {
+		t.Errorf("entries %x and %x", fresh.Entry(0), repeat.Entry(0))
+	}
+	s.wantOffset(other, 1)
+	s.wantOffset(plain, 2)
+}
+
+func TestAProducerThatEncryptsSendsNoPrivateRunInTheClear(t *testing.T) {
+	c := startPrivate(t)
+	s := open(t, c, 0, "")
+	s.Producer = nil
+	producer.Open(producer.Config{Client: s.core, Encrypts: true}, 5*time.Second, func(p *producer.Producer, _ error) { s.Producer = p })
+	c.Await("the producer opens", 10*time.Second, func() bool { return s.Producer != nil })
+	e := lane.Fields{Lane: lane.ID{Topic: secretTopic}, Value: []byte(secretText)}
+	s.wantOffset(s.addRun(1, 0, e), 0)
+	s.change(addReader)
+	s.wantOffset(s.addRun(1, 1, e), 1)
+	s.expectSecretOnNoDisk()
+}

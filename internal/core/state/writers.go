@@ -1,0 +1,200 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// MaxEntries bounds the pairs of a writer and a lane that one member has.
+	MaxEntries = 1 << 17
+	// WriterLife is the elapsed time without a batch after which a writer is forgotten.
+	WriterLife = 24 * time.Hour
+	// WriterGrace is that after which it is forgotten if its room is needed.
+	WriterGrace = 15 * time.Minute
+)
+
+// minute counts elapsed time. Writers go a minute's worth at once, which keeps the search for them rare.
+type minute int64
+
+func minuteOf(env group.Env) minute { return minute(env.Elapsed / int64(time.Minute)) }
+
+// writers is the last runs of those who number their events, by member. A writer belongs to
+// no session, so any of its member's sessions may go on from it.
+type writers struct {
+	members []memberWriters
+	// snapshots counts those that were taken. A writer from before the last is shared with it.
+	snapshots uint64
+	staged    map[lane.ID]batch.Stamp // of the batch in hand
+}
+
+type memberWriters struct {
+	all     []*writer // in no order
+	places  map[batch.WriterID]int
+	entries int
+	oldest  minute // none has been idle for longer
+}
+
+type writer struct {
+	id      batch.WriterID
+	active  minute
+	entries map[lane.ID]batch.Entry
+	made    uint64 // after so many snapshots
+}
+
+func (w *writers) of(member wire.MemberID) *memberWriters {
+	for len(w.members) <= int(member) {
+		w.members = append(w.members, memberWriters{places: map[batch.WriterID]int{}})
+	}
+	return &w.members[member]
+}
+
+// touch returns a writer that may be changed, or a new one that its member does not have yet.
+func (w *writers) touch(env group.Env, m *memberWriters, id batch.WriterID) *writer {
+	place, known := m.places[id]
+	if !known {
+		return &writer{id, minuteOf(env), map[lane.ID]batch.Entry{}, w.snapshots}
+	}
+	if shared := m.all[place]; shared.made != w.snapshots {
+		m.all[place] = &writer{id: id, entries: maps.Clone(shared.entries), made: w.snapshots}
+	}
+	m.all[place].active = minuteOf(env)
+	return m.all[place]
+}
+
+// admit returns the writer of a batch whose runs may be appended, or else the result that turns it back.
+func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*writer, *wire.BatchResult) {
+	m, t := w.of(member), b.Trailer
+	own := w.touch(env, m, t.Writer)
+	if w.staged == nil {
+		w.staged = map[lane.ID]batch.Stamp{}
+	}
+	inOrder, fresh := true, 0
+	for i := range t.Runs {
+		r := &t.Runs[i]
+		stamp, again := w.staged[r.Lane]
+		if !again {
+			stamp = own.entries[r.Lane].Stamp()
+		}
+		if stamp == batch.NoEntry {
+			fresh++
+		}
+		inOrder = inOrder && r.InOrder(t.Epoch, stamp)
+		w.staged[r.Lane] = batch.StampOf(t.Epoch, batch.Next(r.First, r.Events))
+	}
+	for i := range t.Runs { // clear would take as long as the largest batch ever did
+		delete(w.staged, t.Runs[i].Lane)
+	}
+	if inOrder && m.makeRoom(env, fresh) {
+		return own, nil
+	}
+	result := &wire.BatchResult{Batch: b.Hash[:], Status: wire.BatchResult_REFUSED, Refusal: &wire.Refusal{Code: wire.Refusal_RUNS_TURNED_BACK}, NoRoom: inOrder}
+	for i := range t.Runs {
+		result.Entries = append(result.Entries, own.entries[t.Runs[i].Lane])
+	}
+	return nil, result
+}
+
+// keep notes the runs of a batch that was admitted, given its events' offsets.
+func (w *writers) keep(member wire.MemberID, own *writer, t *batch.Trailer, offsets []uint64) {
+	m, before := w.of(member), len(own.entries)
+	for _, r := range t.Runs {
+		own.entries[r.Lane] = own.entries[r.Lane].With(batch.KeptRun{Epoch: t.Epoch, First: r.First, Events: r.Events, Note: r.Note, Offset: offsets[0]})
+		offsets = offsets[r.Events:]
+	}
+	if before == 0 {
+		m.add(own)
+	} else {
+		m.entries += len(own.entries) - before
+	}
+}
+
+func (m *memberWriters) add(w *writer) {
+	m.places[w.id] = len(m.all)
+	m.all, m.entries = append(m.all, w), m.entries+len(w.entries)
+}
+
+// makeRoom reports whether the member may have so many more entries, once the writers that have been idle longest are gone.
+func (m *memberWriters) makeRoom(env group.Env, entries int) bool {
+	for m.entries+entries > MaxEntries {
+		if !m.dropOldest(env, WriterGrace) {
+			return false
+		}
+	}
+	return true
+}
+
+// dropOldest forgets those of the oldest minute, unless they may have been idle for less than so long.
+func (m *memberWriters) dropOldest(env group.Env, idle time.Duration) bool {
+	now, doomed := minuteOf(env), m.oldest
+	if now-doomed <= minute(idle/time.Minute) {
+		return false
+	}
+	m.oldest = now
+	for place, w := range slices.Backward(m.all) {
+		if w.active > doomed {
+			m.oldest = min(m.oldest, w.active)
+			continue
+		}
+		last := len(m.all) - 1
+		m.places[m.all[last].id], m.all[place] = place, m.all[last]
+		m.all, m.entries = slices.Delete(m.all, last, last+1), m.entries-len(w.entries)
+		delete(m.places, w.id)
+	}
+	return true
+}
+
+func (w *writers) sweep(env group.Env) {
+	for i := range w.members {
+		for w.members[i].dropOldest(env, WriterLife) {
+		}
+	}
+}
+
+// writersSnapshot has each member's writers, which nothing changes any more.
+type writersSnapshot [][]*writer
+
+func (w *writers) snapshot() (s writersSnapshot) {
+	w.snapshots++
+	for i := range w.members {
+		s = append(s, slices.Clone(w.members[i].all))
+	}
+	return s
+}
+
+func (s writersSnapshot) encode() (saved []*wire.WriterSnapshot) {
+	for member, all := range s {
+		for _, w := range slices.SortedFunc(slices.Values(all), func(a, b *writer) int { return cmp.Compare(a.id, b.id) }) {
+			one := &wire.WriterSnapshot{Member: uint32(member), Id: uint64(w.id), Active: int64(w.active)}
+			for _, id := range slices.SortedFunc(maps.Keys(w.entries), lane.ID.Compare) {
+				one.Topics, one.Lanes = append(one.Topics, uint32(id.Topic)), append(one.Lanes, id.Number)
+				one.Entries = append(one.Entries, w.entries[id])
+			}
+			saved = append(saved, one)
+		}
+	}
+	return saved
+}
+
+func (w *writers) restore(c *identity.Cluster, saved []*wire.WriterSnapshot) error {
+	for _, one := range saved {
+		member, count := wire.MemberID(one.Member), len(one.Entries)
+		if c.Member(member) == nil || count == 0 || len(one.Topics) != count || len(one.Lanes) != count {
+			return errMalformed
+		}
+		own := &writer{id: batch.WriterID(one.Id), active: minute(one.Active), entries: make(map[lane.ID]batch.Entry, count)}
+		for i, entry := range one.Entries {
+			own.entries[lane.ID{Topic: wire.TopicID(one.Topics[i]), Number: one.Lanes[i]}] = entry
+		}
+		w.of(member).add(own)
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// table drives writers without blocks, which would take long to pass a day.
+type table struct {
+	writers
+	env     group.Env
+	offsets [batch.MaxRuns]uint64
+}
+
+func (tb *table) pass(d time.Duration) {
+	tb.env.Elapsed += int64(d)
+	tb.sweep(tb.env)
+}
+
+// send returns nil if a run of one event was kept in each of so many lanes.
+func (tb *table) send(member wire.MemberID, id batch.WriterID, first uint32, lanes int) *wire.BatchResult {
+	t := &batch.Trailer{Writer: id}
+	for number := range uint32(lanes) {
+		t.Runs = append(t.Runs, batch.Run{Lane: lane.ID{Topic: 1, Number: number}, First: first, Events: 1})
+	}
+	own, result := tb.admit(tb.env, member, &batch.Batch{Terms: batch.Terms{Trailer: t}})
+	if result == nil {
+		tb.keep(member, own, t, tb.offsets[:])
+	}
+	return result
+}
+
+func (tb *table) knows(id batch.WriterID) bool {
+	_, known := tb.of(0).places[id]
+	return known
+}
+
+func encoded(s writersSnapshot) []byte { return wire.Encode(&wire.StateSnapshot{Writers: s.encode()}) }
+
+func TestAWriterIsKeptForADayAfterItsLastBatch(t *testing.T) {
+	var tb table
+	tb.pass(59 * time.Second)
+	tb.send(0, 1, 0, 1)
+	tb.send(0, 2, 0, 1)
+	if tb.pass(WriterLife); !tb.knows(1) || tb.send(0, 2, 0, 1) == nil {
+		t.Fatal("a writer was forgotten within its life")
+	}
+	if tb.pass(time.Minute); tb.knows(1) || !tb.knows(2) {
+		t.Error("only a writer that has sent a retry should be left")
+	}
+}
+
+func TestAFullMemberDropsOnlyTheWritersThatHaveBeenIdleLongest(t *testing.T) {
+	var tb table
+	const fill = MaxEntries / batch.MaxRuns
+	for id := range batch.WriterID(fill) {
+		if tb.send(0, id, 0, batch.MaxRuns) != nil {
+			t.Fatalf("writer %d has no room", id)
+		}
+		if id < 2 {
+			tb.pass(time.Minute)
+		}
+	}
+	if tb.pass(WriterGrace - 2*time.Minute); !tb.send(0, fill, 0, 1).GetNoRoom() {
+		t.Fatal("a new writer took the room of one that may yet retry")
+	}
+	if tb.send(0, 5, 1, batch.MaxRuns) != nil || tb.send(1, fill, 0, 1) != nil {
+		t.Fatal("a known writer or another member was turned back")
+	}
+	if tb.pass(time.Hour); tb.send(0, fill, 0, 1) != nil || tb.knows(0) || !tb.knows(1) {
+		t.Error("the oldest writer, and only that, should have made room")
+	}
+	if size := len(encoded(tb.snapshot())); size > MemberWindowBytes {
+		t.Errorf("the snapshot has %d bytes", size)
+	}
+}
+
+func TestASnapshotOfWritersNeverChangesAndRestoresTheirFuture(t *testing.T) {
+	cluster := identitytest.New(4, 1).Cluster
+	rapid.Check(t, func(t *rapid.T) {
+		var kept, restored table
+		var snapshot writersSnapshot
+		var want []byte
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(t *rapid.T) {
+				member, id := wire.MemberID(rapid.IntRange(0, 1).Draw(t, "member")), batch.WriterID(rapid.IntRange(0, 4).Draw(t, "writer"))
+				first, lanes := rapid.Uint32Max(2).Draw(t, "first"), rapid.IntRange(1, 3).Draw(t, "lanes")
+				if a, b := kept.send(member, id, first, lanes), restored.send(member, id, first, lanes); !bytes.Equal(wire.Encode(a), wire.Encode(b)) {
+					t.Fatalf("%v, and %v once restored", a, b)
+				}
+			},
+			"pass": func(t *rapid.T) {
+				d := time.Duration(rapid.IntRange(1, 20).Draw(t, "hours")) * time.Hour
+				kept.pass(d)
+				restored.pass(d)
+			},
+			"snapshot": func(t *rapid.T) {
+				snapshot = kept.snapshot()
+				if want = encoded(snapshot); !bytes.Equal(encoded(restored.snapshot()), want) {
+					t.Fatal("the restored table has gone another way")
+				}
+				restored.writers = writers{}
+				if err := restored.restore(cluster, snapshot.encode()); err != nil {
+					t.Fatal(err)
+				}
+			},
+			"": func(t *rapid.T) {
+				if !bytes.Equal(encoded(snapshot), want) {
+					t.Fatal("a snapshot has changed")
+				}
+			},
+		})
+	})
+}
+
+// BenchmarkWriters has a full member, whose writers each write 512 lanes.
+func BenchmarkWriters(b *testing.B) {
+	const lanes, fill = 512, MaxEntries / 512
+	var tb table
+	sent := 0
+	send := func() {
+		tb.send(0, batch.WriterID(sent%fill), uint32(sent/fill), lanes)
+		sent++
+	}
+	for range fill * batch.KeptRuns {
+		send()
+	}
+	b.Run("batch", func(b *testing.B) {
+		for b.Loop() {
+			send()
+		}
+	})
+	b.Run("snapshot", func(b *testing.B) {
+		for b.Loop() {
+			tb.snapshot()
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			b.ReportMetric(float64(len(encoded(tb.snapshot())))/MaxEntries, "bytes/entry")
+		}
+	})
+}
