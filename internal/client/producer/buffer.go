@@ -30,8 +30,8 @@ const (
 // Batch is events that share one outcome.
 type Batch struct {
 	builder *batch.Builder
-	cursor  []byte   // nil to keep the last
-	short   [32]byte // holds a short cursor, so that setting one allocates nothing
+	cursor  []byte         // nil to keep the last
+	short   [32]byte       // holds a short cursor, so that setting one allocates nothing
 	runs    *batch.Trailer // nil unless its events are numbered
 	size    int
 	lanes   []uint32
@@ -67,7 +67,7 @@ func (b *Batch) finish(offsets []uint64, err error) {
 type Ticket struct {
 	Batch      *Batch
 	start, end int
-	firstRun int
+	firstRun   int
 }
 
 // Done closes once the outcome is final.
@@ -111,7 +111,9 @@ func newBuffer(wake func(), now func() time.Time, readers int) *buffer {
 }
 
 // SizeWithinLimits returns the encoded size of events, or says which limit they pass.
-func SizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) { return sizeWith(cursor, nil, events) }
+func SizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
+	return sizeWith(cursor, nil, events)
+}
 
 func sizeWith(cursor []byte, runs *batch.Trailer, events []lane.Fields) (int, error) {
 	overLimit := func(format string, args ...any) (int, error) {

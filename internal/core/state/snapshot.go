@@ -43,7 +43,7 @@ func (m *Machine) Snapshot() *Snapshot {
 	return &Snapshot{
 		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
 		retention: m.retention.snapshot(), writers: m.writers.snapshot(),
-		last:      m.producers.last, sessions: sessions, names: maps.Clone(m.producers.names),
+		last: m.producers.last, sessions: sessions, names: maps.Clone(m.producers.names),
 	}
 }
 

@@ -24,14 +24,15 @@ const (
 type Refusal_Code int32
 
 const (
-	Refusal_INVALID         Refusal_Code = 0
-	Refusal_DENIED          Refusal_Code = 1
-	Refusal_NOT_FOUND       Refusal_Code = 2
-	Refusal_FENCED          Refusal_Code = 3
-	Refusal_LIMIT           Refusal_Code = 4
-	Refusal_CONFLICT        Refusal_Code = 5
-	Refusal_HISTORY_LOST    Refusal_Code = 6 // a recovery gave up what the author had been told
-	Refusal_READERS_CHANGED Refusal_Code = 7 // the batch was made for former readers; its sequence is used up, and its session goes on
+	Refusal_INVALID          Refusal_Code = 0
+	Refusal_DENIED           Refusal_Code = 1
+	Refusal_NOT_FOUND        Refusal_Code = 2
+	Refusal_FENCED           Refusal_Code = 3
+	Refusal_LIMIT            Refusal_Code = 4
+	Refusal_CONFLICT         Refusal_Code = 5
+	Refusal_HISTORY_LOST     Refusal_Code = 6 // a recovery gave up what the author had been told
+	Refusal_READERS_CHANGED  Refusal_Code = 7 // the batch was made for former readers; its sequence is used up, and its session goes on
+	Refusal_RUNS_TURNED_BACK Refusal_Code = 8 // likewise, but the batch has a run that is out of order or has no room
 )
 
 // Enum value maps for Refusal_Code.
@@ -45,16 +46,18 @@ var (
 		5: "CONFLICT",
 		6: "HISTORY_LOST",
 		7: "READERS_CHANGED",
+		8: "RUNS_TURNED_BACK",
 	}
 	Refusal_Code_value = map[string]int32{
-		"INVALID":         0,
-		"DENIED":          1,
-		"NOT_FOUND":       2,
-		"FENCED":          3,
-		"LIMIT":           4,
-		"CONFLICT":        5,
-		"HISTORY_LOST":    6,
-		"READERS_CHANGED": 7,
+		"INVALID":          0,
+		"DENIED":           1,
+		"NOT_FOUND":        2,
+		"FENCED":           3,
+		"LIMIT":            4,
+		"CONFLICT":         5,
+		"HISTORY_LOST":     6,
+		"READERS_CHANGED":  7,
+		"RUNS_TURNED_BACK": 8,
 	}
 )
 
@@ -2302,7 +2305,9 @@ type BatchResult struct {
 	Refusal *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The hash of the result of the session's last batch, unless the producer has that
 	// already. So one proof covers a run of results.
-	Previous      []byte `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous      []byte   `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	Entries       [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`              // with RUNS_TURNED_BACK: for each run, the writer's batch.Entry in its lane
+	NoRoom        bool     `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // with the same: all were in order, and the member has too many entries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,6 +2375,20 @@ func (x *BatchResult) GetPrevious() []byte {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *BatchResult) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *BatchResult) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 var File_request_proto protoreflect.FileDescriptor
@@ -2477,10 +2496,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topic\x124\n" +
 	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
 	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducersB\a\n" +
-	"\x05value\"\xc9\x01\n" +
+	"\x05value\"\xe0\x01\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"z\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x90\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aINVALID\x10\x00\x12\n" +
 	"\n" +
@@ -2491,7 +2510,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05LIMIT\x10\x04\x12\f\n" +
 	"\bCONFLICT\x10\x05\x12\x10\n" +
 	"\fHISTORY_LOST\x10\x06\x12\x13\n" +
-	"\x0fREADERS_CHANGED\x10\a\"~\n" +
+	"\x0fREADERS_CHANGED\x10\a\x12\x14\n" +
+	"\x10RUNS_TURNED_BACK\x10\b\"~\n" +
 	"\n" +
 	"StreamInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -2553,13 +2573,15 @@ const file_request_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
 	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
-	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\"\xfd\x01\n" +
+	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\"\xb0\x02\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
 	"\aoffsets\x18\x03 \x03(\x04R\aoffsets\x12+\n" +
 	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x1a\n" +
-	"\bprevious\x18\x05 \x01(\fR\bprevious\"?\n" +
+	"\bprevious\x18\x05 \x01(\fR\bprevious\x12\x18\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\x12\x17\n" +
+	"\ano_room\x18\a \x01(\bR\x06noRoom\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aSKIPPED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\v\n" +

@@ -32,6 +32,7 @@ type StateSnapshot struct {
 	Producers     *ProducersSnapshot     `protobuf:"bytes,5,opt,name=producers,proto3" json:"producers,omitempty"`
 	Retention     *RetentionSnapshot     `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
 	Groups        *GroupsSnapshot        `protobuf:"bytes,7,opt,name=groups,proto3" json:"groups,omitempty"`
+	Writers       []*WriterSnapshot      `protobuf:"bytes,12,rep,name=writers,proto3" json:"writers,omitempty"` // by member and id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +116,98 @@ func (x *StateSnapshot) GetGroups() *GroupsSnapshot {
 	return nil
 }
 
+func (x *StateSnapshot) GetWriters() []*WriterSnapshot {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// WriterSnapshot is one writer of numbered runs. Its three lists go together, by topic and lane.
+type WriterSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Active        int64                  `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"` // the minute of elapsed time of its last batch
+	Topics        []uint32               `protobuf:"varint,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
+	Lanes         []uint32               `protobuf:"varint,5,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	Entries       [][]byte               `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"` // each a batch.Entry
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterSnapshot) Reset() {
+	*x = WriterSnapshot{}
+	mi := &file_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterSnapshot) ProtoMessage() {}
+
+func (x *WriterSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterSnapshot.ProtoReflect.Descriptor instead.
+func (*WriterSnapshot) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WriterSnapshot) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *WriterSnapshot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WriterSnapshot) GetActive() int64 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *WriterSnapshot) GetTopics() []uint32 {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
+func (x *WriterSnapshot) GetLanes() []uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *WriterSnapshot) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ControlSnapshot struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Height          uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -144,7 +237,7 @@ type ControlSnapshot struct {
 
 func (x *ControlSnapshot) Reset() {
 	*x = ControlSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[1]
+	mi := &file_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +249,7 @@ func (x *ControlSnapshot) String() string {
 func (*ControlSnapshot) ProtoMessage() {}
 
 func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[1]
+	mi := &file_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +262,7 @@ func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlSnapshot.ProtoReflect.Descriptor instead.
 func (*ControlSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ControlSnapshot) GetHeight() uint64 {
@@ -332,7 +425,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +437,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +450,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskReport) GetBroker() uint32 {
@@ -400,7 +493,7 @@ type RevocationRoom struct {
 
 func (x *RevocationRoom) Reset() {
 	*x = RevocationRoom{}
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +505,7 @@ func (x *RevocationRoom) String() string {
 func (*RevocationRoom) ProtoMessage() {}
 
 func (x *RevocationRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +518,7 @@ func (x *RevocationRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationRoom.ProtoReflect.Descriptor instead.
 func (*RevocationRoom) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevocationRoom) GetMember() uint32 {
@@ -463,7 +556,7 @@ type ClockSnapshot struct {
 
 func (x *ClockSnapshot) Reset() {
 	*x = ClockSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +568,7 @@ func (x *ClockSnapshot) String() string {
 func (*ClockSnapshot) ProtoMessage() {}
 
 func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +581,7 @@ func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSnapshot.ProtoReflect.Descriptor instead.
 func (*ClockSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClockSnapshot) GetSteady() int64 {
@@ -545,7 +638,7 @@ type TimeStep struct {
 
 func (x *TimeStep) Reset() {
 	*x = TimeStep{}
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +650,7 @@ func (x *TimeStep) String() string {
 func (*TimeStep) ProtoMessage() {}
 
 func (x *TimeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +663,7 @@ func (x *TimeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeStep.ProtoReflect.Descriptor instead.
 func (*TimeStep) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimeStep) GetHeight() uint64 {
@@ -609,7 +702,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +714,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +727,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamSnapshot) GetId() uint64 {
@@ -698,7 +791,7 @@ type UsedRequests struct {
 
 func (x *UsedRequests) Reset() {
 	*x = UsedRequests{}
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +803,7 @@ func (x *UsedRequests) String() string {
 func (*UsedRequests) ProtoMessage() {}
 
 func (x *UsedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +816,7 @@ func (x *UsedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedRequests.ProtoReflect.Descriptor instead.
 func (*UsedRequests) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsedRequests) GetSecond() int64 {
@@ -758,7 +851,7 @@ type TopicSnapshot struct {
 
 func (x *TopicSnapshot) Reset() {
 	*x = TopicSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +863,7 @@ func (x *TopicSnapshot) String() string {
 func (*TopicSnapshot) ProtoMessage() {}
 
 func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +876,7 @@ func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicSnapshot.ProtoReflect.Descriptor instead.
 func (*TopicSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TopicSnapshot) GetStarts() []uint64 {
@@ -818,7 +911,7 @@ type ProducersSnapshot struct {
 
 func (x *ProducersSnapshot) Reset() {
 	*x = ProducersSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +923,7 @@ func (x *ProducersSnapshot) String() string {
 func (*ProducersSnapshot) ProtoMessage() {}
 
 func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +936,7 @@ func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducersSnapshot.ProtoReflect.Descriptor instead.
 func (*ProducersSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProducersSnapshot) GetLastSession() uint64 {
@@ -888,7 +981,7 @@ type SessionSnapshot struct {
 
 func (x *SessionSnapshot) Reset() {
 	*x = SessionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +993,7 @@ func (x *SessionSnapshot) String() string {
 func (*SessionSnapshot) ProtoMessage() {}
 
 func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1006,7 @@ func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSnapshot.ProtoReflect.Descriptor instead.
 func (*SessionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionSnapshot) GetId() uint64 {
@@ -1019,7 +1112,7 @@ type ProducerName struct {
 
 func (x *ProducerName) Reset() {
 	*x = ProducerName{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1124,7 @@ func (x *ProducerName) String() string {
 func (*ProducerName) ProtoMessage() {}
 
 func (x *ProducerName) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1137,7 @@ func (x *ProducerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerName.ProtoReflect.Descriptor instead.
 func (*ProducerName) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProducerName) GetMember() uint32 {
@@ -1093,7 +1186,7 @@ type RetentionSnapshot struct {
 
 func (x *RetentionSnapshot) Reset() {
 	*x = RetentionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1198,7 @@ func (x *RetentionSnapshot) String() string {
 func (*RetentionSnapshot) ProtoMessage() {}
 
 func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1211,7 @@ func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSnapshot.ProtoReflect.Descriptor instead.
 func (*RetentionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetentionSnapshot) GetBytes() uint64 {
@@ -1214,7 +1307,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1319,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1332,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetentionMark) GetNumber() uint64 {
@@ -1343,7 +1436,7 @@ type TopicHistory struct {
 
 func (x *TopicHistory) Reset() {
 	*x = TopicHistory{}
-	mi := &file_snapshot_proto_msgTypes[14]
+	mi := &file_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1448,7 @@ func (x *TopicHistory) String() string {
 func (*TopicHistory) ProtoMessage() {}
 
 func (x *TopicHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[14]
+	mi := &file_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1461,7 @@ func (x *TopicHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicHistory.ProtoReflect.Descriptor instead.
 func (*TopicHistory) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopicHistory) GetDisk() uint64 {
@@ -1436,7 +1529,7 @@ type TopicEnds struct {
 
 func (x *TopicEnds) Reset() {
 	*x = TopicEnds{}
-	mi := &file_snapshot_proto_msgTypes[15]
+	mi := &file_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1541,7 @@ func (x *TopicEnds) String() string {
 func (*TopicEnds) ProtoMessage() {}
 
 func (x *TopicEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[15]
+	mi := &file_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1554,7 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -1475,7 +1568,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\vblock.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xc7\x02\n" +
+	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\vblock.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xfb\x02\n" +
 	"\rStateSnapshot\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x123\n" +
 	"\acontrol\x18\x02 \x01(\v2\x19.tallylog.ControlSnapshotR\acontrol\x12\x12\n" +
@@ -1483,7 +1576,15 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xe8\x06\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\x122\n" +
+	"\awriters\x18\f \x03(\v2\x18.tallylog.WriterSnapshotR\awriters\"\x98\x01\n" +
+	"\x0eWriterSnapshot\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
+	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
+	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xe8\x06\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1627,75 +1728,77 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_snapshot_proto_goTypes = []any{
 	(*StateSnapshot)(nil),     // 0: tallylog.StateSnapshot
-	(*ControlSnapshot)(nil),   // 1: tallylog.ControlSnapshot
-	(*DiskReport)(nil),        // 2: tallylog.DiskReport
-	(*RevocationRoom)(nil),    // 3: tallylog.RevocationRoom
-	(*ClockSnapshot)(nil),     // 4: tallylog.ClockSnapshot
-	(*TimeStep)(nil),          // 5: tallylog.TimeStep
-	(*StreamSnapshot)(nil),    // 6: tallylog.StreamSnapshot
-	(*UsedRequests)(nil),      // 7: tallylog.UsedRequests
-	(*TopicSnapshot)(nil),     // 8: tallylog.TopicSnapshot
-	(*ProducersSnapshot)(nil), // 9: tallylog.ProducersSnapshot
-	(*SessionSnapshot)(nil),   // 10: tallylog.SessionSnapshot
-	(*ProducerName)(nil),      // 11: tallylog.ProducerName
-	(*RetentionSnapshot)(nil), // 12: tallylog.RetentionSnapshot
-	(*RetentionMark)(nil),     // 13: tallylog.RetentionMark
-	(*TopicHistory)(nil),      // 14: tallylog.TopicHistory
-	(*TopicEnds)(nil),         // 15: tallylog.TopicEnds
-	(*GroupsSnapshot)(nil),    // 16: tallylog.GroupsSnapshot
-	(*Cluster)(nil),           // 17: tallylog.Cluster
-	(*MembersChange)(nil),     // 18: tallylog.MembersChange
-	(*AppliedChange)(nil),     // 19: tallylog.AppliedChange
-	(*Recovery)(nil),          // 20: tallylog.Recovery
-	(Room)(0),                 // 21: tallylog.Room
-	(*CertifiedPeer)(nil),     // 22: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 23: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 24: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 25: tallylog.RetentionLimit
+	(*WriterSnapshot)(nil),    // 1: tallylog.WriterSnapshot
+	(*ControlSnapshot)(nil),   // 2: tallylog.ControlSnapshot
+	(*DiskReport)(nil),        // 3: tallylog.DiskReport
+	(*RevocationRoom)(nil),    // 4: tallylog.RevocationRoom
+	(*ClockSnapshot)(nil),     // 5: tallylog.ClockSnapshot
+	(*TimeStep)(nil),          // 6: tallylog.TimeStep
+	(*StreamSnapshot)(nil),    // 7: tallylog.StreamSnapshot
+	(*UsedRequests)(nil),      // 8: tallylog.UsedRequests
+	(*TopicSnapshot)(nil),     // 9: tallylog.TopicSnapshot
+	(*ProducersSnapshot)(nil), // 10: tallylog.ProducersSnapshot
+	(*SessionSnapshot)(nil),   // 11: tallylog.SessionSnapshot
+	(*ProducerName)(nil),      // 12: tallylog.ProducerName
+	(*RetentionSnapshot)(nil), // 13: tallylog.RetentionSnapshot
+	(*RetentionMark)(nil),     // 14: tallylog.RetentionMark
+	(*TopicHistory)(nil),      // 15: tallylog.TopicHistory
+	(*TopicEnds)(nil),         // 16: tallylog.TopicEnds
+	(*GroupsSnapshot)(nil),    // 17: tallylog.GroupsSnapshot
+	(*Cluster)(nil),           // 18: tallylog.Cluster
+	(*MembersChange)(nil),     // 19: tallylog.MembersChange
+	(*AppliedChange)(nil),     // 20: tallylog.AppliedChange
+	(*Recovery)(nil),          // 21: tallylog.Recovery
+	(Room)(0),                 // 22: tallylog.Room
+	(*CertifiedPeer)(nil),     // 23: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 24: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 25: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 26: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
-	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
-	8,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
-	9,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
-	12, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
-	16, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
-	17, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
-	6,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
-	7,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	18, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
-	18, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	18, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	19, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
-	4,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
-	20, // 13: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
-	3,  // 14: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
-	2,  // 15: tallylog.ControlSnapshot.disks:type_name -> tallylog.DiskReport
-	21, // 16: tallylog.DiskReport.room:type_name -> tallylog.Room
-	5,  // 17: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	22, // 18: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	10, // 19: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	11, // 20: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	22, // 21: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	23, // 22: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	13, // 23: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	13, // 24: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	13, // 25: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	14, // 26: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	13, // 27: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	15, // 28: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	13, // 29: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	13, // 30: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	24, // 31: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	25, // 32: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	13, // 33: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
+	9,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
+	10, // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
+	13, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
+	17, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
+	1,  // 5: tallylog.StateSnapshot.writers:type_name -> tallylog.WriterSnapshot
+	18, // 6: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
+	7,  // 7: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
+	8,  // 8: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
+	19, // 9: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	19, // 10: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	19, // 11: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	20, // 12: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
+	5,  // 13: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
+	21, // 14: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
+	4,  // 15: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
+	3,  // 16: tallylog.ControlSnapshot.disks:type_name -> tallylog.DiskReport
+	22, // 17: tallylog.DiskReport.room:type_name -> tallylog.Room
+	6,  // 18: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	23, // 19: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	11, // 20: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	12, // 21: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	23, // 22: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	24, // 23: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	14, // 24: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	14, // 25: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	14, // 26: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	15, // 27: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	14, // 28: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	16, // 29: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	14, // 30: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	14, // 31: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	25, // 32: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	26, // 33: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	14, // 34: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1714,7 +1817,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
