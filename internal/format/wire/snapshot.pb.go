@@ -127,7 +127,7 @@ func (x *StateSnapshot) GetWriters() []*WriterSnapshot {
 type WriterSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Active        int64                  `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"` // the minute of elapsed time of its last batch
 	Topics        []uint32               `protobuf:"varint,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
 	Lanes         []uint32               `protobuf:"varint,5,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
@@ -1580,7 +1580,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\awriters\x18\f \x03(\v2\x18.tallylog.WriterSnapshotR\awriters\"\x98\x01\n" +
 	"\x0eWriterSnapshot\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
