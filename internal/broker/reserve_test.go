@@ -19,7 +19,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -407,7 +406,6 @@ func TestOneMembersJoinsInManyTopicsLeaveTheOthersPartOfTheLastInodes(t *testing
 
 // Each topic's inode stays kept, since a join in its group would call for another extract.
 func TestAJoinIsLetInAfterManyTopicsWithGroupsHaveTheirExtracts(t *testing.T) {
-	known.Bug(t)
 	l := withoutInodesFor(t, 1, 1, 60, groupEach)
 	if l.deleteStuckGroup(); !l.joins(0) {
 		t.Error("a member's first join is refused")

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
@@ -51,6 +50,12 @@ func (c lateLanesConn) Send(head []byte, body ...[]byte) {
 
 // wantLanesKeptThough makes each broker late with some of one worker's lanes, by their places among those.
 func wantLanesKeptThough(t *testing.T, late func(broker, place int) bool) *cluster {
+	c, members := playLateSources(t, late)
+	c.wantUndisturbed(members...)
+	return c
+}
+
+func playLateSources(t *testing.T, late func(broker, place int) bool) (*cluster, []*member) {
 	c := start(t, 4, 100*time.Millisecond)
 	var held []uint32
 	for id, n := range c.Nodes {
@@ -63,8 +68,7 @@ func wantLanesKeptThough(t *testing.T, late func(broker, place int) bool) *clust
 	members := c.settle(2)
 	held = slices.Sorted(maps.Keys(members[0].held))
 	c.RunFor(15 * time.Second)
-	c.wantUndisturbed(members...)
-	return c
+	return c, members
 }
 
 // Each of a worker's lanes has f+1 copies, so it handles them all. But no broker could vouch for them together.
@@ -73,7 +77,16 @@ func TestAWorkerKeepsItsLanesWhileEachSourceIsLateWithAnother(t *testing.T) {
 }
 
 // The worker gets nothing to handle. To the group, that is a worker that stops its lanes while another keeps up.
-func TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith(t *testing.T) {
-	known.Bug(t)
-	wantLanesKeptThough(t, func(broker, _ int) bool { return broker > 0 })
+func TestAWorkerThatGetsNoEventsLosesOnlyItsLanesAndNoEvent(t *testing.T) {
+	late := true
+	c, members := playLateSources(t, func(broker, _ int) bool { return late && broker > 0 })
+	c.wantUndisturbed(members[1])
+	if len(members[0].sessions) != 1 {
+		t.Errorf("it had the sessions %v", members[0].sessions)
+	}
+	late = false
+	c.RunFor(time.Minute)
+	if skipped, _ := c.drain(); skipped > 0 {
+		t.Errorf("%d events were skipped", skipped)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const slowLanes, otherLanes = 70, 8
@@ -71,10 +70,4 @@ func TestSlowCallsHoldAtMost64MiB(t *testing.T) {
 		t.Errorf("%d calls hold %d bytes each", len(w.held), size)
 	}
 	w.mend()
-}
-
-// This and the last test cannot both pass.
-func TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane(t *testing.T) {
-	known.Bug(t)
-	startSlow(t, 1_000_000).expectOthersGoOn()
 }

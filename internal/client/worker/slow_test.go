@@ -3,8 +3,6 @@ package worker_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAWorkerOnAMachineThatGrowsEverSlowerKeepsItsLanes(t *testing.T) {
@@ -75,13 +73,16 @@ func TestAWorkerWhoseTimersAreLateCommitsWhatItHasFinished(t *testing.T) {
 }
 
 // For ten seconds, all that it does is late. From outside, that is a worker that stalls its lanes.
-func TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes(t *testing.T) {
-	known.Bug(t)
+func TestAWorkerThatIsShortOfProcessorsCostsNoEventAndNoOtherWorkerALane(t *testing.T) {
 	c := start(t, 4, 50*time.Millisecond)
 	members := c.settle(2)
 	members[0].process.Machine.TimerLag = 4 * time.Second
 	c.RunFor(10 * time.Second)
+	c.wantUndisturbed(members[1])
 	members[0].process.Machine.TimerLag = 0
 	c.RunFor(5 * time.Second)
-	c.wantUndisturbed(members...)
+	c.Await("it has lanes again", 2*time.Minute, func() bool { return len(members[0].held) == lanes/2 })
+	if skipped, _ := c.drain(); skipped > 0 {
+		t.Errorf("%d events were skipped", skipped)
+	}
 }

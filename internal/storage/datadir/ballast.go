@@ -21,10 +21,10 @@ type ballast struct {
 	size atomic.Int64 // as last seen
 
 	holdsInodes atomic.Bool
-	topics      atomic.Int64 // for each of which it holds one more
+	topics      atomic.Int64 // for each of which it holds two more
 	extracts    atomic.Int64 // that may yet take one of those
 	sparing     sync.Mutex
-	spare       [spareFiles + identity.MaxTopics]bool // which empty files exist
+	spare       [spareFiles + 2*identity.MaxTopics]bool // which empty files exist
 }
 
 // hold brings the file toward a size, as far as there is space, unless it is within so many bytes under or over it.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// spareFiles is how many empty files each ballast keeps, where the file system has only so many inodes.
-	// That for history keeps one more for each topic, since a chapter goes only once each has its extract.
+	// That for history keeps two more for each topic: a chapter goes only once each has its extract, and a join then calls for another.
 	spareFiles = 64
 	// Bundles leave an eighth of the inodes free, up to this many.
 	maxInodeReserve = 256
@@ -92,7 +92,7 @@ func (b *ballast) findSpares(names []string) {
 func (b *ballast) holdInodes() error {
 	b.sparing.Lock()
 	defer b.sparing.Unlock()
-	for n := 0; n < spareFiles+int(b.topics.Load()) && b.holdsInodes.Load(); n++ {
+	for n := 0; n < spareFiles+2*int(b.topics.Load()) && b.holdsInodes.Load(); n++ {
 		if b.spare[n] {
 			continue
 		}

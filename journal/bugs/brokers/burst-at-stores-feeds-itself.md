@@ -66,6 +66,6 @@ Later changes gave the seeds other runs, and three of twelve lost lanes again. I
 
 **Cost.** In a backlog, a worker asks for more vouchers and makes more commits, about one for each commit interval. Two that race can add some bytes to history that no event needs. Speed was not measured.
 
-**What is left.** A lane can still wait about 10 s for its f+1 copies. If brokers send a worker nothing of many of its lanes for longer, while other workers go on, those lanes move. The group sees only offsets, and they are the same as when a hostile owner stops those lanes, where the manual promises a move. No seed came to that, and `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` shows it as a known bug.
+**What is left.** A lane can still wait about 10 s for its f+1 copies. If brokers send a worker nothing of many of its lanes for longer, while other workers go on, those lanes move. The group sees only offsets, and they are the same as when a hostile owner stops those lanes, where the manual promises a move. No seed came to that. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise), whose bound `TestAWorkerThatGetsNoEventsLosesOnlyItsLanesAndNoEvent` tests.
 
 **Found by** the models that reviewed the third release.

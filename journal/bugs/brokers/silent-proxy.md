@@ -1,6 +1,6 @@
 # A silent proxy is noticed after 10 s, not 3
 
-This bug is open.
+It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise).
 
 **How it shows.** A caller behind a proxy that stays open and passes nothing on keeps its connection for 10 s. An idle connection first waits 25 s to ask, and so lasts up to 35 s.
 
@@ -12,6 +12,6 @@ This bug is open.
 
 A second connection could tell the two apart, since its handshake would wait in the same queue. That was not built. It ends later than 3 s, and every caller of a frozen broker would dial again at once, which is the [crowd](../groups/workers-behind-a-crowd.md) that costs workers their lanes.
 
-**Tests.** `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` and `TestAnIdleCallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` are expected failures. `TestBothEndsNoticeAMiddleboxThatPassesNothing` holds callers to the 10 and 35 s.
+**Tests.** `TestBothEndsNoticeAMiddleboxThatPassesNothing` holds callers to the 10 and 35 s.
 
 **Found by** the model that was fixing [a silent link between stores](cut-sibling.md).

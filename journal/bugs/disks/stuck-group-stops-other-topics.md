@@ -62,7 +62,7 @@ A tester then found that a topic's inode was still kept once its extract had tak
 
 That fix let one member end every member's sessions, as a tester showed on real processes. The member's share was reckoned on the inodes of topics that had nothing in a chapter. Its joins in 60 such topics then made them all count again, and it paid only for the records' bytes. So an inode is also kept for each topic that has a group, and no join or commit can raise the count. `TestOneMembersJoinsInManyTopicsLeaveTheOthersPartOfTheLastInodes` failed before that.
 
-What is left is the early refusal where about 50 topics or more each have a group, and have had their extracts made while no inode was free. A join in each would call for another extract, so those inodes are needed. To lend them, execution would have to charge a topic's first record as an inode, and reports give it only bytes. That was not tried. `TestAJoinIsLetInAfterManyTopicsWithGroupsHaveTheirExtracts` is marked as a known bug.
+What is left is the early refusal where about 50 topics or more each have a group, and have had their extracts made while no inode was free. A join in each would call for another extract, so those inodes are needed. To lend them, execution would have to charge a topic's first record as an inode, and reports give it only bytes. That was not tried. A broker now holds two spare files for each topic instead, and `TestAJoinIsLetInAfterManyTopicsWithGroupsHaveTheirExtracts` passes.
 
 Fullness was at first judged by the reports of each block, so [a leader could hide it](hidden-full-disks.md).
 

@@ -15,7 +15,7 @@
 
 **Cost.** Execution makes one more pass over events. A topic's oldest extract is written again each time its floor moves inside it, which matters only for a topic whose steps are large beside its size. Speed was not measured.
 
-**Still open.** An event goes only as a whole, so each topic keeps up to one event more than its size. No design avoids that while every topic keeps its size. Topics whose events are large beside their shares can so pass the quarter, by under 1 MiB each, which `TestTopicsWhoseEventsAreLargerThanTheirSharesStayWithinAQuarterMore` shows. Its 32 topics have one event of 1 MB each and share 16 MiB. A topic that drops its event is below its share, and if none does they keep 32 MB, so no build can pass it. [Sizing](../../../docs/sizing.md#disk) counts it. A topic also has only 48 marks, so one whose share has shrunk a great deal can keep up to about a twelfth of what it had when it last got events.
+**A limit.** An event goes only as a whole, so each topic keeps up to one event more than its size. No design avoids that while every topic keeps its size. Topics whose events are large beside their shares can so pass the quarter, by under 1 MiB each, which is the bound that `TestATopicKeepsAtMostOneEventBeyondItsSize` tests. Take 32 topics that have one event of 1 MB each and share 16 MiB. A topic that drops its event is below its share, and if none does they keep 32 MB, so no build can pass it. [Sizing](../../../docs/sizing.md#disk) counts it. A topic also has only 48 marks, so one whose share has shrunk a great deal can keep up to about a twelfth of what it had when it last got events.
 
 A second tester found that the manual's sum left out lanes, which checkpoints list. With 64,000 lanes and 16 MiB of retention, disks of that size filled. The sum now has 600 bytes for each lane, which covers the files that it measured. The run was not repeated with that size.
 

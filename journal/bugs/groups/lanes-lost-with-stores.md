@@ -35,7 +35,7 @@ I played the row with 70 workers again, after the rules against stalling had bee
 
 **Cost.** A slow worker sends one more heartbeat for each assignment. A worker that freezes within about 7 s of rejoining after silence keeps its lanes for up to four timeouts. This needs no vote. Speed was not measured.
 
-**What is left.** The two runs that lost 2 lanes lost no session, and I did not trace them. A starved worker falls behind others that keep up, and the group cannot tell it from one that stalls, so its lanes move. `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes` shows that, and is marked as a known bug. A worker that gets no processor at all for a timeout is a paused one, and must lose its lanes. In the simulator, six more mixes of stores and starved cores lost no lane.
+**What is left.** The two runs that lost 2 lanes lost no session, and I did not trace them. A starved worker falls behind others that keep up, and the group cannot tell it from one that stalls, so its lanes move. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise), whose bound `TestAWorkerThatIsShortOfProcessorsCostsNoEventAndNoOtherWorkerALane` tests. A worker that gets no processor at all for a timeout is a paused one, and must lose its lanes. In the simulator, six more mixes of stores and starved cores lost no lane.
 
 **Late timers.** Part of that was the worker's own doing: what it had finished waited for the commit timer, which was late too. It now commits as a call ends, once that timer is a whole interval late. With every timer 2.4 s late it lost four lanes before and none now, as `TestAWorkerWhoseTimersAreLateCommitsWhatItHasFinished` shows. The marked test still fails, and must. There each call takes 4 s, so events wait 8 s in half of the group's lanes before they are even handled, and the manual promises to take such lanes from a hostile owner after 5 s.
 

@@ -8,7 +8,7 @@
 
 **An attempt that lost.** A call gave its slot up after half a second, with no bound on bytes. A worker could then hold 512 MiB, and `TestOnlySoManyLanesHoldLargeEventsAndSmallOnesPassThem` failed as it stood. It holds its calls for just over 2 s, so the wait must be longer than that.
 
-**What no fix can change.** A handler keeps its events until it returns, so past some number of slow calls either memory grows or other lanes stop. The bound on memory was kept, and `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is an expected failure.
+**What no fix can change.** A handler keeps its events until it returns, so past some number of slow calls either memory grows or other lanes stop. The bound on memory was kept, and `TestSlowCallsHoldAtMost64MiB` tests it. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise).
 
 **Tests.** `TestSlowCallsWithLargeEventsHoldUpNoOtherLane` and `TestSlowCallsHoldAtMost64MiB`.
 

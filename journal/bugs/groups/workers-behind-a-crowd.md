@@ -23,7 +23,7 @@ One host can now have four rates, and a new host's first handshake has only half
 
 **An outsider with many networks** needed only to keep the queue full. A full queue dropped from its longest line, which was a new host's two sockets beside the outsider's one for each network. It now drops from the line that has held most places for longest, and sockets that have sent no hello cannot crowd out those that have. `TestTheAddressesOfManyNetworksCrowdOutNoNewHost` and `TestHellosThatKeepEveryPlaceTakenCrowdOutNoNewHost` show that. It costs nothing more.
 
-**What no fix can change.** An outsider can still send hellos from so many networks that they fill the queue within one honest handshake, which takes thousands a second. Until a handshake ends, nothing that the outsider cannot copy tells it from the outsider's, and a server has room for only so many. So whichever it drops may be the honest one. Once one gets through, its host is known. `TestHellosThatTakeEveryPlaceWithinAHandshakeCrowdOutNoNewHost` is marked as a known bug.
+**What no fix can change.** An outsider can still send hellos from so many networks that they fill the queue within one honest handshake, which takes thousands a second. Until a handshake ends, nothing that the outsider cannot copy tells it from the outsider's, and a server has room for only so many. So whichever it drops may be the honest one. Once one gets through, its host is known. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise), and `TestHellosThatKeepEveryPlaceTakenCrowdOutNoNewHost` tests a thousand a second.
 
 **A third try** found a way around the turns. A stranger whose hello has no key share is asked for another, and the server gave up its turn to write that request. If both hellos
 had come at once, it then signed without reading, and so without a turn. It now takes a turn again after each write. `TestAStrangerThatSendsTwoHellosAtOnceWaitsItsTurn` had 20 signatures

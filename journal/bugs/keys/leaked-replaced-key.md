@@ -18,7 +18,7 @@ None of this needs a vote.
 
 **A client that could not write beside its file forgot the change.** It now keeps the copy in its user's configuration folder, under the cluster's fingerprint, and every client of that user reads it. `TestAClientThatCannotWriteBesideItsFileKeepsAChangeOfKeys` tests it.
 
-**What no fix can change.** A client that has never seen the change cannot know of it. Take two runs. In the first no key was replaced, f+1 brokers are up, and a new client must read from them, as is promised. In the second some of those f+1 keys were replaced and have leaked, the rest are liars', and their holder cuts the client off from the other brokers. It has all the keys that spoke in the first run, so it can send the same bytes at the same times. A client acts only on its files, its clock and those bytes, so it trusts the keys in both runs or in neither. Asking k brokers only moves the argument to k leaked keys, and for k above f+1 gives up the promise. An expiry of the cluster file would bound the time, and stop the first run too. `TestAClientThatNeverSawAChangeOfKeysTakesNoEventFromTheOldOnes` shows this, and is marked as a known bug.
+**What no fix can change.** A client that has never seen the change cannot know of it. Take two runs. In the first no key was replaced, f+1 brokers are up, and a new client must read from them, as is promised. In the second some of those f+1 keys were replaced and have leaked, the rest are liars', and their holder cuts the client off from the other brokers. It has all the keys that spoke in the first run, so it can send the same bytes at the same times. A client acts only on its files, its clock and those bytes, so it trusts the keys in both runs or in neither. Asking k brokers only moves the argument to k leaked keys, and for k above f+1 gives up the promise. An expiry of the cluster file would bound the time, and stop the first run too. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise).
 
 A client with nowhere to write, and one from `DialWith`, which touches no file, is a new client at each start, so it [asks 2f+1 brokers first](kept-keys.md#a-client-that-can-keep-nothing).
 

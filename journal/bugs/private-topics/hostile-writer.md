@@ -24,8 +24,8 @@ Many flooded lanes of one honest member move after eight stall ages, not sixteen
 
 It found that the first form of this fix [raised a bound](../groups/beside-a-flood.md), which is mended. Two cases stay open, each with a marked test.
 
-- `TestALastingFloodTakesNoLaneFromAnHonestWorker`: a lane that is flooded for three minutes is taken three times. Up to the first move, this run looks to the cluster just like one in which the owner pads the lane and holds back on purpose. There the manual promises a move after sixteen stall ages, so no rule that sees only offsets can pass both.
-- `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed` keeps the three seeds of 200 that fail once about half the lanes are flooded. In each, a hostile member that keeps up with the flood has set the usual pace. One honest member beside two such looks just like one slow hostile member beside two honest ones. Only the load from before the flood could tell them apart, and a hostile writer can raise the load to the same end.
+- A limit, whose bound `TestALastingFloodMovesItsLaneAtMostOnceInEightStallAges` tests: a lane that is flooded for three minutes is taken three times. Up to the first move, this run looks to the cluster just like one in which the owner pads the lane and holds back on purpose. There the manual promises a move after sixteen stall ages, so no rule that sees only offsets can pass both.
+- Another: three seeds of 200 had an honest member blamed once about half the lanes are flooded. In each, a hostile member that keeps up with the flood has set the usual pace. One honest member beside two such looks just like one slow hostile member beside two honest ones. Only the load from before the flood could tell them apart, and a hostile writer can raise the load to the same end.
 
 ## A third try
 
