@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/worker"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
-	known.Bug(t)
 	c := start(t, 4, seldom)
 	victim, other, _ := c.colleagues()
 	stuck := victim.anyLane()
@@ -20,4 +18,8 @@ func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
 		return 0, nil
 	}
 	c.Await("the lane moves", 2*time.Minute, func() bool { return other.held[stuck] != nil })
+	c.RunFor(time.Minute)
+	if other.held[stuck] == nil || len(victim.held) != len(other.held) || len(c.describe().Penalties) > 0 {
+		t.Errorf("a minute later, the group stands at %v", c.describe())
+	}
 }

@@ -20,6 +20,8 @@ type problem struct {
 	allowances []int
 	// turns lists, by lane, the members that may not take it from another member.
 	turns map[int][]uint32
+	// fixed has the lanes that are on their way to the colleague whose turn it is.
+	fixed map[int]bool
 	// unheard has the workers that may be dead. They take only lanes for which no other has room.
 	unheard map[int]bool
 }
@@ -96,7 +98,10 @@ func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 }
 
 func (p *problem) mayTake(taker, giver, number int) bool {
-	return p.members[taker] == p.members[giver] || !slices.Contains(p.turns[number], uint32(p.members[taker]))
+	if p.members[taker] == p.members[giver] {
+		return !p.fixed[number]
+	}
+	return !slices.Contains(p.turns[number], uint32(p.members[taker]))
 }
 
 // lanesOfWorkersAbove lists the lanes of each worker with more than count, loose

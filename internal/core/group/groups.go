@@ -44,6 +44,8 @@ func (env Env) thirdRules() bool { return env.Cluster.Rules() >= identity.ThirdR
 
 func (env Env) fourthRules() bool { return env.Cluster.Rules() >= identity.FourthRules }
 
+func (env Env) fifthRules() bool { return env.Cluster.Rules() >= identity.FifthRules }
+
 // Lanes gives each lane's oldest kept offset and its end.
 type Lanes interface {
 	Start(lane.ID) uint64

@@ -1,15 +1,13 @@
-# A call that hangs stops its lane if only one member has workers
-
-This bug is open.
+# A call that hung stopped its lane if only one member had workers
 
 **How it showed.** Two workers of one member shared a topic, and a call of one never returned. After two minutes that worker still had the lane. Nothing is lost, and the other lanes go on.
 
 **Cause.** The rules against stalling judge members, and take a lane only in favour of another member.
 
-**Why it is open.** No fix was built, and these were weighed on paper. If the lane were only asked back, the assignor would return it to the same worker, which then has the fewest. So execution would need to hold back single workers, with new state. It also cannot tell a hung call from a long one, or from a Kafka consumer that commits seldom or has paused a lane. In a group of one member those keep their lanes today, and they would lose them and have events repeated.
+**Fix.** From version 5 of the rules, a stalled lane that has had no commit for some time goes to the member's next worker in the order of their ids, and nobody is blamed. The assignor would return the lane to its owner, which then has the fewest, so it must even the counts with another lane. That needs no new state, since the lane's target is fixed only while it is moving. Each owner has it for twice as long as the last, so a lane that is stuck for all moves ever more seldom.
 
-**What a member can do.** It runs every worker of such a group. It can give its handler a deadline, or restart the worker that `tallylog group describe` shows as the lane's owner.
+**Cost.** Execution cannot tell a hung call from a very long one, or from a Kafka consumer that has paused a lane. In a group of one member those now lose the lane after eight stall ages, as they do in any other group. A lane that is only slow stays.
 
-**Test.** `TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember`, which is expected to fail.
+**Test.** `TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember`.
 
 **Found by** a tester, a model that did not write the code, as a lead. It was reproduced in the simulator.
