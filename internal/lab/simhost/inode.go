@@ -1,6 +1,8 @@
 package simhost
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"math/rand/v2"
 )
@@ -30,6 +32,22 @@ func (m *image) copyOf(index int64) *page {
 	if old := m.pages[index]; old != nil {
 		*p = *old
 	}
+	return p
+}
+
+// zeros is shared by all pages that have been written with nothing else.
+var zeros page
+
+// with returns a page as it is after a write. Most writes fill a file with zeros or write it again, and need no new page.
+func (m *image) with(index, at int64, part []byte) *page {
+	if old := cmp.Or(m.pages[index], &zeros); bytes.Equal(old[at:][:len(part)], part) {
+		return old
+	}
+	if len(part) == pageSize {
+		return (*page)(bytes.Clone(part))
+	}
+	p := m.copyOf(index)
+	copy(p[at:], part)
 	return p
 }
 
@@ -90,9 +108,9 @@ func (n *inode) edit(e edit) {
 func (n *inode) write(b []byte, offset int64) {
 	for len(b) > 0 {
 		index := offset / pageSize
-		p := n.live.copyOf(index)
-		copied := copy(p[offset%pageSize:], b)
-		b, offset = b[copied:], offset+int64(copied)
+		part := b[:min(len(b), int(pageSize-offset%pageSize))]
+		p := n.live.with(index, offset%pageSize, part)
+		b, offset = b[len(part):], offset+int64(len(part))
 		n.edit(edit{index, p, min(max(offset, n.live.size), (index+1)*pageSize)})
 	}
 }

@@ -12,7 +12,6 @@
 package simhost
 
 import (
-	"container/heap"
 	"io"
 	"math/bits"
 	"math/rand/v2"
@@ -103,17 +102,17 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 			w.now = end
 			return done()
 		}
-		w.run(heap.Pop(&w.events).(*event))
+		w.run(w.events.pop())
 	}
 	return true
 }
 
-func (w *World) run(e *event) {
+func (w *World) run(e due) {
 	w.now = e.at
 	switch p := e.process; {
 	case e.run == nil, p != nil && p.dead:
 	case p != nil && p.frozen:
-		p.parked = append(p.parked, e)
+		p.parked = append(p.parked, e.event)
 	default:
 		w.note(uint64(e.at) ^ e.sequence<<40)
 		e.run()
@@ -129,35 +128,10 @@ func (w *World) schedule(p *Process, d time.Duration, f func()) *event {
 
 func (w *World) enqueue(e *event, d time.Duration) {
 	w.sequence++
-	e.at, e.sequence = w.now+max(d, 0), w.sequence
-	heap.Push(&w.events, e)
+	w.events.push(due{w.now + max(d, 0), w.sequence, e})
 }
 
 func (w *World) note(value uint64) {
 	const oddMixer = 0x9e3779b97f4a7c15
 	w.trace = bits.RotateLeft64((w.trace^value)*oddMixer, 31)
-}
-
-type event struct {
-	at       time.Duration
-	sequence uint64 // breaks ties
-	process  *Process
-	run      func() // nil once cancelled
-}
-
-type eventQueue []*event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(*event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
-}
-
-func (q *eventQueue) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return e
 }
