@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // Keeping returns k as if the cluster file itself had only its first n changes, a recovery having given up the rest.
@@ -44,7 +45,7 @@ func (k Known) rankAgainst(file Known) rank {
 		return yields
 	case kept > claimed, kept == claimed && !forked:
 		return supersedes
-	case slices.EqualFunc(k.Cluster.Config.GetMembers(), file.Cluster.Config.GetMembers(), control.SameKeys):
+	case slices.EqualFunc(k.Cluster.Config.GetMembers(), file.Cluster.Config.GetMembers(), identity.SameKeys):
 		return yields
 	}
 	return undecided

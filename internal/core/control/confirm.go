@@ -17,7 +17,7 @@ import (
 
 // DomainConfirmation is the domain of a broker's signature on the wire.Approve of a
 // locked proposal.
-const DomainConfirmation identity.Domain = "tallylog/confirmation/1"
+const DomainConfirmation = identity.DomainConfirmation
 
 // confirmationBytes is the size of that wire.Approve.
 const confirmationBytes = 2 + proof.Size
@@ -30,14 +30,7 @@ func (s *State) Confirmation(notary *identity.Notary) *wire.Signed {
 	return notary.Sign(DomainConfirmation, s.locked.approve())
 }
 
-// approve is what brokers confirm. No admin has signed a rebased configuration, so it covers that too.
-func (p *proposal) approve() *wire.Approve {
-	id := p.ID
-	if p.rebased != nil {
-		id = proof.Sum(proof.KindCluster, id[:], wire.Encode(p.rebased))
-	}
-	return &wire.Approve{Proposal: id[:]}
-}
+func (p *proposal) approve() *wire.Approve { return identity.Confirmation(p.ID, p.rebased) }
 
 // checkConfirmation checks the one in a broker's report, if there is one.
 func checkConfirmation(c *identity.Cluster, broker uint32, confirmation *wire.Signed) error {

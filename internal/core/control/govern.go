@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -134,7 +133,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	if refusal := s.checkRules(op); refusal != nil {
 		return nil, refusal
 	}
-	next, err := succeed(s.cluster, s.proposed(op))
+	next, err := s.cluster.Succeed(s.proposed(op))
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
@@ -199,41 +198,11 @@ func (s *State) carry(p *proposal) {
 
 // after returns the cluster that a proposal for the next version makes.
 func (s *State) after(p *proposal) *identity.Cluster {
-	next, err := succeed(s.cluster, s.cluster.Rules().Read(p.next()))
+	next, err := s.cluster.Succeed(s.cluster.Rules().Read(p.next()))
 	if err != nil {
 		panic("control: a proposal that was valid for this version no longer is: " + err.Error())
 	}
 	return next
-}
-
-// succeed returns the cluster that a proposed configuration makes of c. Revocations
-// are each member's own: they are no part of a proposal, and last until no certificate of their time counts.
-func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, error) {
-	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > int(c.Members())+identity.MaxTopics+identity.MaxGroups {
-		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", identity.MaxTopics, identity.MaxGroups)
-	}
-	banned := c.Roster().Size() - len(c.Roster().Held()) // an empty seat has no admins either
-	for id, m := range proposed.GetMembers() {
-		if len(m.GetRevoked()) > 0 {
-			return nil, fmt.Errorf("a proposal cannot list revoked certificates, as it does for member %.80q", m.GetName())
-		}
-		if m.GetBanned() && c.Votes(wire.MemberID(id)) {
-			banned++
-		}
-	}
-	if banned > c.Faulty() {
-		return nil, fmt.Errorf("at most %d members can be banned, or too few admins would be left to change anything", c.Faulty())
-	}
-	next, err := c.Next(proposed)
-	if err != nil {
-		return nil, err
-	}
-	return next.Revoking(func(m wire.MemberID) [][]byte {
-		if !next.SharesIssuer(c, m) {
-			return nil
-		}
-		return c.Member(m).GetRevoked()
-	})
 }
 
 func (p *proposal) info() *wire.ProposalInfo {

@@ -16,21 +16,11 @@ import (
 // changedMembers lists those whose keys, address or stores differ between two configurations.
 func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 	for id := range c.Members() {
-		if !sameContact(c.Member(id), next.Member(id)) {
+		if !identity.SameContact(c.Member(id), next.Member(id)) {
 			changed = append(changed, id)
 		}
 	}
 	return changed
-}
-
-// sameContact compares all that it takes to reach a member and to know it.
-func sameContact(a, b *wire.Member) bool {
-	return SameKeys(a, b) && a.GetAddress() == b.GetAddress() && slices.EqualFunc(a.GetStores(), b.GetStores(), bytes.Equal)
-}
-
-// SameKeys reports whether the same signatures count for a member in two configurations.
-func SameKeys(a, b *wire.Member) bool {
-	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetFormerCa(), b.GetFormerCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey())
 }
 
 // CheckOneMember refuses a next configuration that changes the keys or addresses of several

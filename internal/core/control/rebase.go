@@ -28,7 +28,7 @@ func (s *State) rebaseProposals(now *identity.Cluster) {
 			return true
 		}
 		p.rebased = merged
-		_, err := succeed(now, merged)
+		_, err := now.Succeed(merged)
 		return err != nil
 	})
 }

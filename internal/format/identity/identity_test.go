@@ -96,8 +96,7 @@ func TestSignatureBindsKeyDomainClusterAndBody(t *testing.T) {
 		if err != nil || !c.Verify(key, "a", body, sig) {
 			t.Fatalf("a good signature failed (error %v)", err)
 		}
-		other := *c
-		other.ID[0]++
+		other := c.Founded([]byte("again"))
 		if c.Verify(key, "b", body, sig) || c.Verify(key, "a", nil, sig) || c.Verify(key, "a", body, sig[1:]) ||
 			c.Verify(keys.Credential(0, identity.Producer).Peer.Key, "a", body, sig) || other.Verify(key, "a", body, sig) {
 			t.Error("a signature passed for something else")

@@ -80,7 +80,7 @@ func (c *Cluster) Revocations() (total uint64) {
 
 // after reports whether c is a later configuration than old.
 func (c *Cluster) after(old *Cluster) bool {
-	return cmp.Or(cmp.Compare(c.Version(), old.Version()), cmp.Compare(c.Revocations(), old.Revocations())) > 0
+	return cmp.Or(c.Stage().Compare(old.Stage()), cmp.Compare(c.Revocations(), old.Revocations())) > 0
 }
 
 // Precedes reports whether config, which has not been checked, claims to be a later configuration than c.
@@ -89,7 +89,7 @@ func (c *Cluster) Precedes(config *wire.Cluster) bool {
 	for _, m := range config.GetMembers() {
 		revocations += uint64(len(m.GetRevoked()))
 	}
-	return cmp.Or(cmp.Compare(config.GetVersion(), c.Version()), cmp.Compare(revocations, c.Revocations())) > 0
+	return cmp.Or(cmp.Compare(config.GetVersion(), c.Stage().Version), cmp.Compare(revocations, c.Revocations())) > 0
 }
 
 // Revoking returns the same version with more of each member's serial numbers revoked.

@@ -13,10 +13,10 @@ type Domain string
 // message is what a key really signs.
 func (c *Cluster) message(d Domain, body []byte) []byte {
 	sum := sha256.Sum256(body)
-	return slices.Concat([]byte(d), []byte{0}, c.ID[:], sum[:])
+	return slices.Concat([]byte(d), []byte{0}, c.era.ID[:], sum[:])
 }
 
-// Sign signs body for one domain of this cluster.
+// Sign signs body for one domain, in the cluster's era.
 func (c *Cluster) Sign(signer crypto.Signer, d Domain, body []byte) ([]byte, error) {
 	return c.scheme.Sign(signer, c.message(d, body))
 }

@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,9 @@ type Trust struct {
 	cluster atomic.Pointer[Cluster]
 	agreed  atomic.Pointer[Cluster] // nil except in a voter
 
+	following sync.Mutex
+	chain     atomic.Pointer[Chain]
+
 	start *wire.Cluster
 	filed []*wire.MembersChange
 }
@@ -26,11 +30,52 @@ type Trust struct {
 func NewTrust(c *Cluster, filed ...*wire.MembersChange) *Trust {
 	t := &Trust{NewestRules: NewestRules, start: c.Config, filed: filed}
 	t.cluster.Store(c)
+	t.chain.Store(NewChain(c))
 	return t
 }
 
 // Cluster returns the configuration held now.
 func (t *Trust) Cluster() *Cluster { return t.cluster.Load() }
+
+// TrustChain starts from the end of a cluster file's chain.
+func TrustChain(ch *Chain) *Trust {
+	t := NewTrust(ch.Cluster())
+	t.chain.Store(ch)
+	for _, link := range ch.Links() {
+		if change := link.GetChange(); change != nil {
+			t.filed = append(t.filed, change)
+		}
+	}
+	return t
+}
+
+// Chain returns the certificates that the process has. They lead to the era of Cluster, but may lack its later keys.
+func (t *Trust) Chain() *Chain { return t.chain.Load() }
+
+// Follow checks untrusted links, oldest first, and moves past them. It skips those that it has.
+func (t *Trust) Follow(links ...*wire.Link) error {
+	t.following.Lock()
+	defer t.following.Unlock()
+	for _, link := range links {
+		// The newest keys decide, since those at the end of the chain may have been replaced.
+		held := t.Cluster()
+		next, err := held.Follow(link)
+		if err != nil {
+			return err
+		}
+		chain, err := t.Chain().Follow(link)
+		// Earlier releases could give up a change of keys. If the chain ends with such, the link follows from before it.
+		for from := t.Chain().before; err != nil && next != held && from != nil; from = from.before {
+			chain, err = from.Follow(link)
+		}
+		if err != nil {
+			return err
+		}
+		t.chain.Store(chain)
+		t.Set(next)
+	}
+	return nil
+}
 
 // Filed returns the cluster file's changes, for as long as the configuration held is the one that they lead to.
 func (t *Trust) Filed() []*wire.MembersChange {
@@ -76,7 +121,7 @@ func (t *Trust) Confirm(info *wire.ClusterInfo) {
 		switch {
 		case err != nil:
 			return
-		case next.Version() < old.Version():
+		case next.Version() < old.Stage().Version:
 			next = old.WithBeacon(nil)
 		case old.after(next) && (old.beacon == nil || bytes.Equal(old.beacon, info.GetBeacon())):
 			return // it lacks only a later revocation
@@ -97,7 +142,7 @@ func (t *Trust) Replace(known, inForce *Cluster) bool {
 
 // Instead is Next for a configuration that need not follow from c, which a recovery may have given up.
 func (c *Cluster) Instead(config *wire.Cluster) (*Cluster, error) {
-	if proto.Equal(config, c.Config) {
+	if !c.provisional && proto.Equal(config, c.Config) {
 		return c, nil
 	}
 	next, err := c.WithBeacon(nil).with(config)
@@ -117,7 +162,7 @@ func (t *Trust) SetAgreed(c *Cluster) {
 // version past it, and otherwise nil. Liars have such a proof before the block that puts the change in
 // force, and that block may need the vote of the broker whose keys it replaces.
 func (t *Trust) Outgoing() *Cluster {
-	if agreed := t.agreed.Load(); agreed != nil && agreed.Version()+1 == t.Cluster().Version() {
+	if agreed := t.agreed.Load(); agreed != nil && t.Cluster().Stage() == (Stage{agreed.era.Serial, agreed.Version() + 1}) {
 		return agreed
 	}
 	return nil

@@ -44,6 +44,7 @@ const (
 	KindBeacon
 	KindSessionResults
 	KindRoster
+	KindEra
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -1,0 +1,103 @@
+package identity
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Chain is the certificates that lead from a cluster's founding to its present keys, addresses and era. Following
+// one takes no block and no clock, so an empty disk or a client with an old file can learn whose signatures to believe.
+// It runs in order of time, and may pass through eras that later ones gave up. A Chain is immutable.
+type Chain struct {
+	cluster *Cluster
+	link    *wire.Link // nil at the start
+	before  *Chain
+}
+
+// NewChain starts at c.
+func NewChain(c *Cluster) *Chain { return &Chain{cluster: c} }
+
+// Cluster returns what the chain leads to.
+func (ch *Chain) Cluster() *Cluster { return ch.cluster }
+
+// Before returns the chain without its last link, or nil if it has none.
+func (ch *Chain) Before() *Chain { return ch.before }
+
+// Links returns them all, oldest first.
+func (ch *Chain) Links() []*wire.Link { return ch.Since(Stage{}) }
+
+// Since returns the links that lead past a stage, oldest first.
+func (ch *Chain) Since(s Stage) (links []*wire.Link) {
+	for ; ch.link != nil && ch.cluster.Stage().Compare(s) > 0; ch = ch.before {
+		links = append(links, ch.link)
+	}
+	slices.Reverse(links)
+	return links
+}
+
+// Follow checks untrusted links, oldest first, and skips those that the chain is past.
+// With an error, it returns the chain as far as it got.
+func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {
+	for _, link := range links {
+		next, err := ch.cluster.Follow(link)
+		if err != nil {
+			return ch, err
+		} else if next != ch.cluster {
+			ch = &Chain{next, link, ch}
+		}
+	}
+	return ch, nil
+}
+
+// Links wraps changes of keys and addresses.
+func Links(changes ...*wire.MembersChange) []*wire.Link {
+	links := make([]*wire.Link, len(changes))
+	for i, change := range changes {
+		links[i] = &wire.Link{Kind: &wire.Link_Change{Change: change}}
+	}
+	return links
+}
+
+// Stage orders the configurations of one cluster. A recovery may use a version again, so the era comes first.
+type Stage struct {
+	Serial  uint64
+	Version uint64 // 0 for one that is Provisional
+}
+
+// Compare returns a number above 0 if s is the later.
+func (s Stage) Compare(other Stage) int {
+	return cmp.Or(cmp.Compare(s.Serial, other.Serial), cmp.Compare(s.Version, other.Version))
+}
+
+// Stage returns the cluster's.
+func (c *Cluster) Stage() Stage {
+	if c.provisional {
+		return Stage{Serial: c.era.Serial}
+	}
+	return Stage{c.era.Serial, c.Version()}
+}
+
+// Provisional reports whether only the keys and addresses are known to be the era's. The rest of the
+// configuration, with its version, is from before, and may have been given up. Any other of that era is later.
+func (c *Cluster) Provisional() bool { return c.provisional }
+
+// Follow returns what an untrusted link makes of c, or c itself if it is past the link.
+func (c *Cluster) Follow(link *wire.Link) (next *Cluster, err error) {
+	switch kind := link.GetKind().(type) {
+	case *wire.Link_Change:
+		if next, err = c.followChange(kind.Change); err != nil {
+			err = fmt.Errorf("change of members in version %d: %w", kind.Change.GetVersion(), err)
+		}
+	case *wire.Link_Era:
+		if next, err = c.followEra(kind.Era); err != nil {
+			err = fmt.Errorf("certificate of a recovery: %w", err)
+		}
+	default:
+		err = errors.Join(errors.New("a certificate of no known kind"), ErrOutdated)
+	}
+	return next, err
+}

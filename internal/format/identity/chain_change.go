@@ -1,0 +1,124 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// DomainConfirmation is the domain of a broker's signature on the Confirmation of a locked proposal.
+const DomainConfirmation Domain = "tallylog/confirmation/1"
+
+// Confirmation is what brokers sign of a proposal that is final. No admin has signed a rebased configuration, so it covers that too.
+func Confirmation(proposal RequestID, rebased *wire.Cluster) *wire.Approve {
+	if rebased != nil {
+		proposal = proof.Sum(proof.KindCluster, proposal[:], wire.Encode(rebased))
+	}
+	return &wire.Approve{Proposal: proposal[:]}
+}
+
+// followChange takes the admins of a quorum of members, and f+1 brokers of the cluster's own era. So a change
+// that a recovery gave up counts for nothing after it.
+func (c *Cluster) followChange(change *wire.MembersChange) (*Cluster, error) {
+	if change.GetVersion() <= c.Stage().Version {
+		return c, nil
+	}
+	proposal, approvals, err := c.OpenChange(change)
+	if err != nil {
+		return nil, err
+	}
+	// An approver may have been revoked since the lock. The confirmations show that it counted then.
+	admins := map[wire.MemberID]bool{}
+	for _, r := range append(approvals, proposal) {
+		if r.Peer.Roles.Has(Admin) && c.Votes(r.Peer.Member) {
+			admins[r.Peer.Member] = true
+		}
+	}
+	if len(admins) < c.Quorum() {
+		return nil, fmt.Errorf("approved by %d members, not %d", len(admins), c.Quorum())
+	}
+	brokers, confirmed := map[uint32]bool{}, wire.Encode(Confirmation(proposal.ID, change.Rebased))
+	for _, signed := range change.Confirmations {
+		if bytes.Equal(signed.GetBody(), confirmed) && c.Open(DomainConfirmation, signed, new(wire.Approve)) == nil {
+			brokers[signed.Broker] = true
+		}
+	}
+	if len(brokers) < c.Witnesses() {
+		return nil, fmt.Errorf("confirmed by %d brokers, not %d", len(brokers), c.Witnesses())
+	}
+	approved := proposal.Body.GetPropose().GetNext()
+	config := cmp.Or(change.Rebased, approved)
+	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) {
+		return nil, errors.New("its keys and addresses are not those that were approved")
+	}
+	return c.Succeed(config)
+}
+
+// OpenChange checks the admins' signatures in a change, which may still be open. They may be from before a recovery.
+func (c *Cluster) OpenChange(change *wire.MembersChange) (proposal *Request, approvals []*Request, err error) {
+	if max(len(change.GetApprovals()), len(change.GetConfirmations())) > c.roster.Size() {
+		return nil, nil, errors.New("more approvals or confirmations than members")
+	}
+	if proposal, err = c.OpenKeptRequest(change.GetProposal()); err != nil {
+		return nil, nil, err
+	}
+	if cmp.Or(change.Rebased, proposal.Body.GetPropose().GetNext()).GetVersion() != change.Version {
+		return nil, nil, errors.New("the proposal is for another version")
+	}
+	for _, signed := range change.Approvals {
+		approval, err := c.OpenKeptRequest(signed)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !bytes.Equal(approval.Body.GetApprove().GetProposal(), proposal.ID[:]) {
+			return nil, nil, errors.New("an approval is of another proposal")
+		}
+		approvals = append(approvals, approval)
+	}
+	return proposal, approvals, nil
+}
+
+// OpenKeptRequest is OpenRequest for one that was ordered in this era or an ancestor.
+func (c *Cluster) OpenKeptRequest(s *wire.SignedRequest) (r *Request, err error) {
+	for then := range c.Eras() {
+		if r, err = then.OpenRequest(s); !errors.Is(err, ErrSignature) {
+			break
+		}
+	}
+	return r, err
+}
+
+// Succeed returns the cluster that a proposed configuration makes of c. Revocations
+// are each member's own: they are no part of a proposal, and last until no certificate of their time counts.
+func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
+	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > len(c.members)+MaxTopics+MaxGroups {
+		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", MaxTopics, MaxGroups)
+	}
+	banned := c.roster.Size() - len(c.roster.Held()) // an empty seat has no admins either
+	for id, m := range proposed.GetMembers() {
+		if len(m.GetRevoked()) > 0 {
+			return nil, fmt.Errorf("a proposal cannot list revoked certificates, as it does for member %.80q", m.GetName())
+		}
+		if m.GetBanned() && c.Votes(wire.MemberID(id)) {
+			banned++
+		}
+	}
+	if banned > c.Faulty() {
+		return nil, fmt.Errorf("at most %d members can be banned, or too few admins would be left to change anything", c.Faulty())
+	}
+	next, err := c.Next(proposed)
+	if err != nil {
+		return nil, err
+	}
+	return next.Revoking(func(m wire.MemberID) [][]byte {
+		if !next.SharesIssuer(c, m) {
+			return nil
+		}
+		return c.Member(m).GetRevoked()
+	})
+}
