@@ -43,5 +43,5 @@ func (c *consumer) vouch(hello *wire.FeedHello, receipts *wire.FeedReceipts) (*w
 		}
 	}
 	voucher := delivery.Voucher(hello, c.conn.Peer().Key, receipts)
-	return &wire.FeedVoucher{Id: receipts.Id, Voucher: c.feed.cfg.Notary.Sign(group.DomainVoucher, voucher)}, nil
+	return &wire.FeedVoucher{Id: receipts.Id, Voucher: c.notary.Sign(group.DomainVoucher, voucher)}, nil
 }

@@ -131,7 +131,7 @@ func (s *server) receive(cfg *Config, m *wire.Pull, body []byte) (func(), error)
 	}
 	var b *batch.Bundle
 	if len(body) > 0 {
-		if b, err = pass.OpenBundle(cfg.Trust.Cluster(), body); err != nil {
+		if b, err = pass.OpenKept(cfg.Trust.Cluster(), body); err != nil {
 			return nil, err
 		} else if b.Ref != ref {
 			return nil, errUnasked

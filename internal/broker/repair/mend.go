@@ -228,7 +228,7 @@ func (d *bundlesDownload) keep(found [][]byte) verdict {
 		}
 		b, err := batch.ParseBundle(found[0])
 		// The hash leaves out the relay's signature, so that must be checked too.
-		if found = found[1:]; err != nil || b.Ref != w.Ref || !b.Verify(d.cluster) {
+		if found = found[1:]; err != nil || b.Ref != w.Ref || !b.VerifyKept(d.cluster) {
 			return false
 		}
 		d.got = append(d.got, b)

@@ -3,6 +3,7 @@ package batch
 import (
 	"crypto"
 	"iter"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -56,4 +57,13 @@ func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (
 	signature, err := c.Sign(signer, domainBatch, sealed.Hash[:])
 	copy(sealed.Bytes, signature)
 	return sealed, err
+}
+
+// SignedIn returns a copy of a sealed batch with a signature of c's era. Its hash stays the same, so it is still appended only once.
+func (b *Batch) SignedIn(c *identity.Cluster, signer crypto.Signer) (*Batch, error) {
+	signature, err := c.Sign(signer, domainBatch, b.Hash[:])
+	if err != nil {
+		return nil, err
+	}
+	return Parse(slices.Concat(signature, b.Bytes[signatureSize:]))
 }

@@ -17,19 +17,19 @@ const DomainVote Domain = "tallylog/vote/1"
 
 // followEra takes only a higher serial, so that nobody can lead c back to an era that is dead.
 func (c *Cluster) followEra(certificate *wire.EraCertificate) (*Cluster, error) {
-	era, opening, err := c.readOpening(certificate.GetOpening())
+	era, err := c.readOpening(certificate.GetOpening())
 	if err != nil || era.Serial <= c.era.Serial {
 		return c, err
 	}
 	agreement := era.Parent
 	if !era.Upgrade {
-		plan, _ := proof.ToHash(opening.Plan) // nobody signs under the zero hash
+		plan, _ := proof.ToHash(era.Terms.Plan) // nobody signs under the zero hash
 		agreement = &Era{ID: plan}
 	}
 	if err := c.In(agreement).checkAccepts(certificate.Accepts, era.ID); err != nil {
 		return nil, err
 	}
-	config, err := c.WithContacts(opening.Members)
+	config, err := c.WithContacts(era.Terms.Members)
 	if err != nil {
 		return nil, err
 	}

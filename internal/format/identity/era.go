@@ -27,8 +27,9 @@ type Era struct {
 	Proven, Last uint64
 	// Upgrade is set if a vote for new rules opened it, which gave up nothing.
 	Upgrade bool
-	// Opening is an encoded wire.Opening. The first era has none, nor has one that is known only as an ancestor.
+	// Opening is the encoding of Terms. The first era has neither, nor has one that is known only as an ancestor.
 	Opening []byte
+	Terms   *wire.Opening
 }
 
 // Child returns the start of an opening that cuts this era.
@@ -110,32 +111,32 @@ func (c *Cluster) Opened(opening []byte) (*Cluster, error) {
 	if bytes.Equal(opening, c.era.Opening) && (len(opening) > 0 || c.era.ID == c.ID) {
 		return c, nil
 	}
-	era, _, err := c.readOpening(opening)
+	era, err := c.readOpening(opening)
 	if err != nil {
 		return nil, err
 	}
 	return c.In(era), nil
 }
 
-func (c *Cluster) readOpening(encoded []byte) (*Era, *wire.Opening, error) {
+func (c *Cluster) readOpening(encoded []byte) (*Era, error) {
 	era, opening := &Era{ID: c.ID}, &wire.Opening{}
 	if err := wire.DecodeAtMost(maxOpeningFields, encoded, opening); err != nil || len(encoded) == 0 {
-		return era, opening, err
+		return era, err
 	}
 	if !bytes.Equal(opening.Cluster, c.ID[:]) {
-		return nil, nil, errors.New("the era is of another cluster")
+		return nil, errors.New("the era is of another cluster")
 	}
 	id := proof.Sum(proof.KindEra, encoded)
 	own := &wire.EraRecord{Id: id[:], Serial: opening.Serial, Proven: opening.Proven, Last: opening.Last, Upgrade: len(opening.Plan) == 0}
 	for _, r := range append(slices.Clip(opening.Ancestors), own) {
 		id, ok := proof.ToHash(r.GetId())
 		if !ok || r.Serial <= era.Serial || r.Proven > r.Last {
-			return nil, nil, errors.New("malformed opening of an era")
+			return nil, errors.New("malformed opening of an era")
 		}
 		era = &Era{ID: id, Serial: r.Serial, Parent: era, Proven: r.Proven, Last: r.Last, Upgrade: r.Upgrade}
 	}
-	era.Opening = encoded
-	return era, opening, nil
+	era.Opening, era.Terms = encoded, opening
+	return era, nil
 }
 
 // In returns a notary that signs in another era. Take that from the state that the statements

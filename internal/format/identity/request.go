@@ -32,6 +32,7 @@ func IDOf(s *wire.SignedRequest) RequestID {
 // Request is an authentic request. It is immutable.
 type Request struct {
 	ID     RequestID
+	Era    proof.Hash // the id of the one that its signature names
 	Peer   Peer
 	Body   *wire.Request
 	Signed *wire.SignedRequest
@@ -52,7 +53,7 @@ func (cr *Credential) SignRequest(c *Cluster, body *wire.Request) (*Request, err
 	if signed.Signature, err = c.Sign(cr.Signer, domainRequest, id[:]); err != nil {
 		return nil, err
 	}
-	return &Request{ID: id, Peer: cr.Peer, Body: body, Signed: signed, Needs: rulesNeeded(signed)}, nil
+	return &Request{ID: id, Era: c.era.ID, Peer: cr.Peer, Body: body, Signed: signed, Needs: rulesNeeded(signed)}, nil
 }
 
 // OpenRequest checks an untrusted request's certificate and signature, decodes it, and checks its vouchers.
@@ -61,7 +62,7 @@ func (c *Cluster) OpenRequest(s *wire.SignedRequest) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Request{ID: IDOf(s), Peer: peer, Body: &wire.Request{}, Signed: s}
+	r := &Request{ID: IDOf(s), Era: c.era.ID, Peer: peer, Body: &wire.Request{}, Signed: s}
 	if !c.Verify(peer.Key, domainRequest, r.ID[:], s.Signature) {
 		return nil, fmt.Errorf("request of %s: %w", peer.Name, ErrSignature)
 	}

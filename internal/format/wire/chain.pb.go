@@ -166,8 +166,9 @@ type Opening struct {
 	Proven        uint64                 `protobuf:"varint,4,opt,name=proven,proto3" json:"proven,omitempty"`      // the parent's blocks up to here are surely kept
 	Last          uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // and those above here are surely lost
 	Members       []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`     // only their keys and addresses count, as they are once it is in force
-	Seals         []byte                 `protobuf:"bytes,7,opt,name=seals,proto3" json:"seals,omitempty"`         // the hash of what the cut follows from
+	Carried       [][]byte               `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`     // the hashes of the blocks above proven, up to last
 	Ancestors     []*EraRecord           `protobuf:"bytes,8,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // oldest first, without the first era. The last is its parent
+	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`          // the plan's date, which counts only if no block came before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,9 +245,9 @@ func (x *Opening) GetMembers() []*Member {
 	return nil
 }
 
-func (x *Opening) GetSeals() []byte {
+func (x *Opening) GetCarried() [][]byte {
 	if x != nil {
-		return x.Seals
+		return x.Carried
 	}
 	return nil
 }
@@ -256,6 +257,13 @@ func (x *Opening) GetAncestors() []*EraRecord {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *Opening) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // EraRecord is what an opening repeats of an earlier one.
@@ -346,16 +354,17 @@ const file_chain_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xf0\x01\n" +
+	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\x88\x02\n" +
 	"\aOpening\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\fR\x04plan\x12\x16\n" +
 	"\x06proven\x18\x04 \x01(\x04R\x06proven\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12*\n" +
-	"\amembers\x18\x06 \x03(\v2\x10.tallylog.MemberR\amembers\x12\x14\n" +
-	"\x05seals\x18\a \x01(\fR\x05seals\x121\n" +
-	"\tancestors\x18\b \x03(\v2\x13.tallylog.EraRecordR\tancestors\"y\n" +
+	"\amembers\x18\x06 \x03(\v2\x10.tallylog.MemberR\amembers\x12\x18\n" +
+	"\acarried\x18\a \x03(\fR\acarried\x121\n" +
+	"\tancestors\x18\b \x03(\v2\x13.tallylog.EraRecordR\tancestors\x12\x12\n" +
+	"\x04time\x18\t \x01(\x03R\x04time\"y\n" +
 	"\tEraRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +

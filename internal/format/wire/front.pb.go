@@ -136,6 +136,7 @@ type FrontCall struct {
 	//	*FrontCall_MembersAfter
 	//	*FrontCall_Relays
 	Call          isFrontCall_Call `protobuf_oneof:"call"`
+	Era           uint64           `protobuf:"varint,26,opt,name=era,proto3" json:"era,omitempty"` // the serial of the caller's, with submit or members_after
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +223,13 @@ func (x *FrontCall) GetRelays() *RelayQuery {
 	return nil
 }
 
+func (x *FrontCall) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 type isFrontCall_Call interface {
 	isFrontCall_Call()
 }
@@ -239,7 +247,7 @@ type FrontCall_Accuse struct {
 }
 
 type FrontCall_MembersAfter struct {
-	MembersAfter uint64 `protobuf:"varint,3,opt,name=members_after,json=membersAfter,proto3,oneof"` // a version, to ask for the next change of keys or addresses
+	MembersAfter uint64 `protobuf:"varint,3,opt,name=members_after,json=membersAfter,proto3,oneof"` // a version in the caller's era, to ask for the chain's next link
 }
 
 type FrontCall_Relays struct {
@@ -269,7 +277,9 @@ type FrontReply struct {
 	Rules         uint32                 `protobuf:"varint,15,opt,name=rules,proto3" json:"rules,omitempty"`                                    // that its configuration puts in force
 	Relays        *RelayNews             `protobuf:"bytes,20,opt,name=relays,proto3" json:"relays,omitempty"`
 	Revocations   uint64                 `protobuf:"varint,70,opt,name=revocations,proto3" json:"revocations,omitempty"` // how many its configuration lists; only relays are told
-	Recoveries    []*Recovery            `protobuf:"bytes,25,rep,name=recoveries,proto3" json:"recoveries,omitempty"`    // as of its last executed block
+	Recoveries    []*Recovery            `protobuf:"bytes,25,rep,name=recoveries,proto3" json:"recoveries,omitempty"`    // within the first era, as of its last executed block
+	Era           uint64                 `protobuf:"varint,26,opt,name=era,proto3" json:"era,omitempty"`                 // the serial of its own
+	Link          *Link                  `protobuf:"bytes,27,opt,name=link,proto3" json:"link,omitempty"`                // in place of members_change, if the next link is of another kind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +380,20 @@ func (x *FrontReply) GetRevocations() uint64 {
 func (x *FrontReply) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *FrontReply) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *FrontReply) GetLink() *Link {
+	if x != nil {
+		return x.Link
 	}
 	return nil
 }
@@ -1028,14 +1052,15 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xe5\x01\n" +
+	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\vchain.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xf7\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
 	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
 	"\x06accuse\x18\t \x01(\v2\x12.tallylog.EvidenceH\x00R\x06accuse\x12%\n" +
 	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfter\x12.\n" +
-	"\x06relays\x18\x14 \x01(\v2\x14.tallylog.RelayQueryH\x00R\x06relaysB\x06\n" +
-	"\x04call\"\x85\x03\n" +
+	"\x06relays\x18\x14 \x01(\v2\x14.tallylog.RelayQueryH\x00R\x06relays\x12\x10\n" +
+	"\x03era\x18\x1a \x01(\x04R\x03eraB\x06\n" +
+	"\x04call\"\xbb\x03\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
@@ -1049,7 +1074,9 @@ const file_front_proto_rawDesc = "" +
 	"\vrevocations\x18F \x01(\x04R\vrevocations\x122\n" +
 	"\n" +
 	"recoveries\x18\x19 \x03(\v2\x12.tallylog.RecoveryR\n" +
-	"recoveries\")\n" +
+	"recoveries\x12\x10\n" +
+	"\x03era\x18\x1a \x01(\x04R\x03era\x12\"\n" +
+	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\")\n" +
 	"\rResultHeading\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\xe3\t\n" +
 	"\fBrokerStatus\x12\x16\n" +
@@ -1169,6 +1196,7 @@ var file_front_proto_goTypes = []any{
 	(*MembersChange)(nil),     // 13: tallylog.MembersChange
 	(*RelayNews)(nil),         // 14: tallylog.RelayNews
 	(*Recovery)(nil),          // 15: tallylog.Recovery
+	(*Link)(nil),              // 16: tallylog.Link
 }
 var file_front_proto_depIdxs = []int32{
 	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
@@ -1179,16 +1207,17 @@ var file_front_proto_depIdxs = []int32{
 	13, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
 	14, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
 	15, // 7: tallylog.FrontReply.recoveries:type_name -> tallylog.Recovery
-	0,  // 8: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	8,  // 9: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
-	7,  // 10: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
-	6,  // 11: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
-	1,  // 12: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 8: tallylog.FrontReply.link:type_name -> tallylog.Link
+	0,  // 9: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
+	8,  // 10: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	7,  // 11: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
+	6,  // 12: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
+	1,  // 13: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -1197,6 +1226,7 @@ func file_front_proto_init() {
 		return
 	}
 	file_append_proto_init()
+	file_chain_proto_init()
 	file_evidence_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()

@@ -295,6 +295,7 @@ type HomeChanges struct {
 	Topics        []*TopicChanges        `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"` // in order
 	Workers       *WorkerChanges         `protobuf:"bytes,5,opt,name=workers,proto3" json:"workers,omitempty"`
 	Recoveries    []*Recovery            `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Opening       []byte                 `protobuf:"bytes,7,opt,name=opening,proto3" json:"opening,omitempty"` // of the era, in a complete block. An era begins with one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *HomeChanges) GetWorkers() *WorkerChanges {
 func (x *HomeChanges) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *HomeChanges) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
 	}
 	return nil
 }
@@ -1028,7 +1036,7 @@ const file_home_proto_rawDesc = "" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x19\n" +
 	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\fR\x05after\"\xd0\x01\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\"\xea\x01\n" +
 	"\vHomeChanges\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12.\n" +
@@ -1036,7 +1044,8 @@ const file_home_proto_rawDesc = "" +
 	"\aworkers\x18\x05 \x01(\v2\x17.tallylog.WorkerChangesR\aworkers\x122\n" +
 	"\n" +
 	"recoveries\x18\x06 \x03(\v2\x12.tallylog.RecoveryR\n" +
-	"recoveries\"h\n" +
+	"recoveries\x12\x18\n" +
+	"\aopening\x18\a \x01(\fR\aopening\"h\n" +
 	"\fTopicChanges\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05lanes\x18\x02 \x03(\rR\x05lanes\x12\x14\n" +

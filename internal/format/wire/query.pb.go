@@ -686,6 +686,7 @@ type QueryReply struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Answer        *QueryAnswer           `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"` // absent if the broker cannot answer now
 	Attestation   *Signed                `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // the serial of the one that the answer is of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +740,13 @@ func (x *QueryReply) GetAttestation() *Signed {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *QueryReply) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Attestation holds the SHA-256 sums of a query and of its answer.
@@ -1132,12 +1140,13 @@ const file_query_proto_rawDesc = "" +
 	"\a_offset\":\n" +
 	"\fRecordsPlace\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04skip\x18\x02 \x01(\rR\x04skip\"\x7f\n" +
+	"\x04skip\x18\x02 \x01(\rR\x04skip\"\x91\x01\n" +
 	"\n" +
 	"QueryReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x06answer\x18\x02 \x01(\v2\x15.tallylog.QueryAnswerR\x06answer\x122\n" +
-	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\";\n" +
+	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xe0\x03\n" +

@@ -50,6 +50,15 @@ var errBadSignature = errors.New("a bundle has a bad signature")
 
 // OpenBundle does every check of a whole bundle that needs no state.
 func OpenBundle(c *identity.Cluster, bytes []byte) (*batch.Bundle, error) {
+	return open(c, bytes, (*batch.Bundle).Verify)
+}
+
+// OpenKept is OpenBundle for one that was asked for by its hash, and may be of an earlier era.
+func OpenKept(c *identity.Cluster, bytes []byte) (*batch.Bundle, error) {
+	return open(c, bytes, (*batch.Bundle).VerifyKept)
+}
+
+func open(c *identity.Cluster, bytes []byte, verify func(*batch.Bundle, *identity.Cluster) bool) (*batch.Bundle, error) {
 	b, err := batch.ParseBundle(bytes)
 	if err != nil {
 		return nil, err
@@ -59,7 +68,7 @@ func OpenBundle(c *identity.Cluster, bytes []byte) (*batch.Bundle, error) {
 			return nil, batch.ErrMalformed
 		}
 	}
-	if !b.Verify(c) {
+	if !verify(b, c) {
 		return nil, errBadSignature
 	}
 	return b, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -29,6 +30,7 @@ type wantedRun struct {
 
 // blockDecoder follows one connection's blocks, off the loop.
 type blockDecoder struct {
+	cluster *identity.Cluster // in the blocks' era
 	lanes   state.Bounds
 	workers group.Workers
 	chains  map[lane.ID]proof.Hash // after each lane's last rows
@@ -40,7 +42,11 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 		return nil, homelink.ErrMalformed
 	}
 	if m.Complete {
-		*d = blockDecoder{chains: map[lane.ID]proof.Hash{}}
+		cluster, err := d.cluster.Opened(changes.Opening)
+		if err != nil {
+			return nil, err
+		}
+		*d = blockDecoder{cluster: cluster, chains: map[lane.ID]proof.Hash{}}
 	} else if d.chains == nil {
 		return nil, homelink.ErrMalformed
 	}
@@ -53,7 +59,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 		return nil, err
 	}
 	b := &block{gathered: m.Gathered, Block: feed.Block{
-		Height: changes.Height, Time: changes.Time, Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
+		Height: changes.Height, Time: changes.Time, Era: d.cluster.Era(), Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
 	}}
 	for _, id := range m.Elsewhere {
 		b.Elsewhere = append(b.Elsewhere, wire.WorkerID(id))

@@ -105,7 +105,7 @@ func (h *Home) openBlocks(transport.Conn) transport.Handler {
 		h.feed.Supply(ended, runs, bytes)
 	}
 	h.gatherer = g
-	var decoder blockDecoder
+	decoder := blockDecoder{cluster: h.cfg.Trust.Cluster()}
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			arrived := h.cfg.Loop.Now()

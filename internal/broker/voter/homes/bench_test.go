@@ -43,7 +43,7 @@ func BenchmarkBlock(b *testing.B) {
 	var f transport.Frame
 	b.Run("changes", func(b *testing.B) {
 		for b.Loop() {
-			f.Body = encodeChanges(v.latest, previous.Lanes, previous.Workers)
+			f.Body = encodeChanges(v.latest, nil, previous.Lanes, previous.Workers)
 		}
 		b.ReportMetric(float64(len(f.Body)), "bytes")
 	})

@@ -85,11 +85,11 @@ func (v *Homes) publish(e *state.Executed) {
 	for _, h := range v.homes {
 		switch {
 		case h.conn.Queued() > deepQueue:
-		case h.sent == 0 || h.sent+1 != e.Height:
+		case h.sent == 0 || h.sent+1 != e.Height || previous.Cluster.Era().ID != e.Cluster.Era().ID:
 			v.sendComplete(h)
 		default:
 			if changes == nil {
-				changes = encodeChanges(e, previous.Lanes, previous.Workers)
+				changes = encodeChanges(e, nil, previous.Lanes, previous.Workers)
 			}
 			h.stale = h.stale || !e.Workers.Same(previous.Workers)
 			v.send(h, v.blockFor(h), changes)
@@ -102,7 +102,7 @@ func (v *Homes) sendComplete(h *served) {
 		v.route(h)
 		clear(h.ends)
 		block := &wire.HomeBlock{Complete: true, Elsewhere: h.elsewhere}
-		v.send(h, block, encodeChanges(v.latest, &state.LaneView{}, group.Workers{}))
+		v.send(h, block, encodeChanges(v.latest, v.latest.Cluster.Era().Opening, &state.LaneView{}, group.Workers{}))
 	}
 }
 
@@ -114,9 +114,9 @@ func (v *Homes) send(h *served, block *wire.HomeBlock, changes []byte) {
 	h.sent = v.latest.Height
 }
 
-func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Workers) []byte {
+func encodeChanges(e *state.Executed, opening []byte, lanes *state.LaneView, workers group.Workers) []byte {
 	return wire.Marshal(&wire.HomeChanges{
-		Height: e.Height, Time: e.Time, Recoveries: e.Recoveries,
+		Height: e.Height, Time: e.Time, Opening: opening, Recoveries: e.Recoveries,
 		Topics: e.Lanes.ChangesSince(lanes), Workers: e.Workers.ChangesSince(workers),
 	})
 }

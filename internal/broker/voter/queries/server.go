@@ -146,9 +146,20 @@ func (s *Server) run(j *job) {
 	})
 }
 
+// era returns that of the last executed block, or nil if the broker cannot yet tell.
+func (s *Server) era() *identity.Era {
+	if last := s.last.Load(); last != nil {
+		return last.cluster.Era()
+	}
+	if era := s.cfg.Trust.Cluster().Era(); era.Parent == nil {
+		return era
+	}
+	return nil
+}
+
 // reply runs off the loop.
 func (s *Server) reply(j *job) *wire.QueryReply {
-	q := j.call.Query
+	q, era := j.call.Query, s.era()
 	answer, err := s.answer(j.conn.Peer(), q, &j.bundle)
 	switch {
 	case errors.Is(err, datadir.ErrTrimmed):
@@ -156,12 +167,11 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	case err != nil:
 		return &wire.QueryReply{Id: j.call.Id}
 	}
-	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
+	if era == nil || q.GetAttest() && s.executed.Load() < dispute.AttestableAt(q, answer) || s.era() != era {
+		return &wire.QueryReply{Id: j.call.Id}
+	}
+	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer, Era: era.Serial}
 	if q.GetAttest() {
-		// The height is read before the recoveries, which are then at least as new.
-		if s.executed.Load() < dispute.AttestableAt(q, answer) {
-			return &wire.QueryReply{Id: j.call.Id}
-		}
 		if s.cfg.Recoveries != nil {
 			recoveries := s.cfg.Recoveries()
 			if _, outline := q.GetQuestion().(*wire.Query_Outline); outline {
@@ -170,7 +180,7 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 			}
 			answer.Recovery = recoveries.Attested(s.cfg.Trust.Cluster().Rules())
 		}
-		reply.Attestation = s.cfg.Notary.Sign(evidence.DomainAttestation, evidence.Attestation(q, answer))
+		reply.Attestation = s.cfg.Notary.In(era).Sign(evidence.DomainAttestation, evidence.Attestation(q, answer))
 	}
 	return reply
 }

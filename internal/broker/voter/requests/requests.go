@@ -3,9 +3,13 @@
 package requests
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -61,8 +65,8 @@ type Server struct {
 	steady  int64 // of the last executed block
 	told    int64 // steady time, as all clients were last told
 	toldAt  time.Time
-	version uint64 // of the configuration, as clients were last told
-	revoked uint64 // revocations in it, as relays were last told
+	stage   identity.Stage // of the configuration, as clients were last told
+	revoked uint64         // revocations in it, as relays were last told
 
 	recoveries control.Recoveries // as of the last executed block
 	starts     starts
@@ -82,7 +86,7 @@ type waiter struct {
 // New starts serving the request channel.
 func New(config Config) *Server {
 	cluster := config.Trust.Cluster()
-	s := &Server{config: config, version: cluster.Version(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
+	s := &Server{config: config, stage: cluster.Stage(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
 	for range cluster.Members() {
 		s.members = append(s.members, &member{
 			meters:  newMeters(config.Loop),
@@ -128,8 +132,8 @@ func (s *Server) announce() {
 	cluster, steady, now := s.config.Trust.Cluster(), s.config.Steady(), s.config.Loop.Now()
 	drift := time.Duration(steady-s.told) - now.Sub(s.toldAt)
 	switch {
-	case cluster.Version() != s.version || steady != 0 && drift.Abs() >= maxDrift:
-		s.version, s.revoked, s.told, s.toldAt = cluster.Version(), cluster.Revocations(), steady, now
+	case cluster.Stage() != s.stage || steady != 0 && drift.Abs() >= maxDrift:
+		s.stage, s.revoked, s.told, s.toldAt = cluster.Stage(), cluster.Revocations(), steady, now
 		s.tell(identity.Anyone)
 	case cluster.Revocations() != s.revoked:
 		s.revoked = cluster.Revocations()
@@ -177,7 +181,11 @@ func (s *Server) receive(c transport.Conn, call *wire.FrontCall) (func(), error)
 	if signed == nil {
 		return func() { s.reply(c, s.answer(call)) }, nil
 	}
-	request, err := s.config.Trust.Cluster().OpenRequest(signed)
+	cluster := s.config.Trust.Cluster()
+	if call.Era != cluster.Era().Serial { // the client signs it again, or sends it again, once the two are in one era
+		return func() { s.reply(c, &wire.FrontReply{}) }, nil
+	}
+	request, err := cluster.OpenRequest(signed)
 	if err != nil {
 		return nil, err
 	}
@@ -193,12 +201,29 @@ func (s *Server) answer(call *wire.FrontCall) *wire.FrontReply {
 	if call.GetStatus() > 0 {
 		return &wire.FrontReply{Asked: call.GetStatus(), Status: s.config.Status()}
 	}
+	link := s.linkAfter(identity.Stage{Serial: call.Era, Version: call.GetMembersAfter()})
+	if link != nil && link.GetChange() == nil {
+		return &wire.FrontReply{Link: link}
+	}
+	return &wire.FrontReply{MembersChange: cmp.Or(link.GetChange(), &wire.MembersChange{})}
+}
+
+// linkAfter returns the next link, or nil. It shows a change of the present era only once its
+// block is synced here, since a liar can have the proof before the change is in force.
+func (s *Server) linkAfter(stage identity.Stage) *wire.Link {
+	chain := s.config.Trust.Chain()
+	links, era := chain.Since(stage), chain.Cluster().Era().Serial
+	if stage.Serial < era {
+		return links[0]
+	}
 	for _, change := range s.config.MembersChanges() {
-		if change.Version > call.GetMembersAfter() {
-			return &wire.FrontReply{MembersChange: change}
+		// The broker's state may still be that of an earlier era.
+		same := func(link *wire.Link) bool { return proto.Equal(link.GetChange().GetProposal(), change.Proposal) }
+		if stage.Serial == era && change.Version > stage.Version && (era == 0 || slices.ContainsFunc(links, same)) {
+			return identity.Links(change)[0]
 		}
 	}
-	return &wire.FrontReply{MembersChange: &wire.MembersChange{}}
+	return nil
 }
 
 func (s *Server) submit(c transport.Conn, r *identity.Request) {
@@ -232,7 +257,7 @@ func (m *member) makesRoom(c transport.Conn, r *identity.Request) bool {
 }
 
 func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
-	r.Clock, r.Version, r.Recoveries = s.config.Steady(), s.version, s.recoveries
+	r.Clock, r.Era, r.Version, r.Recoveries = s.config.Steady(), s.stage.Serial, s.stage.Version, s.recoveries
 	r.Rules = uint32(s.config.Trust.Cluster().Rules())
 	if c.Peer().Roles.Has(identity.Relay) {
 		r.Revocations = s.revoked
