@@ -3,6 +3,8 @@ package queries
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -15,7 +17,12 @@ func TestAnOutlineNamesOnlyAListedRecovery(t *testing.T) {
 	const unlisted = 5
 	for _, listed := range []control.Recoveries{nil, {{Term: 9, Height: 51}}} {
 		r, doubts := newRig(1), listed.WithUnlisted(unlisted)
-		cluster := identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
+		config := proto.CloneOf(r.keys.Cluster.Config)
+		config.Rules = uint32(identity.FourthRules)
+		cluster, err := r.keys.Cluster.Instead(config)
+		if err != nil {
+			t.Fatal(err)
+		}
 		for _, s := range r.servers {
 			s.cfg.Trust, s.cfg.Recoveries = identity.NewTrust(cluster), func() control.Recoveries { return doubts }
 			s.Outlined(&state.Outcome{Height: height, Cluster: cluster, Lanes: state.New(cluster).Lanes(), Recoveries: listed})
