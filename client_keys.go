@@ -4,15 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // rememberEvery is how often a client looks for new keys, and how long Close waits for their proofs.
 const rememberEvery = time.Second
 
-// rememberKeys keeps each change of keys that the client learns of, for its next start. It looks
+// rememberKeys keeps each change of keys and each recovery that the client learns of, for its next start. It looks
 // once more when ctx ends, since most commands are over at once.
 func (c *Client) rememberKeys(ctx context.Context) {
 	kept := c.conn.Profile.Cluster
@@ -23,34 +22,29 @@ func (c *Client) rememberKeys(ctx context.Context) {
 		case <-ctx.Done():
 			asking, patience, ended = context.WithoutCancel(ctx), rememberEvery, true
 		}
-		if len(replacedSince(kept, c.conn.Cluster())) == 0 {
+		if !lacksKeysOrEra(kept, c.conn.Cluster()) {
 			continue
 		}
-		known, changes, err := c.changesOfKeys(asking, patience)
+		chain, err := c.exportChain(asking, patience)
 		// Brokers may be a step behind what this client has heard from others.
-		if err != nil || len(replacedSince(changes.Cluster, c.conn.Cluster())) > 0 {
+		if err != nil || lacksKeysOrEra(chain.Cluster(), c.conn.Cluster()) {
 			continue
 		}
-		kept = changes.Cluster
-		if err := known.Remember(changes.Proofs, changes.Cluster.Version(), c.conn.Core.KnownRecoveries(), c.conn.Core.UnlistedRecovery()); err != nil {
-			c.log.Warn("members have replaced keys that the cluster file names: give this client a file from tallylog cluster export", "error", err)
+		kept = chain.Cluster()
+		if err := c.conn.Profile.Remember(chain, c.conn.Core.FirstEraDoubts()); err != nil {
+			c.log.Warn("the cluster has replaced keys or been recovered since its file was made: give this client a file from tallylog cluster export", "error", err)
 		}
 	}
 }
 
-// changesOfKeys returns what the profile knows, less any changes in its cluster file that a recovery gave up, and the
-// changes since. It starts from that file, since a recovery may have given up what was kept beside it.
-func (c *Client) changesOfKeys(ctx context.Context, patience time.Duration) (config.Known, client.Changes, error) {
-	known := c.conn.Profile.Known
-	found, err := blocking.Await(ctx, c.conn, func(done func(client.Comparison, error)) func() {
-		return c.conn.Core.Compare(known.Filed().Changes, patience/3, func(found client.Comparison) { done(found, nil) })
+// exportChain starts from the cluster file itself, so that f+1 brokers can show what was only kept beside it.
+func (c *Client) exportChain(ctx context.Context, patience time.Duration) (*identity.Chain, error) {
+	return blocking.Await(ctx, c.conn, func(done func(*identity.Chain, error)) func() {
+		return c.conn.Core.Export(c.conn.Profile.Filed().Chain, patience, done)
 	})
-	if err != nil {
-		return known, client.Changes{}, err
-	}
-	known = known.Keeping(found.Standing)
-	changes, err := blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
-		return c.conn.Core.Export(known.Filed().Cluster, min(patience, blocking.TimeLeft(ctx)), done)
-	})
-	return known, changes, err
+}
+
+// lacksKeysOrEra reports whether a client that started from then would believe signatures that count no more.
+func lacksKeysOrEra(then, now *identity.Cluster) bool {
+	return then.Era().Serial < now.Era().Serial || len(replacedSince(then, now)) > 0
 }

@@ -5,10 +5,7 @@ import (
 	"encoding/hex"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -136,56 +133,26 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 	return producers, err
 }
 
-// ClusterFile returns the profile's cluster file with proof of every change of keys and
-// addresses since, with its recoveries, and without any change that they gave up.
-// Any member can check it, so it may travel by any route. A member
-// whose keys were replaced needs it in order to start. It takes f+1 brokers to show changes
+// ClusterFile returns the profile's cluster file with the certificate of every change of keys and
+// addresses since, and of every recovery. Any member can check it, so it may travel by any route. A member
+// whose keys were replaced needs it in order to start. It takes f+1 brokers to show certificates
 // that the client's own file lacks, and 2f+1 to say that there are none.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
-	// An ordered read names every recovery. Without a quorum, the brokers have named them by the time it fails.
+	// Only an ordered read names every recovery that an earlier release made.
 	reading, cancel := context.WithTimeout(ctx, min(2*time.Second, blocking.TimeLeft(ctx)/3))
 	_, unread := c.conn.Describe(reading)
 	cancel()
-	known, changes, err := c.changesOfKeys(ctx, blocking.TimeLeft(ctx))
+	chain, err := c.exportChain(ctx, blocking.TimeLeft(ctx))
 	if err != nil {
 		return nil, err
 	}
-	core, filed := c.conn.Core, known.Filed().ClusterFile
-	rules, unlisted := c.toldOfRecoveries(ctx, unread == nil)
-	// Either a recovery gave up changes that were kept, or these brokers are behind. An ordered read tells which,
-	// and also whether the file's recoveries are true, if they name none so late.
-	if changes.Cluster.Version() < known.Cluster.Version() || filed.Recovered().Term() > core.KnownRecoveries().Term() || filed.Unlisted > unlisted {
-		if _, err := c.conn.Describe(ctx); err != nil {
-			return nil, client.Unasked(err)
-		}
-		rules, unlisted = c.toldOfRecoveries(ctx, true)
+	known, doubts := c.conn.Profile.Known, c.conn.Core.FirstEraDoubts()
+	if later, _ := known.Chain.Outranks(chain); later {
+		chain = known.Chain
 	}
-	recoveries, file := core.KnownRecoveries(), filed.With(changes.Proofs)
-	if known.Outranks(changes.Cluster.Version(), recoveries) {
-		file = known.ClusterFile
+	file := known.ClusterFile.With(chain)
+	if unread == nil && chain.Cluster().Era().Parent == nil {
+		file = file.Doubting(doubts)
 	}
-	listable, noted := rules >= identity.FourthRules || len(recoveries.Named()) > 0, recoveries.Term()
-	if !core.ReadRecoveries() { // neither can hide a recovery
-		listable, noted = listable || len(filed.Doubts()) > 0, max(noted, filed.Noted)
-	}
-	if !listable {
-		return config.Encode(file.Noting(noted)), nil // earlier releases may have to read it
-	}
-	return config.Encode(file.Noting(0).Listing(recoveries, unlisted)), nil
-}
-
-// toldOfRecoveries returns the rules in force, which say whether a file may list recoveries, and the term of an
-// unlisted one. No cluster file proves either, so without an ordered read it takes the word of f+1 brokers.
-func (c *Client) toldOfRecoveries(ctx context.Context, read bool) (rules identity.Rules, unlisted uint64) {
-	cluster := c.conn.Cluster()
-	if read {
-		return cluster.Rules(), c.conn.Core.UnlistedRecovery()
-	}
-	// Too few may answer this, as when a broker needs the export before it can show its new key.
-	statuses, _ := c.conn.Statuses(ctx)
-	inForce, terms := make([]identity.Rules, cluster.Seats()), make([]uint64, cluster.Seats())
-	for id, status := range statuses {
-		inForce[id], terms[id] = identity.Rules(status.GetRules()), status.GetUnlisted()
-	}
-	return max(cluster.Rules(), quorum.Reached(cluster.Witnesses(), inForce)), quorum.Reached(cluster.Witnesses(), terms)
+	return config.Encode(file.After(doubts)), nil
 }

@@ -140,7 +140,7 @@ func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wir
 		var lost error
 		s, basis, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (search, error) { return c.newSearch(ctx, filter, kind) })
 		if err == nil && (s.gap == nil || s.oneEvent) {
-			basis = c.conn.Reaching(basis, s.query.Height)
+			basis.Height = s.query.Height
 			err = c.scanPages(ctx, s.query, func(page *wire.Attested) bool {
 				if lost = c.conn.CheckKept(basis); lost != nil {
 					return false

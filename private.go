@@ -123,7 +123,7 @@ func askLater(wire.TopicID, uint64) (*wire.Readership, error) { return nil, errM
 func (c *Client) open(ctx context.Context, e fetch.Event, offset uint64) (lane.Event, private.EventKey, error) {
 	followed := c.readsAfter.Load()
 	plain, key, err := c.openAsKnown(ctx, e, offset)
-	recovery := c.conn.Core.KnownRecoveries().Term()
+	recovery := c.conn.Core.Era().LastRecovery().Serial
 	if recovery == followed || !errors.Is(err, ErrUnreadable) {
 		return plain, key, err
 	}

@@ -25,7 +25,7 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster.WithoutBans(), known.Earlier, known.ClusterFile.Doubts(), proof)
+	finding, err := verify(known.Cluster.WithoutBans(), known.Chain, known.ClusterFile.Doubts(), proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
@@ -34,23 +34,17 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 
 // Verify is like the function Verify, but starts from the keys that the client trusts, and the recoveries that it has heard of.
 func (c *Client) Verify(proof []byte) (Finding, error) {
-	file, core := c.conn.Profile.ClusterFile, c.conn.Core
-	if core.ReadRecoveries() {
-		file = file.Listing(nil, 0)
-	}
-	recoveries := file.After(core.KnownRecoveries()).AfterUnlisted(core.UnlistedRecovery()).Doubts()
-	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), recoveries, proof)
+	return verify(c.conn.Cluster(), c.conn.Core.Trust.Chain(), c.conn.Profile.ClusterFile.After(c.conn.Core.FirstEraDoubts()).Doubts(), proof)
 }
 
 // verify counts only the brokers' present keys, since one that was replaced may have leaked, and would count beside the
 // f hostile members. An earlier CA may stand behind a worker's request, which those brokers name by its hash.
-func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries control.Recoveries, file []byte) (Finding, error) {
+func verify(latest *identity.Cluster, chain *identity.Chain, doubts control.Recoveries, file []byte) (Finding, error) {
 	p, e, err := dispute.Decode(file)
 	if err == nil && p != nil {
-		err = dispute.Stands(p, recoveries)
-		dispute.DropDoubtfulLists(p, recoveries, foundingRules(latest, earlier))
+		err = dispute.Stands(p, latest, doubts)
 	} else if err == nil {
-		err = evidence.Stands(e, recoveries)
+		err = evidence.Stands(e, latest, doubts)
 	}
 	if err != nil {
 		return Finding{}, err
@@ -58,6 +52,10 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries co
 	finding, err := verifyUnder(latest, latest, p, e)
 	if err == nil {
 		return finding, nil
+	}
+	var earlier []*identity.Cluster
+	for ; chain != nil; chain = chain.Before() {
+		earlier = append(earlier, chain.Cluster())
 	}
 	for _, then := range earlier {
 		if mixed, invalid := withBrokersOf(latest, then); invalid == nil {
@@ -79,15 +77,6 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries co
 		}
 	}
 	return Finding{}, fmt.Errorf("%w; if it was made after members' keys were replaced, use a newer cluster file, from tallylog cluster export", err)
-}
-
-// foundingRules relies on a cluster file beginning with the first configuration.
-func foundingRules(latest *identity.Cluster, earlier []*identity.Cluster) identity.Rules {
-	rules := latest.Rules()
-	for _, then := range earlier {
-		rules = min(rules, then.Rules())
-	}
-	return rules
 }
 
 func certified(c *identity.Cluster, d *wire.Disclosure) bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -29,9 +30,9 @@ func (c *Client) confirmKeys() {
 	if c.closed {
 		return
 	}
-	known := c.Trust.Cluster()
-	c.stopConfirming = c.Export(known, confirmDeadline, func(_ Changes, err error) {
-		if err != nil || c.Trust.Cluster().Version() != known.Version() {
+	known := c.Trust.Chain()
+	c.stopConfirming = c.Export(known, confirmDeadline, func(_ *identity.Chain, err error) {
+		if err != nil || c.Trust.Chain() != known {
 			c.Loop.After(exportPause, c.confirmKeys)
 			return
 		}

@@ -20,25 +20,26 @@ const exportPause = 100 * time.Millisecond
 // export is one call of Export.
 type export struct {
 	*Client
-	known    *identity.Cluster
-	latest   Changes  // the fullest that any broker has shown
-	versions []uint64 // by broker: where its changes end, or 0 until it has said
-	asking   []bool   // by broker
-	settled  bool     // it waits no longer for more than f+1
-	timers   []loop.Timer
-	done     func(Changes, error) // nil once ended
+	from    *identity.Chain
+	known   *identity.Cluster // that it leads to
+	latest  *identity.Chain   // the fullest that any broker has shown
+	stages  []identity.Stage  // by broker: where its chain ends, or zero until it has said
+	asking  []bool            // by broker
+	settled bool              // it waits no longer for more than f+1
+	timers  []loop.Timer
+	done    func(*identity.Chain, error) // nil once ended
 }
 
-// Export gets the proofs of all changes of keys and addresses after known. If there are any, that takes no quorum.
+// Export gets the whole chain. If it goes on after known, that takes no quorum.
 //
 // One proof shows that a change is final, but a liar has it before the change is in force, when
 // the old key may still be needed to vote. So f+1 brokers must show the last one. That there is
 // none takes the word of 2f+1, since f+1 may be liars and one that has a key which was replaced.
-func (c *Client) Export(known *identity.Cluster, deadline time.Duration, done func(Changes, error)) (cancel func()) {
+func (c *Client) Export(known *identity.Chain, deadline time.Duration, done func(*identity.Chain, error)) (cancel func()) {
 	c.Connect()
 	e := &export{
-		Client: c, known: known, latest: Changes{Cluster: known}, done: done,
-		versions: make([]uint64, known.Seats()), asking: make([]bool, known.Seats()),
+		Client: c, from: known, known: known.Cluster(), latest: known, done: done,
+		stages: make([]identity.Stage, known.Cluster().Seats()), asking: make([]bool, known.Cluster().Seats()),
 	}
 	e.timers = []loop.Timer{
 		loop.Every(c.Loop, exportPause, e.ask),
@@ -47,7 +48,7 @@ func (c *Client) Export(known *identity.Cluster, deadline time.Duration, done fu
 			e.judge()
 		}),
 		c.Loop.After(deadline, func() {
-			e.end(fmt.Errorf("%w: it takes %d brokers that have every change of keys and addresses in force, and %d said so in time%s",
+			e.end(fmt.Errorf("%w: it takes %d brokers that have every change of keys and addresses, and every recovery,, and %d said so in time%s",
 				ErrRefused, e.needed(), e.witnesses(), c.brokersDown()))
 		}),
 	}
@@ -62,18 +63,18 @@ func (e *export) ask() {
 		return
 	}
 	for id := range e.known.Seats() {
-		if e.asking[id] || e.versions[id] == e.latest.Cluster.Version() {
+		if e.asking[id] || e.stages[id] == e.latest.Cluster().Stage() {
 			continue
 		}
 		e.asking[id] = true
-		e.askForChanges(e.channelTo(id), id, e.known, func(shown Changes, err error) {
+		e.walk(e.channelTo(id), id, e.from, func(shown *identity.Chain, err error) {
 			e.asking[id] = false
 			// A liar can leave out a change that the later ones do not depend on.
-			if cmp.Or(cmp.Compare(shown.Cluster.Version(), e.latest.Cluster.Version()), len(shown.Proofs)-len(e.latest.Proofs)) > 0 {
+			if cmp.Or(shown.Cluster().Stage().Compare(e.latest.Cluster().Stage()), len(shown.Links())-len(e.latest.Links())) > 0 {
 				e.latest = shown
 			}
 			if err == nil {
-				e.versions[id] = shown.Cluster.Version()
+				e.stages[id] = shown.Cluster().Stage()
 			}
 			e.judge()
 		})
@@ -90,12 +91,12 @@ func (e *export) channelTo(id wire.Seat) transport.Channel {
 }
 
 func (e *export) witnesses() int {
-	return quorum.Count(e.versions, func(v uint64) bool { return v == e.latest.Cluster.Version() })
+	return quorum.Count(e.stages, func(s identity.Stage) bool { return s == e.latest.Cluster().Stage() })
 }
 
 // needed is the fewest witnesses that will do.
 func (e *export) needed() int {
-	if len(e.latest.Proofs) == 0 {
+	if e.latest == e.from {
 		return e.known.Quorum()
 	}
 	return e.known.Witnesses()

@@ -2,133 +2,126 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// history is what ordered reads have shown of the cluster's recoveries. A recovery may give up
-// configurations, so after one Trust takes each such read as it is, even if that is a step back.
+// history is what the client has seen of the configuration, and the era that it has acted on.
 type history struct {
-	recoveries control.Recoveries
-	described  *wire.ClusterInfo // the version and beacon of the latest read
-	// doubted is set while Trust may hold what a given-up history proves.
-	doubted  bool
+	era      *identity.Era // in which it signs. Trust may have gone on, until followEra
+	seen     atomic.Pointer[seenConfig]
 	watchers []*func(error)
-	known    atomic.Pointer[control.Recoveries]
-	followed atomic.Uint64
-	unlisted atomic.Uint64
-	read     atomic.Bool
+	first    firstEra
 }
 
-// reading is what a client knew when it asked for the configuration.
-type reading struct {
-	cluster    *identity.Cluster
-	described  *wire.ClusterInfo
-	recoveries control.Recoveries
+// seenConfig is the latest version that an ordered read has shown.
+type seenConfig struct {
+	version uint64
+	beacon  []byte
+	at      identity.Position // of the first such read, or zero for the founders' version
 }
 
-// Recoveries returns the latest list that an ordered read has shown, or that f+1 brokers name.
-func (c *Client) Recoveries() control.Recoveries {
-	latest := c.history.recoveries
-	for _, b := range c.brokers {
-		agrees := func(other *broker) bool { return other.recoveries.Equal(b.recoveries) }
-		if b.recoveries.Term() > latest.Term() && quorum.Count(c.brokers, agrees) >= c.Trust.Cluster().Witnesses() {
-			latest = b.recoveries
-		}
-	}
-	return latest
-}
+// Era returns the latest that the client knows of. It changes before any result or
+// event of a new era is believed. It is safe from any goroutine, as are Judge, Recovery and Basis.
+func (c *Client) Era() *identity.Era { return c.Trust.Cluster().Era() }
 
-// KnownRecoveries is Recoveries as of the last reply. It is safe from any goroutine.
-func (c *Client) KnownRecoveries() control.Recoveries {
-	if known := c.history.known.Load(); known != nil {
-		return *known
-	}
-	return nil
-}
+// SigningEra returns the one that WatchHistory has last told of. Era may be later.
+func (c *Client) SigningEra() *identity.Era { return c.history.era }
 
-// UnlistedRecovery returns the latest such term that an ordered read has shown, or 0. It is safe from any goroutine.
-func (c *Client) UnlistedRecovery() uint64 { return c.history.unlisted.Load() }
-
-// ReadRecoveries reports whether an ordered read has shown the two, so that no older file can know better. It is safe from any goroutine.
-func (c *Client) ReadRecoveries() bool { return c.history.read.Load() }
-
-// FollowedRecovery returns the term of the last one after which Trust took an ordered read. It is safe from any goroutine.
-func (c *Client) FollowedRecovery() uint64 { return c.history.followed.Load() }
-
-func (c *Client) publishRecoveries() {
-	if recoveries := c.Recoveries(); recoveries.Term() > c.KnownRecoveries().Term() {
-		c.history.known.Store(&recoveries)
+// Judge says what has become of a block that this client has seen.
+func (c *Client) Judge(p identity.Position) identity.Fate {
+	switch era := c.Era(); {
+	case p.Height > 0 && c.history.first.strayed.Load():
+		return identity.Lost
+	// An upgrade doubts only what came before the recoveries of earlier releases, and none came while the client ran.
+	case p.Era != nil && p.Era.LastRecovery().ID == era.LastRecovery().ID:
+		return identity.Kept
+	default:
+		return era.Judge(p)
 	}
 }
 
-// WatchRecoveries calls recovered once Trust has followed a recovery: with ErrHistoryLost
-// if that gave up a configuration which the client had read, and otherwise with nil.
-func (c *Client) WatchRecoveries(recovered func(error)) (cancel func()) {
+// Recovery returns the id of the last one, or is empty if there has been none.
+func (c *Client) Recovery() string {
+	if era := c.Era().LastRecovery(); era.Parent != nil {
+		return fmt.Sprintf("%.8x", era.ID[:])
+	} else if c.history.first.strayed.Load() {
+		return fmt.Sprint(c.FirstEraRecoveries().Term())
+	}
+	return ""
+}
+
+// Basis returns that of whatever is looked up in the configuration now.
+func (c *Client) Basis() Basis {
+	return Basis{Config: cmp.Or(c.history.seen.Load(), &seenConfig{}).at, Position: identity.Position{Era: c.Era()}}
+}
+
+// WatchHistory calls changed when the client enters an era, or finds that history was rolled back: with
+// ErrHistoryLost if a configuration that it had read may be gone, and otherwise with nil.
+func (c *Client) WatchHistory(changed func(error)) (cancel func()) {
 	h := &c.history
-	h.watchers = append(h.watchers, &recovered)
+	h.watchers = append(h.watchers, &changed)
 	return func() {
-		h.watchers = slices.DeleteFunc(h.watchers, func(w *func(error)) bool { return w == &recovered })
+		h.watchers = slices.DeleteFunc(h.watchers, func(w *func(error)) bool { return w == &changed })
 	}
 }
 
-func (c *Client) missedRecovery() bool { return c.Recoveries().Term() > c.history.recoveries.Term() }
-
-func (c *Client) beginReading() reading {
-	return reading{c.Trust.Cluster(), c.history.described, c.Recoveries()}
+func (h *history) tell(lost error) {
+	for _, watcher := range slices.Clone(h.watchers) {
+		(*watcher)(lost)
+	}
 }
 
-// confirm takes in an ordered read.
-func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
-	h, recoveries := &c.history, asked.recoveries
-	if identity.RulesOf(info.GetCluster()) >= identity.FourthRules {
-		recoveries = info.GetRecoveries()
-	}
-	if recoveries.Term() < h.recoveries.Term() {
+// followEra acts on one that Trust has entered. Trust may be shared, so this is called before anything that depends on it.
+func (c *Client) followEra() {
+	h, era := &c.history, c.Era()
+	if era.ID == h.era.ID {
 		return
 	}
-	h.unlisted.Store(max(h.unlisted.Load(), info.GetUnlisted()))
-	recovered := recoveries.Term() > h.recoveries.Term()
-	version, before := info.GetCluster().GetVersion(), h.described.GetCluster().GetVersion()
-	lost := (recovered || asked.described == h.described) && contradicts(info, h.described) ||
-		recovered && version > before && recoveries.GaveUpVersion(h.recoveries.Term(), before)
-	// The file is older than the read, so its version was given up, though no recovery may be named.
-	belowFile := len(c.Trust.Filed()) > 0 && version < asked.cluster.Version()
-	if recoveries.Term() == 0 && !lost && !belowFile {
-		c.Trust.Confirm(info)
-	} else if inForce, err := asked.cluster.Instead(info.GetCluster()); err == nil {
-		if h.doubted = !c.Trust.Replace(asked.cluster, inForce.WithBeacon(info.GetBeacon())); h.doubted {
-			c.Trust.Confirm(info)
-		}
+	var lost error
+	if seen := h.seen.Load(); seen != nil && c.Judge(seen.at) != identity.Kept {
+		lost = lostVersion(seen.version)
+		h.seen.Store(nil)
 	}
-	var err error
-	if lost {
-		err = fmt.Errorf("%w: version %d of the configuration", ErrHistoryLost, before)
+	h.era, c.provenDate = era, 0 // steady time can go back at a recovery
+	for _, k := range slices.Clone(c.calls) {
+		k.stranded = k.stranded || lost != nil
+		c.send(k)
 	}
-	if lost || version > before {
-		h.described = &wire.ClusterInfo{Cluster: &wire.Cluster{Version: version}, Beacon: info.GetBeacon()}
-	}
-	h.recoveries = recoveries
-	c.publishRecoveries()
-	h.read.Store(true)
-	if recovered || lost {
-		for _, watcher := range slices.Clone(h.watchers) {
-			(*watcher)(err)
-		}
-	}
-	if !h.doubted {
-		h.followed.Store(recoveries.Term())
-	}
+	h.tell(lost)
 }
 
-// contradicts reports whether one history cannot have given both reads, in that order.
-func contradicts(later, earlier *wire.ClusterInfo) bool {
-	now, before := later.GetCluster().GetVersion(), earlier.GetCluster().GetVersion()
-	return now < before || now == before && !bytes.Equal(later.GetBeacon(), earlier.GetBeacon())
+func lostVersion(version uint64) error {
+	return fmt.Errorf("%w: version %d of the configuration", ErrHistoryLost, version)
+}
+
+// confirm takes in an ordered read of the client's era. When it was asked for, Trust held asked and the client had seen before.
+func (c *Client) confirm(asked *identity.Cluster, before *seenConfig, result *wire.Result) {
+	h, info := &c.history, result.GetCluster()
+	now := &seenConfig{version: info.GetCluster().GetVersion(), beacon: info.GetBeacon()}
+	if now.version > 1 {
+		now.at = identity.Position{Era: h.era, Height: max(info.GetHeight(), result.GetHeight())}
+	}
+	// Only a rollback that no certificate tells of can do this.
+	lost := before != nil && before == h.seen.Load() && (now.version < before.version || now.version == before.version && !bytes.Equal(now.beacon, before.beacon))
+	// Trust may then hold what was given up, so it takes the read even if that is a step back.
+	replaced := false
+	if mixed := h.first.confirm(info); (lost || mixed) && asked.Era().ID == h.era.ID {
+		inForce, err := asked.Instead(info.GetCluster())
+		replaced = err == nil && c.Trust.Replace(asked, inForce.WithBeacon(info.GetBeacon()))
+	}
+	if !replaced {
+		c.Trust.Confirm(h.era, info)
+	}
+	if seen := h.seen.Load(); lost || seen == nil || now.version > seen.version {
+		h.seen.Store(now)
+	}
+	if lost {
+		h.tell(lostVersion(before.version))
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -29,9 +28,6 @@ type ClusterFile struct {
 	Nonce Base64 `toml:"nonce,omitempty"`
 	// Unlisted is a term dated after any recovery that Recoveries may lack. It is no part of the fingerprint.
 	Unlisted uint64 `toml:"unlisted_recovery,omitempty"`
-	// Noted is the term of a recovery that Recoveries lacks for the sake of earlier releases, which pass over a comment.
-	// In a kept copy, it is the latest that the file beside it claimed.
-	Noted uint64 `toml:"exported_after_recovery,omitempty,commented"`
 	Terms
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`
@@ -39,9 +35,20 @@ type ClusterFile struct {
 	Recoveries []Recovery  `toml:"recovery,omitempty"`
 }
 
-// Change proves that 2f+1 members approved new keys or addresses. It is no part of the fingerprint.
+// Change is one link of the signed chain. It is no part of the fingerprint.
 type Change struct {
-	Proof Base64 `toml:"proof"`
+	// Proof is of new keys or addresses, as every release reads it. Link is any other kind, such as a recovery's.
+	Proof Base64 `toml:"proof,omitempty"`
+	Link  Base64 `toml:"link,omitempty"`
+}
+
+func (c Change) link() (*wire.Link, error) {
+	if len(c.Link) > 0 {
+		link := &wire.Link{}
+		return link, wire.Decode(c.Link, link)
+	}
+	change := &wire.MembersChange{}
+	return identity.Links(change)[0], wire.Decode(c.Proof, change)
 }
 
 // Signature is one member's consent to a cluster file.
@@ -101,11 +108,15 @@ func (f *ClusterFile) Sealed() (*identity.Cluster, error) {
 	return c, nil
 }
 
-// With returns a copy that holds the proofs of later changes too.
-func (f ClusterFile) With(changes []*wire.MembersChange) ClusterFile {
-	f.Changes = slices.Clone(f.Changes)
-	for _, change := range changes {
-		f.Changes = append(f.Changes, Change{wire.Encode(change)})
+// With returns a copy that holds a chain in the place of its own.
+func (f ClusterFile) With(chain *identity.Chain) ClusterFile {
+	f.Changes = nil
+	for _, link := range chain.Links() {
+		if change := link.GetChange(); change != nil {
+			f.Changes = append(f.Changes, Change{Proof: wire.Encode(change)})
+		} else {
+			f.Changes = append(f.Changes, Change{Link: wire.Encode(link)})
+		}
 	}
 	return f
 }
@@ -113,18 +124,13 @@ func (f ClusterFile) With(changes []*wire.MembersChange) ClusterFile {
 // Known is a cluster as far as its file tells.
 type Known struct {
 	ClusterFile ClusterFile
-	// Genesis is version 1, and Cluster the latest version that the file proves.
+	// Chain leads from Genesis, which is version 1, to Cluster.
 	Genesis, Cluster *identity.Cluster
-	// Earlier has the versions before Cluster that the file proves, newest first.
-	Earlier []*identity.Cluster
-	// Changes has the proofs that lead from Genesis to Cluster.
-	Changes []*wire.MembersChange
+	Chain            *identity.Chain
 
 	path string
 	// filed is the cluster file itself, if the rest is from the copy that clients keep beside it.
 	filed *Known
-	// keptInTerm is that of the last recovery before the copy was written.
-	keptInTerm uint64
 }
 
 // LoadCluster reads a cluster file that every member has signed.
@@ -142,20 +148,19 @@ func parseCluster(path string, text []byte) (Known, error) {
 	if err != nil {
 		return k, err
 	}
-	k.ClusterFile.Noted = notedIn(text)
 	if k.Genesis, err = k.ClusterFile.Sealed(); err != nil {
 		return k, in(path, err)
 	}
-	k.Cluster = k.Genesis
+	k.Chain = identity.NewChain(k.Genesis)
 	for _, change := range k.ClusterFile.Changes {
-		proof := &wire.MembersChange{}
-		if err := wire.Decode(change.Proof, proof); err != nil {
-			return k, in(path, err)
+		link, err := change.link()
+		if err == nil {
+			k.Chain, err = k.Chain.Follow(link)
 		}
-		k.Earlier, k.Changes = slices.Insert(k.Earlier, 0, k.Cluster), append(k.Changes, proof)
-		if k.Cluster, err = control.Follow(k.Cluster, proof); err != nil {
+		if err != nil {
 			return k, in(path, err)
 		}
 	}
+	k.Cluster = k.Chain.Cluster()
 	return k, nil
 }

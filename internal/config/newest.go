@@ -7,15 +7,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
-// newestSuffix names the copy of a cluster file in which clients keep the changes of keys that they
-// have seen. They would otherwise trust replaced keys again at each start.
+// newestSuffix names the copy of a cluster file in which clients keep the changes of keys and the recoveries
+// that they have seen. They would otherwise trust replaced keys, and a dead era, again at each start.
 const newestSuffix = ".newest"
 
 // spareCopy returns where the user's clients keep that copy if they cannot write beside their file, and whether it is there.
@@ -75,16 +76,13 @@ func (k Known) readCopies() (newest Known, doubt, err error) {
 		case kept.Cluster.ID != k.Cluster.ID:
 			continue
 		}
-		switch kept.rankAgainst(newest) {
-		case yields:
-		case supersedes:
-			kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
-			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered()).AfterUnlisted(k.ClusterFile.Unlisted)
-			kept.ClusterFile.Noted = k.ClusterFile.Noted
-			newest, from = kept, path
-		case undecided:
+		later, settled := kept.outranks(newest)
+		if !settled {
 			doubt = fmt.Errorf("%s has a change of keys that %s lacks, and nothing proves whether a recovery gave it up: "+
 				"delete %[1]s if %[3]s is a new file from your own member's tallylog cluster export, and otherwise get such a file first", path, from, k.path)
+		} else if later {
+			kept.path, kept.filed, kept.ClusterFile = k.path, &k, kept.ClusterFile.After(k.ClusterFile.Doubts())
+			newest, from = kept, path
 		}
 	}
 	return newest, doubt, nil
@@ -98,24 +96,33 @@ func (k Known) Filed() Known {
 	return k
 }
 
-// Outranks reports whether the kept copy is later than a version that brokers show, and
-// no recovery that they tell of can have given it up.
-func (k Known) Outranks(version uint64, recoveries control.Recoveries) bool {
-	return k.filed != nil && version < k.Cluster.Version() && recoveries.Term() <= k.keptInTerm
+// outranks reports whether a kept copy is later than a file, and whether anything settles that. Whichever
+// claims to be the later must prove it under the other's keys, or a thief of replaced keys could bring those back.
+func (k Known) outranks(file Known) (later, settled bool) {
+	later, err := k.Chain.Outranks(file.Chain)
+	if _, unproven := file.Chain.Outranks(k.Chain); err != nil || unproven != nil {
+		return false, false
+	}
+	// A recovery of an earlier release could give up a change of keys, and left no certificate.
+	recovered := k.Cluster.Era().Parent == nil && file.ClusterFile.Doubts().Term() > k.ClusterFile.Doubts().Term()
+	if later && recovered {
+		return false, slices.EqualFunc(k.Cluster.Config.GetMembers(), file.Cluster.Config.GetMembers(), identity.SameKeys)
+	}
+	return later, true
 }
 
-// Remember keeps the proofs of the changes after Filed, which lead to a version, for the next client that loads the cluster file.
-func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoveries control.Recoveries, unlisted uint64) error {
+// Remember keeps a chain that goes on from Filed's, with the first era's recoveries, for the next client that loads the cluster file.
+func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries) error {
 	filed := k.Filed()
 	// Another client may have written since.
-	kept, doubt, err := filed.readCopies()
-	if err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && doubt == nil && len(changes) == 0 {
+	kept, _, err := filed.readCopies()
+	if err != nil || chain.Cluster().Stage().Compare(kept.Cluster.Stage()) <= 0 {
 		return err
 	}
-	text := Encode(filed.ClusterFile.Noting(filed.claimedRecovery()).Listing(recoveries, unlisted).With(changes))
+	text := Encode(filed.ClusterFile.After(doubts).With(chain))
 	beside := Replace(k.path+newestSuffix, text, Public)
 	spare, exists, err := k.spareCopy()
-	if beside == nil && !exists { // one that exists must follow, or it could outlast a recovery
+	if beside == nil && !exists { // one that exists must follow, or it could contradict the other
 		return nil
 	}
 	if err == nil {

@@ -151,6 +151,9 @@ func (c *cursor) advance() {
 		c.released(int(c.end()-from), found.Cost, live)
 	}
 	for _, liar := range found.Liars {
+		if liar.Evidence != nil {
+			liar.Evidence.Opening = f.cfg.History.seen.Era.Opening
+		}
 		f.cfg.Client.Accuse(liar.Broker, liar.Evidence)
 		f.dismiss(f.sources[liar.Broker], lied)
 		f.doubtHistory()

@@ -6,10 +6,9 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
-	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // History is how much of the log a consumer has seen, so that it can tell when a recovery gave
@@ -18,103 +17,98 @@ type History struct {
 	// Lost, if set, is told of that once, even while no lane is open.
 	Lost func(error)
 
-	// from is what the consumer's topic and offsets rest on.
-	from   client.Basis
-	term   uint64 // of the last recovery that f+1 sources have named
-	height uint64 // that f+1 sources have executed since
-	time   int64  // of the latest event that it has verified, which no source can understate
-	topic  wire.TopicID
-	group  string // or empty for a reader
-	lanes  map[uint32]reach
-	err    error
+	// seen has the era that the consumer takes events in, and the height that f+1 sources have executed there.
+	seen  client.Basis
+	lanes map[uint32]reach
+	err   error
+}
+
+// reach is how far a lane was verified, and a position that those events are not above.
+// It has no running hash if the consumer has only been told of the lane's end.
+type reach struct {
+	lane.Head
+	at identity.Position
 }
 
 // HistoryFrom is that of a consumer which has fetched nothing yet, but has learnt what to fetch.
 func HistoryFrom(basis client.Basis) *History {
-	h := &History{from: basis, term: basis.Term, topic: basis.Topic, lanes: map[uint32]reach{}}
+	h := &History{seen: basis, lanes: map[uint32]reach{}}
 	for number, end := range basis.Ends {
 		if end > 0 {
-			h.lanes[uint32(number)] = reach{Head: lane.Head{End: end}, height: basis.Height}
+			h.lanes[uint32(number)] = reach{lane.Head{End: end}, basis.Position}
 		}
 	}
 	return h
 }
 
-func (s *source) recoveries() control.Recoveries { return s.status.GetRecoveries() }
-
-// inHistory is false for a source that has yet to pass a recovery, or names one that too few bear out.
-func (s *source) inHistory() bool { return s.recoveries().Term() == s.fetcher.cfg.History.term }
+// inHistory is false for a source of another era than the consumer's.
+func (s *source) inHistory() bool { return s.status.GetEra() == s.fetcher.cfg.History.seen.Era.Serial }
 
 // noteHeights follows each frame.
 func (f *Fetcher) noteHeights() {
-	h := f.cfg.History
+	seen := &f.cfg.History.seen
 	for _, s := range f.sources {
 		reached := func(other *source) bool { return other.height >= s.height && other.inHistory() }
-		if s.height > h.height && quorum.Count(f.sources, reached) >= f.witnesses() {
-			h.height = s.height
+		if s.height > seen.Height && quorum.Count(f.sources, reached) >= f.witnesses() {
+			seen.Height = s.height
 		}
 	}
 }
 
-// followRecoveries goes on to a later history that f+1 sources name, if that has all that the consumer has seen.
-func (f *Fetcher) followRecoveries(named control.Recoveries) {
-	h := f.cfg.History
-	agrees := func(s *source) bool { return s.recoveries().Equal(named) }
-	if named.Term() <= h.term || quorum.Count(f.sources, agrees) < f.witnesses() {
+// noteVerified follows each release of a cursor's events.
+func (h *History) noteVerified(c *cursor) {
+	if topic := c.fetcher.cfg.Topic; h.seen.Topic != topic {
+		h.seen.Topic, h.lanes = topic, map[uint32]reach{}
+	}
+	r := h.lanes[c.number]
+	if r.hashed() && c.end() <= r.End {
 		return
 	}
-	if how := h.lostBy(named); how != "" {
+	r = reach{c.verifier.Verified(), identity.Position{Era: h.seen.Era}}
+	for _, t := range c.tracks { // one of them is honest, and has executed the events
+		r.at.Height = max(r.at.Height, t.source.height)
+	}
+	h.lanes[c.number] = r
+}
+
+// followEra goes on in the client's era, if that has all that the consumer has seen. It follows each status.
+func (f *Fetcher) followEra() {
+	h, c := f.cfg.History, f.cfg.Client
+	era := c.Era()
+	serving := quorum.Count(f.sources, func(s *source) bool { return s.status != nil && s.status.Era == era.Serial }) >= f.witnesses()
+	if slices.ContainsFunc(f.sources, func(s *source) bool { return s.status.GetEra() > era.Serial }) {
+		c.Connect() // it then asks for the certificate
+	}
+	switch how := c.Lacks(h.seen, true); {
+	case how != "":
 		f.loseHistory(how)
-		return
-	}
-	if first, _ := named.After(h.term); len(h.doubted(first)) > 0 {
-		f.askBeforeFollowing(named)
-		return
-	}
-	h.term = named.Term()
-	for _, s := range slices.Clone(f.active) {
-		if !s.inHistory() {
+	case era.ID == h.seen.Era.ID || f.stopAsking != nil || h.err != nil:
+	case len(h.doubted(c)) == 0:
+		h.seen.Position = identity.Position{Era: era, Height: min(h.seen.Height, era.Last)}
+		for _, s := range slices.Clone(f.active) {
 			f.deactivate(s, refused)
 		}
+		f.fill()
+	case serving: // meanwhile the consumer stays in its old era, and so waits
+		f.stopAsking = h.compare(c, func(how string) {
+			f.stopAsking = nil
+			if how == "" && era.ID == c.Era().ID {
+				how = h.uncompared(c)
+			}
+			if how != "" {
+				f.loseHistory(how)
+			}
+			f.followEra()
+		})
 	}
-	f.fill()
 }
 
-// askBeforeFollowing leaves the consumer in its old history, and so waiting, until the brokers have answered.
-func (f *Fetcher) askBeforeFollowing(later control.Recoveries) {
-	if f.stopAsking != nil || f.cfg.History.err != nil {
-		return
-	}
-	f.stopAsking = f.cfg.History.settleDoubts(f.cfg.Client, later, func(how string) {
-		if f.stopAsking = nil; how != "" {
-			f.loseHistory(how)
-			return
-		}
-		for _, s := range f.sources {
-			f.followRecoveries(s.recoveries())
-		}
-	})
-}
-
-// lostBy says what a later history lacks, or is empty.
-func (h *History) lostBy(later control.Recoveries) string {
-	seen := client.Basis{Term: h.term, Version: h.from.Version, Height: max(h.height, h.from.Height)}
-	if how := seen.LostBy(later); how != "" {
-		return how
-	}
-	if first, _ := later.After(h.term); first != nil && first.GetKeptUntil() < h.time {
-		return fmt.Sprintf("it had verified an event from after block %d, which the cluster went on from", first.GetHeight()-1)
-	}
-	return ""
-}
-
-// Check gives done ErrHistoryLost if the history that the client knows of lacks what the consumer has seen.
+// Check gives done ErrHistoryLost if the client's era lacks what the consumer has seen.
 // If the brokers do not say in time it gives nil, and the next Fetcher asks again.
 func (h *History) Check(c *client.Client, done func(error)) (cancel func()) {
-	later := c.Recoveries()
-	how := h.lostBy(later)
-	if first, _ := later.After(h.term); how == "" && len(h.doubted(first)) > 0 {
-		return h.settleDoubts(c, later, func(how string) { done(historyLost(how)) })
+	how := c.Lacks(h.seen, true)
+	if how == "" && len(h.doubted(c)) > 0 {
+		return h.compare(c, func(how string) { done(historyLost(how)) })
 	}
 	return c.Loop.After(0, func() { done(historyLost(how)) }).Stop
 }
@@ -126,12 +120,7 @@ func (h *History) LastCheck(c *client.Client, done func(error)) (cancel func()) 
 
 // Verdict is LastCheck with no time to ask the brokers, so that whatever is in doubt counts as lost.
 func (h *History) Verdict(c *client.Client) error {
-	later := c.Recoveries()
-	how := h.lostBy(later)
-	if first, _ := later.After(h.term); how == "" && len(h.doubted(first)) > 0 {
-		how = fmt.Sprintf("the cluster went on from block %d, and the brokers did not say whether its last events were kept", first.GetHeight()-1)
-	}
-	return cmp.Or(h.err, historyLost(how))
+	return cmp.Or(h.err, historyLost(cmp.Or(c.Lacks(h.seen, true), h.uncompared(c))))
 }
 
 // historyLost returns nil if nothing was lost.
@@ -142,7 +131,7 @@ func historyLost(how string) error {
 	return fmt.Errorf("%w: %s. Compare the last events that it handled with the log before you start it again", client.ErrHistoryLost, how)
 }
 
-// doubtHistory is for a loss that no status told of, as under the first two versions of the rules. No more than f brokers lie.
+// doubtHistory is for a rollback of all brokers, which no certificate tells of. No more than f brokers lie.
 func (f *Fetcher) doubtHistory() {
 	if caught := quorum.Count(f.sources, func(s *source) bool { return f.cfg.Client.Caught(s.id) }); caught >= f.witnesses() {
 		f.loseHistory(fmt.Sprintf("%d brokers now contradict events that it had verified", caught))

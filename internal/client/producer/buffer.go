@@ -43,7 +43,6 @@ type Batch struct {
 
 	done    chan struct{}
 	offsets []uint64
-	root    *wire.Root // that proved the offsets
 	err     error
 	// turnedBack is its result if err is ErrTurnedBack.
 	turnedBack *wire.BatchResult
@@ -81,10 +80,6 @@ func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
 	}
 	return t.Batch.lanes[t.start:t.end], t.Batch.offsets[t.start:t.end], nil
 }
-
-// Recovery returns the term of the one after which brokers signed for the offsets, or 0 if they
-// named none. Call it only once Outcome has returned those.
-func (t Ticket) Recovery() uint64 { return t.Batch.root.GetRecovery() }
 
 // buffer holds the batches that are not sealed yet. It has a lock, and not a loop,
 // so that adding an event wakes no goroutine.

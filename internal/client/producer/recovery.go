@@ -11,15 +11,26 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// recovered follows a recovery, which has suspended the session. Events that were made under
+// recovered follows the opening of an era, at which a recovery suspends the session. Events that were made under
 // a lost configuration may be for other readers, or for another topic, than the cluster would take them for.
 func (p *Producer) recovered(lost error) {
 	if lost != nil {
 		p.noteLoss(lost)
 		p.Stop(lost)
-	} else if p.ackedField() != nil {
-		p.takeUp()
+		return
 	}
+	c := p.cfg.Client
+	p.era = c.SigningEra()
+	for _, b := range p.inFlight {
+		signed, err := b.sealed.SignedIn(c.Trust.Cluster().In(p.era), c.Credential.Signer)
+		if err != nil {
+			p.Stop(fmt.Errorf("signing a batch: %w", err))
+			return
+		}
+		b.sealed = signed
+	}
+	p.route.leave()
+	p.takeUp()
 }
 
 // takeUp tells the cluster how many batches were acknowledged, and with what results, until it answers whether it has them all.

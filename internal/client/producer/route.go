@@ -85,7 +85,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 }
 
 func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
-	results, root, err := openResults(r.p.cfg.Client.Trust.Cluster(), r.p.cfg.Client.KnownRecoveries().Signed(), m)
+	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
 	if err != nil {
 		return nil, err
 	}
@@ -101,9 +101,6 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 			r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), len(results) == 0)
 		}
 		for _, result := range results {
-			if len(r.p.inFlight) > 0 {
-				r.p.inFlight[0].root = root // a result can settle only the oldest
-			}
 			if err := r.p.settle(result); err != nil {
 				trouble(err)
 				return

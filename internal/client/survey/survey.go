@@ -106,8 +106,8 @@ func askAccounts(c *client.Client, from *identity.Cluster, ask *wire.RecoveryAsk
 				next()
 				continue
 			}
-			c.ChangesOf(wire.Seat(id), proven, func(rest client.Changes, _ error) {
-				answer.Changes = append(answer.Changes, rest.Proofs...) // Gather says if they are still too few
+			c.ChainOf(wire.Seat(id), identity.NewChain(proven), func(rest *identity.Chain, _ error) {
+				answer.Changes = append(answer.Changes, rest.Changes()...) // Gather says if they are still too few
 				next()
 			})
 		}

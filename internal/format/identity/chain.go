@@ -30,6 +30,16 @@ func (ch *Chain) Before() *Chain { return ch.before }
 // Links returns them all, oldest first.
 func (ch *Chain) Links() []*wire.Link { return ch.Since(Stage{}) }
 
+// Changes returns the links that change keys or addresses.
+func (ch *Chain) Changes() (changes []*wire.MembersChange) {
+	for _, link := range ch.Links() {
+		if change := link.GetChange(); change != nil {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
 // Since returns the links that lead past a stage, oldest first.
 func (ch *Chain) Since(s Stage) (links []*wire.Link) {
 	for ; ch.link != nil && ch.cluster.Stage().Compare(s) > 0; ch = ch.before {
@@ -51,6 +61,14 @@ func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {
 		}
 	}
 	return ch, nil
+}
+
+// Outranks reports whether ch is later than other, and other's last keys bear that out. It fails
+// if ch only claims to be later, which a thief of replaced keys could bring about.
+func (ch *Chain) Outranks(other *Chain) (bool, error) {
+	links := ch.Since(other.cluster.Stage())
+	_, err := other.Follow(links...)
+	return len(links) > 0 && err == nil, err
 }
 
 // Links wraps changes of keys and addresses.

@@ -46,7 +46,11 @@ type Request struct {
 
 // SignRequest signs body, in which the caller has set a fresh nonce and the expiry.
 func (cr *Credential) SignRequest(c *Cluster, body *wire.Request) (*Request, error) {
-	cr = cr.Current()
+	return cr.Current().SignAs(c, body)
+}
+
+// SignAs is SignRequest under this very certificate, even if it has been renewed. The same body then has the same id in every era.
+func (cr *Credential) SignAs(c *Cluster, body *wire.Request) (*Request, error) {
 	signed := &wire.SignedRequest{Body: wire.Encode(body), Member: uint32(cr.Member), Certificate: cr.Certificate}
 	id := IDOf(signed)
 	var err error

@@ -21,31 +21,19 @@ type Trust struct {
 
 	following sync.Mutex
 	chain     atomic.Pointer[Chain]
-
-	start *wire.Cluster
-	filed []*wire.MembersChange
 }
 
-// NewTrust starts from c, to which a cluster file's changes lead.
-func NewTrust(c *Cluster, filed ...*wire.MembersChange) *Trust {
-	t := &Trust{NewestRules: NewestRules, start: c.Config, filed: filed}
-	t.cluster.Store(c)
-	t.chain.Store(NewChain(c))
-	return t
-}
+// NewTrust starts from c.
+func NewTrust(c *Cluster) *Trust { return TrustChain(NewChain(c)) }
 
 // Cluster returns the configuration held now.
 func (t *Trust) Cluster() *Cluster { return t.cluster.Load() }
 
 // TrustChain starts from the end of a cluster file's chain.
 func TrustChain(ch *Chain) *Trust {
-	t := NewTrust(ch.Cluster())
+	t := &Trust{NewestRules: NewestRules}
+	t.cluster.Store(ch.Cluster())
 	t.chain.Store(ch)
-	for _, link := range ch.Links() {
-		if change := link.GetChange(); change != nil {
-			t.filed = append(t.filed, change)
-		}
-	}
 	return t
 }
 
@@ -77,31 +65,6 @@ func (t *Trust) Follow(links ...*wire.Link) error {
 	return nil
 }
 
-// Filed returns the cluster file's changes, for as long as the configuration held is the one that they lead to.
-func (t *Trust) Filed() []*wire.MembersChange {
-	if t.Cluster().Config != t.start {
-		return nil
-	}
-	return t.filed
-}
-
-// LeaveFile moves from the cluster file's configuration, which a recovery gave up, to one that has been
-// in force, or to that of the process's own agreement if it is later. It does nothing once Trust has moved on.
-func (t *Trust) LeaveFile(inForce *Cluster) {
-	if agreed := t.agreed.Load(); agreed != nil && !inForce.after(agreed) {
-		inForce = agreed
-	}
-	for old := t.Cluster(); old.Config == t.start && !t.Replace(old, inForce); {
-		old = t.Cluster()
-	}
-}
-
-// PastAgreement reports whether the process is a voter that holds a later version than its own agreement has reached.
-func (t *Trust) PastAgreement() bool {
-	agreed := t.agreed.Load()
-	return agreed != nil && agreed.Version() < t.Cluster().Version()
-}
-
 // Set moves to c if it is a later configuration of the same cluster.
 func (t *Trust) Set(c *Cluster) {
 	for {
@@ -112,14 +75,14 @@ func (t *Trust) Set(c *Cluster) {
 	}
 }
 
-// Confirm takes in an ordered answer, which may have been overtaken. One of an earlier version leaves the
+// Confirm takes in an ordered answer of an era, which may have been overtaken. One of an earlier version leaves the
 // beacon in doubt, since a recovery may have given up the later one. One that contradicts what is held shows that it did.
-func (t *Trust) Confirm(info *wire.ClusterInfo) {
+func (t *Trust) Confirm(era *Era, info *wire.ClusterInfo) {
 	for {
 		old := t.cluster.Load()
 		next, err := old.Instead(info.GetCluster())
 		switch {
-		case err != nil:
+		case err != nil || old.era.ID != era.ID:
 			return
 		case next.Version() < old.Stage().Version:
 			next = old.WithBeacon(nil)

@@ -29,6 +29,7 @@ type EventProof struct {
 	Requests      [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`                 // the SignedRequests that those name
 	EventKey      []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"` // opens the event, if it is encrypted
 	Disclosure    *Disclosure            `protobuf:"bytes,5,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
+	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"` // of the era that it was made in, unless that is the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +95,13 @@ func (x *EventProof) GetEventKey() []byte {
 func (x *EventProof) GetDisclosure() *Disclosure {
 	if x != nil {
 		return x.Disclosure
+	}
+	return nil
+}
+
+func (x *EventProof) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
 	}
 	return nil
 }
@@ -224,7 +232,7 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\xd3\x01\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\xed\x01\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
@@ -233,7 +241,8 @@ const file_dispute_proto_rawDesc = "" +
 	"\tevent_key\x18\x04 \x01(\fR\beventKey\x124\n" +
 	"\n" +
 	"disclosure\x18\x05 \x01(\v2\x14.tallylog.DisclosureR\n" +
-	"disclosure\"d\n" +
+	"disclosure\x12\x18\n" +
+	"\aopening\x18\x06 \x01(\fR\aopening\"d\n" +
 	"\n" +
 	"Disclosure\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +

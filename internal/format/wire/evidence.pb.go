@@ -31,6 +31,7 @@ type Evidence struct {
 	//	*Evidence_Root
 	//	*Evidence_Head
 	Lie           isEvidence_Lie `protobuf_oneof:"lie"`
+	Opening       []byte         `protobuf:"bytes,5,opt,name=opening,proto3" json:"opening,omitempty"` // of the era that its statements were signed in, unless that is the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +103,13 @@ func (x *Evidence) GetHead() *FalseHead {
 		if x, ok := x.Lie.(*Evidence_Head); ok {
 			return x.Head
 		}
+	}
+	return nil
+}
+
+func (x *Evidence) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
 	}
 	return nil
 }
@@ -391,12 +399,13 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\btallylog\x1a\fsigned.proto\"\xab\x01\n" +
+	"\x0eevidence.proto\x12\btallylog\x1a\fsigned.proto\"\xc5\x01\n" +
 	"\bEvidence\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12*\n" +
 	"\x05votes\x18\x02 \x01(\v2\x12.tallylog.TwoVotesH\x00R\x05votes\x12)\n" +
 	"\x04root\x18\x03 \x01(\v2\x13.tallylog.FalseRootH\x00R\x04root\x12)\n" +
-	"\x04head\x18\x04 \x01(\v2\x13.tallylog.FalseHeadH\x00R\x04headB\x05\n" +
+	"\x04head\x18\x04 \x01(\v2\x13.tallylog.FalseHeadH\x00R\x04head\x12\x18\n" +
+	"\aopening\x18\x05 \x01(\fR\aopeningB\x05\n" +
 	"\x03lie\"\\\n" +
 	"\bTwoVotes\x12&\n" +
 	"\x05first\x18\x01 \x01(\v2\x10.tallylog.SignedR\x05first\x12(\n" +

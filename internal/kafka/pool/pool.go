@@ -6,7 +6,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog"
@@ -50,12 +49,7 @@ func (p *Pool) Recovery() (term uint64) {
 }
 
 // RecoveryOf returns the id of the last one that a client has heard of, or is empty.
-func RecoveryOf(client *tallylog.Client) string {
-	if term := blocking.Of(client).Recovery(); term > 0 {
-		return strconv.FormatUint(term, 10)
-	}
-	return ""
-}
+func RecoveryOf(client *tallylog.Client) string { return blocking.Of(client).Core.Recovery() }
 
 // AllAfter reports whether a recovery is the last that each client has heard of.
 func (p *Pool) AllAfter(recovery string) bool {

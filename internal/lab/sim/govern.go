@@ -90,11 +90,11 @@ func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {
 
 // export plays the member who hands out new cluster files.
 func (r *run) export() {
-	admin := r.admins[0]
-	admin.Export(r.exported.Cluster(), requestDeadline, func(changes client.Changes, err error) {
-		if err == nil && len(changes.Proofs) > 0 {
-			r.checkRekeyed(changes.Cluster)
-			r.exported.Set(changes.Cluster)
+	admin, known := r.admins[0], identity.NewChain(r.exported.Cluster())
+	admin.Export(known, requestDeadline, func(chain *identity.Chain, err error) {
+		if err == nil && chain != known {
+			r.checkRekeyed(chain.Cluster())
+			r.exported.Set(chain.Cluster())
 			r.result.Fired["export"]++
 		}
 		admin.Loop.After(between(r.rand, 0, exportEvery), r.export)

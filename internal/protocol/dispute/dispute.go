@@ -98,8 +98,12 @@ func EventOf(p *wire.EventProof) (*Event, error) {
 	return &Event{Lane: event.Lane(), Offset: asked.Offset, Event: event, Origin: origin, Facts: facts}, nil
 }
 
-// VerifyEvent checks an untrusted proof.
+// VerifyEvent checks an untrusted proof in the era that it names. Stands says whether that era's blocks were kept.
 func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
+	c, err := c.Opened(p.GetOpening())
+	if err != nil {
+		return nil, err
+	}
 	if err := evidence.VerifyAttested(c, p.GetEvent()); err != nil {
 		return nil, err
 	}
@@ -216,7 +220,7 @@ func OpenRequest(c *identity.Cluster, encoded []byte) (*identity.Request, error)
 	if err := wire.Decode(encoded, signed); err != nil {
 		return nil, err
 	}
-	return c.OpenRequest(signed)
+	return c.OpenKeptRequest(signed)
 }
 
 func says(request *identity.Request, r *wire.GroupRecord) bool {
@@ -249,6 +253,6 @@ func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFact
 	}
 	leaf := lane.Leaf(new(event.Digest()))
 	leaves := slices.Collect(slices.Chunk(facts.Leaves, proof.Size))
-	return slices.ContainsFunc(leaves, func(b []byte) bool { return proof.Hash(b) == leaf }) &&
-		terms.Signed(c, terms.Sum(facts.Leaves), facts.Signature)
+	signedIn := func(then *identity.Cluster) bool { return terms.Signed(then, terms.Sum(facts.Leaves), facts.Signature) }
+	return slices.ContainsFunc(leaves, func(b []byte) bool { return proof.Hash(b) == leaf }) && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
 }

@@ -24,7 +24,10 @@ const MaxSize = 768 << 10
 
 const linkSize = delivery.OriginSize + proof.Size
 
-var errOtherSigner = errors.New("the false statement is not the accused broker's")
+var (
+	errOtherSigner = errors.New("the false statement is not the accused broker's")
+	errMixedEra    = errors.New("an earlier release recovered this cluster, so each statement from before its upgrade may have been true in its time")
+)
 
 // AppendLink adds an event to the links of a wire.HeadClaim.
 func AppendLink(links []byte, origin lane.Origin, digest *proof.Hash) []byte {
@@ -33,17 +36,21 @@ func AppendLink(links []byte, origin lane.Origin, digest *proof.Hash) []byte {
 }
 
 // OfVotes is evidence against the signer of two votes that contradict each other.
-func OfVotes(first, second *wire.Signed) *wire.Evidence {
-	return &wire.Evidence{Broker: first.GetBroker(), Lie: &wire.Evidence_Votes{Votes: &wire.TwoVotes{First: first, Second: second}}}
+func OfVotes(era *identity.Era, first, second *wire.Signed) *wire.Evidence {
+	return &wire.Evidence{Broker: first.GetBroker(), Opening: era.Opening, Lie: &wire.Evidence_Votes{Votes: &wire.TwoVotes{First: first, Second: second}}}
 }
 
-// Verify checks untrusted evidence, and says what the broker that it names did.
+// Verify checks untrusted evidence, and says what the broker that it names did. An era has one
+// block at a height, so a lie stays one whatever has become of the era.
 func Verify(c *identity.Cluster, e *wire.Evidence) (lie string, err error) {
 	if proto.Size(e) > MaxSize {
 		return "", fmt.Errorf("evidence may have %d bytes at most", MaxSize)
 	}
-	if slices.ContainsFunc(roots(e), func(s *wire.Signed) bool { return delivery.RecoveryOf(s) != delivery.RecoveryOf(roots(e)[0]) }) {
-		return "", errors.New("a recovery lies between the statements, so each may have been true in its time")
+	if slices.ContainsFunc(roots(e), func(s *wire.Signed) bool { return delivery.RecoveryOf(s) != 0 }) {
+		return "", errMixedEra
+	}
+	if c, err = c.Opened(e.GetOpening()); err != nil {
+		return "", err
 	}
 	switch l := e.GetLie().(type) {
 	case *wire.Evidence_Votes:
@@ -74,14 +81,15 @@ func roots(e *wire.Evidence) (all []*wire.Signed) {
 	return all
 }
 
-// Stands says if a recovery may lie between the roots of evidence. Verify wants them to name one history, but
-// so do those from both sides of a recovery before the fourth rules, and those of an old lock that a recovery decided.
-// A later recovery may have undone that one, so that no list has it, and the lock may then be at any height.
-func Stands(e *wire.Evidence, recoveries control.Recoveries) error {
-	for _, signed := range roots(e) {
-		if delivery.RecoveryOf(signed) < recoveries.Term() {
-			return errors.New("a recovery may lie between the statements, so each may have been true in its time")
-		}
+// Stands refuses roots of a first era that earlier releases recovered, since it has several blocks at a height.
+// The reader knows that from doubts, or from a cut of that era which proves none of its blocks.
+func Stands(e *wire.Evidence, known *identity.Cluster, doubts control.Recoveries) error {
+	mixed := len(doubts) > 0
+	for era := known.Era(); era.Parent != nil; era = era.Parent {
+		mixed = mixed || era.Parent.Parent == nil && era.Proven == 0
+	}
+	if mixed && len(e.GetOpening()) == 0 && len(roots(e)) > 0 {
+		return errMixedEra
 	}
 	return nil
 }
@@ -182,7 +190,7 @@ func FalseRoots(c *identity.Cluster, roots []*wire.Signed) (found []*wire.Eviden
 			if !differs(accused) {
 				continue
 			}
-			e := &wire.Evidence{Broker: accused.Broker, Lie: &wire.Evidence_Root{
+			e := &wire.Evidence{Broker: accused.Broker, Opening: c.Era().Opening, Lie: &wire.Evidence_Root{
 				Root: &wire.FalseRoot{Accused: accused, Witnesses: witnesses[:c.Witnesses()]},
 			}}
 			if _, err := Verify(c, e); err == nil {

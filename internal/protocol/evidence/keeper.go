@@ -24,7 +24,7 @@ type Config struct {
 	Trust *identity.Trust
 	Disk  disk.FS
 	Log   *slog.Logger
-	// Recoveries, if set, returns those that the broker has been through, from any goroutine.
+	// Recoveries, if set, returns those that the broker has been through within the first era, from any goroutine.
 	Recoveries func() control.Recoveries
 }
 
@@ -102,7 +102,7 @@ func (k *Keeper) Against(broker wire.Seat) *wire.Evidence {
 }
 
 func (k *Keeper) stands(e *wire.Evidence) bool {
-	return k.cfg.Recoveries == nil || Stands(e, k.cfg.Recoveries()) == nil
+	return k.cfg.Recoveries == nil || Stands(e, k.cfg.Trust.Cluster(), k.cfg.Recoveries()) == nil
 }
 
 // Liars lists the brokers that there is evidence against.

@@ -4,7 +4,6 @@ package blocking
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
@@ -26,8 +25,6 @@ type Conn struct {
 
 	queries *query.Client
 	done    chan struct{}
-
-	fileChecked atomic.Bool // a poll has checked the cluster file's changes by an ordered read
 }
 
 // The public package sets these, so that this module's tools can make calls which its users are not offered.
@@ -41,7 +38,8 @@ var (
 // Dial connects in the background. Both dial and lied may be nil. For forgetful, see client.Config.
 func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.Seat), forgetful bool) *Conn {
 	c := &Conn{Profile: profile, Loop: on, done: make(chan struct{})}
-	trust := identity.NewTrust(profile.Cluster, profile.Changes...)
+	trust := identity.TrustChain(profile.Chain)
+	trust.Set(profile.Cluster)
 	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})
 	c.Core = client.New(client.Config{Loop: on, Network: c.Network, Trust: trust, Credential: profile.Credential, Lied: lied, Forgetful: forgetful})
 	c.queries = query.NewClient(c.Core)

@@ -1,7 +1,6 @@
 package blocking
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 )
@@ -41,31 +39,6 @@ func (c *Conn) Statuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
 
 // poll also reports whether the brokers follow a configuration that this client could not get.
 func (c *Conn) poll(ctx context.Context) (answers []*wire.BrokerStatus, stale bool, err error) {
-	asked := c.Cluster()
-	if answers, stale, err = c.pollOnce(ctx); err == nil && c.checkFile(ctx, answers) && !slices.EqualFunc(asked.Config.GetMembers(), c.Cluster().Config.GetMembers(), sameBroker) {
-		return c.pollOnce(ctx)
-	}
-	return answers, stale, err
-}
-
-func sameBroker(a, b *wire.Member) bool {
-	return a.GetAddress() == b.GetAddress() && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey())
-}
-
-// checkFile makes an ordered read once the brokers can answer one, since a recovery may have given up the file's changes.
-func (c *Conn) checkFile(ctx context.Context, answers []*wire.BrokerStatus) (read bool) {
-	voting := quorum.Count(answers, func(a *wire.BrokerStatus) bool { return a.GetState() == wire.BrokerStatus_VOTING })
-	if len(c.Core.Trust.Filed()) == 0 || c.fileChecked.Load() || voting < c.Cluster().Quorum() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, min(TimeLeft(ctx)/3, health.Patience))
-	defer cancel()
-	_, err := c.Describe(ctx)
-	c.fileChecked.Store(err == nil)
-	return err == nil
-}
-
-func (c *Conn) pollOnce(ctx context.Context) (answers []*wire.BrokerStatus, stale bool, err error) {
 	type outcome struct {
 		answers []*wire.BrokerStatus
 		stale   bool

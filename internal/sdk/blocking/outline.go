@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -22,13 +23,11 @@ func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error)
 		}
 		return o, err
 	})
-	return c.outlineOn(basis, o.Topic, o.Lanes), err
+	return outlineOn(basis, o.Topic, o.Lanes), err
 }
 
-func (c *Conn) outlineOn(basis client.Basis, topic *wire.Topic, lanes *wire.Result) Outline {
-	if basis = c.Reaching(basis, lanes.GetHeight()); basis.Height > 0 {
-		basis.Topic, basis.Ends = wire.TopicID(topic.GetId()), lanes.GetTopic().GetEnds()
-	}
+func outlineOn(basis client.Basis, topic *wire.Topic, lanes *wire.Result) Outline {
+	basis.Height, basis.Topic, basis.Ends = lanes.GetHeight(), wire.TopicID(topic.GetId()), lanes.GetTopic().GetEnds()
 	return Outline{topic, lanes, basis}
 }
 
@@ -42,9 +41,7 @@ func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
 
 // executedOutline needs f+1 brokers at one height, as they are when the cluster stands still.
 func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error) {
-	basis := client.Basis{Term: c.Recovery()}
-	found, err := c.Ask(context.WithValue(ctx, pinnedTerm{}, basis.Term), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
-	// A broker that has executed nothing since it started names its history only here.
-	basis.Term = max(basis.Term, found.GetAnswer().GetRecovery())
-	return c.outlineOn(basis, found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes()), err
+	basis := client.Basis{Position: identity.Position{Era: c.Core.Era()}}
+	found, err := c.Ask(context.WithValue(ctx, pinnedEra{}, basis.Era), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
+	return outlineOn(basis, found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes()), err
 }

@@ -15,7 +15,7 @@ func (c *Conn) ExecutedReadership(ctx context.Context, event *wire.EventQuery, v
 	switch answer := found.GetAnswer(); {
 	case err != nil:
 		return nil, err
-	case answer.GetRecovery() < c.Recovery(): // a version that was given up may have had the same number
+	case answer.GetRecovery() < c.Core.FirstEraRecoveries().Term() && c.Core.Era().Parent == nil: // a version that was given up may have had the same number
 		return nil, errRecovered
 	case answer.GetReadership() == nil:
 		return &wire.Readership{LatestVersion: version - 1, Time: beforeAnyEvent}, nil

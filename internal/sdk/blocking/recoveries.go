@@ -10,64 +10,49 @@ import (
 
 var errRecovered = fmt.Errorf("%w: the cluster went through a recovery meanwhile", client.ErrUnknown)
 
-// RecoveryOf returns the term that brokers named with the offsets of a tallylog.Pending which has succeeded, or 0. The public package sets it.
-var RecoveryOf func(pending any) uint64
+// pinnedEra is the context's key for the era that InOneHistory began in.
+type pinnedEra struct{}
 
-// pinnedTerm is the context's key for the recovery that InOneHistory began after.
-type pinnedTerm struct{}
-
-// Recovery returns the term of the last one that the client has heard of, or 0.
-func (c *Conn) Recovery() uint64 { return c.Core.KnownRecoveries().Term() }
-
-// followRecoveries returns once the client's configuration is of the latest history that it has heard of.
-func (c *Conn) followRecoveries(ctx context.Context) (term uint64, err error) {
+// followRecoveries returns once the client's configuration is of its era.
+func (c *Conn) followRecoveries(ctx context.Context) (*identity.Era, error) {
 	for {
-		if term = c.Recovery(); c.Core.FollowedRecovery() >= term {
-			return term, nil
+		if cluster := c.Cluster(); !cluster.Provisional() {
+			return cluster.Era(), nil
 		}
 		if _, err := c.Describe(ctx); err != nil {
-			return 0, client.Unasked(err)
+			return nil, client.Unasked(err)
 		}
 	}
 }
 
-// InOneHistory runs a read of several steps, and starts it again if a recovery comes between them, so that
-// no step uses an id, a height or an offset of another history. The steps must use the context that it gives.
-func InOneHistory[T any](ctx context.Context, c *Conn, read func(context.Context) (T, error)) (value T, basis client.Basis, err error) {
+// InOneHistory runs a read of several steps, and starts it again if an era opens between them, so that
+// no step uses an id, a height or an offset of another. The steps must use the context that it gives.
+func InOneHistory[T any](ctx context.Context, c *Conn, read func(context.Context) (T, error)) (T, client.Basis, error) {
 	var none T
 	for {
 		if c.leftHistory(ctx) { // of an outer read, which must start again too
-			return none, basis, errRecovered
+			return none, client.Basis{}, errRecovered
 		}
-		if basis.Term, err = c.followRecoveries(ctx); err != nil {
-			return none, basis, err
+		era, err := c.followRecoveries(ctx)
+		if err != nil {
+			return none, client.Basis{}, err
 		}
-		value, err = read(context.WithValue(ctx, pinnedTerm{}, basis.Term))
-		basis.Version = c.Cluster().Version()
-		if c.Recovery() == basis.Term {
+		value, err := read(context.WithValue(ctx, pinnedEra{}, era))
+		if basis := c.Core.Basis(); basis.Era.ID == era.ID {
 			return value, basis, err
 		}
 	}
 }
 
-// leftHistory reports whether a step of InOneHistory may have been answered in a later one.
+// leftHistory reports whether a step of InOneHistory may have been answered in a later era.
 func (c *Conn) leftHistory(ctx context.Context) bool {
-	term, pinned := ctx.Value(pinnedTerm{}).(uint64)
-	return pinned && term != c.Recovery()
-}
-
-// Reaching adds a height to a basis. Before the fourth rules it cannot, since brokers of earlier
-// builds name no recovery in their replies, and one long past would be taken for a new one.
-func (c *Conn) Reaching(basis client.Basis, height uint64) client.Basis {
-	if c.Cluster().Rules() >= identity.FourthRules {
-		basis.Height = height
-	}
-	return basis
+	era, pinned := ctx.Value(pinnedEra{}).(*identity.Era)
+	return pinned && era.ID != c.Core.Era().ID
 }
 
 // CheckKept returns ErrHistoryLost if a recovery that the client has heard of may have given up a basis.
 func (c *Conn) CheckKept(basis client.Basis) error {
-	if how := basis.DoubtedBy(c.Core.KnownRecoveries()); how != "" {
+	if how := c.Core.Lacks(basis, false); how != "" {
 		return fmt.Errorf("%w: %s", client.ErrHistoryLost, how)
 	}
 	return nil

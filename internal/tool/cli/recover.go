@@ -134,7 +134,7 @@ func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
 		return nil, nil, badInput(err)
 	}
 	filed := profile.Filed()
-	plan, err := recovery.Filed{Cluster: filed.Cluster, Changes: filed.Changes}.ReadPlan(file)
+	plan, err := recovery.Filed{Cluster: filed.Cluster, Changes: filed.Chain.Changes()}.ReadPlan(file)
 	if err != nil {
 		return nil, nil, badInputf("%s: %w", path, err)
 	}

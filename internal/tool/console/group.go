@@ -90,8 +90,8 @@ func (c *Console) askLanes(ctx context.Context, g *group) {
 		return
 	}
 	// A recovery may have given up the moves and rejections at hand, and uses their heights again.
-	if g.recovery != basis.Term {
-		g = &group{Name: g.Name, recovery: basis.Term}
+	if recovery := basis.Era.LastRecovery().Serial; g.recovery != recovery {
+		g = &group{Name: g.Name, recovery: recovery}
 		c.watched.Add(g.Name, g)
 	}
 	c.takeLanes(g, info)

@@ -124,7 +124,7 @@ func awaitRejoins(ctx context.Context, c *blocking.Conn) error {
 func fromFile(c *blocking.Conn) recovery.Filed {
 	filed := c.Profile.Filed()
 	c.Core.Trust.Replace(c.Profile.Cluster, filed.Cluster)
-	return recovery.Filed{Cluster: filed.Cluster, Changes: filed.Changes}
+	return recovery.Filed{Cluster: filed.Cluster, Changes: filed.Chain.Changes()}
 }
 
 func mayRecover(c *blocking.Conn) error {

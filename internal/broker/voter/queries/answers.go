@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -41,21 +40,11 @@ func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Rol
 
 const historyRoles = identity.Reader | identity.Worker | identity.Admin
 
-// ends also tells a topic's writers where a recovery went on from, since they must learn whether it kept their events.
 func (s *Server) ends(peer identity.Peer, height uint64, q *wire.OffsetsQuery) (*wire.QueryAnswer, error) {
-	cluster, topic := s.cfg.Trust.Cluster(), wire.TopicID(q.GetTopic())
-	writes := peer.Roles.Has(identity.Producer) && cluster.MayWrite(peer.Member, topic) && cluster.TopicDenial(peer, topic) == nil
-	if denial := s.deny(peer, topic, historyRoles); denial != nil && (!writes || q.GetChains() || !s.wentOnFrom(height)) {
+	if denial := s.deny(peer, wire.TopicID(q.GetTopic()), historyRoles); denial != nil {
 		return denial, nil
 	}
 	return s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
-}
-
-// wentOnFrom reports whether a block is the last that some recovery kept, or may be the last that it did not decide again.
-func (s *Server) wentOnFrom(height uint64) bool {
-	return s.cfg.Recoveries != nil && slices.ContainsFunc(s.cfg.Recoveries(), func(r *wire.Recovery) bool {
-		return height < r.GetHeight() && r.GetHeight()-height <= 1+control.Redecided
-	})
 }
 
 func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {

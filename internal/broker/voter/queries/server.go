@@ -167,7 +167,7 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	case err != nil:
 		return &wire.QueryReply{Id: j.call.Id}
 	}
-	if era == nil || q.GetAttest() && s.executed.Load() < dispute.AttestableAt(q, answer) || s.era() != era {
+	if era == nil || q.GetAttest() && s.executed.Load() < dispute.HeightOf(q, answer) || s.era() != era {
 		return &wire.QueryReply{Id: j.call.Id}
 	}
 	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer, Era: era.Serial}

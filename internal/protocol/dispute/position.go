@@ -1,0 +1,52 @@
+package dispute
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// errMixedEra is for a proof from a first era that earlier releases recovered, and which so has several blocks at a height.
+var errMixedEra = errors.New("an earlier release recovered this cluster, and nothing that was signed before its upgrade " +
+	"shows which history it is of: prove the event again after tallylog cluster upgrade")
+
+// HeightOf returns that of the latest block which an answer speaks of. A broker must have executed it before it signs.
+func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
+	height := answer.GetEvent().GetHeight()
+	if q.GetRecords().GetKind() == wire.GroupRecord_REJECTION { // even an empty list says something of its block
+		height = q.GetHeight()
+	}
+	for _, r := range answer.GetRecords() {
+		height = max(height, r.GetHeight())
+	}
+	return height
+}
+
+// Stands judges the blocks of a proof by the latest era that its reader knows, and by any recoveries that the
+// reader knows of within the first. Nobody can compare a doubted block without the brokers, so that counts as lost.
+func Stands(p *wire.EventProof, known *identity.Cluster, doubts control.Recoveries) error {
+	made, err := known.Opened(p.GetOpening())
+	switch {
+	case err != nil || made.Era().Serial > known.Era().Serial:
+		return err
+	case made.Era().Parent == nil && len(doubts) > 0:
+		return errMixedEra
+	}
+	for _, page := range slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords()) {
+		if page.GetAnswer().GetRecovery() != 0 {
+			return errMixedEra
+		}
+		switch height := HeightOf(page.GetQuery(), page.GetAnswer()); known.Era().Judge(identity.Position{Era: made.Era(), Height: height}) {
+		case identity.Kept:
+		case identity.Doubted:
+			return fmt.Errorf("it is of block %d, which a recovery may have replaced with another of that height: prove the event again", height)
+		case identity.Lost:
+			return fmt.Errorf("it is of block %d, in a history that a recovery gave up", height)
+		}
+	}
+	return nil
+}
