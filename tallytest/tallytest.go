@@ -47,7 +47,7 @@ const (
 // Config describes a cluster. Its zero value is four members, and [Group] on a [Topic]
 // of eight lanes, open to all.
 type Config struct {
-	// Members is 4, 7, 10 and so on. Member N is named "bank-N".
+	// Members is from 4 to 31. Member N is named "bank-N".
 	Members int
 	// Lanes is that of [Topic].
 	Lanes int

@@ -131,7 +131,7 @@ func TestWritesNeedAQuorumOfBrokers(t *testing.T) {
 }
 
 func TestABadConfigIsNamed(t *testing.T) {
-	if _, err := tallytest.Start(t.Context(), tallytest.Config{Members: 5}); err == nil || !strings.Contains(err.Error(), "3f+1") {
+	if _, err := tallytest.Start(t.Context(), tallytest.Config{Members: 3}); err == nil || !strings.Contains(err.Error(), "from 4 to 31") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -18,8 +18,9 @@ func (f *Fetcher) findTypical() {
 		return min(max(time.Duration(s.status.GetTick()), 0), delivery.MaxTick)
 	}))
 	c.roundTrip = f.typicalRoundTrip()
-	c.share = quorum.Median(each(f.sources, func(s *source) uint64 { return cmp.Or(s.status.GetShare(), math.MaxUint64) }))
-	c.delayed = 2*quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) > len(f.sources)
+counted := identity.Counted(f.cluster().Roster(), f.sources)
+	c.share = quorum.Median(each(counted, func(s *source) uint64 { return cmp.Or(s.status.GetShare(), math.MaxUint64) }))
+	c.delayed = 2*quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) > len(counted)
 }
 
 // typicalRoundTrip is at most that of the f+1 nearest brokers, since one that is no longer a source

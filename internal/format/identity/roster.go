@@ -23,6 +23,7 @@ type Roster struct {
 	faulty  int
 	members []wire.MemberID // by seat
 	held    []wire.Seat
+closed [MaxSeats]bool
 }
 
 // MostFaulty is the highest f that so many seats allow, and the one that founders start with.
@@ -50,6 +51,9 @@ func rosterOf(config *wire.Cluster) (*Roster, error) {
 	}
 	encoded := wire.Encode(w)
 	r := &Roster{number: w.Number, encoded: encoded, hash: proof.Sum(proof.KindRoster, encoded), faulty: int(w.Faulty)}
+if len(w.Seats) > MaxSeats {
+return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxSeats, len(w.Seats))
+}
 	for seat, s := range w.Seats {
 		m := wire.NoMember
 		if s.Member != nil {
@@ -58,12 +62,12 @@ func rosterOf(config *wire.Cluster) (*Roster, error) {
 			}
 			r.held = append(r.held, wire.Seat(seat))
 		}
-		if r.members = append(r.members, m); !s.Closed {
+		if r.members, r.closed[seat] = append(r.members, m), s.Closed; !s.Closed {
 			r.size++
 		}
 	}
 	switch {
-	case r.size < MinSeats || len(w.Seats) > MaxSeats:
+	case r.size < MinSeats:
 		return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxSeats, r.size)
 	case r.number == 0:
 		return nil, errors.New("rosters are numbered from 1")
@@ -109,6 +113,23 @@ func (r *Roster) SeatOf(m wire.MemberID) (wire.Seat, bool) {
 		return wire.Seat(i), true
 	}
 	return MaxSeats, false
+}
+
+// Closed reports whether a seat counts for nothing, not even as a fault.
+func (r *Roster) Closed(seat wire.Seat) bool { return seat >= r.Seats() || r.closed[seat] }
+
+// Counted returns a list by seat without the entries of closed seats, which would move its median.
+func Counted[T any](r *Roster, bySeat []T) []T {
+	if r.size == len(bySeat) {
+		return bySeat
+	}
+	counted := make([]T, 0, r.size)
+	for seat, x := range bySeat {
+		if !r.Closed(wire.Seat(seat)) {
+			counted = append(counted, x)
+		}
+	}
+	return counted
 }
 
 // Leader returns whose turn a term is. Turns skip the seats that nobody holds.

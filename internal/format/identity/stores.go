@@ -37,8 +37,8 @@ func (c *Cluster) BatchBudget() int {
 	if c.Rules() < ThirdRules {
 		return each
 	}
-	for _, m := range c.Config.GetMembers() {
-		stores = min(stores, len(m.GetStores()))
+	for _, seat := range c.roster.Held() {
+		stores = min(stores, len(c.Broker(seat).GetStores()))
 	}
 	return max(each, min(each*stores, maxScaledBatches))
 }

@@ -122,7 +122,7 @@ func (b *builder) quorumReturn(from, to time.Duration) (at time.Duration, lost b
 			}
 		}
 	}
-	spare := b.scenario.Cluster.Brokers / 3
+	spare := identity.MostFaulty(b.scenario.Cluster.Brokers)
 	if len(returns) <= spare {
 		return from, false
 	}

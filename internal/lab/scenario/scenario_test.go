@@ -136,7 +136,7 @@ func TestBadSettingsAreNamed(t *testing.T) {
 		"base=demo.toml":    "cannot set",
 		"seed":              "cannot set",
 		"duration=1s":       "longer than warm_up",
-		"cluster.brokers=5": "3f+1",
+		"cluster.brokers=3": "from 4 to 31",
 		"load.shares=[1]":   "one weight for each",
 		`faults=[{at="1s",do="kill",targets=["broker-9"]}]`: `"broker-9" is not one of`,
 	} {

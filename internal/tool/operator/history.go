@@ -39,7 +39,7 @@ func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChan
 			ID: hex.EncodeToString(change.Proposal.GetId()), Proposer: current.Member(wire.MemberID(change.Proposal.GetProposer())).GetName(),
 			Note: change.Note, Version: change.After.Version, Needed: current.Quorum(), Applied: true,
 			Approvers: config.MemberNames(current.Config, change.Proposal.GetApprovers()),
-			Without:   config.MemberNames(current.Config, change.Proposal.GetWithout()),
+			Without:   config.BrokerNames(current, change.Proposal.GetWithout()),
 		}
 		p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
 		history = append(history, AppliedChange{p, change.Before.GetVersion(), change.Height, time.Unix(0, change.Time).UTC()})

@@ -50,7 +50,7 @@ func (o *Order) dropAbandoned() {
 // compareClocks notes the calendar in another broker's report.
 func (o *Order) compareClocks(r *control.Report) {
 	o.time.behind[r.Broker()] = wire.Time(o.cfg.Loop.Wall()) - max(r.Body.GetClock(), 0)
-	o.time.ahead.Store(quorum.Median(o.time.behind))
+	o.time.ahead.Store(quorum.Median(identity.Counted(o.state.Cluster().Roster(), o.time.behind)))
 }
 
 // ClockAhead is how far this broker's calendar is ahead of the middle one of all brokers.
