@@ -77,7 +77,8 @@ const RefutedPause = refutedPause
 
 // PauseForAnHour makes that pause so long that no test outlasts it.
 func (c *Client) PauseForAnHour() {
-	for _, turn := range c.doubts {
+	for member := range c.conn.Cluster().Members() {
+		turn := c.doubts.turnOf(member)
 		last := <-turn
 		last.pause = time.Hour
 		turn <- last

@@ -86,7 +86,7 @@ func (p *Producer) encrypt(out, events []lane.Fields, buffer *[]byte) (_ []lane.
 }
 
 // doubts has, for each writing member, a turn to ask the cluster about the version that an event names.
-type doubts []chan refutation
+type doubts struct{ turns sync.Map }
 
 // refutation is what a member's turn keeps of the last answer that showed it to have made a version up.
 type refutation struct {
@@ -106,13 +106,11 @@ func (r refutation) wait(appended int64) {
 // refutedPause follows a question about a version that a writer made up, so that it cannot have readers flood the cluster.
 const refutedPause = 500 * time.Millisecond
 
-func newDoubts(members wire.MemberID) (d doubts) {
-	for range members {
-		turn := make(chan refutation, 1)
-		turn <- refutation{pause: refutedPause}
-		d = append(d, turn)
-	}
-	return d
+func (d *doubts) turnOf(writer wire.MemberID) chan refutation {
+	fresh := make(chan refutation, 1)
+	fresh <- refutation{pause: refutedPause}
+	turn, _ := d.turns.LoadOrStore(writer, fresh)
+	return turn.(chan refutation)
 }
 
 var errMustAsk = errors.New("the cluster must be asked")
@@ -178,9 +176,10 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event, offset uint64) 
 		return plain, key, err
 	}
 	var last refutation
+	turn := c.doubts.turnOf(e.Origin.Member)
 	select {
-	case last = <-c.doubts[e.Origin.Member]:
-		defer func() { c.doubts[e.Origin.Member] <- last }()
+	case last = <-turn:
+		defer func() { turn <- last }()
 	case <-ctx.Done():
 		return nil, key, ctx.Err()
 	}

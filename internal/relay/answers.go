@@ -52,7 +52,7 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 // tellDue sends the results that have gathered to the producers whose turn has come.
 func (r *Relay) tellDue() {
 	due := r.loop.Now().Add(-r.paces.Answers)
-	for _, m := range r.members {
+	for _, m := range r.members.All() {
 		for _, p := range m.producers {
 			if len(p.gathered.leaves) > 0 && !p.told.After(due) {
 				r.tell(p)

@@ -28,14 +28,14 @@ func (r *Relay) nextWord() time.Duration {
 	if s := r.stream; s == nil || !s.full() || r.loop.Now().Sub(s.lastResult) > stalledAfter {
 		return 0
 	}
-	return max(wordEvery, time.Duration(len(r.host().producers))*wordCost)
+	return max(wordEvery, time.Duration(len(r.host.producers))*wordCost)
 }
 
 // reassure tells the host's producers that they wait for the brokers' credit, and that the
 // stream is moving. They would otherwise take their backlog to other members' relays.
 func (r *Relay) reassure() {
 	every, now := r.nextWord(), r.loop.Now()
-	for _, p := range r.host().producers {
+	for _, p := range r.host.producers {
 		if every > 0 && now.Sub(p.told) >= every {
 			r.tell(p)
 		}

@@ -19,9 +19,11 @@ func (r *Relay) Figures() Figures { return *r.figures.Load() }
 
 func (r *Relay) publishFigures() {
 	f := r.totals
-	for id, m := range r.members {
+	for _, m := range r.members.All() {
 		f.Producers += len(m.producers)
-		if r.brokers[id].link.Conn() != nil {
+	}
+	for _, b := range r.brokers {
+		if b.link.Conn() != nil {
 			f.Brokers++
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
@@ -91,15 +90,15 @@ func (m *member) guestPace() time.Duration {
 // admitGuests pauses the guests whose windows are full or whose allowance is spent, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
 	// Half of the grant is kept for the host, whose batches then never wait for guests' results.
-	crowded := r.stream.bytes-r.host().outstanding > r.stream.grant/2
-	for id, m := range r.members {
+	crowded := r.stream.bytes-r.host.outstanding > r.stream.grant/2
+	for id, m := range r.members.All() {
 		if m.own {
 			continue
 		}
 		ration := int(m.sends.TokensAt(r.loop.Now()))
-		m.paused = crowded || m.outstanding > m.window || ration < 1 && r.waiting.Bytes(wire.MemberID(id)) > 0
-		r.waiting.Ration(wire.MemberID(id), max(ration, 1))
-		r.waiting.Pause(wire.MemberID(id), m.paused)
+		m.paused = crowded || m.outstanding > m.window || ration < 1 && r.waiting.Bytes(id) > 0
+		r.waiting.Ration(id, max(ration, 1))
+		r.waiting.Pause(id, m.paused)
 	}
 	return r.waiting.Len() > 0
 }

@@ -17,7 +17,7 @@ func flooded(t *testing.T) (*rig, *peer) {
 	p := r.worker()
 	r.RunFor(2 * time.Second) // so that paid traffic is at its least
 	for range 100 {
-		r.feed.accounts[1].spend(1 << 20)
+		r.feed.accountOf(1).spend(1 << 20)
 	}
 	return r, p
 }

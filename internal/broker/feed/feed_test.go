@@ -314,7 +314,7 @@ func FuzzCalls(f *testing.F) {
 		}
 		p.conn.Close()
 		r.RunFor(2 * readRetry)
-		if a := r.feed.accounts[1]; len(p.vouchers) > 0 || a.subscriptions != 0 || a.reads != 0 || len(r.feed.workers) != 0 {
+		if a := r.feed.accountOf(1); len(p.vouchers) > 0 || a.subscriptions != 0 || a.reads != 0 || len(r.feed.workers) != 0 {
 			t.Fatalf("%d vouchers; %d subscriptions and %d reads are left", len(p.vouchers), a.subscriptions, a.reads)
 		}
 	})
@@ -441,7 +441,7 @@ func TestAnOwnerThatIsBehindGainsOnItsLaneWithoutFloodingADelayedBroker(t *testi
 	if sent, appended := flow(500*ms), size*perSecond/2; sent < appended*20/10 || sent > appended*25/10 {
 		t.Fatalf("it was sent %d bytes while %d were appended", sent, appended)
 	}
-	if flow(1500 * ms); p.lastPart().End != uint64(len(r.truth[0])) || r.feed.accounts[1].spent > 0 {
+	if flow(1500 * ms); p.lastPart().End != uint64(len(r.truth[0])) || r.feed.accountOf(1).spent > 0 {
 		t.Fatalf("it is at %d of %d, or still pays", p.lastPart().End, len(r.truth[0]))
 	}
 }

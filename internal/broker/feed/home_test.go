@@ -53,7 +53,7 @@ func TestEventsThatABlockLacksAreFreeOnlyIfTheyAreOwed(t *testing.T) {
 		}
 		r.append(10, 0)
 		r.RunFor(5 * ms)
-		if paid := r.feed.accounts[1].spent > 0; p.lastPart().GetEnd() != 1 || paid == owed {
+		if paid := r.feed.accountOf(1).spent > 0; p.lastPart().GetEnd() != 1 || paid == owed {
 			t.Errorf("owed: %v; it sent %v, and charged: %v", owed, p.lastPart(), paid)
 		}
 	}

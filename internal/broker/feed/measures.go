@@ -21,7 +21,7 @@ func (f *Feed) showControls() {
 	m.Show(turnGauge, float64(f.pace.every))
 	m.Show(paidGauge, f.paid)
 	throttled := false
-	for member, a := range f.accounts {
+	for member, a := range f.accounts.All() {
 		m.ShowFor(shareGauge, member, float64(a.sending.Limit()))
 		m.ShowFor(throttledGauge, member, float64(len(a.waiting)))
 		throttled = throttled || len(a.waiting) > 0

@@ -52,11 +52,12 @@ type asked struct {
 
 // Supply answers other members' pulls.
 func Supply(cfg Config, source Source) {
-	suppliers := make([]*supplier, cfg.Trust.Cluster().Members())
-	for i := range suppliers {
-		suppliers[i] = &supplier{cfg: cfg, source: source, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
-	}
-	cfg.Network.Serve(cfg.Loop, cfg.channel(), func(c transport.Conn) transport.Handler { return suppliers[c.Peer().Member].open(c) })
+	var suppliers wire.PerMember[supplier]
+	cfg.Network.Serve(cfg.Loop, cfg.channel(), func(c transport.Conn) transport.Handler {
+		return suppliers.OrNew(c.Peer().Member, func() *supplier {
+			return &supplier{cfg: cfg, source: source, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
+		}).open(c)
+	})
 }
 
 func (s *supplier) open(c transport.Conn) transport.Handler {

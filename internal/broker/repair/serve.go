@@ -36,11 +36,10 @@ type server struct {
 }
 
 func serve(cfg *Config) {
-	servers := make([]*server, cfg.Trust.Cluster().Members())
-	for i := range servers {
-		servers[i] = &server{cfg: cfg, allowance: rate.NewLimiter(serveRate, serveBurst)}
-	}
-	cfg.Network.Serve(cfg.Loop, Channel, func(c transport.Conn) transport.Handler { return servers[c.Peer().Member].open(c) })
+	var servers wire.PerMember[server]
+	cfg.Network.Serve(cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
+		return servers.OrNew(c.Peer().Member, func() *server { return &server{cfg: cfg, allowance: rate.NewLimiter(serveRate, serveBurst)} }).open(c)
+	})
 }
 
 func (s *server) open(c transport.Conn) transport.Handler {

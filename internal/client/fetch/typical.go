@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -18,7 +19,7 @@ func (f *Fetcher) findTypical() {
 		return min(max(time.Duration(s.status.GetTick()), 0), delivery.MaxTick)
 	}))
 	c.roundTrip = f.typicalRoundTrip()
-counted := identity.Counted(f.cluster().Roster(), f.sources)
+	counted := identity.Counted(f.cluster().Roster(), f.sources)
 	c.share = quorum.Median(each(counted, func(s *source) uint64 { return cmp.Or(s.status.GetShare(), math.MaxUint64) }))
 	c.delayed = 2*quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) > len(counted)
 }

@@ -23,7 +23,7 @@ type Roster struct {
 	faulty  int
 	members []wire.MemberID // by seat
 	held    []wire.Seat
-closed [MaxSeats]bool
+	closed  [MaxSeats]bool
 }
 
 // MostFaulty is the highest f that so many seats allow, and the one that founders start with.
@@ -51,9 +51,9 @@ func rosterOf(config *wire.Cluster) (*Roster, error) {
 	}
 	encoded := wire.Encode(w)
 	r := &Roster{number: w.Number, encoded: encoded, hash: proof.Sum(proof.KindRoster, encoded), faulty: int(w.Faulty)}
-if len(w.Seats) > MaxSeats {
-return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxSeats, len(w.Seats))
-}
+	if len(w.Seats) > MaxSeats {
+		return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxSeats, len(w.Seats))
+	}
 	for seat, s := range w.Seats {
 		m := wire.NoMember
 		if s.Member != nil {

@@ -1,5 +1,7 @@
 package measure
 
+import "github.com/tallyway/tallylog/internal/format/wire"
+
 // Gauge is one output of a controller. It is declared beside that controller, and goes with it.
 type Gauge struct {
 	// Name is that of the metric, less the product's prefix.
@@ -22,10 +24,12 @@ type gaugeKey struct {
 }
 
 // Show sets a gauge that has one value.
-func (s *Set) Show(g *Gauge, value float64) { s.ShowFor(g, Whole, value) }
+func (s *Set) Show(g *Gauge, value float64) { s.show(g, Whole, value) }
 
 // ShowFor sets a gauge's value for one member.
-func (s *Set) ShowFor(g *Gauge, member int, value float64) {
+func (s *Set) ShowFor(g *Gauge, member wire.MemberID, value float64) { s.show(g, int(member), value) }
+
+func (s *Set) show(g *Gauge, member int, value float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	put(&s.gauges, gaugeKey{g, member}, value)

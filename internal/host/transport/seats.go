@@ -59,11 +59,15 @@ func (t *TLS) seat(c *tlsConn, s *service) error {
 
 // place returns the connection that must be closed to make room, if any. The caller holds the lock.
 func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
-	party, own, key := s.channel.partyOf(c.peer), s.reserves[c.peer.Member], c.peer.Key
+	party, key := s.channel.partyOf(c.peer), c.peer.Key
+	own := s.reserves.OrNew(c.peer.Member, func() *reserve { return &reserve{newAccount(s.channel.Up), map[identity.PublicKey]bool{}} })
 	if party.Admins && !own.keys[key] && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
 		ousted, _ = t.makeRoom(0) // a reserve is small, so it can do without
 		c.account, own.keys[key], t.seats[c] = own.account, true, func() { delete(own.keys, key) }
 		return ousted, nil
+	}
+	if s.accounts[party.Account] == nil {
+		s.accounts[party.Account] = newAccount(s.channel.Up)
 	}
 	c.account = s.accounts[party.Account]
 	open := int(c.account.conns.Load())

@@ -49,8 +49,9 @@ func (w *witness) checkBlock(block *wire.Block, size int) {
 			r.violate(CleanBlocks, "block %d has a request under a certificate that was revoked at %d", block.Height, w.revokedAt)
 		}
 		var request wire.Request
-		if wire.Decode(signed.Body, &request) == nil && request.GetRejoin() != nil && bytes.Equal(signed.Certificate, r.brokers[signed.Member].credential.Certificate) {
-			w.rejoinedAt[signed.Member] = max(w.rejoinedAt[signed.Member], block.Height)
+		seat, votes := r.keys.Cluster.SeatOf(wire.MemberID(signed.Member))
+		if wire.Decode(signed.Body, &request) == nil && request.GetRejoin() != nil && votes && bytes.Equal(signed.Certificate, r.brokers[seat].credential.Certificate) {
+			w.rejoinedAt[uint32(seat)] = max(w.rejoinedAt[uint32(seat)], block.Height)
 		}
 	}
 }

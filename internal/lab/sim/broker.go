@@ -59,7 +59,11 @@ func (r *run) addBroker(id wire.Seat) {
 		b.addStore(address)
 	}
 	b.operate()
-	if b.character == doomed {
+	if r.keys.Cluster.Broker(id) == nil {
+		for _, s := range b.servers() {
+			s.perish()
+		}
+	} else if b.character == doomed {
 		r.After(time.Duration(r.rand.Int64N(int64(r.plan.storm))), b.perish)
 	}
 }

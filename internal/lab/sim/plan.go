@@ -39,6 +39,7 @@ func (c character) honest() bool { return c == sound || c == forgetful || c == d
 type plan struct {
 	rules      identity.Rules // that the cluster is founded with
 	characters []character    // by seat
+	seating    *seating       // nil if each member has the seat of its own number
 	stores     []int          // that each lists at first
 	lies       []string
 	honestFor  time.Duration // before the lies begin
@@ -70,7 +71,7 @@ func drawPlan(r *rand.Rand) plan {
 	latency := min(between(r, 200*time.Microsecond, 80*time.Millisecond), 20*time.Millisecond)
 	p := plan{
 		rules:      identity.NewestRules,
-		characters: drawCharacters(r, pick(r, []int{4, 4, 4, 7})),
+		characters: drawCharacters(r, pick(r, []int{4, 4, 4, 4, 5, 6, 7, 7, 8})),
 		lies:       drawLies(r),
 		honestFor:  between(r, 10*time.Millisecond, 3*time.Second),
 		faults:     some(r, faults, pick(r, []float64{0.15, 0.3, 0.6})),
@@ -144,9 +145,6 @@ func (p *plan) has(name string) bool {
 	return slices.ContainsFunc(p.faults, func(f fault) bool { return f.name == name })
 }
 
-// member returns who has a seat, or had it if it is empty.
-func (p *plan) member(seat int) wire.MemberID { return wire.MemberID(seat) }
-
 // liars is the brokers that lie.
 func (p *plan) liars() (seats []wire.Seat) {
 	for id, c := range p.characters {
@@ -174,13 +172,21 @@ func (r *run) voters() (members []wire.MemberID) {
 }
 
 func (p *plan) keys() *identitytest.Keys {
-	return identitytest.New(len(p.characters), 0, func(c *wire.Cluster) {
+	members := len(p.characters)
+	if p.seating != nil {
+		members = seatingMembers
+	}
+	stores := make([]int, members)
+	for seat, count := range p.stores {
+		stores[p.member(seat)] = count
+	}
+	return identitytest.New(members, 0, p.seating.configure, func(c *wire.Cluster) {
 		c.Rules, c.Topics[0].Lanes = uint32(p.rules), p.lanes
 		c.Settings.CheckpointBytes, c.Settings.RetentionBytes = p.checkpointBytes, p.retention
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(p.stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.floodSettings)
+	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -190,6 +196,9 @@ func (p *plan) String() string {
 	}
 	if p.flood != nil {
 		names = append(names, p.flood.name)
+	}
+	if p.seating != nil {
+		names = append(names, p.seating.String())
 	}
 	if p.secrets {
 		names = append(names, "private-topic")

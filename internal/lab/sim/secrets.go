@@ -76,16 +76,16 @@ func (r *run) addSecrets() {
 	if !r.plan.secrets {
 		return
 	}
-	n := int(r.keys.Cluster.Members())
-	s := &secrets{run: r, keys: make([][]*ecdh.PrivateKey, n), reached: map[wire.MemberID]uint64{}}
+	members := r.keys.Cluster.Config.Groups[0].Members
+	s := &secrets{run: r, keys: make([][]*ecdh.PrivateKey, r.keys.Cluster.Members()), reached: map[wire.MemberID]uint64{}}
 	r.secrets = s
 	for _, hostile := range []bool{false, true} {
-		credential := r.limited(wire.MemberID(r.rand.IntN(n)), identity.Producer, "topic:secret*")
+		credential := r.limited(wire.MemberID(pick(r.rand, members)), identity.Producer, "topic:secret*")
 		r.addClientAs(fmt.Sprint("secrets-writer-", len(r.clients)), credential, func(_ *node, c *client.Client) { s.write(c, hostile) })
 	}
 	// A member that runs its own broker gets every event, so all fetch as one that is always served.
-	for _, m := range r.rand.Perm(n)[:3] {
-		member := wire.MemberID(m)
+	for _, m := range r.rand.Perm(len(members))[:3] {
+		member := wire.MemberID(members[m])
 		s.reached[member] = 0
 		r.addClientAs(fmt.Sprint("secrets-reader-", m), r.limited(0, identity.Reader, "topic:"+secretsName), func(n *node, c *client.Client) { s.read(n, c, member) })
 	}

@@ -142,6 +142,7 @@ func (r *run) drawSeed() (script func()) {
 	r.planSecrets()
 	r.plan.drawStores(r.rand)
 	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
+	r.planSeating()
 	r.result.Plan = r.plan.String()
 	return r.weatherStorm
 }

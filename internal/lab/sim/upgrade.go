@@ -43,6 +43,9 @@ func (r *run) planUpgrade() {
 	if !r.upgrade.done {
 		earlier := r.result.Seed / upgradeEvery % uint64(identity.NewestRules-identity.FirstRules)
 		p.rules, r.upgrade.switched = identity.FirstRules+identity.Rules(earlier), math.MaxUint64
+		if n := len(p.characters); n%3 != 1 { // which earlier rules do not allow
+			p.dropSoundBrokers((n - 1) % 3)
+		}
 		if t := p.topics; t != nil { // the first rules give a topic no limits of its own
 			t.early, t.ownSizes, t.quietAge = t.batches/2, false, 0
 		}

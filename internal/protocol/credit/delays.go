@@ -17,7 +17,7 @@ const forgetAfter = 10 * time.Second
 // and the (f+1)-th highest counts. Even an idle relay sends a bundle now and then.
 type delays struct {
 	faulty  int
-	members []memberDelays
+	members wire.PerMember[memberDelays]
 	calm    time.Duration // spent without a backlog in this span
 }
 
@@ -39,12 +39,8 @@ func (m memberDelays) current() time.Duration {
 	return m.latest
 }
 
-func newDelays(members wire.MemberID, faulty int) *delays {
-	return &delays{faulty: faulty, members: make([]memberDelays, members)}
-}
-
 func (d *delays) add(member wire.MemberID, took time.Duration) {
-	m := &d.members[member]
+	m := d.members.Of(member)
 	m.sum, m.count = m.sum+took, m.count+1
 	m.typical.Add(took, 8)
 }
@@ -55,16 +51,15 @@ func (d *delays) age(by time.Duration) { d.calm += by }
 
 // forget takes the latest delays for the least.
 func (d *delays) forget() {
-	for i := range d.members {
-		if m := &d.members[i]; m.current() > 0 {
+	for _, m := range d.members.All() {
+		if m.current() > 0 {
 			m.earlier, m.least = m.latest, m.latest
 		}
 	}
 }
 
 func (d *delays) tick() {
-	for i := range d.members {
-		m := &d.members[i]
+	for _, m := range d.members.All() {
 		if m.since += TickEvery; m.count > 0 {
 			m.latest, m.sum, m.count, m.since = m.sum/time.Duration(m.count), 0, 0, 0
 			m.least, m.earlier = min(cmp.Or(m.least, m.latest), m.latest), cmp.Or(m.earlier, m.latest)
@@ -85,9 +80,9 @@ func (d *delays) least() time.Duration {
 func (d *delays) current() time.Duration { return d.ranked(memberDelays.current) }
 
 func (d *delays) ranked(of func(memberDelays) time.Duration) time.Duration {
-	all := make([]time.Duration, len(d.members))
-	for i, m := range d.members {
-		all[i] = of(m)
+	all := make([]time.Duration, max(len(d.members.Values()), d.faulty+1))
+	for i, m := range d.members.Values() {
+		all[i] = of(*m)
 	}
 	return quorum.Reached(d.faulty+1, all)
 }

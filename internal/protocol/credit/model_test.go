@@ -59,7 +59,7 @@ func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longe
 	}
 	const size, step, measured = 128 << 10, 5 * ms, 2 * time.Second
 	n := len(m.offered)
-	w, start, payload := NewWindow(7, 2), time.Unix(0, 0), make([]byte, size)
+	w, start, payload := NewWindow(2), time.Unix(0, 0), make([]byte, size)
 	sent, outstanding, rates := make([]uint64, n), make([]int64, n), make([]float64, n)
 	var coming, executing []bundle
 	var linkFree, free time.Duration

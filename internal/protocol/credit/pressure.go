@@ -45,7 +45,7 @@ func patience(least, queueing time.Duration) time.Duration { return 2*least + qu
 // the wait to that delay whichever resource is short, and grows for as long as there is less.
 func (p pressure) size() float64 {
 	var modest float64
-	for _, demand := range slices.Sorted(slices.Values(p.demands))[:len(p.demands)-p.faulty] {
+	for _, demand := range slices.Sorted(slices.Values(p.demands))[:max(len(p.demands)-p.faulty, 0)] {
 		modest += demand
 	}
 	easy := max(floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())

@@ -12,7 +12,7 @@ import (
 // overWindow has each member send so many MiB a second to a cluster that takes first one
 // time to execute them and then another. It returns those that end up past the window.
 func overWindow(rates []int, first, then time.Duration) (over []int, delayed bool) {
-	w, start := NewWindow(wire.MemberID(len(rates)), 2), time.Unix(0, 0)
+	w, start := NewWindow(2), time.Unix(0, 0)
 	payload, now := make([]byte, 32<<20), start
 	const ticks = 200
 	for tick := range uint64(ticks) {
@@ -62,7 +62,7 @@ func TestTwoMembersCanNeitherFeignADelayNorHideOne(t *testing.T) {
 		honest        int // that send
 		theirs, liars time.Duration
 	}{{5, quick, slow}, {1, quick, slow}, {5, slow, quick}, {3, slow, quick}} {
-		w, now, number := NewWindow(7, 2), time.Unix(0, 0), uint64(0)
+		w, now, number := NewWindow(2), time.Unix(0, 0), uint64(0)
 		pass := func(member, bundles int, took time.Duration) {
 			for range bundles {
 				number++

@@ -35,7 +35,7 @@ type Keeper struct {
 	kept []atomic.Pointer[piece] // by accused broker
 
 	// offers has a slot for each accuser and accused, so that no member can crowd out another.
-	offers   []*wire.Evidence
+	offers   wire.PerMember[[identity.MaxSeats]*wire.Evidence]
 	next     int
 	checking bool
 }
@@ -62,7 +62,7 @@ func fileName(broker wire.Seat) string { return fmt.Sprint("evidence-", broker) 
 func NewKeeper(cfg Config) *Keeper {
 	cluster := cfg.Trust.Cluster()
 	n := cluster.Seats()
-	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n), offers: make([]*wire.Evidence, int(n)*int(cluster.Members()))}
+	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n)}
 	for broker := range n {
 		if err := k.load(cluster, broker); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			cfg.Log.Warn("ignoring evidence that is damaged, or signed by a replaced key", "peer", broker, "error", err)
@@ -117,19 +117,21 @@ func (k *Keeper) Liars() (brokers []uint32) {
 
 // Offer takes untrusted evidence from a member, to check in its turn.
 func (k *Keeper) Offer(from wire.MemberID, e *wire.Evidence) {
-	if n := len(k.kept); int64(e.GetBroker()) < int64(n) && k.Against(wire.Seat(e.GetBroker())) == nil {
+	if int64(e.GetBroker()) < int64(len(k.kept)) && k.Against(wire.Seat(e.GetBroker())) == nil {
 		k.cfg.Loop.Post(func() {
-			k.offers[int(e.GetBroker())*len(k.offers)/n+int(from)] = e
+			k.offers.Of(from)[e.GetBroker()] = e
 			k.checkNext()
 		})
 	}
 }
 
 func (k *Keeper) checkNext() {
-	for tried := 0; !k.checking && tried < len(k.offers); tried++ {
-		e := k.offers[k.next]
-		k.offers[k.next] = nil
-		k.next = (k.next + 1) % len(k.offers)
+	accusers := k.offers.Values()
+	for tried := 0; !k.checking && tried < len(accusers)*len(k.kept); tried++ {
+		slot := &accusers[k.next%len(accusers)][k.next/len(accusers)%len(k.kept)]
+		e := *slot
+		*slot = nil
+		k.next++
 		if e == nil || k.Against(wire.Seat(e.Broker)) != nil {
 			continue
 		}

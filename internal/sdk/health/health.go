@@ -46,9 +46,9 @@ func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool,
 	middle := s.clockAhead()
 	for id := range s.Brokers {
 		b := &s.Brokers[id]
-if cluster.Roster().Closed(wire.Seat(id)) {
-continue
-}
+		if cluster.Roster().Closed(wire.Seat(id)) {
+			continue
+		}
 		if b.ExecutedTime != 0 {
 			b.Behind = max(b.middleClock(middle).Sub(time.Unix(0, b.ExecutedTime)), 0).Round(time.Millisecond)
 		}

@@ -32,11 +32,11 @@ const (
 func (a *app) dev() *cobra.Command {
 	var dir string
 	var basePort uint16
-	var stores uint8
+	var brokers, stores uint8
 	cmd := &cobra.Command{
 		Use:   "dev --dir FOLDER",
-		Short: "Run a seven-broker cluster on this machine",
-		Long: `Run seven broker processes on loopback, until interrupted.
+		Short: "Run a cluster on this machine",
+		Long: `Run seven broker processes on loopback, or as many as --brokers says, until interrupted.
 
 The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
 and FOLDER/client.toml, a profile that may do everything. Later runs reuse them,
@@ -48,16 +48,20 @@ development only. Each server has its metrics 50 ports above its own.`,
 		Args:    arguments(0),
 	}
 	requiredFlag(cmd, &dir, "dir", "the `FOLDER` for keys, settings and data")
-	cmd.Flags().Uint16Var(&basePort, "base-port", 7400, "the first of seven `PORT`s, fixed by the first run")
+	cmd.Flags().Uint16Var(&basePort, "base-port", 7400, "the first broker's `PORT`, fixed by the first run")
+	cmd.Flags().Uint8Var(&brokers, "brokers", devBrokers, "the `NUMBER` of members, each with a broker, fixed by the first run")
 	cmd.Flags().Uint8Var(&stores, "stores", 0, "each broker's `NUMBER` of store processes, fixed by the first run")
 	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
+		if brokers < identity.MinSeats || brokers > identity.MaxSeats {
+			return badInputf("--brokers must be from %d to %d", identity.MinSeats, identity.MaxSeats)
+		}
 		if stores > identity.MaxStores {
 			return badInputf("--stores must be from 0 to %d", identity.MaxStores)
 		}
-		if highest := 1<<16 - 1 - devPort(devSize(int(stores))-1); basePort == 0 || int(basePort) > highest {
+		if highest := 1<<16 - 1 - devPort(devSize(int(brokers), int(stores))-1); basePort == 0 || int(basePort) > highest {
 			return badInputf("--base-port must be from 1 to %d", highest)
 		}
-		lock, err := prepareDev(devnet.Dir(dir), devSpec(int(basePort), int(stores)), cmd.Flags().Changed)
+		lock, err := prepareDev(devnet.Dir(dir), devSpec(int(basePort), int(brokers), int(stores)), cmd.Flags().Changed)
 		if err != nil {
 			return badInput(err)
 		}
@@ -70,25 +74,33 @@ development only. Each server has its metrics 50 ports above its own.`,
 func devPort(i int) int { return i + i/config.MetricsOffset*config.MetricsOffset }
 
 // devSize counts the brokers, their stores and, if there are any, the relays.
-func devSize(stores int) int { return devBrokers * (1 + stores + min(stores, 1)) }
+func devSize(brokers, stores int) int { return brokers * (1 + stores + min(stores, 1)) }
 
-func devSpec(basePort, stores int) devnet.Spec {
+func devSpec(basePort, brokers, stores int) devnet.Spec {
 	var servers []devnet.Server
-	for i := range devSize(stores) {
+	for i := range devSize(brokers, stores) {
 		servers = append(servers, devnet.Loopback(basePort+devPort(i), 1)...)
 	}
-	spec := devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: servers[:devBrokers], CacheBytes: devCache, Metrics: true}
-	spec.Relays = servers[devBrokers*(1+stores):]
-	for m := range devBrokers {
-		spec.Stores = append(spec.Stores, servers[devBrokers+m*stores:][:stores])
+	spec := devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: servers[:brokers], CacheBytes: devCache, Metrics: true}
+	spec.Relays = servers[brokers*(1+stores):]
+	for m := range brokers {
+		spec.Stores = append(spec.Stores, servers[brokers+m*stores:][:stores])
 	}
 	return spec
 }
 
+// devMembers returns how many members a folder has.
+func devMembers(dir devnet.Dir) int { return countPaths(dir.Member) }
+
 // devStores returns how many stores a folder has for a member.
-func devStores(dir devnet.Dir, m int) (n int) {
+func devStores(dir devnet.Dir, m int) int {
+	return countPaths(func(k int) string { return dir.Store(m, k) })
+}
+
+// countPaths returns the first number whose path does not exist.
+func countPaths(path func(int) string) (n int) {
 	for ; ; n++ {
-		if _, err := os.Stat(dir.Store(m, n)); err != nil {
+		if _, err := os.Stat(path(n)); err != nil {
 			return n
 		}
 	}
@@ -137,14 +149,22 @@ func checkDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) er
 	if n := devStores(dir, 0); given("stores") && n != len(spec.Stores[0]) {
 		return fmt.Errorf("the cluster in %s has %d stores for each broker: leave out --stores, or use a new folder", dir, n)
 	}
+	first, err := config.LoadBroker(dir.Broker(0))
+	if err != nil {
+		return err
+	}
+	members := int(first.Genesis.Members())
+	if given("brokers") && members != len(spec.Brokers) {
+		return fmt.Errorf("the cluster in %s has %d brokers: leave out --brokers, or use a new folder", dir, members)
+	}
+	if given("base-port") && first.Advertise != spec.Brokers[0].Address {
+		return fmt.Errorf("the cluster in %s starts at %s: leave out --base-port, or use a new folder", dir, first.Advertise)
+	}
 	var brokers []*config.Broker
-	for m, broker := range spec.Brokers {
+	for m := range members {
 		cfg, err := config.LoadBroker(dir.Broker(m))
 		if err != nil {
 			return err
-		}
-		if m == 0 && given("base-port") && cfg.Advertise != broker.Address {
-			return fmt.Errorf("the cluster in %s starts at %s: leave out --base-port, or use a new folder", dir, cfg.Advertise)
 		}
 		if err := server.CheckListen(cfg.Listen); err != nil {
 			return err
@@ -182,7 +202,7 @@ func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 type devServer struct{ name, command, settings, prefix string }
 
 func devServers(dir devnet.Dir) (all []devServer) {
-	for m := range devBrokers {
+	for m := range devMembers(dir) {
 		all = append(all, devServer{fmt.Sprint("broker ", m), "broker", dir.Broker(m), ""})
 		for k := range devStores(dir, m) {
 			all = append(all, devServer{fmt.Sprintf("store %d of broker %d", k, m), "store", dir.Store(m, k), ""})

@@ -54,7 +54,7 @@ type Config struct {
 type Passer struct {
 	cfg     Config
 	store   payloads.ID // Own while it takes no streams
-	members []*member
+	members wire.PerMember[member]
 }
 
 type member struct {
@@ -106,15 +106,18 @@ func (g *passage) count(bytes int) {
 // NewPasser answers channel.Stream, but turns relays away until Open.
 func NewPasser(cfg Config) *Passer {
 	p := &Passer{cfg: cfg}
-	for range cfg.Trust.Cluster().Members() {
-		p.members = append(p.members, &member{
-			Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
-			checks: rate.NewLimiter(rate.Limit(p.budget()), credit.Burst(p.budget())), waiting: map[batch.Ref][]waiting{},
-			unkept: rate.NewLimiter(unkeptRate, maxAhead),
-		})
-	}
 	cfg.Network.Serve(cfg.Loop, channel.Stream, p.open)
 	return p
+}
+
+func (p *Passer) member(id wire.MemberID) *member {
+	return p.members.OrNew(id, func() *member {
+		return &member{
+			Meter: fair.NewMeter(p.cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
+			checks: rate.NewLimiter(rate.Limit(p.budget()), credit.Burst(p.budget())), waiting: map[batch.Ref][]waiting{},
+			unkept: rate.NewLimiter(unkeptRate, maxAhead),
+		}
+	})
 }
 
 // Open takes streams, and passes them in the name of a control connection.
@@ -123,7 +126,7 @@ func (p *Passer) Open(id payloads.ID) { p.store = id }
 // Shut closes every stream, and takes no more.
 func (p *Passer) Shut() {
 	p.store = payloads.Own
-	for _, m := range p.members {
+	for _, m := range p.members.All() {
 		for _, c := range m.Conns() {
 			c.Close()
 		}
@@ -132,7 +135,7 @@ func (p *Passer) Shut() {
 
 // Peek returns a bundle whose manifest is unanswered, or nil.
 func (p *Passer) Peek(ref batch.Ref) []byte {
-	for _, m := range p.members {
+	for _, m := range p.members.All() {
 		if all := m.waiting[ref]; len(all) > 0 {
 			return all[0].Bytes
 		}
@@ -142,7 +145,7 @@ func (p *Passer) Peek(ref batch.Ref) []byte {
 
 // Kept notes that the voter wants a bundle that a member brought. It returns that, or nil, and whether Ahead has had it.
 func (p *Passer) Kept(from wire.MemberID, ref batch.Ref) (b *batch.Bundle, ahead bool) {
-	w, found := p.members[from].answer(ref)
+	w, found := p.member(from).answer(ref)
 	if found {
 		w.from.advance = advanceAfter(w.Bundle)
 	}
@@ -151,7 +154,7 @@ func (p *Passer) Kept(from wire.MemberID, ref batch.Ref) (b *batch.Bundle, ahead
 
 // Skipped notes that the voter does not want a bundle that a member brought.
 func (p *Passer) Skipped(from wire.MemberID, ref batch.Ref) {
-	m := p.members[from]
+	m := p.member(from)
 	if w, found := m.answer(ref); found {
 		if w.from.advance = (advance{}); w.ahead {
 			m.chargeUnkept(p.cfg.Loop.Now(), costOf(w.Bundle))
@@ -184,7 +187,7 @@ func (m *member) set(ref batch.Ref, all []waiting) {
 }
 
 func (p *Passer) open(c transport.Conn) transport.Handler {
-	g := &passage{Conn: c, member: p.members[c.Peer().Member]}
+	g := &passage{Conn: c, member: p.member(c.Peer().Member)}
 	if p.store == payloads.Own || !g.member.dials.AllowN(p.cfg.Loop.Now(), 1) {
 		c.Close()
 		return transport.Handler{}

@@ -48,7 +48,9 @@ func (n network) Serve(l loop.Loop, ch transport.Channel, open transport.Opener)
 	if ch.Name != channel.Stream.Name {
 		return
 	}
-	for member := range n.trust.Cluster().Members() {
+	cluster := n.trust.Cluster()
+	for _, seat := range cluster.Roster().Held() { // no other member has relays
+		member := cluster.MemberAt(seat)
 		n.Network.Serve(l, Channel(member), Siblings(n.trust, n.self, func(c transport.Conn) transport.Handler {
 			return n.accept(l, member, c, open)
 		}))

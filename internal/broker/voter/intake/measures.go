@@ -3,6 +3,7 @@ package intake
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
@@ -22,11 +23,11 @@ func (in *Intake) showControls() {
 	m.Show(delayedGauge, measure.Flag(in.Delayed()))
 	m.Show(pullsGauge, float64(len(in.puller.pulls)))
 	var pastWindow, pastShare bool
-	held := make([]bool, len(in.relays.shares.of))
+	held := map[wire.MemberID]bool{}
 	for _, r := range in.relays.conns {
 		pastWindow, held[r.member] = pastWindow || r.past, held[r.member] || r.held()
 	}
-	for member, s := range in.relays.shares.of {
+	for member, s := range in.relays.shares.members.All() {
 		m.ShowFor(paceGauge, member, s.pace.Seconds())
 		m.ShowFor(shareGauge, member, float64(s.checks.Limit()))
 		m.ShowFor(heldGauge, member, measure.Flag(held[member]))

@@ -53,10 +53,12 @@ func (t *trail) lagAt(now time.Time) time.Duration {
 // cannot raise it past an honest relay's, and one bad store does not, since the rest can pull.
 func (rs *relays) lag() time.Duration {
 	cluster, now := rs.cfg.Trust.Cluster(), rs.cfg.Loop.Now()
-	members, stores := make([]time.Duration, cluster.Members()), make([]time.Duration, len(rs.stores.connected))
+	members, stores := make([]time.Duration, cluster.Seats()), make([]time.Duration, len(rs.stores.connected))
 	for _, r := range rs.conns {
 		lag := r.trail.lagAt(now)
-		members[r.member] = max(members[r.member], lag)
+		if seat, votes := cluster.SeatOf(r.member); votes {
+			members[seat] = max(members[seat], lag)
+		}
 		if i := slices.Index(rs.stores.connected, r.store); i >= 0 {
 			stores[i] = max(stores[i], lag)
 		}

@@ -53,16 +53,16 @@ type puller struct {
 	cfg      *Config
 	holders  []*holder
 	pulls    map[batch.Ref]*search
-	room     int           // for pulls of ordered bundles at once
-	queueing time.Duration // on this member's own links, which any answer must wait for
-	answered time.Time     // when a pull last brought a bundle
-	gaps     []int         // pulls of unordered bundles, by member
-	store    func() *store // for the next pull, or nil if there is none to keep what it would bring
+	room     int                 // for pulls of ordered bundles at once
+	queueing time.Duration       // on this member's own links, which any answer must wait for
+	answered time.Time           // when a pull last brought a bundle
+	gaps     wire.PerMember[int] // pulls of unordered bundles, by member
+	store    func() *store       // for the next pull, or nil if there is none to keep what it would bring
 	arrived  func(payloads.ID, *batch.Bundle)
 }
 
 func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batch.Bundle)) *puller {
-	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, gaps: make([]int, cfg.Trust.Cluster().Members()), store: store, arrived: arrived}
+	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, store: store, arrived: arrived}
 	cluster := cfg.Trust.Cluster()
 	for _, id := range cluster.Roster().Held() {
 		if cluster.MemberAt(id) != cfg.Self {
@@ -101,7 +101,7 @@ func (p *puller) fitRoom(took time.Duration) {
 // need pulls an ordered bundle until it comes.
 func (p *puller) need(ref batch.Ref) {
 	if s := p.pulls[ref]; s != nil && !s.needed && len(s.asked) > 0 {
-		p.gaps[s.member]--
+		*p.gaps.Of(s.member)--
 		s.needed, s.untried = true, slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return slices.Contains(s.asked, h) })
 		return
 	}
@@ -111,9 +111,9 @@ func (p *puller) need(ref batch.Ref) {
 
 // offer asks each of the peers that report an unordered bundle once.
 func (p *puller) offer(member wire.MemberID, ref batch.Ref, from []wire.Seat) {
-	if p.pulls[ref] == nil && p.gaps[member] < maxGapPulls {
+	if p.pulls[ref] == nil && *p.gaps.Of(member) < maxGapPulls {
 		untried := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return !slices.Contains(from, h.id) })
-		p.gaps[member]++
+		*p.gaps.Of(member)++
 		p.start(&search{ref: ref, member: member, untried: untried})
 	}
 }
@@ -128,7 +128,7 @@ func (p *puller) cancel(ref batch.Ref) {
 		s.timer.Stop()
 		delete(p.pulls, ref)
 		if !s.needed {
-			p.gaps[s.member]--
+			*p.gaps.Of(s.member)--
 		}
 	}
 }

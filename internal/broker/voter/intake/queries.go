@@ -19,11 +19,12 @@ func (in *Intake) Query(from wire.MemberID, q *wire.RelayQuery, reply func(*wire
 			answer()
 			return
 		}
-		if len(in.queries[from]) == maxQueries {
-			in.queries[from][0]()
-			in.queries[from] = in.queries[from][1:]
+		waiting := in.queries.Of(from)
+		if len(*waiting) == maxQueries {
+			(*waiting)[0]()
+			*waiting = (*waiting)[1:]
 		}
-		in.queries[from] = append(in.queries[from], answer)
+		*waiting = append(*waiting, answer)
 	})
 }
 
@@ -36,11 +37,11 @@ func (in *Intake) hasBundlesOf(member wire.MemberID, address string) bool {
 }
 
 func (in *Intake) answerQueries() {
-	for member, waiting := range in.queries {
-		for _, answer := range waiting {
+	for _, waiting := range in.queries.All() {
+		for _, answer := range *waiting {
 			answer()
 		}
-		in.queries[member] = nil
+		*waiting = nil
 	}
 }
 

@@ -112,7 +112,7 @@ func (ss *streams) recalled(ref batch.Ref) *held {
 func (ss *streams) forget(s *stream, number uint64, which func(*held) bool) {
 	copies := slices.DeleteFunc(s.slots[number], func(h *held) bool {
 		if which(h) {
-			ss.unordered[s.Member] -= h.size()
+			*ss.unordered.Of(s.Member) -= h.size()
 			s.forgot, s.stale, s.unbroken = true, true, 0
 		}
 		return which(h)

@@ -80,15 +80,25 @@ func (s *share) punish() { s.waste(batch.MaxBundleBytes) }
 // producers each one's relays carry.
 type shares struct {
 	cfg     *Config
-	of      []*share
+	members wire.PerMember[share]
 	counted time.Time
 }
 
 func newShares(cfg *Config) *shares {
-	ss := &shares{cfg: cfg, of: make([]*share, cfg.Trust.Cluster().Members())}
-	for i := range ss.of {
-		ss.of[i] = &share{
-			valve:     fair.NewValve(cfg.Loop),
+	ss := &shares{cfg: cfg}
+	// So that a relay's first status already has its pace.
+	cluster := cfg.Trust.Cluster()
+	for _, seat := range cluster.Roster().Held() {
+		ss.of(cluster.MemberAt(seat))
+	}
+	ss.tick()
+	return ss
+}
+
+func (ss *shares) of(member wire.MemberID) *share {
+	return ss.members.OrNew(member, func() *share {
+		return &share{
+			valve:     fair.NewValve(ss.cfg.Loop),
 			checks:    rate.NewLimiter(rate.Limit(ss.budget()), credit.Burst(int(ss.budget()))),
 			small:     rate.NewLimiter(rate.Inf, control.Window*ss.streams()),
 			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
@@ -96,9 +106,7 @@ func newShares(cfg *Config) *shares {
 			early:     rate.NewLimiter(wasteRate/2, credit.MinWindow),
 			batches:   map[wire.SessionID]int{},
 		}
-	}
-	ss.tick()
-	return ss
+	})
 }
 
 func (ss *shares) budget() float64 {
@@ -115,14 +123,15 @@ func (ss *shares) tick() {
 		return
 	}
 	ss.counted = now
-	busy := make([]float64, len(ss.of))
-	for i, s := range ss.of {
+	all := ss.members.Values()
+	busy := make([]float64, len(all))
+	for i, s := range all {
 		busy[i] = s.count(now, ss.budget())
 	}
 	for i, pace := range credit.BudgetPaces(credit.Batches(ss.budget()), busy) {
-		ss.of[i].pace = pace
+		all[i].pace = pace
 		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
-		ss.of[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
-		ss.of[i].checks.SetLimitAt(now, rate.Limit(credit.Checks(ss.budget(), busy[i]/pace.Seconds())))
+		all[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
+		all[i].checks.SetLimitAt(now, rate.Limit(credit.Checks(ss.budget(), busy[i]/pace.Seconds())))
 	}
 }

@@ -27,14 +27,14 @@ type store struct {
 	id        payloads.ID
 	address   string
 	state     wire.StoreCondition_State
-	silent    bool      // as its condition says
-	stalled   bool      // likewise
-	shed      time.Time // when a stream last left it for its slowness
-	refused   bool      // a bundle since it began to rest, and has kept none since
-	unlisted  time.Time // since when; zero while it is listed
-	recalled  []*held   // unordered bundles that it has, while their reports are being taken back
-	unwritten []int     // bytes, by member
-	load      float64   // of the streams placed on it
+	silent    bool                // as its condition says
+	stalled   bool                // likewise
+	shed      time.Time           // when a stream last left it for its slowness
+	refused   bool                // a bundle since it began to rest, and has kept none since
+	unlisted  time.Time           // since when; zero while it is listed
+	recalled  []*held             // unordered bundles that it has, while their reports are being taken back
+	unwritten wire.PerMember[int] // bytes, by member
+	load      float64             // of the streams placed on it
 }
 
 // stores follows which of the member's stores are connected, and which take new bundles.
@@ -59,7 +59,7 @@ func (st *stores) any() bool { return st.cfg.split() || len(st.connected) > 1 }
 
 func (st *stores) add(id payloads.ID) {
 	if st.get(id) == nil {
-		st.connected = append(st.connected, &store{id: id, unwritten: make([]int, st.cfg.Trust.Cluster().Members())})
+		st.connected = append(st.connected, &store{id: id})
 	}
 	st.refresh()
 }

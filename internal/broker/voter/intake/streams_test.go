@@ -50,7 +50,7 @@ func TestAMemberPaysOnlyForBundlesThatItAbandoned(t *testing.T) {
 		process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
 		cfg := &Config{Loop: process.Loop, Trust: trust, Stores: noDisk{}, Streams: view}
 		shares := newShares(cfg)
-		ss := newStreams(cfg, 7, newWriter(cfg, newStores(cfg), func(*held) {}), shares)
+		ss := newStreams(cfg, newWriter(cfg, newStores(cfg), func(*held) {}), shares)
 		ss.order(batch.Ref{Stream: id})
 		b := &batch.Bundle{Ref: batch.Ref{Stream: id, Number: 2}, Key: relay.Peer.Key, Bytes: make([]byte, size)}
 		if !ss.admit(&held{ref: b.Ref, bundle: b, member: member}) {
@@ -59,8 +59,8 @@ func TestAMemberPaysOnlyForBundlesThatItAbandoned(t *testing.T) {
 		world.RunFor(c.sinceOrdered)
 		reopen()
 		c.close(ss, view)
-		if charged := maxUnordered - shares.of[member].abandoned.TokensAt(world.Now()); charged != c.charged || ss.unordered[member] != 0 {
-			t.Errorf("%s: %v bytes were charged, and %d are still held", name, charged, ss.unordered[member])
+		if charged := maxUnordered - shares.of(member).abandoned.TokensAt(world.Now()); charged != c.charged || *ss.unordered.Of(member) != 0 {
+			t.Errorf("%s: %v bytes were charged, and %d are still held", name, charged, *ss.unordered.Of(member))
 		}
 	}
 }

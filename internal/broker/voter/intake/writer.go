@@ -45,10 +45,10 @@ func (w *writer) add(h *held) {
 	w.tickets++
 	h.at, h.ticket, h.since = at.id, w.tickets, w.cfg.Loop.Now()
 	w.unwritten[h.ref] = h
-	at.unwritten[h.member] += h.size()
+	*at.unwritten.Of(h.member) += h.size()
 	ticket := h.ticket
 	w.cfg.Stores.Keep(w.cfg.Loop, h.at, h.member, h.bundle, func(err error) {
-		at.unwritten[h.member] -= h.size()
+		*at.unwritten.Of(h.member) -= h.size()
 		if errors.Is(err, datadir.ErrFull) {
 			w.stores.noteFull(at)
 		} else if err == nil {

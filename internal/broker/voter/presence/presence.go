@@ -49,7 +49,7 @@ type Presence struct {
 	config  Config
 	workers group.Workers
 	callers []*caller
-	meters  []fair.Meter // by member
+	meterOf func(wire.MemberID) fair.Meter
 	silence silence
 }
 
@@ -64,9 +64,7 @@ type caller struct {
 // New starts answering workers.
 func New(config Config) *Presence {
 	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
-	for range config.Trust.Cluster().Members() {
-		p.meters = append(p.meters, fair.NewMeter(config.Loop, allowance, allowance))
-	}
+	p.meterOf = fair.Meters(config.Loop, allowance, allowance)
 	config.Network.Serve(config.Loop, channel.Presence, p.open)
 	return p
 }
@@ -90,7 +88,7 @@ func (p *Presence) Executed(block *state.Executed) {
 }
 
 func (p *Presence) open(conn transport.Conn) transport.Handler {
-	c, meter := &caller{conn: conn}, p.meters[conn.Peer().Member]
+	c, meter := &caller{conn: conn}, p.meterOf(conn.Peer().Member)
 	p.callers = append(p.callers, c)
 	return meter.Handle(conn, heartbeatCost, transport.Handler{
 		Receive: transport.Decoding(func(beat *wire.Heartbeat, _ []byte) (func(), error) {

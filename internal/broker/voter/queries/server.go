@@ -64,7 +64,7 @@ type Server struct {
 	last     atomic.Pointer[lastBlock]
 	queue    *fair.Queue[job]
 	running  int
-	meters   []fair.Meter // by member
+	meterOf  func(wire.MemberID) fair.Meter
 }
 
 type job struct {
@@ -82,9 +82,7 @@ type fetch struct {
 // New answers the query channel.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, queue: fair.NewQueue[job]()}
-	for range cfg.Trust.Cluster().Members() {
-		s.meters = append(s.meters, fair.NewMeter(cfg.Loop, bytesPerSecond, bytesPerSecond/4))
-	}
+	s.meterOf = fair.Meters(cfg.Loop, bytesPerSecond, bytesPerSecond/4)
 	cfg.Network.Serve(cfg.Loop, channel.Query, s.accept)
 	return s
 }
@@ -93,7 +91,7 @@ func New(cfg Config) *Server {
 func (s *Server) Executed(height uint64) { s.executed.Store(height) }
 
 func (s *Server) accept(conn transport.Conn) transport.Handler {
-	meter := s.meters[conn.Peer().Member]
+	meter := s.meterOf(conn.Peer().Member)
 	charge := func(queries, bytes int) { meter.Charge(chargeFor(queries, bytes)) }
 	return meter.Valve.Handle(conn, charge, transport.Handler{Receive: func(f transport.Frame) (func(), error) {
 		call, size := &wire.QueryCall{}, len(f.Head)
@@ -140,7 +138,7 @@ func (s *Server) run(j *job) {
 			})
 			return
 		}
-		s.meters[j.conn.Peer().Member].Charge(len(head) + transport.BodySize(j.bundle.found))
+		s.meterOf(j.conn.Peer().Member).Charge(len(head) + transport.BodySize(j.bundle.found))
 		s.running--
 		s.start()
 	})

@@ -61,7 +61,7 @@ type Config struct {
 // Server answers one broker's clients.
 type Server struct {
 	config  Config
-	members []*member
+	members wire.PerMember[member]
 	steady  int64 // of the last executed block
 	told    int64 // steady time, as all clients were last told
 	toldAt  time.Time
@@ -87,13 +87,6 @@ type waiter struct {
 func New(config Config) *Server {
 	cluster := config.Trust.Cluster()
 	s := &Server{config: config, stage: cluster.Stage(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
-	for range cluster.Members() {
-		s.members = append(s.members, &member{
-			meters:  newMeters(config.Loop),
-			waiting: map[identity.RequestID]waiter{},
-			recent:  newRecent(),
-		})
-	}
 	config.Network.Serve(config.Loop, channel.Request, s.open)
 	config.Network.Serve(config.Loop, channel.Members, s.open)
 	loop.Every(config.Loop, tidyEvery, s.tidy)
@@ -112,7 +105,7 @@ func (s *Server) Executed(e *state.Executed) {
 			s.tell(identity.Anyone)
 		}
 		for _, a := range answers {
-			m, result := s.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
+			m, result := s.member(a.Member), &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
 			m.recent.add(a.Request, result)
 			if w, ok := m.waiting[a.Request]; ok {
 				delete(m.waiting, a.Request)
@@ -141,8 +134,14 @@ func (s *Server) announce() {
 	}
 }
 
+func (s *Server) member(id wire.MemberID) *member {
+	return s.members.OrNew(id, func() *member {
+		return &member{meters: newMeters(s.config.Loop), waiting: map[identity.RequestID]waiter{}, recent: newRecent()}
+	})
+}
+
 func (s *Server) tell(roles identity.Roles) {
-	for _, m := range s.members {
+	for _, m := range s.members.All() {
 		for _, c := range m.meters.conns() {
 			if c.Peer().Roles.Has(roles) {
 				s.reply(c, &wire.FrontReply{})
@@ -152,7 +151,7 @@ func (s *Server) tell(roles identity.Roles) {
 }
 
 func (s *Server) tidy() {
-	for _, m := range s.members {
+	for _, m := range s.members.All() {
 		maps.DeleteFunc(m.waiting, func(_ identity.RequestID, w waiter) bool { return w.expires < s.steady })
 	}
 	s.announce()
@@ -160,7 +159,7 @@ func (s *Server) tidy() {
 
 func (s *Server) open(c transport.Conn) transport.Handler {
 	defer s.reply(c, &wire.FrontReply{})
-	return s.members[c.Peer().Member].meters.handle(c, func(frame transport.Frame) (func(), error) {
+	return s.member(c.Peer().Member).meters.handle(c, func(frame transport.Frame) (func(), error) {
 		call := new(wire.FrontCall)
 		if err := wire.DecodeAtMost(maxCallFields, frame.Head, call); err != nil {
 			return nil, err
@@ -227,7 +226,7 @@ func (s *Server) linkAfter(stage identity.Stage) *wire.Link {
 }
 
 func (s *Server) submit(c transport.Conn, r *identity.Request) {
-	m := s.members[r.Peer.Member]
+	m := s.member(r.Peer.Member)
 	if result := m.recent.results[r.ID]; result != nil {
 		s.reply(c, &wire.FrontReply{Result: result})
 		return
@@ -264,5 +263,5 @@ func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
 	}
 	head := wire.Marshal(r)
 	c.Send(head)
-	s.members[c.Peer().Member].meters.charge(c, len(head))
+	s.member(c.Peer().Member).meters.charge(c, len(head))
 }

@@ -39,19 +39,16 @@ type Config struct {
 
 // Serve gives admins the broker's account, and takes their signed statements.
 func Serve(cfg Config) {
-	meters := make([]fair.Meter, cfg.Trust.Cluster().Members())
-	for i := range meters {
-		meters[i] = fair.NewMeter(cfg.Loop, callsPerSecond, callBurst)
-	}
+	meterOf := fair.Meters(cfg.Loop, callsPerSecond, callBurst)
 	held := &holdings{store: cfg.Store, self: cfg.Notary.Broker}
 	cfg.Network.Serve(cfg.Loop, channel.Recovery, func(conn transport.Conn) transport.Handler {
-		meter, asked := meters[conn.Peer().Member], false
+		meter, asked := meterOf(conn.Peer().Member), false
 		meter.Add(conn)
 		meter.Charge(1) // now, so that hanging up does not dodge it
 		return transport.Handler{
 			Closed: func(error) { meter.Remove(conn) },
 			Receive: transport.Decoding(func(ask *wire.RecoveryAsk, _ []byte) (func(), error) {
-				if asked || len(ask.GetChallenge()) > len(meters)*identity.NonceSize {
+				if asked || len(ask.GetChallenge()) > int(cfg.Trust.Cluster().Seats())*identity.NonceSize {
 					return nil, errors.New("a second call, or too long a challenge")
 				}
 				asked = true
