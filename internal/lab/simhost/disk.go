@@ -190,7 +190,7 @@ func (d *Disk) Find(text []byte) string {
 	defer d.mu.Unlock()
 	for _, name := range d.live.names() {
 		for _, page := range d.live[name].live.pages {
-			if bytes.Contains(page[:], text) {
+			if page != nil && bytes.Contains(page[:], text) {
 				return name
 			}
 		}
@@ -215,13 +215,13 @@ func (d *Disk) FlipBit(name string, offset int64) bool {
 func (d *Disk) Rot() string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	names := slices.DeleteFunc(d.live.names(), func(name string) bool { return len(d.live[name].live.pages) == 0 })
+	names := slices.DeleteFunc(d.live.names(), func(name string) bool { return len(d.live[name].live.written()) == 0 })
 	if len(names) == 0 {
 		return ""
 	}
 	name := names[d.rand.IntN(len(names))]
 	file := d.live[name]
-	written := slices.Sorted(maps.Keys(file.live.pages))
+	written := file.live.written()
 	start := written[d.rand.IntN(len(written))] * pageSize
 	file.flip(start+d.rand.Int64N(min(pageSize, file.live.size-start)), 1<<d.rand.IntN(8))
 	return name

@@ -3,8 +3,8 @@ package simhost
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -19,17 +19,39 @@ type page [pageSize]byte
 // image is a file's bytes. Missing pages, and bytes past size, are zero.
 type image struct {
 	size  int64
-	pages map[int64]*page
+	pages []*page // nil where nothing was written
 }
 
-func newImage() image { return image{pages: map[int64]*page{}} }
+func (m *image) clone() image { return image{m.size, slices.Clone(m.pages)} }
 
-func (m *image) clone() image { return image{m.size, maps.Clone(m.pages)} }
+func (m *image) page(index int64) *page {
+	if index < int64(len(m.pages)) {
+		return m.pages[index]
+	}
+	return nil
+}
+
+// written returns the indexes of the pages that are not missing.
+func (m *image) written() (indexes []int64) {
+	for index, p := range m.pages {
+		if p != nil {
+			indexes = append(indexes, int64(index))
+		}
+	}
+	return indexes
+}
+
+func (m *image) set(index int64, p *page) {
+	for int64(len(m.pages)) <= index {
+		m.pages = append(m.pages, nil)
+	}
+	m.pages[index] = p
+}
 
 // copyOf returns a page that the caller may change.
 func (m *image) copyOf(index int64) *page {
 	p := new(page)
-	if old := m.pages[index]; old != nil {
+	if old := m.page(index); old != nil {
 		*p = *old
 	}
 	return p
@@ -40,7 +62,7 @@ var zeros page
 
 // with returns a page as it is after a write. Most writes fill a file with zeros or write it again, and need no new page.
 func (m *image) with(index, at int64, part []byte) *page {
-	if old := cmp.Or(m.pages[index], &zeros); bytes.Equal(old[at:][:len(part)], part) {
+	if old := cmp.Or(m.page(index), &zeros); bytes.Equal(old[at:][:len(part)], part) {
 		return old
 	}
 	if len(part) == pageSize {
@@ -56,7 +78,7 @@ func (m *image) read(b []byte, offset int64) int {
 	for done := 0; done < len(b); {
 		at := offset + int64(done)
 		part := b[done:min(len(b), done+int(pageSize-at%pageSize))]
-		if p := m.pages[at/pageSize]; p != nil {
+		if p := m.page(at / pageSize); p != nil {
 			copy(part, p[at%pageSize:])
 		} else {
 			clear(part)
@@ -68,8 +90,9 @@ func (m *image) read(b []byte, offset int64) int {
 
 func (m *image) resize(size int64) {
 	if size < m.size {
-		maps.DeleteFunc(m.pages, func(index int64, _ *page) bool { return index*pageSize >= size })
-		if last := size / pageSize; m.pages[last] != nil {
+		kept := min(int((size+pageSize-1)/pageSize), len(m.pages))
+		m.pages = slices.Delete(m.pages, kept, len(m.pages))
+		if last := size / pageSize; m.page(last) != nil {
 			m.pages[last] = m.copyOf(last)
 			clear(m.pages[last][size%pageSize:])
 		}
@@ -90,15 +113,14 @@ func (m *image) apply(e edit) {
 		m.resize(e.end)
 		return
 	}
-	m.pages[e.index], m.size = e.page, max(m.size, e.end)
+	m.set(e.index, e.page)
+	m.size = max(m.size, e.end)
 }
 
 type inode struct {
 	live, durable image
 	edits         []edit
 }
-
-func newInode() *inode { return &inode{live: newImage(), durable: newImage()} }
 
 func (n *inode) edit(e edit) {
 	n.live.apply(e)
@@ -150,7 +172,7 @@ func (n *inode) flip(offset int64, mask byte) {
 		if offset < m.size {
 			p := m.copyOf(offset / pageSize)
 			p[offset%pageSize] ^= mask
-			m.pages[offset/pageSize] = p
+			m.set(offset/pageSize, p)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (m *mount) Create(name string, mode disk.Mode) (f disk.File, err error) {
 		if d.inodes > 0 && d.freeInodes() == 0 {
 			return syscall.ENOSPC
 		}
-		d.relink(relink{to: name, file: newInode()})
+		d.relink(relink{to: name, file: new(inode)})
 		f = &file{mount: m, name: name, mode: mode, inode: d.live[name]}
 		return nil
 	})
