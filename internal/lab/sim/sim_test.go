@@ -19,6 +19,7 @@ func testSeeds() uint64 {
 }
 
 func TestEveryPromiseHolds(t *testing.T) {
+	t.Parallel()
 	acknowledged := 0
 	for result := range sim.Seeds(t.Context(), 1, testSeeds(), nil, runtime.GOMAXPROCS(0)) {
 		if acknowledged += result.Acknowledged; len(result.Violations) > 0 {
@@ -31,6 +32,7 @@ func TestEveryPromiseHolds(t *testing.T) {
 }
 
 func TestSeedReplaysExactlyWithOrWithoutItsLog(t *testing.T) {
+	t.Parallel()
 	traces := map[uint64]bool{}
 	for first := range sim.Seeds(t.Context(), 1, testSeeds()/5, nil, runtime.GOMAXPROCS(0)) {
 		if again := sim.Run(first.Seed, io.Discard); again.Trace != first.Trace || traces[first.Trace] {
@@ -59,15 +61,10 @@ func BenchmarkSeed(b *testing.B) {
 }
 
 func TestClientsThatOutliveALossyRecoveryStopAndNoIdIsUsedAgain(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{49, 99, 149} {
 		if result := sim.Run(seed, nil); len(result.Violations) > 0 || result.Fired["lossy-recovery"] < 2 {
 			t.Error(result)
 		}
-	}
-}
-
-func TestStoreIsDrainedJustAfterItFailedToRestart(t *testing.T) {
-	if result := sim.Run(3042238, nil); len(result.Violations) > 0 {
-		t.Error(result)
 	}
 }

@@ -24,7 +24,7 @@ On a budget under 1,333, producers are paced to as little as five eighths of it,
 
 Keeping the count alone helped 25 producers on a budget of 100, but not 60. On paper, a plain longer count would have let hostile guests slow their host to 5 s, so guests count only for the usual 250 ms. Guests and producers of earlier releases still send four batches a second, and nobody is slowed past 5 s.
 
-The first form of the fix paced producers to the whole budget, and so let one member have twice a small budget checked. The simulator's bound is one and a quarter, and 12 of 54 seeds with a flood of stray or withheld bundles broke it. `TestAFloodGetsNoMoreOfASmallBudgetThanOfALargeOne` plays three such seeds. Going back to that bound has a price: when 150 producers started at once on a budget of 300, the longest wait rose from 2.7 s to 21 s.
+The first form of the fix paced producers to the whole budget, and so let one member have twice a small budget checked. The simulator's bound is one and a quarter, and 12 of 54 seeds with a flood of stray or withheld bundles broke it. `TestAFloodGetsNoMoreOfASmallBudgetThanOfALargeOne` plays three such floods. Going back to that bound has a price: when 150 producers started at once on a budget of 300, the longest wait rose from 2.7 s to 21 s.
 
 ## A crowd that starts at once
 

@@ -8,7 +8,7 @@ The mark is needed. What that broker and its peers see is just what they would s
 
 **Fix.** The admins still wait until every survivor is heard. One may be marked only while its log has yet to be enrolled and it has cast no vote. `TestTheAdminsExcuseOnlyASurvivorThatIsNotEnrolledAndHasNotVoted` holds them to that.
 
-**Tests.** `TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled` brings the case about on purpose, with acknowledged events, and with and without stores. It passed with no change to the product. `TestABrokerThatKeptItsDiskIsWholeAfterADisasterAtTheFounding` plays the seed, which failed before the fix.
+**Tests.** `TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled` brings the case about on purpose, with acknowledged events, and with and without stores. It passed with no change to the product. `TestABrokerThatKeptItsDiskIsWholeAfterADisasterAtTheFounding` scripts what the seed did.
 
 **Cost.** None. The plan counts that broker as marked, so it may warn of a loss where there is none.
 

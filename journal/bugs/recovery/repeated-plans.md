@@ -14,7 +14,7 @@ A term that a recovery ends earns no patience. It needs no vote.
 
 ## The tests
 
-`TestRepeatedPlansBuyTheNextLeaderNoTime` takes eight plans in a row. `TestRepeatedRecoveryPlansBuyAHostileLeaderNoTime` plays the seed. Both failed without the fix.
+`TestRepeatedPlansBuyTheNextLeaderNoTime` takes eight plans in a row. It failed without the fix. The seed is no longer played, since later changes gave it another run.
 
 ## The cost
 
