@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // The offsets of a group that has only the same name say nothing of the work that was to be done.
 func TestUntilEndIsNotReachedByAGroupThatWasMadeAgain(t *testing.T) {
+	t.Parallel()
 	for _, lanes := range []uint32{1, 2} {
-		t.Run(fmt.Sprint(lanes, " lanes"), func(t *testing.T) {
+		madeup.Run(t, fmt.Sprint(lanes, " lanes"), func(t *testing.T) {
 			check := func(err error) {
 				t.Helper()
 				if err != nil {
@@ -21,7 +23,7 @@ func TestUntilEndIsNotReachedByAGroupThatWasMadeAgain(t *testing.T) {
 				}
 			}
 			ctx, all := t.Context(), []string{"*"}
-			c, err := tallylog.Dial(ctx, tallytest.New(t, tallytest.Config{Lanes: 1}).AdminProfile())
+			c, err := tallylog.Dial(ctx, madeup.Cluster(t, tallytest.Config{Lanes: 1}).AdminProfile(), madeup.Dialer(t))
 			check(err)
 			defer func() { check(c.Close()) }()
 			_, err = c.Admin().Propose(ctx, "", tallylog.CreateTopic(tallylog.TopicConfig{Name: "other", Lanes: lanes, Writers: all, Readers: all}))

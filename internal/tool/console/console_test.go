@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/liar/liartest"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -91,7 +92,7 @@ func work(t *testing.T, client *tallylog.Client, name string, handle tallylog.Ha
 // troubledCluster has a broker that was caught forging, and a worker of bank-1 that has
 // rejected the event of lane 0 and is stuck at that of lane 1.
 func troubledCluster(t *testing.T) *tallytest.Cluster {
-	cluster := tallytest.New(t, tallytest.Config{SessionTimeout: mustHappen})
+	cluster := madeup.Cluster(t, tallytest.Config{SessionTimeout: mustHappen})
 	check(t, cluster.StopBroker(forger))
 	background(t, func(ctx context.Context) error {
 		return liartest.Run(ctx, filepath.Join(filepath.Dir(cluster.Profile(forger)), "broker.toml"), slog.New(slog.DiscardHandler), "forge")
@@ -154,77 +155,80 @@ func TestItShowsLanesHistoryAndEvidenceButNoPayload(t *testing.T) {
 }
 
 func TestItWatchesFewGroupsAndTakesUpAnyThatIsAskedFor(t *testing.T) {
-	t.Parallel()
-	var groups []tallylog.GroupConfig
-	for i := range maxWatched + 1 {
-		groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}})
-	}
-	c := watch(t, tallytest.New(t, tallytest.Config{Groups: groups}).Client(0))
-	last := groups[maxWatched].Name
-	eventually(t, "the last group's lanes", func() bool {
-		g := c.view(last, pickAll).Group
-		return g != nil && g.Lanes.Value != nil
+	madeup.Test(t, func(t *testing.T) {
+		var groups []tallylog.GroupConfig
+		for i := range maxWatched + 1 {
+			groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}})
+		}
+		c := watch(t, madeup.Cluster(t, tallytest.Config{Groups: groups}).Client(0))
+		last := groups[maxWatched].Name
+		eventually(t, "the last group's lanes", func() bool {
+			g := c.view(last, pickAll).Group
+			return g != nil && g.Lanes.Value != nil
+		})
+		if g := c.view("no-such-group", pickAll).Group; g != nil {
+			t.Errorf("it shows %+v for a group that does not exist", g)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if names := c.watched.Keys(); len(names) != maxWatched || !slices.Contains(names, last) {
+			t.Errorf("it watches %v", names)
+		}
 	})
-	if g := c.view("no-such-group", pickAll).Group; g != nil {
-		t.Errorf("it shows %+v for a group that does not exist", g)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if names := c.watched.Keys(); len(names) != maxWatched || !slices.Contains(names, last) {
-		t.Errorf("it watches %v", names)
-	}
 }
 
 func TestALateGroupIsNamedWhateverItsStallAgeAndThoughItIsNotWatched(t *testing.T) {
-	t.Parallel()
-	var groups []tallylog.GroupConfig
-	for i := range maxWatched + 2 {
-		groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}, StallAge: tallylog.Duration{Duration: time.Hour}})
-	}
-	cluster := tallytest.New(t, tallytest.Config{Groups: groups})
-	send(t, cluster, tallytest.Topic, 3)
-	c := watch(t, cluster.Client(0))
-	var late []lateGroup
-	eventually(t, "every group late", func() bool {
-		late = c.view("", pickAll).Late
-		return len(late) == len(groups)+1 && !slices.ContainsFunc(late, func(g lateGroup) bool { return g.Worst == nil })
-	})
-	for _, g := range late {
-		if g.Lanes != 1 || g.Owned != 0 || g.Worst.Lane != 3 {
-			t.Errorf("%+v should have lane 3 late, with no owner", g)
+	madeup.Test(t, func(t *testing.T) {
+		var groups []tallylog.GroupConfig
+		for i := range maxWatched + 2 {
+			groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}, StallAge: tallylog.Duration{Duration: time.Hour}})
 		}
-	}
+		cluster := madeup.Cluster(t, tallytest.Config{Groups: groups})
+		send(t, cluster, tallytest.Topic, 3)
+		c := watch(t, cluster.Client(0))
+		var late []lateGroup
+		eventually(t, "every group late", func() bool {
+			late = c.view("", pickAll).Late
+			return len(late) == len(groups)+1 && !slices.ContainsFunc(late, func(g lateGroup) bool { return g.Worst == nil })
+		})
+		for _, g := range late {
+			if g.Lanes != 1 || g.Owned != 0 || g.Worst.Lane != 3 {
+				t.Errorf("%+v should have lane 3 late, with no owner", g)
+			}
+		}
+	})
 }
 
 func TestAGroupThatIsMadeAgainHasNoneOfTheOldOnesHistory(t *testing.T) {
-	t.Parallel()
-	cluster := tallytest.New(t, tallytest.Config{SessionTimeout: mustHappen})
-	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile())
-	check(t, err)
-	defer func() { check(t, admin.Close()) }()
-	// The test asks in the console's place, so that the console cannot see the group missing.
-	c := New(cluster.Client(0))
-	ask := func() view {
-		c.askCluster(t.Context())
-		c.forEachGroup(c.askLanes)(t.Context())
-		c.forEachGroup(c.askHistory)(t.Context())
-		c.askOlder(t.Context())
-		return c.view(tallytest.Group, pickAll)
-	}
-	send(t, cluster, tallytest.Topic, 0)
-	leave := work(t, cluster.Client(1), "old", func(_ context.Context, b tallylog.Batch) error { return tallylog.Reject(b.Offset, "no") })
-	eventually(t, "a rejection", func() bool { return len(ask().History.Rejected.Entries) == 1 })
-	leave()
-
-	for _, change := range []tallylog.Change{
-		tallylog.DeleteGroup(tallytest.Group),
-		tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}, nil),
-	} {
-		_, err = admin.Admin().Propose(t.Context(), "", change)
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{SessionTimeout: mustHappen})
+		admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile(), madeup.Dialer(t))
 		check(t, err)
-	}
-	v := ask()
-	if !v.History.Moves.Read || len(v.History.Moves.Entries)+len(v.History.Rejected.Entries)+len(v.Group.Lanes.Value.Workers) > 0 || len(v.Group.Samples) != 1 {
-		t.Errorf("the new group has %+v, %+v and %d samples", v.History, v.Group.Lanes.Value.Workers, len(v.Group.Samples))
-	}
+		defer func() { check(t, admin.Close()) }()
+		// The test asks in the console's place, so that the console cannot see the group missing.
+		c := New(cluster.Client(0))
+		ask := func() view {
+			c.askCluster(t.Context())
+			c.forEachGroup(c.askLanes)(t.Context())
+			c.forEachGroup(c.askHistory)(t.Context())
+			c.askOlder(t.Context())
+			return c.view(tallytest.Group, pickAll)
+		}
+		send(t, cluster, tallytest.Topic, 0)
+		leave := work(t, cluster.Client(1), "old", func(_ context.Context, b tallylog.Batch) error { return tallylog.Reject(b.Offset, "no") })
+		eventually(t, "a rejection", func() bool { return len(ask().History.Rejected.Entries) == 1 })
+		leave()
+
+		for _, change := range []tallylog.Change{
+			tallylog.DeleteGroup(tallytest.Group),
+			tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}, nil),
+		} {
+			_, err = admin.Admin().Propose(t.Context(), "", change)
+			check(t, err)
+		}
+		v := ask()
+		if !v.History.Moves.Read || len(v.History.Moves.Entries)+len(v.History.Rejected.Entries)+len(v.Group.Lanes.Value.Workers) > 0 || len(v.Group.Samples) != 1 {
+			t.Errorf("the new group has %+v, %+v and %d samples", v.History, v.Group.Lanes.Value.Workers, len(v.Group.Samples))
+		}
+	})
 }
