@@ -23,6 +23,7 @@ import (
 
 // Another member's relay passes on a sixteenth of the budget, which is under one batch a second for each.
 func TestProducersWhoseOwnBrokerIsDeadKeepUpOnASmallBudget(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ budget, producers int }{{20, 1}, {20, 2}, {50, 4}, {100, 8}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
@@ -37,6 +38,7 @@ func TestProducersWhoseOwnBrokerIsDeadKeepUpOnASmallBudget(t *testing.T) {
 
 // Nobody lies, a quorum votes, and blocks are decided all along. So a send must be acknowledged in the end, however slowly.
 func TestASendThatTakesLongIsAcknowledgedInTheEnd(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		sync         time.Duration // of broker 4
 		dead         []int
@@ -94,6 +96,7 @@ func TestProducersThatShareAnUplinkCatchUpAfterAnOutage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this takes half a minute")
 	}
+	t.Parallel()
 	const size, every = 4000, 400 * time.Millisecond
 	for _, test := range []struct {
 		megabits, producers int
@@ -143,6 +146,7 @@ func TestProducersThatShareAnUplinkCatchUpAfterAnOutage(t *testing.T) {
 // A worker has all 512 lanes of a topic, of which some have one large event. Nobody lies, and nothing else
 // uses its link. So it must get the events in not many times what their f+1 copies take to pass that link.
 func TestLargeEventsPassASlowLinkInTheEnd(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ megabits, events, kibibytes int }{
 		{100, 1, 1000},
 		{10, 1, 1000},
@@ -197,6 +201,7 @@ func visit(c *brokertest.Cluster, member wire.Seat, conns int) {
 // A relay reads many frames of a connection before a hold takes effect. On a small budget
 // those are many seconds' worth, and brokers charge them to the host.
 func TestHostileGuestsCannotHoldUpTheirHostOnASmallBudget(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ budget, producers, conns int }{{1, 1, 1}, {3, 4, 1}, {20, 4, 30}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			if testing.Short() && c.conns > 1 {
@@ -216,6 +221,7 @@ func TestHostileGuestsCannotHoldUpTheirHostOnASmallBudget(t *testing.T) {
 // Each producer sends ten events a second, and the budget has room for under four batches of each.
 // So batches must grow, and no event need wait for much longer than its producer's turn.
 func TestProducersKeepUpOnABudgetOfFewSignaturesEach(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ budget, producers, stores int }{{1, 1, 0}, {1, 1, 1}, {3, 1, 2}, {3, 4, 1}, {100, 60, 0}, {100, 60, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			if testing.Short() && c.producers > 4 {
@@ -229,6 +235,7 @@ func TestProducersKeepUpOnABudgetOfFewSignaturesEach(t *testing.T) {
 
 // What they send before they have been counted must not put their member into a debt, which it is slow to pay.
 func TestACrowdThatStartsAtOnceKeepsUpOnASmallBudget(t *testing.T) {
+	t.Parallel()
 	keepUp(t, 100, 90, 0)
 }
 
@@ -281,6 +288,7 @@ func TestRetentionMakesRoomWhateverTheSizeOfEvents(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	for name, events := range map[string][]lane.Fields{
 		"1 KB":  slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 1000)}}, 112),
 		"empty": slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: 1}}}, 4096),
@@ -308,6 +316,7 @@ func TestRetentionMakesRoomUnderATrickleOfSmallEvents(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(7 * 24 * time.Hour), RetentionBytes: 8 << 20})
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetCapacity(64 << 20)

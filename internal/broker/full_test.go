@@ -35,6 +35,7 @@ func TestAWorkerCannotFillTheReserveWithValidCommits(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	const events = 96 * group.MaxRejections
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) {
 		c.Settings.RetentionBytes, c.Settings.CheckpointBytes = 1<<30, 1<<20
@@ -155,6 +156,7 @@ func TestDisksThatOneBlockHasFilledGetTheirRoomBack(t *testing.T) {
 
 // These disks cannot hold the size beside one bundle of every relay.
 func TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem(t *testing.T) {
+	t.Parallel()
 	for name, shorten := range map[string]func(*wire.Settings){
 		"size": func(s *wire.Settings) { s.RetentionBytes /= 4 },
 		"age":  func(s *wire.Settings) { s.RetentionAge = int64(10 * time.Second) },
@@ -257,6 +259,7 @@ func TestOneRelayThatAbandonsItsBundlesCannotStopAppends(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays twenty minutes of load")
 	}
+	t.Parallel()
 	const retention, capacity = 32 << 20, 256 << 20
 	for name, c := range map[string]struct {
 		hostile bool
@@ -313,6 +316,7 @@ func TestAFullVoterWithStoresGoesOnAndGetsItsRoomBack(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it appends 1.4 million events")
 	}
+	t.Parallel()
 	for name, stores := range map[string]int{"without stores": 0, "with stores": 2} {
 		t.Run(name, func(t *testing.T) {
 			l := startLoadedWith(t, 4, func(c *wire.Cluster) {
@@ -353,6 +357,7 @@ func TestAFullVoterWithStoresGoesOnAndGetsItsRoomBack(t *testing.T) {
 
 // The folders are new, so their ballast is small, and vote logs are freed only at a checkpoint.
 func TestAnIdleClusterGoesOnAfterItsDisksFillAllAtOnce(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30})
 	l.appendMany(1, 100)
 	l.leaveOn(l.Nodes[2:], 0)
@@ -384,6 +389,7 @@ func TestAnEventThatOneBrokerStillHasHoldsNoDisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and is slow under the race detector")
 	}
+	t.Parallel()
 	fillPastALostEvent(t, 3)
 }
 
@@ -459,6 +465,7 @@ func TestARestartedBrokerCatchesUpOnALinkThatHasAThirdToSpare(t *testing.T) {
 	if testing.Short() {
 		t.Skip("its disks take about 4 GB of memory")
 	}
+	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 40, CheckpointBytes: 256 << 20})
 	l.Nodes[3].Machine.Link = &simhost.Link{BytesPerSecond: 12 << 20}
 	offerSteadily(l, 3, 128, 64<<10)
@@ -483,6 +490,7 @@ func TestARestartedBrokerCatchesUpOnALinkThatHasAThirdToSpare(t *testing.T) {
 // The second topic has a size of its own, and a group that only the last member works in. That
 // member never commits, and goes on writing to it. The first topic must still take events.
 func TestOneMembersStuckGroupStopsNoOtherTopicsAppends(t *testing.T) {
+	t.Parallel()
 	for name, stuck := range map[string]bool{"with no group": false, "with a stuck group": true} {
 		t.Run(name, func(t *testing.T) {
 			l := startTwoTopics(t, func(c *wire.Cluster) {
@@ -513,6 +521,7 @@ func TestAClusterThatHasLongBeenFullCanVoteToFreeItsDisks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays ten minutes")
 	}
+	t.Parallel()
 	const lanes = 512
 	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
 		c.Settings = &wire.Settings{RetentionAge: int64(4 * time.Second), RetentionBytes: 1 << 30, CheckpointBytes: 1 << 20}
@@ -542,6 +551,7 @@ func TestAClusterThatHasLongBeenFullCanVoteToFreeItsDisks(t *testing.T) {
 }
 
 func TestAHeldBackTopicTakesItsWaitingEventsOnceItsGroupHasGone(t *testing.T) {
+	t.Parallel()
 	const sends = 2 * smallDisk / 100_000 / 3
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Topics[1].RetentionBytes = 1 << 20 })
 	var tickets []producer.Ticket

@@ -116,6 +116,7 @@ func couldFrame(c *identity.Cluster, roots []*wire.Signed) bool {
 
 // No broker lies here. One client of one member keeps what it was sent, and hands it in after a recovery.
 func TestNoHonestBrokerIsCalledALiarAfterARecovery(t *testing.T) {
+	t.Parallel()
 	for name, losesBlocks := range map[string]bool{"that loses nothing": false, "that gives up blocks": true} {
 		t.Run(name, func(t *testing.T) {
 			l := startLoaded(t, 4, keepAll())
@@ -268,6 +269,7 @@ func (n lateToAgree) Serve(l loop.Loop, ch transport.Channel, open transport.Ope
 // empty folder, and 4 on its old one, which it offers for a second before it learns that it must stop. Broker 3
 // refuses the old checkpoint, but has stored its chapters by then.
 func TestARefusedCheckpointLeavesNoChaptersBehind(t *testing.T) {
+	t.Parallel()
 	for name, leftOutStarts := range map[string]bool{"broker 4 stays down": false, "broker 4 starts": true} {
 		t.Run(name, func(t *testing.T) {
 			l := startLoaded(t, 7, keepAll())
@@ -562,6 +564,7 @@ func (l *loaded) endOfSecondLane(core *client.Client) uint64 {
 // records with the log, as recovery.md says, and sends the payment again if it is missing. One hostile
 // member, whose broker had the signed batch as all did, then puts that in a bundle.
 func TestAClosedProducersLostBatchCannotBeAppendedAfterARecovery(t *testing.T) {
+	t.Parallel()
 	for name, lossy := range map[string]bool{"the recovery loses nothing": false, "the recovery loses the batch and the close": true} {
 		t.Run(name, func(t *testing.T) {
 			l := startLoaded(t, 7, keepAll())

@@ -38,6 +38,7 @@ import (
 // All seven brokers are honest, and their links are idle but for a few large requests, which execution refuses.
 // The leader sends each six times over, and no timeout allows for that.
 func TestLargeRequestsDeposeNoHonestLeader(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ megabits, kibibytes int }{{100, 1}, {100, 500}, {20, 500}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
@@ -164,6 +165,7 @@ func (d *dearRequester) describe(after, workers int) (begin func()) {
 // Hostile members' requests make each block take several times as long to execute as to decide.
 // Agreement must slow down, or honest members' appends wait ever longer.
 func TestDearRequestsDoNotOutrunExecution(t *testing.T) {
+	t.Parallel()
 	const honest, workers = 5, 4000
 	for _, kind := range []string{"no requests", "descriptions"} {
 		t.Run(kind, func(t *testing.T) {
@@ -373,6 +375,7 @@ func TestALeaderCannotFillDisksWithPaddedBlocks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	t.Run("plain", func(t *testing.T) { leadWithPadding(t, 0) })
 	t.Run("padded", func(t *testing.T) { leadWithPadding(t, 512<<10) })
 }
@@ -421,6 +424,7 @@ func TestAWorkerCannotFillTheReserveWithPaddedCommits(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	for name, padding := range map[string]int{"plain": 0, "padded": 400 << 10} {
 		t.Run(name, func(t *testing.T) {
 			keys := identitytest.New(4, 1, func(c *wire.Cluster) {
@@ -558,6 +562,7 @@ func TestASlowBrokerMakesUpAQuorumBesideQuickOnesThatDoNotVote(t *testing.T) {
 }
 
 func TestLeadersSettleBesideQuickBrokersThatDoNotVote(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"two are dead", "two answer pings and do not vote"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -695,10 +700,12 @@ func lengthenProducerList(t *testing.T, c *brokertest.Cluster, thief *client.Cli
 // Results are charged to the whole member as blocks bring them, so short requests with long answers put it
 // ever deeper in debt, and meanwhile its admins' connections are not read either.
 func TestTheThiefOfAProducersKeyCannotKeepOutItsRevocation(t *testing.T) {
+	t.Parallel()
 	wantRevokedDespiteDebt(t, identity.Producer)
 }
 
 func TestTheDebtOfAStolenAdminKeyCannotKeepOutItsRevocation(t *testing.T) {
+	t.Parallel()
 	wantRevokedDespiteDebt(t, identity.Producer|identity.Admin)
 }
 
@@ -733,6 +740,7 @@ func wantRevokedDespiteDebt(t *testing.T, stolen identity.Roles) {
 // itself. A producer puts sends together in batches, and a topic is charged for every event
 // of a batch that it has a part in.
 func TestABusyTopicsEventsDoNotUseUpAQuietTopicsOwnSize(t *testing.T) {
+	t.Parallel()
 	const rounds, busyEvents = 40, 5000
 	for name, shared := range map[string]bool{"a producer each": false, "one producer": true} {
 		t.Run(name, func(t *testing.T) {
@@ -768,6 +776,7 @@ func TestABusyTopicsEventsDoNotUseUpAQuietTopicsOwnSize(t *testing.T) {
 
 // Sizes count what a disk holds. Here 64 topics get the same events, and no extract is needed.
 func TestTopicsThatShareBatchesKeepAboutTheirSize(t *testing.T) {
+	t.Parallel()
 	const topics, size, events = 64, 64 << 20, 640
 	for name, mixed := range map[string]bool{"a topic in each batch": false, "all topics in each batch": true} {
 		t.Run(name, func(t *testing.T) {
@@ -804,6 +813,7 @@ func TestTopicsThatShareBatchesKeepAboutTheirSize(t *testing.T) {
 
 // The busy topic expires many times over, so the quiet one's events live on in extracts.
 func TestAQuietTopicOutlivesTheBusyOneBesideIt(t *testing.T) {
+	t.Parallel()
 	const rounds, size = 40, 2 << 20
 	for name, oneSend := range map[string]bool{"in sends of its own": false, "in the same sends": true} {
 		t.Run(name, func(t *testing.T) {
@@ -896,6 +906,7 @@ func TestEmptyBundlesThatRelaysWithholdDelayNobody(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it orders hundreds of thousands of bundles")
 	}
+	t.Parallel()
 	for name, c := range map[string]struct {
 		members, stores int
 		withhold        bool

@@ -119,6 +119,7 @@ func keepAll() *wire.Settings {
 }
 
 func TestAWipedBrokerVotesAndRefillsWhileCheckpointsTurnOver(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 7, keepAll())
 	l.appendMany(100, 2000)
 	l.Nodes[6].Kill()
@@ -135,6 +136,7 @@ func TestAWipedBrokerVotesAndRefillsWhileCheckpointsTurnOver(t *testing.T) {
 }
 
 func TestABrokerCutOffForManyCheckpointsIsEnoughForAQuorum(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 4, keepAll())
 	l.appendMany(15, 2000)
 	l.Partition(l.Nodes[3].Machine)
@@ -148,6 +150,7 @@ func TestABrokerCutOffForManyCheckpointsIsEnoughForAQuorum(t *testing.T) {
 }
 
 func TestAFullBrokerKeepsVotingAndFillsItsGapLater(t *testing.T) {
+	t.Parallel()
 	settings := keepAll()
 	settings.CheckpointBytes = 1 << 20
 	l := startLoaded(t, 4, settings)
@@ -214,6 +217,7 @@ func TestABrokerWithAnotherStateStopsAndSaysSo(t *testing.T) {
 // Every voter's disk is lost, and each starts on a marked backup. The stores' folders are left
 // as they are, so they have every bundle that the backups' blocks order. That must do as well as older folders.
 func TestVotersBackupsAreRecoveredFromBesideStoresThatWentOn(t *testing.T) {
+	t.Parallel()
 	for _, storesToo := range []bool{true, false} {
 		t.Run(fmt.Sprint("stores restored too: ", storesToo), func(t *testing.T) {
 			l := startStored(t)
@@ -466,6 +470,7 @@ func TestStoresFollowTheConfigurationThatARecoveryKept(t *testing.T) {
 // Broker 3 meets no peer before two of them lose their disks. Its log then looks like a second one, so it is
 // marked. It has never voted, and so broker 2 was in every quorum.
 func TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled(t *testing.T) {
+	t.Parallel()
 	for stores := range 2 {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
 			t.Parallel()

@@ -375,6 +375,7 @@ func TestHistoryIsRefilledBesideAStoreThatCannotReachOtherMembers(t *testing.T) 
 // each once the last is whole. History that is fetched under load shares its segments with new bundles,
 // so none of it goes until those expire, and they expire only if appends go on.
 func TestReplacingDisksInTurnDoesNotStopAppends(t *testing.T) {
+	t.Parallel()
 	const retention, capacity, size = 64 << 20, 176 << 20, 50_000
 	for name, c := range map[string]struct {
 		replaced  []int
@@ -437,6 +438,7 @@ func TestBundlesThatCheckpointsSkippedAreFreedUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 24 << 20, CheckpointBytes: 100_000})
 	relay := l.Relay(1)
 	core, _ := l.Client(1, identity.Producer)

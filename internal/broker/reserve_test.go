@@ -76,6 +76,7 @@ func TestTheReserveForVotesHoldsTheLargestBlocks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	for name, c := range map[string]struct {
 		brokers         int
 		disk            int64
@@ -135,6 +136,7 @@ func TestAClusterGoesOnAfterVotesHaveTakenAllTheirRoom(t *testing.T) {
 }
 
 func TestLargeOldBlocksDoNotTakeTheRoomOfPayloads(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30, CheckpointBytes: 1 << 20})
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetCapacity(128 << 20)
@@ -149,6 +151,7 @@ func TestLargeOldBlocksDoNotTakeTheRoomOfPayloads(t *testing.T) {
 
 // Only a later floor can make room, and the broker cannot execute up to one.
 func TestABrokerWithNoRoomForAChapterJumpsAndFreesWhatHasExpired(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 2 << 20, CheckpointBytes: 20_000})
 	full := false
 	l.Nodes[3].Kill()
@@ -206,6 +209,7 @@ func TestBrokersWithNoInodesLeftGoOnVoting(t *testing.T) {
 
 // Each chapter takes inodes too. A group holds them all, while every member's workers come and go in another.
 func TestAClusterWithNoInodesLeftCanVoteToFreeThemAfterAnyNumberOfJoins(t *testing.T) {
+	t.Parallel()
 	for stores := range 2 {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
 			t.Parallel()
@@ -328,6 +332,7 @@ func TestOneMemberLeavesTheOthersPartOfTheLastInodes(t *testing.T) {
 
 // A chapter goes only once each topic that keeps events of it has an extract.
 func TestTheInodesKeptForAVoteSufficeForAnExtractOfEachTopic(t *testing.T) {
+	t.Parallel()
 	for stores := range 2 {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
 			t.Parallel()
@@ -504,6 +509,7 @@ func largeRequest() *wire.Request {
 }
 
 func TestBrokersRestartAndRefillFromACheckpointThatEndsNoChapter(t *testing.T) {
+	t.Parallel()
 	for stores := range 2 {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
 			t.Parallel()

@@ -226,6 +226,7 @@ func TestAStoreThatMissedItsVotersMoveFindsIt(t *testing.T) {
 // One broker is dead, and a liar complains but casts no other vote, so term after term fails for want of the
 // restarted broker. It must not wait for a multiple of a timeout that each of those terms makes longer.
 func TestFailingTermsDoNotKeepARestartedBrokerFromVoting(t *testing.T) {
+	t.Parallel()
 	for restarted := range wire.Seat(5) {
 		for _, down := range []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second} {
 			t.Run(fmt.Sprint("broker ", restarted, " after ", down), func(t *testing.T) {
@@ -553,6 +554,7 @@ func (l *loaded) judgedBesideBadStores() *health.Report {
 // The last member's voter is well, but none of its stores can take an event. The other three are
 // then a bare quorum for appends, so none of them may stop.
 func TestAMemberWhoseStoresTakeNothingIsNoSpareFault(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		spoil func(*simhost.Machine)
 		spare int

@@ -18,6 +18,7 @@ import (
 // No promise depends on a clock. Two liars report a late time all along, and one honest
 // broker's clock is wrong for half a second.
 func TestOneHonestClockThatIsBrieflyWrongRemovesNoEvent(t *testing.T) {
+	t.Parallel()
 	const week = 7 * 24 * time.Hour
 	l := startLoaded(t, 7, &wire.Settings{RetentionAge: int64(week), RetentionBytes: 1 << 30})
 	l.Nodes[5].Machine.Skew, l.Nodes[6].Machine.Skew = 2*week, 2*week
@@ -54,6 +55,7 @@ func (l *loaded) lanesOf(core *client.Client) *wire.TopicInfo {
 
 // The longest steps pass the dates of every certificate, and so cut every connection.
 func TestAStepOfAllSevenClocksLosesNothingAndLocksNobodyOut(t *testing.T) {
+	t.Parallel()
 	const day = 24 * time.Hour
 	for _, step := range []time.Duration{time.Hour, -time.Hour, 400 * day, -400 * day, 200 * 365 * day, -60 * 365 * day} {
 		t.Run(step.String(), func(t *testing.T) {

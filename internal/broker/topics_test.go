@@ -114,6 +114,7 @@ func (l *loaded) expectExtracted(events int64) {
 }
 
 func TestAQuietTopicsOnlyEventOutlivesABusyTopicAndEveryDisk(t *testing.T) {
+	t.Parallel()
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
 	l.appendBoth("only")
 	proof := &wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: otherTopic}}}
@@ -138,6 +139,7 @@ func TestAStuckGroupHoldsBackOnlyItsOwnTopic(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Topics[1].RetentionBytes = 64 << 10 })
 	worker, process := l.Client(2, identity.Worker)
 	l.request(worker, &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: "audit"}}}}}, time.Second)
@@ -213,6 +215,7 @@ func TestSpaceComesBackOnceABurstExpires(t *testing.T) {
 // A page of records ends after so many reads, and so depends on how far a broker has got with
 // letting chapters go. A client takes each broker's answer once.
 func TestALedgerIsAnsweredWhileChaptersGoAndOneBrokerIsDown(t *testing.T) {
+	t.Parallel()
 	for name, age := range map[string]time.Duration{"chapters stay": time.Hour, "chapters go": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			l := startLoadedWith(t, 4, func(c *wire.Cluster) {
@@ -259,6 +262,7 @@ func TestTopicsThatAreLoadedInTurnFillNoDiskAndKeepTheirShares(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	const topics, size, events = 16, 8 << 20, 100
 	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
 		all := c.Topics[0].Writers

@@ -396,6 +396,7 @@ func TestAVoterThatJumpsRefillsItsStores(t *testing.T) {
 }
 
 func TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained(t *testing.T) {
+	t.Parallel()
 	l := startTwoTopics(t, func(c *wire.Cluster) {
 		c.Groups = nil
 		identitytest.Stores(2)(c)
@@ -483,6 +484,7 @@ func TestDisksThatFilledUnderTheFirstRulesGetRoomAfterTheUpgrade(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
+	t.Parallel()
 	const retention, events = 2 << 20, 3500
 	for capacity, fills := range map[int64]bool{20 << 20: true, 1 << 30: false} {
 		l := startLoadedWith(t, 4, func(c *wire.Cluster) {

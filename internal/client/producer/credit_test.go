@@ -77,6 +77,7 @@ func TestAGuestKeepsToItsGrant(t *testing.T) {
 }
 
 func TestAGuestLeavesARelayThatSlowsItByItsGrant(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.Relay(2)
 	c.Nodes[1].Kill()
@@ -103,6 +104,7 @@ func TestAGuestLeavesARelayThatSlowsItByItsGrant(t *testing.T) {
 
 // Full batches wait for no pace, so a long one must not excuse their wait for credit.
 func TestAGuestLeavesARelayThatHidesASmallGrantBehindItsPace(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.Relay(2)
 	c.Nodes[1].Kill()
@@ -125,6 +127,7 @@ func TestAGuestLeavesARelayThatHidesASmallGrantBehindItsPace(t *testing.T) {
 }
 
 func TestAGuestSoonLeavesARelayThatAnswersEverMoreSlowly(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	hostile := c.Relay(2)
 	c.Nodes[1].Kill()

@@ -54,6 +54,7 @@ var (
 )
 
 func TestTwiceWhatBrokersCanTakeCostsThemNoneOfTheirRate(t *testing.T) {
+	t.Parallel()
 	const capacity = 13 // MiB a second, the most that these cores take at any offered rate
 	c := brokertest.StartCounted(t, identitytest.New(7, 1), *seed)
 	var senders []*sender
@@ -83,6 +84,7 @@ func TestTwiceWhatBrokersCanTakeCostsThemNoneOfTheirRate(t *testing.T) {
 // A quick cluster grants a relay more than the relay will queue. Its producers' grants must bind even so,
 // or their whole backlog waits in sockets, where it looks like a slow relay and is sent again after a move.
 func TestABacklogStaysOutOfTheSocketsOfABusyRelay(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.Relay(1)
 	senders := make([]*sender, 8)

@@ -67,6 +67,7 @@ func TestARelayCannotChangeAResultThatSharesAProof(t *testing.T) {
 }
 
 func TestProducersThatStartTogetherAreSlowedBeforeBrokersCountThem(t *testing.T) {
+	t.Parallel()
 	const producers, sends = 80, 30
 	c, batches := start(t), 0
 	c.Relay(1)

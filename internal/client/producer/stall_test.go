@@ -71,6 +71,7 @@ func openCrowd(t *testing.T, c *brokertest.Cluster, counter *callCounter) (sende
 }
 
 func TestProducersThatWaitForAQuorumCostBrokersOneCallEach(t *testing.T) {
+	t.Parallel()
 	c, counter := start(t), &callCounter{}
 	for id, node := range c.Nodes {
 		node.Machine.Latency = 7500 * time.Microsecond
@@ -140,6 +141,7 @@ func TestTwoLiarsCannotMoveAProducerDuringAStall(t *testing.T) {
 }
 
 func TestTwoLiarsCanNeitherInventARelayNorKeepAProducerAtAFrozenOne(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	lieOfRelays(c, falseNews)
 	relay := c.Relay(1)
@@ -165,6 +167,7 @@ func TestSilentLiarsAndABrokenLinkCannotKeepAProducerAtAFrozenRelay(t *testing.T
 }
 
 func TestAProducerLearnsOfANewRelay(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	s := open(t, c, 1, "")
 	relay := c.Relay(1)

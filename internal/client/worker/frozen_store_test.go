@@ -9,6 +9,7 @@ import (
 
 // Each store freezes by itself, at a member that is needed because two others are dead.
 func TestOneFrozenStoreCostsUnderASecond(t *testing.T) {
+	t.Parallel()
 	for store := range 10 {
 		t.Run(fmt.Sprint(store), func(t *testing.T) {
 			c := startWithTwoMembersDead(t)

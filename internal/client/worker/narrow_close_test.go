@@ -18,6 +18,7 @@ import (
 // If the dead broker was a source, another must send the finished events again in order to vouch.
 // They need under a second of the link, so the commit should be in time.
 func TestHolderOnANarrowLinkCommitsAsItLeavesAfterABrokerDies(t *testing.T) {
+	t.Parallel()
 	for dead := range 4 {
 		t.Run(fmt.Sprint("broker ", dead), func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +84,7 @@ func TestRunnerWhoseLaneIsTakenAsItLeavesSaysSo(t *testing.T) {
 
 // The backlogs that it goes on fetching must leave room for the finished events.
 func TestHolderOnANarrowLinkCommitsAfterABrokerDies(t *testing.T) {
+	t.Parallel()
 	for dead := range 4 {
 		t.Run(fmt.Sprint("broker ", dead), func(t *testing.T) {
 			t.Parallel()

@@ -24,6 +24,7 @@ func (u idleUser) Drop(l *worker.Lane, cause wire.Cause) { u.lost[l.Number] = ca
 // Lanes whose events were never taken have every loan, and a broker dies. If it was a source,
 // the release of all lanes needs a loan, so that another can send the finished event and vouch.
 func TestReleasedLanesKeepNoLoanThatTheirCommitNeeds(t *testing.T) {
+	t.Parallel()
 	const lanes, large = 512, 80
 	for dead := range 4 {
 		t.Run(fmt.Sprint("broker ", dead), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 // Member 6 floods one lane of each of its own workers, and one of each worker of some other members, which keep up with
 // the rest. docs/go-client.md gives it one stall age in lanes that are no busier than most, and one for the handoff.
 func TestFloodsBuyAHostileOwnerNoTimeInItsOtherLanes(t *testing.T) {
+	t.Parallel()
 	for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
 		for _, victims := range [][]wire.MemberID{{0, 1}, {0, 1, 2, 3, 4, 5}} {
 			t.Run(fmt.Sprint("rules ", rules, ", beside ", len(victims)), func(t *testing.T) {
@@ -31,6 +32,7 @@ func TestFloodsBuyAHostileOwnerNoTimeInItsOtherLanes(t *testing.T) {
 // Flooded lanes pass from one member to the next, and each is held back for a moment as it loses one.
 // The two honest members keep up with all their other lanes, so the third has no trouble to share.
 func TestALastingFloodIsNoExcuseForAHostileOwnerAmongFewMembers(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -39,6 +39,7 @@ func (c *crowd) worstLag() (worst time.Duration) {
 
 // Every worker can handle twice the lanes that an even spread would give it, but not what the ceiling does.
 func TestSmallMembersAreNotLeftBehindBesideALargeOneWithRoom(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	for _, sizes := range [][]int{{98, 5, 5, 5, 5, 5, 5}, {125, 1, 1, 1}, {127, 1}, {59, 59, 2, 2, 2, 2, 2}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
@@ -63,6 +64,7 @@ func TestSmallMembersAreNotLeftBehindBesideALargeOneWithRoom(t *testing.T) {
 }
 
 func TestMembersThatFloodSessionsGainNothingByBeingHeldBack(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	for _, sizes := range [][]int{{0, 0, 0, 0, 0, 200, 30}, {30, 0, 0, 0, 0, 200, 200}, {6, 6, 6, 6, 6, 200, 200}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
@@ -98,6 +100,7 @@ func TestACrashLoopAtTheLargeMemberDoesNotBurdenTheSmallOnes(t *testing.T) {
 }
 
 func TestAFloodOfSessionsWinsNothingFromOtherTrouble(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(*crowd){
 		"a database outage at all the others": func(c *crowd) {
 			for _, a := range c.of(0, 1, 2, 3, 4, 5) {

@@ -9,6 +9,7 @@ import (
 
 // Full links keep every worker behind, and bring some lanes nothing at all.
 func TestTroubleThatAllShareTakesNoPatienceFromAFewLanesThatGetNothing(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		starved []int // by member
 		lasts   time.Duration

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTwoMembersCannotKeepLanesStillThoughTheyAreMostOfTheGroup(t *testing.T) {
+	t.Parallel()
 	both := []habit{idle, drips}
 	for name, test := range map[string]struct {
 		honest  int // workers, of member 0
@@ -54,6 +55,7 @@ func TestTwoMembersCannotKeepLanesStillThoughTheyAreMostOfTheGroup(t *testing.T)
 }
 
 func TestTroubleThatAllOfAFewMembersShareMovesNothing(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(*crowd){
 		"a database outage": outage,
 		"a backlog": func(c *crowd) {

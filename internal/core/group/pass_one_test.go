@@ -10,6 +10,7 @@ import (
 // Members 5 and 6 are hostile. A worker that has just joined has no lanes, so it gets the next
 // loose one: whichever of them holds a lane can have it go to an idle worker of the other.
 func TestTwoMembersCannotKeepOneLaneStill(t *testing.T) {
+	t.Parallel()
 	const bound = 3 * time.Minute // 8 stall ages for the first, 16 for the second, and their deadlines
 	for _, when := range []string{"never", "when asked", "before being asked"} {
 		t.Run(when, func(t *testing.T) {

@@ -126,6 +126,7 @@ func (c *contest) blamesAnHonestMember() bool {
 
 // The bounds are those of docs/go-client.md, with a stall age for the last handoff and a little for reviews.
 func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		rates    []uint64
 		one, two time.Duration // in stall ages
@@ -184,6 +185,7 @@ func (c *contest) flood(t *testing.T, few int) {
 
 // Up to a quarter of the lanes are flooded.
 func TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, func(t *testing.T, c *contest) { c.flood(t, min(12, len(c.rates)/4)) })
 }
 
@@ -201,6 +203,7 @@ func TestALastingFloodMovesItsLaneAtMostOnceInEightStallAges(t *testing.T) {
 
 // The honest members get through nine tenths of what comes, and the hostile ones through a quarter.
 func TestHostileOwnersAreAtMostTwiceAsLateAsHonestOnesThatAreBehind(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, func(t *testing.T, c *contest) {
 		c.setHabit(atMost(2 * usualRate * 9 / 10))
 		for _, a := range c.of(c.hostile...) {

@@ -69,6 +69,7 @@ func relay(c *crowd, since time.Duration) {
 }
 
 func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	for name, attack := range map[string]attack{
 		"a few idle workers":           occupy(2, idle),
@@ -114,6 +115,7 @@ func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
 }
 
 func TestStalledLanesAreTakenThoughEveryHonestWorkerIsBehindToo(t *testing.T) {
+	t.Parallel()
 	for name, attack := range map[string]attack{"idle": occupy(12, idle), "dripping": occupy(12, drips), "most workers idle": occupy(500, idle)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -224,6 +226,7 @@ func everyThirdSlow(lane uint32, committed, end uint64) (uint64, bool) {
 }
 
 func TestSlowLanesAtOtherMembersAreLittleCover(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		slow  []wire.MemberID
 		habit habit
@@ -255,6 +258,7 @@ func TestSlowLanesAtOtherMembersAreLittleCover(t *testing.T) {
 }
 
 func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
+	t.Parallel()
 	for name, others := range map[string]uint64{"which slows no others": 6 * usualRate, "which slows their workers' others": usualRate * 11 / 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -318,6 +322,7 @@ func outage(c *crowd) {
 }
 
 func TestHonestTroubleIsNotPunished(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(*crowd){
 		"a rolling replacement": func(c *crowd) {
 			c.run(time.Duration(shortSession))

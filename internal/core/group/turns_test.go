@@ -46,6 +46,7 @@ func letGoInEveryBlock(c *crowd, lane uint32, _ time.Duration) {
 }
 
 func TestMembersThatTimeTheirJoinsCannotKeepALaneLate(t *testing.T) {
+	t.Parallel()
 	const bound = 65 * time.Second // 8 stall ages for the first, 2 for the second, their deadlines, and reviews
 	for name, test := range map[string]struct {
 		plot    plot

@@ -89,6 +89,7 @@ func (o overload) measure(t testing.TB, seed uint64) (figures []figure) {
 }
 
 func TestOverloadPasses(t *testing.T) {
+	t.Parallel()
 	for _, o := range overloads {
 		t.Run(o.name, func(t *testing.T) {
 			if o.slow && testing.Short() {

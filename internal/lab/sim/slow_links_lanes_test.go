@@ -12,6 +12,7 @@ func TestAPowerLossOnSlowLinksCostsNoLane(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute for each seed")
 	}
+	t.Parallel()
 	for _, seed := range []uint64{1, 4, 9} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { losePowerOnSlowLinks(t, seed) })
 	}

@@ -16,6 +16,7 @@ import (
 )
 
 func TestReadersGiveWayForAsLongAsNewEventsAreDelayed(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	core, _ := c.Client(0, identity.Producer)
 	producer.Open(producer.Config{Client: core}, time.Second, func(p *producer.Producer, err error) {

@@ -207,6 +207,7 @@ func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it sends 420 MiB")
 	}
+	t.Parallel()
 	r := newRogue(t, start(t))
 	const rounds, each = 14, 30 // MiB
 	large := r.batch(lane.MaxEventSize)

@@ -90,6 +90,7 @@ func TestStreamsStartSpreadOverStoresAndNothingIsPulled(t *testing.T) {
 }
 
 func TestStreamsMoveToEvenOutBytesAndThenStay(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 	heavy := l.streams(0)[0]
 	for _, member := range heavy {
@@ -197,6 +198,7 @@ func TestALoneStoreThatRefusedBundlesKeepsThemOnceItHasRoom(t *testing.T) {
 }
 
 func TestARelayThatCannotReachItsStoreIsGivenAnother(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 	member, store := l.streams(0)[0][0], l.Nodes[0].Stores[0].Machine
 	l.Cut(l.relays[member].Machine, store)
@@ -227,6 +229,7 @@ func TestAStreamThatStaysElsewhereGetsTheLeastGrant(t *testing.T) {
 }
 
 func TestAMoveSendsNothingTwiceAndLeavesNoGap(t *testing.T) {
+	t.Parallel()
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 	heavy := l.streams(0)[0]
 	// Bundles are always on their way to the store that is left, and those to the other overtake them.

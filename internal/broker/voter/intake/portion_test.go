@@ -23,6 +23,7 @@ func (r *rogue) result(core *client.Client, request *wire.Request) (result *wire
 
 // The first bundle comes last. Ordered in one block, the backlog would leave no room for the size that must follow it.
 func TestABacklogThatFillsTheDisksDrainsAndTheTopicKeepsItsSize(t *testing.T) {
+	t.Parallel()
 	const size, capacity, backlog, all = 4 << 20, 12 << 20, 9, 24
 	for stores := range 2 {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
