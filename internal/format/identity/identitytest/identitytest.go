@@ -63,17 +63,24 @@ func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 	return k
 }
 
+// Closed stands for a closed seat in Seated.
+const Closed = wire.NoMember - 1
+
 // Seated is an edit for New that gives these members the seats, in order. wire.NoMember leaves one empty.
 func Seated(members ...wire.MemberID) func(*wire.Cluster) {
 	return func(config *wire.Cluster) {
-		roster := &wire.Roster{Number: 1, Faulty: uint32(identity.MostFaulty(len(members)))}
+		roster := &wire.Roster{Number: 1}
+		size := len(members)
 		for _, m := range members {
-			seat := &wire.RosterSeat{}
-			if m != wire.NoMember {
+			seat := &wire.RosterSeat{Closed: m == Closed}
+			if seat.Closed {
+				size--
+			} else if m != wire.NoMember {
 				seat.Member = new(uint32(m))
 			}
 			roster.Seats = append(roster.Seats, seat)
 		}
+		roster.Faulty = uint32(identity.MostFaulty(size))
 		config.Roster = wire.Encode(roster)
 	}
 }
