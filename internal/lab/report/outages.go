@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/grow"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
@@ -122,7 +123,7 @@ func (b *builder) quorumReturn(from, to time.Duration) (at time.Duration, lost b
 			}
 		}
 	}
-	spare := b.scenario.Cluster.Brokers / 3
+	spare := identity.MostFaulty(b.scenario.Cluster.Brokers)
 	if len(returns) <= spare {
 		return from, false
 	}

@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -34,5 +35,5 @@ func (o *Order) medianLateness() time.Duration {
 			all[i] = min(max(p.link.lateness, 0), maxSample)
 		}
 	}
-	return quorum.Median(all)
+	return quorum.Median(identity.Counted(o.state.Cluster().Roster(), all))
 }
