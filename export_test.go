@@ -31,7 +31,7 @@ func (c *Client) Open(ctx context.Context, e lane.Fields, origin lane.Origin) ([
 
 // HearOldAnswer gives the client a description from before the version that it knows.
 func (c *Client) HearOldAnswer() {
-	c.conn.Core.Trust.Confirm(&wire.ClusterInfo{Cluster: &wire.Cluster{Version: 1}})
+	c.conn.Core.Trust.Confirm(c.conn.Core.Era(), &wire.ClusterInfo{Cluster: &wire.Cluster{Version: 1}})
 }
 
 // RejectionRecords counts the records that brokers keep for a group's rejected events.

@@ -10,9 +10,11 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // newestSuffix names the copy of a cluster file in which clients keep the changes of keys and the recoveries
@@ -104,8 +106,11 @@ func (k Known) outranks(file Known) (later, settled bool) {
 		return false, false
 	}
 	// A recovery of an earlier release could give up a change of keys, and left no certificate.
-	recovered := k.Cluster.Era().Parent == nil && file.ClusterFile.Doubts().Term() > k.ClusterFile.Doubts().Term()
-	if later && recovered {
+	own, filed := k.Chain.Changes(), file.Chain.Changes()
+	shared := min(len(own), len(filed))
+	forked := !slices.EqualFunc(own[:shared], filed[:shared], func(a, b *wire.MembersChange) bool { return proto.Equal(a.Proposal, b.Proposal) })
+	noEra := k.Cluster.Era().Parent == nil && file.Cluster.Era().Parent == nil
+	if noEra && (forked || later && file.ClusterFile.Doubts().Term() > k.ClusterFile.Doubts().Term()) {
 		return false, slices.EqualFunc(k.Cluster.Config.GetMembers(), file.Cluster.Config.GetMembers(), identity.SameKeys)
 	}
 	return later, true

@@ -26,7 +26,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
@@ -42,8 +41,6 @@ type setup struct {
 	copies     wire.Copies
 	cacheBytes int64
 	lies       map[wire.Seat]string
-	// thirdRelease has the brokers answer queries as that release does.
-	thirdRelease bool
 }
 
 // rig is real feeds on a simulated network, all given the blocks of one state machine.
@@ -61,6 +58,7 @@ type rig struct {
 	asked     int                 // where a lane ended
 	expired   bool                // whether retention has removed the answer to that
 	starts    map[uint32]uint64   // of the lanes, for queries
+	serial    uint64              // of the last recovery
 	lying     bool
 	tally     liar.Tally
 	accused   map[wire.Seat]int // evidence handed in
@@ -79,6 +77,7 @@ type broker struct {
 	process     *simhost.Process
 	trust       *identity.Trust
 	feed        *feed.Feed
+	queries     *queries.Server
 	latest      feed.Block
 	lateUntil   time.Time // it executes no block before then
 	unpublished []feed.Block
@@ -131,11 +130,8 @@ func (r *rig) startBroker(id wire.Seat) *broker {
 		Delayed: func() bool { return b.delayed },
 	})
 	b.feed.SetServing(true)
-	if r.thirdRelease {
-		p.Network.Serve(p.Loop, channel.Query, r.answerAsThirdRelease)
-	} else {
-		queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, History: endsOf{rig: r}}).Executed(math.MaxUint64)
-	}
+	b.queries = queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, History: endsOf{rig: r}})
+	b.queries.Executed(math.MaxUint64)
 	requests.New(requests.Config{
 		Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge,
 		MembersChanges: func() []*wire.MembersChange { return nil },
@@ -174,7 +170,11 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 	}
 	for id, b := range r.brokers {
 		if !b.cutOff {
-			block := feed.BlockOf(r.log.Signed(wire.Seat(id), o))
+			// Each broker executes in the era that it has been shown.
+			own := *o
+			own.Cluster = o.Cluster.In(b.trust.Cluster().Era())
+			b.queries.Outlined(&own)
+			block := feed.BlockOf(&state.Executed{Outcome: &own, Signed: r.keys.Notary(wire.Seat(id)).In(own.Cluster.Era()).Sign(identity.DomainRoot, o.Root)})
 			block.Lanes, block.Workers = trimmed{block.Lanes, b.start}, r.workers
 			b.latest, b.unpublished = block, append(b.unpublished, block)
 		}

@@ -169,7 +169,7 @@ func TestAnEraTakesItsKeysAtOnceAndAnyOfItsConfigurationsLater(t *testing.T) {
 	if trust.Cluster() != provisional || !provisional.Provisional() || provisional.Member(3).Address != "moved:1" {
 		t.Fatalf("it holds %v", trust.Cluster().Config)
 	}
-	trust.Confirm(&wire.ClusterInfo{Cluster: kept.Config})
+	trust.Confirm(provisional.Era(), &wire.ClusterInfo{Cluster: kept.Config})
 	if now := trust.Cluster(); now.Provisional() || now.Era() != provisional.Era() || !proto.Equal(now.Config, kept.Config) {
 		t.Errorf("it holds %v", now.Config)
 	}

@@ -43,7 +43,7 @@ func (p *Pool) Any() *tallylog.Client { return p.clients[0] }
 // Recovery returns the term of the last one that any client has heard of, or 0.
 func (p *Pool) Recovery() (term uint64) {
 	for _, client := range p.clients {
-		term = max(term, blocking.Of(client).Recovery())
+		term = max(term, blocking.Of(client).Core.Era().LastRecovery().Serial)
 	}
 	return term
 }

@@ -96,12 +96,12 @@ func vote(broker wire.Seat, term uint64, block byte) *wire.Signed {
 }
 
 func TestOnlyTwoVotesOfOneRoundConvict(t *testing.T) {
-	if _, err := evidence.Verify(keys.Cluster, evidence.OfVotes(vote(liar, 0, 1), vote(liar, 0, 2))); err != nil {
+	if _, err := evidence.Verify(keys.Cluster, evidence.OfVotes(keys.Cluster.Era(), vote(liar, 0, 1), vote(liar, 0, 2))); err != nil {
 		t.Fatal(err)
 	}
-	misnamed := evidence.OfVotes(vote(liar, 0, 1), vote(liar, 0, 2))
+	misnamed := evidence.OfVotes(keys.Cluster.Era(), vote(liar, 0, 1), vote(liar, 0, 2))
 	misnamed.Broker = 0
-	for _, e := range []*wire.Evidence{misnamed, evidence.OfVotes(vote(0, 0, 1), vote(0, 1, 2)), evidence.OfVotes(vote(0, 0, 1), vote(liar, 0, 2))} {
+	for _, e := range []*wire.Evidence{misnamed, evidence.OfVotes(keys.Cluster.Era(), vote(0, 0, 1), vote(0, 1, 2)), evidence.OfVotes(keys.Cluster.Era(), vote(0, 0, 1), vote(liar, 0, 2))} {
 		if _, err := evidence.Verify(keys.Cluster, e); err == nil {
 			t.Errorf("%v passed for evidence", e)
 		}
@@ -138,7 +138,7 @@ func TestEvidenceOutlastsAFloodAndAPowerLossButNotItsKey(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	f.Add(wire.Encode(falseHead()))
-	f.Add(wire.Encode(evidence.OfVotes(vote(liar, 0, 1), vote(liar, 0, 2))))
+	f.Add(wire.Encode(evidence.OfVotes(keys.Cluster.Era(), vote(liar, 0, 1), vote(liar, 0, 2))))
 	f.Add(wire.Encode(evidence.FalseRoots(keys.Cluster, []*wire.Signed{root(liar, 9, 2), root(0, 9, 1), root(1, 9, 1), root(2, 9, 1)})[0]))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e wire.Evidence
@@ -168,7 +168,7 @@ func TestEvidenceGivesWayOnceAWitnessHasANewKey(t *testing.T) {
 		t.Fatal("the evidence ended with a key that had no part in it")
 	}
 	replaceKey(0, "witness")
-	k.Offer(3, evidence.OfVotes(vote(liar, 0, 1), vote(liar, 0, 2)))
+	k.Offer(3, evidence.OfVotes(keys.Cluster.Era(), vote(liar, 0, 1), vote(liar, 0, 2)))
 	w.RunFor(time.Second)
 	if _, err := evidence.Verify(trust.Cluster(), k.Against(liar)); err != nil {
 		t.Fatal(err)

@@ -1,39 +1,69 @@
 package evidence_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
-func falseRoot(recovery, height uint64) *wire.Evidence {
-	var roots []*wire.Signed
-	for broker, tree := range []string{"false", "true", "true", "true"} {
-		roots = append(roots, keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, &wire.Root{Height: height, Tree: []byte(tree), Recovery: recovery}))
+// rootsIn has broker 0 sign one root in one era, and three others another in a second.
+func rootsIn(accused, witnesses *identitytest.Keys, term uint64) []*wire.Signed {
+	roots := []*wire.Signed{accused.Notary(0).Sign(identity.DomainRoot, &wire.Root{Height: 25, Tree: []byte("false"), Recovery: term})}
+	for _, notary := range witnesses.Notaries()[1:4] {
+		roots = append(roots, notary.Sign(identity.DomainRoot, &wire.Root{Height: 25, Tree: []byte("true"), Recovery: term}))
 	}
-	return evidence.FalseRoots(keys.Cluster, roots)[0]
+	return roots
 }
 
-func TestEvidenceStandsOnlyIfNoRecoveryCanLieBetweenItsRoots(t *testing.T) {
-	third, fourth := control.Recoveries{{Height: 20, Term: 5}}, control.Recoveries{{Height: 20, Term: 5, Steady: 1}}
+func TestEvidenceOutlastsRecoveriesUnlessItsEraHadSeveralHistories(t *testing.T) {
+	_, dead := keys.Recover(1, 10, 10)
+	_, alive := keys.Recover(2, 20, 21)
+	_, upgraded := keys.Recover(3, 0, 100)
+	falseRoot := func(in *identitytest.Keys) *wire.Evidence {
+		return evidence.FalseRoots(in.Cluster, rootsIn(in, in, 0))[0]
+	}
+	listed := control.Recoveries{{Height: 20, Term: 5}}
 	for name, c := range map[string]struct {
-		evidence   *wire.Evidence
-		recoveries control.Recoveries
-		stands     bool
+		evidence *wire.Evidence
+		known    *identitytest.Keys
+		doubts   control.Recoveries
+		stands   bool
 	}{
-		"heads, and no recovery":             {falseHead(), nil, true},
-		"heads, which name no height":        {falseHead(), fourth, false},
-		"roots, and no recovery":             {falseRoot(0, 17), nil, true},
-		"roots far below a recovery":         {falseRoot(0, 17), fourth, false},
-		"roots where an old lock may stand":  {falseRoot(0, 18), fourth, false},
-		"roots of the new history":           {falseRoot(5, 25), fourth, true},
-		"roots that name neither of the two": {falseRoot(0, 25), third, false},
+		"heads, and no recovery":              {falseHead(), keys, nil, true},
+		"heads from before a recovery":        {falseHead(), alive, nil, true},
+		"a root of a block that was given up": {falseRoot(keys), alive, nil, true},
+		"a root of a dead era":                {falseRoot(dead), alive, nil, true},
+		"a root of an era that is not known":  {falseRoot(alive), keys, nil, true},
+		"heads and an earlier release's":      {falseHead(), keys, listed, false},
+		"roots and an earlier release's":      {falseRoot(keys), keys, listed, false},
+		"roots from before its upgrade":       {falseRoot(keys), upgraded, nil, false},
+		"roots from after its upgrade":        {falseRoot(upgraded), upgraded, listed, true},
+		"that, with a file from before":       {falseRoot(upgraded), keys, listed, true},
 	} {
-		if err := evidence.Stands(c.evidence, c.recoveries); (err == nil) != c.stands {
+		_, unsound := evidence.Verify(c.known.Cluster, c.evidence)
+		if err := cmp.Or(unsound, evidence.Stands(c.evidence, c.known.Cluster, c.doubts)); (err == nil) != c.stands {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestRootsOfTwoErasAccuseNobody(t *testing.T) {
+	_, dead := keys.Recover(1, 10, 30)
+	_, alive := keys.Recover(2, 10, 30)
+	for name, roots := range map[string][]*wire.Signed{
+		"before and after a recovery":    rootsIn(keys, alive, 0),
+		"two recoveries from one backup": rootsIn(dead, alive, 0),
+		"an earlier release's recovery":  rootsIn(keys, keys, 5),
+	} {
+		for _, named := range []*identitytest.Keys{keys, dead, alive} {
+			if found := evidence.FalseRoots(named.Cluster, roots); len(found) > 0 {
+				t.Errorf("%s: broker %d is accused", name, found[0].Broker)
+			}
 		}
 	}
 }

@@ -76,7 +76,7 @@ func newRig(heights ...uint64) *rig {
 			Loop: p.Loop, Network: p.Network, Trust: trust, Notary: keys.Notary(wire.Seat(id)), History: h,
 			Evidence: evidence.NewKeeper(evidence.Config{Loop: p.Loop, Trust: trust, Disk: p.Disk, Log: p.Log}),
 		})
-		s.Executed(height + control.Redecided)
+		s.Executed(height)
 		r.histories, r.servers = append(r.histories, h), append(r.servers, s)
 	}
 	return r
@@ -263,32 +263,4 @@ func FuzzQueries(f *testing.F) {
 			t.Fatalf("honest brokers answered %v and %v", first, second)
 		}
 	})
-}
-
-func TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom(t *testing.T) {
-	r := newRig()
-	s, lanes := r.servers[0], &wire.OffsetsQuery{Topic: uint32(identitytest.TopicID), Lanes: []*wire.LaneRange{{To: 9}}}
-	s.cfg.Recoveries = func() control.Recoveries { return control.Recoveries{{Term: 1, Height: 51}} }
-	s.cfg.Trust = identity.NewTrust(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Topics[0].Writers = []uint32{1} }))
-	ends, chains := &wire.Query_Ends{Ends: lanes}, &wire.OffsetsQuery{Topic: lanes.Topic, Lanes: lanes.Lanes, Chains: true}
-	for name, c := range map[string]struct {
-		member wire.MemberID
-		role   identity.Roles
-		query  *wire.Query
-		denied bool
-	}{
-		"a writer":                         {1, identity.Producer, &wire.Query{Height: 50, Question: ends}, false},
-		"below two blocks that may be new": {1, identity.Producer, &wire.Query{Height: 48, Question: ends}, false},
-		"further back":                     {1, identity.Producer, &wire.Query{Height: 47, Question: ends}, true},
-		"at another height":                {1, identity.Producer, &wire.Query{Height: 51, Question: ends}, true},
-		"with hashes":                      {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Ends{Ends: chains}}, true},
-		"by time":                          {1, identity.Producer, &wire.Query{Height: 50, Question: &wire.Query_Offsets{Offsets: lanes}}, true},
-		"in another role":                  {1, identity.Reader, &wire.Query{Height: 50, Question: ends}, true},
-		"another member":                   {2, identity.Producer, &wire.Query{Height: 50, Question: ends}, true},
-	} {
-		answer, err := s.answer(r.keys.Credential(c.member, c.role).Peer, c.query, &fetch{})
-		if denied := answer.GetRefusal().GetCode() == wire.Refusal_DENIED; err != nil || denied != c.denied || denied == (len(answer.Offsets) == 1) {
-			t.Errorf("%s got %v, %v", name, answer, err)
-		}
-	}
 }

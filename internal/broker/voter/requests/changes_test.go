@@ -49,9 +49,9 @@ func TestAnExportHasEveryChangeOnceEnoughBrokersShowTheLast(t *testing.T) {
 		}
 		c, _ := r.client()
 		var got []string
-		c.Export(r.keys.Cluster, 10*time.Second, func(changes client.Changes, err error) {
+		c.Export(identity.NewChain(r.keys.Cluster), 10*time.Second, func(chain *identity.Chain, err error) {
 			versions := ""
-			for _, p := range changes.Proofs {
+			for _, p := range chain.Changes() {
 				versions += fmt.Sprint(p.Version)
 			}
 			if errors.Is(err, client.ErrRefused) {

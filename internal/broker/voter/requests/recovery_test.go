@@ -2,7 +2,6 @@ package requests_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,26 +10,91 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-func TestARequestThatMissedARecoveryIsSignedAgainOnlyIfNoKeptBlockCanHoldIt(t *testing.T) {
-	for name, late := range map[string]bool{"dated by the new time": true, "dated by the old": false} {
+// enter has some brokers take an era's certificate, and sign in it.
+func (r *rig) enter(t *testing.T, link *wire.Link, brokers ...*broker) {
+	for _, b := range brokers {
+		if err := b.trust.Follow(link); err != nil {
+			t.Fatal(err)
+		}
+		b.notary = b.notary.In(b.trust.Cluster().Era())
+	}
+	r.RunFor(2 * time.Second)
+}
+
+func TestAnUnansweredRequestIsSignedAgainUnderItsOwnID(t *testing.T) {
+	r := newRig()
+	c, _ := r.client()
+	o := r.submit(c)
+	first := r.submitted[0]
+	link, recovered := r.keys.Recover(1, 0, 0)
+	r.enter(t, link, r.brokers...)
+	again := r.latest[first.ID]
+	if again.Era != recovered.Cluster.Era().ID || o.calls > 0 {
+		t.Fatalf("it was last signed in era %s, and has the outcome %+v", again.Era, o)
+	}
+	r.submitted = append(r.submitted, again)
+	if r.execute(session(1), 0, 1, 2); o.calls != 1 || o.result.GetProducer().GetSession() != 1 {
+		t.Errorf("got %+v", o)
+	}
+}
+
+// It could be neither executed soon nor waited for.
+func TestARequestThatDoesNotFitTheNewErasTimeIsVoided(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
 		r := newRig()
 		c, _ := r.client()
 		o := r.submit(c)
-		first := r.submitted[0].Body
-		recovery := &wire.Recovery{Height: 1, Term: agree.RecoveryGap, Steady: r.Now().UnixNano()}
-		if !late {
-			recovery.Steady = first.Expires + 1
+		link, _ := r.keys.Recover(1, 0, 0)
+		for _, b := range r.brokers {
+			if b.step = step; b.trust.Follow(link) != nil {
+				t.Fatal("the certificate is refused")
+			}
 		}
+		if r.RunFor(2 * time.Second); !client.Voided(o.err) || !errors.Is(o.err, client.ErrUnknown) || r.latest[r.submitted[0].ID].Era != r.keys.Cluster.ID {
+			t.Errorf("with steady time %v on, it ended with %v", step, o.err)
+		}
+	}
+}
+
+// Two liars and one broker that missed the recovery have the result of a block that it may have given up.
+func TestAResultOfAnEarlierEraCountsOnlyAcrossAnUpgrade(t *testing.T) {
+	for _, upgrade := range []bool{false, true} {
+		r := newRig()
+		c, _ := r.client()
+		o := r.submit(c)
+		opening := identitytest.Opening(r.keys.Cluster, 1, 0, 0)
+		if upgrade {
+			opening.Plan = nil
+		}
+		r.enter(t, identitytest.Certify(r.keys.Cluster, opening, r.keys.Notaries()...), r.brokers[6])
+		if r.execute(session(1), 0, 1, 2); c.Era().Serial != 1 || (o.result != nil) != upgrade || (c.Recovery() == "") != upgrade {
+			t.Errorf("upgrade %t: in era %d after %q, it got %+v", upgrade, c.Era().Serial, c.Recovery(), o)
+		}
+	}
+}
+
+func TestAClientTakesARecoveryByAnEarlierReleaseForTheLossOfAllThatItSaw(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		r := newRig()
+		c, _ := r.client()
+		var told error
+		c.WatchHistory(func(err error) { told = err })
+		if r.submit(c); answered {
+			r.execute(session(1), 0, 1, 2)
+		}
+		recovery := &wire.Recovery{Height: 100, Term: agree.RecoveryGap, Steady: 1}
 		for _, b := range r.brokers {
 			b.front.Executed(&state.Executed{Outcome: &state.Outcome{Recoveries: control.Recoveries{recovery}}})
 		}
-		r.RunFor(4 * time.Second)
-		again := slices.ContainsFunc(r.submitted, func(s *identity.Request) bool { return s.Body.Op == nil && s.Body.Recovery == recovery.Term })
-		if r.RunFor(2 * time.Second); again != late || !errors.Is(o.err, client.ErrUnknown) {
-			t.Errorf("%s: signed again: %v, and ended with %v", name, again, o.err)
+		r.RunFor(time.Second)
+		r.submit(c)
+		lost := c.Judge(identity.Position{Era: c.Era(), Height: 1}) == identity.Lost
+		if errors.Is(told, client.ErrHistoryLost) != answered || lost != answered || r.submitted[len(r.submitted)-1].Body.Recovery != recovery.Term {
+			t.Errorf("answered %t: it was told %v, and its next request is %v", answered, told, r.submitted[len(r.submitted)-1].Body)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type rig struct {
 	keys        *identitytest.Keys
 	brokers     []*broker
 	submitted   []*identity.Request
+	latest      map[identity.RequestID]*identity.Request // as each was last signed
 	accusations int
 	words       string // that brokers give beside a result
 }
@@ -40,23 +41,24 @@ type broker struct {
 	trust   *identity.Trust
 	notary  *identity.Notary
 	calls   map[wire.MemberID]int
+	step    time.Duration // of its steady time
 }
 
 func wallOf(l loop.Loop) func() int64 { return func() int64 { return l.Wall().UnixNano() } }
 
 func newRig() *rig {
-	r := &rig{World: simhost.New(1), keys: identitytest.New(7, 1).Cheap()}
-	seen := map[identity.RequestID]bool{}
+	r := &rig{World: simhost.New(1), keys: identitytest.New(7, 1).Cheap(), latest: map[identity.RequestID]*identity.Request{}}
 	for id := range wire.MemberID(7) {
 		b := &broker{trust: identity.NewTrust(r.keys.Cluster), notary: r.keys.Notary(wire.Seat(id)), calls: map[wire.MemberID]int{}}
 		b.Process = r.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
 		b.front = requests.New(requests.Config{
 			MembersChanges: func() []*wire.MembersChange { return b.changes },
-			Loop:           b.Loop, Network: b.Network, Trust: b.trust, Steady: wallOf(b.Loop),
+			Loop:           b.Loop, Network: b.Network, Trust: b.trust, Steady: func() int64 { return wallOf(b.Loop)() + int64(b.step) },
 			Submit: func(request *identity.Request) {
-				if b.calls[request.Peer.Member]++; !seen[request.ID] {
-					seen[request.ID], r.submitted = true, append(r.submitted, request)
+				if b.calls[request.Peer.Member]++; r.latest[request.ID] == nil {
+					r.submitted = append(r.submitted, request)
 				}
+				r.latest[request.ID] = request
 			},
 			Status:  func() *wire.BrokerStatus { return &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Broker: 99} },
 			Accused: func(wire.MemberID, *wire.Evidence) { r.accusations++ },
