@@ -140,7 +140,7 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 // addresses since, with its recoveries, and without any change that they gave up.
 // Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers to show changes
-// that the client's own file lacks, and 2f+1 to say that there are none.
+// that the client's own file lacks, and a quorum to say that there are none.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	// An ordered read names every recovery. Without a quorum, the brokers have named them by the time it fails.
 	reading, cancel := context.WithTimeout(ctx, min(2*time.Second, blocking.TimeLeft(ctx)/3))

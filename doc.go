@@ -2,7 +2,8 @@
 // when some brokers lie. Whatever it returns, but for [Client.Status], was confirmed by enough
 // brokers to include an honest one.
 //
-// A cluster has 3f+1 members, of which f may be hostile, and each runs one broker. A topic is
+// A cluster has 4 to 31 members, of which f, under a third, may be hostile. A quorum is all
+// but f of them. Each runs one broker. A topic is
 // split into lanes, and an event has an offset in its lane. A group shares a topic's lanes among
 // its workers, and records how far each lane is committed.
 //

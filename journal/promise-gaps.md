@@ -17,7 +17,7 @@
 | G7 | A group went on falling behind after a power loss | Closed in the simulator | [The bug](bugs/brokers/burst-at-stores-feeds-itself.md), `TestAGroupGainsAfterAPowerLossOnSlowLinks`. `TestOverloadPasses` still excuses the missed goals of speed, and real machines were not measured again |
 | G8 | Without a quorum, a write that has left the client is unknown, and not refused | Cannot be closed | A client that hears nothing cannot tell a lost write from a lost answer, so to say "refused" could be false. It can only wait, or say that it does not know. What has not left is refused: `TestAbandoningLeavesTheSentUnknownAndTheUnsentRefused` |
 | G9 | An old disk that nobody marked counts as a fault | Closed, where the restore leaves a trace | [The bug](bugs/recovery/unmarked-disk-fork.md), `TestAnAnchoredLogMarksItselfOnlyIfItMayBeOld` |
-| | The same for a snapshot of the whole machine, or a restore with no trace beside an earlier release | Cannot be closed | Such a broker has the same disks and messages as one that only restarted while f others are silent. That one must vote, so this one does too ([the proof](bugs/recovery/unmarked-disk-fork.md#what-cannot-be-closed)). Marked: `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing`, `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` |
+| | The same for a snapshot of the whole machine, or a restore with no trace beside an earlier release | Cannot be closed | Such a broker has the same disks and messages as one that only restarted while f others are silent. That one must vote, so this one does too ([the proof](bugs/recovery/unmarked-disk-fork.md#what-cannot-be-closed)). An eighth member covers one: `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing`, `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` |
 | G10 | With stores and no standalone relay, producers depended on their own voter | Closed | [The bug](bugs/brokers/dead-voter-no-appends.md), `TestProducersOutliveTheirOwnVoterWhenAllMembersHaveStores` |
 | G11 | Recovery fails if every copy of a bundle is lost | Open | `TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost` ([the bug](bugs/recovery/lost-bundle.md)) |
 | | A lost event keeps later history on the disks | Open | `TestAnEventThatEveryBrokerHasLostHoldsNoDisk` ([the bug](bugs/disks/lost-event-holds-disks.md)) |

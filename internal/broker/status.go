@@ -91,7 +91,7 @@ func (b *Broker) Resign() {
 	b.order.Resign()
 }
 
-// HearsQuorum reports whether the broker and the peers that it hears are 2f+1.
+// HearsQuorum reports whether the broker and the peers that it hears are n-f.
 func (b *Broker) HearsQuorum() bool {
 	health := b.order.Health()
 	return health != nil && len(health.Links)+1 >= b.cfg.Trust.Cluster().Quorum()

@@ -10,11 +10,11 @@ import (
 
 // A client that can keep nothing may have seen a change of keys before it started, and f liars with one
 // replaced key would pass for f+1 brokers. So it sends no request, and opens no link but for
-// requests, until 2f+1 brokers have said that they know of no later change.
+// requests, until n-f brokers have said that they know of no later change.
 
 const confirmDeadline = 10 * time.Second
 
-var errUnconfirmed = errors.New("this client can keep no file of changed keys, so 2f+1 brokers must confirm its keys at each start")
+var errUnconfirmed = errors.New("this client can keep no file of changed keys, so n-f brokers must confirm its keys at each start")
 
 // Unconfirmed returns why the client believes no broker yet, if it does not.
 func (c *Client) Unconfirmed() error {

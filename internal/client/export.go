@@ -33,7 +33,7 @@ type export struct {
 //
 // One proof shows that a change is final, but a liar has it before the change is in force, when
 // the old key may still be needed to vote. So f+1 brokers must show the last one. That there is
-// none takes the word of 2f+1, since f+1 may be liars and one that has a key which was replaced.
+// none takes the word of n-f, since f+1 may be liars and one that has a key which was replaced.
 func (c *Client) Export(known *identity.Cluster, deadline time.Duration, done func(Changes, error)) (cancel func()) {
 	c.Connect()
 	e := &export{
@@ -101,7 +101,7 @@ func (e *export) needed() int {
 	return e.known.Witnesses()
 }
 
-// judge waits a while for 2f+1 brokers, since any f+1 may be liars and one that is behind.
+// judge waits a while for n-f brokers, since any f+1 may be liars and one that is behind.
 func (e *export) judge() {
 	if n := e.witnesses(); n >= e.known.Quorum() || e.settled && n >= e.needed() {
 		e.end(nil)

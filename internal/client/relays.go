@@ -11,7 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// quorumGrace is how long f+1 answers wait for those of 2f+1, which silent liars and one
+// quorumGrace is how long f+1 answers wait for those of n-f, which silent liars and one
 // broken link would keep away for ever.
 const quorumGrace = time.Second
 
@@ -19,7 +19,7 @@ const quorumGrace = time.Second
 type RelayNews struct {
 	// Streams are those that f+1 brokers list as open, by rising id.
 	Streams []*wire.StreamInfo
-	// Complete says that 2f+1 answered, so liars cannot have left a stream out.
+	// Complete says that n-f answered, so liars cannot have left a stream out.
 	Complete bool
 	// Delay is the time from a bundle's arrival at a broker to its execution.
 	Delay time.Duration

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// Unwelcome returns ErrDenied, with a broker's reason, while 2f+1 brokers refuse the
+// Unwelcome returns ErrDenied, with a broker's reason, while n-f brokers refuse the
 // client's certificate. Fewer might be liars and one that is behind. It returns
 // identity.ErrOutdated if the build is too old for the cluster.
 func (c *Client) Unwelcome() error {

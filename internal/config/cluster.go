@@ -39,7 +39,7 @@ type ClusterFile struct {
 	Recoveries []Recovery  `toml:"recovery,omitempty"`
 }
 
-// Change proves that 2f+1 members approved new keys or addresses. It is no part of the fingerprint.
+// Change proves that n-f members approved new keys or addresses. It is no part of the fingerprint.
 type Change struct {
 	Proof Base64 `toml:"proof"`
 }

@@ -73,7 +73,7 @@ func (c *cursor) patience(now time.Time) time.Duration {
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
 		return max(flowingPatience, f.patience(), f.timeFor(delivery.MinPortion))
 	case !c.flowing && len(f.active) < f.cluster().Quorum() && !f.choice.delayed:
-		// It may have just changed hands. Among 2f+1 sources, no liars can hold it up.
+		// It may have just changed hands. Among n-f sources, no liars can hold it up.
 		return max(f.patience(), f.timeFor(delivery.MinPortion))
 	}
 	return max(f.patience(), backlogPatience, f.timeFor(delivery.MinPortion))

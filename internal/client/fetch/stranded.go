@@ -9,7 +9,7 @@ import (
 // After muteSurveys without a frame, a connection counts as down, though a proxy may keep it open.
 const muteSurveys = 4
 
-// Stranded reports whether events cannot come for want of sources. Of 2f+1, enough are honest.
+// Stranded reports whether events cannot come for want of sources. Of n-f, enough are honest.
 // Fewer do only as long as they deliver.
 func (f *Fetcher) Stranded() bool {
 	now := f.loop.Now()

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
-// shutOutSeconds is how long 2f+1 brokers must turn a worker away before it gives up. That
+// shutOutSeconds is how long n-f brokers must turn a worker away before it gives up. That
 // leaves time to load a renewed certificate, or to learn of brokers' new keys.
 const shutOutSeconds = 10
 
@@ -50,7 +50,7 @@ func newLinks(c *client.Client, shutOut func(error)) *links {
 	return ls
 }
 
-// denial returns one broker's reason, if 2f+1 turn the worker away, and no clock may be to blame.
+// denial returns one broker's reason, if n-f turn the worker away, and no clock may be to blame.
 func (ls *links) denial() error {
 	var reasons []error
 	for _, link := range ls.links {

@@ -16,7 +16,7 @@ import (
 const (
 	periodTenths = 3
 	leaseTenths  = 8
-	// A worker is slow if a heartbeat that was due so long ago is not yet answered by 2f+1 brokers.
+	// A worker is slow if a heartbeat that was due so long ago is not yet answered by n-f brokers.
 	slowTenths = 1
 )
 
@@ -170,7 +170,7 @@ func (p *pulse) witnessed(hash proof.Hash) bool {
 	return copies >= p.links.client.Trust.Cluster().Witnesses()
 }
 
-// renew dates the lease from the latest heartbeat that 2f+1 brokers have answered.
+// renew dates the lease from the latest heartbeat that n-f brokers have answered.
 // A broker that knows of a newer assignment does not count, since a lane may be gone.
 func (p *pulse) renew() {
 	promises := make([]time.Time, len(p.brokers))

@@ -1,4 +1,4 @@
-// Package agree decides one block a height among n = 3f+1 brokers, of which f may
+// Package agree decides one block a height among n >= 3f+1 brokers, of which f may
 // lie. It has no I/O, clock or goroutine.
 //
 // A stable leader proposes, brokers WRITE the proposal, a quorum of WRITEs locks

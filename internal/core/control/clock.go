@@ -31,7 +31,7 @@ type clock struct {
 func (s *State) started() bool { return s.height > 0 && !s.firstRules() }
 
 // clockAfter returns the clock of a next block with these reports, or false if they come
-// from fewer than 2f+1 brokers.
+// from fewer than n-f brokers.
 func (s *State) clockAfter(reports []*Report) (clock, bool) {
 	reading := (*wire.Report).GetSteady
 	if !s.started() {
@@ -58,7 +58,7 @@ func (s *State) clockAfter(reports []*Report) (clock, bool) {
 }
 
 // middle returns the (f+1)-th highest of the brokers' readings, which is never past every
-// honest one, or false if fewer than 2f+1 brokers reported.
+// honest one, or false if fewer than n-f brokers reported.
 func (s *State) middle(reports []*Report, reading func(*wire.Report) int64) (int64, bool) {
 	highest := highestOfEach(reports, 0, reading)
 	if len(highest) < s.cluster.Quorum() {
@@ -78,7 +78,7 @@ func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) in
 	return slices.Sorted(maps.Values(highest))
 }
 
-// correct moves block time as far as the calendars of 2f+1 brokers all say that it must go.
+// correct moves block time as far as the calendars of n-f brokers all say that it must go.
 // So f liars and f wrong clocks together cannot move it at all.
 func (s *State) correct(next *clock, reports []*Report) {
 	if to := s.earliest(reports); to > next.time {
@@ -90,12 +90,12 @@ func (s *State) correct(next *clock, reports []*Report) {
 	}
 }
 
-// earliest returns a time that 2f+1 calendars have reached, or 0.
+// earliest returns a time that n-f calendars have reached, or 0.
 func (s *State) earliest(reports []*Report) int64 {
 	return s.quorumReached(highestOfEach(reports, s.fellAt, (*wire.Report).GetClock))
 }
 
-// latest returns the time of now, less what 2f+1 calendars are behind it.
+// latest returns the time of now, less what n-f calendars are behind it.
 func (s *State) latest(reports []*Report, now clock) int64 {
 	// A report is older than its block, which must not pass for a clock that is behind.
 	return now.time - s.quorumReached(highestOfEach(reports, s.roseAt, func(r *wire.Report) int64 {
@@ -103,7 +103,7 @@ func (s *State) latest(reports []*Report, now clock) int64 {
 	}))
 }
 
-// quorumReached returns the highest value that 2f+1 readings reach, and at least 0.
+// quorumReached returns the highest value that n-f readings reach, and at least 0.
 func (s *State) quorumReached(readings []int64) int64 {
 	if len(readings) < s.cluster.Quorum() {
 		return 0

@@ -16,7 +16,7 @@ type claim struct {
 }
 
 // bundlesIn returns the bundles that a next block with these reports orders: for each
-// open stream, the next consecutive numbers that 2f+1 brokers hold with one hash.
+// open stream, the next consecutive numbers that n-f brokers hold with one hash.
 func (s *State) bundlesIn(reports []*Report) []batch.Ref {
 	var refs []batch.Ref
 	var claims []claim

@@ -174,3 +174,16 @@ func TestALongHistoryComesInPages(t *testing.T) {
 		t.Errorf("pages of %d and %d changes", len(first), len(rest))
 	}
 }
+
+// A build with only the fourth rules hashes the same proposal, and knows of no roster or flag.
+func TestARebasedUpgradeHasNoFieldOfTheRulesThatItAsksFor(t *testing.T) {
+	c := newChain(func(w *wire.Cluster) {
+		w.Rules, w.Groups, w.Topics[0].Readers = uint32(identity.FourthRules), nil, []uint32{0}
+	})
+	do(c, proposeRules(c, identity.FifthRules))
+	c.Decide(nil, c.Change(func(w *wire.Cluster) { w.Settings.MaxWorkers++ })...)
+	rebased := c.State.Snapshot().GetProposals()[0].GetRebased()
+	if rebased.GetRules() != uint32(identity.FifthRules) || rebased.Roster != nil || rebased.Topics[0].Private {
+		t.Errorf("the upgrade is now %v", rebased)
+	}
+}

@@ -11,7 +11,7 @@ import (
 // SilenceLifetime is how long, in steady time, a statement of silence counts.
 const SilenceLifetime = 2 * time.Second
 
-// silence notes one broker's statement. A session ends once 2f+1 brokers have recently called it
+// silence notes one broker's statement. A session ends once n-f brokers have recently called it
 // silent. While as many call it unheard, it keeps its lanes, but others are given lanes first.
 func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
 	seat, votes := env.Cluster.SeatOf(peer.Member)
@@ -43,7 +43,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 	return &wire.GroupResult{}, nil
 }
 
-// quorumStands reports whether the statements of 2f+1 brokers still count.
+// quorumStands reports whether the statements of n-f brokers still count.
 func quorumStands(env Env, untils []int64) bool {
 	return quorum.Count(untils, func(until int64) bool { return until > env.Steady }) >= env.Cluster.Quorum()
 }

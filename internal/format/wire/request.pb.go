@@ -1090,7 +1090,7 @@ func (x *Revoke) GetSerials() [][]byte {
 	return nil
 }
 
-// MembersChange is a proposal with its approvals. With those of 2f+1 members, and f+1
+// MembersChange is a proposal with its approvals. With those of n-f members, and f+1
 // brokers' confirmations that it was carried, it proves a change of keys or addresses to
 // anyone who knew the keys before.
 type MembersChange struct {

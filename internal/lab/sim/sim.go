@@ -33,7 +33,7 @@ const (
 	// OneHistory: honest brokers agree on each height's block and root.
 	OneHistory check.Promise = "one-history"
 	// SyncedFirst: what a broker votes or reports is durable by then, and a bundle
-	// is ordered only once 2f+1 brokers have reported it.
+	// is ordered only once n-f brokers have reported it.
 	SyncedFirst check.Promise = "synced-first"
 	// StoredByAll: every honest broker ends up with every kept event.
 	StoredByAll check.Promise = "stored-by-all"

@@ -10,7 +10,7 @@
 // [Window] is what it executes in twice the least such delay plus [MaxQueueing], so by Little's law
 // the queue stays that short whichever resource is scarce, and the window widens while there is none.
 // The window is split max-min fairly among members, and then among each member's streams. A relay keeps
-// to the (2f+1)-th largest grant, and splits it in turn by [ProducerGrant]. Every sender obeys its
+// to the (n-f)-th largest grant, and splits it in turn by [ProducerGrant]. Every sender obeys its
 // grant, so a backlog waits in producers' buffers, where it costs nobody else anything.
 //
 // Messages are governed by [Paces], since each batch and bundle costs every broker a signature check

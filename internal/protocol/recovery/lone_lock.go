@@ -7,8 +7,8 @@ import (
 )
 
 // leaveOutLoneLocks drops the account of each broker that has locked the first block of an earlier plan, if
-// 2f+1 others have since gone past it in the history which that plan gave up. They would refuse a plan for its
-// height. No honest broker that holds such a lock goes on so, and a decided block has 2f+1 locks, so that block
+// n-f others have since gone past it in the history which that plan gave up. They would refuse a plan for its
+// height. No honest broker that holds such a lock goes on so, and a decided block has n-f locks, so that block
 // was not decided unless its voters have lost their disks again. It returns the latest term of those locks.
 func (p *Plan) leaveOutLoneLocks() (term uint64) {
 	decisions := p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision)

@@ -46,7 +46,7 @@ func (p *Plan) Signed(now time.Time) *wire.SignedRecovery {
 	return &wire.SignedRecovery{Statement: statement, Signatures: goodSignatures(p.Cluster, statement, counted, now)}
 }
 
-// Authorised returns nil if the admins of 2f+1 members have signed. Certificates are judged
+// Authorised returns nil if the admins of n-f members have signed. Certificates are judged
 // by a clock, since block time stands still while the cluster is stopped.
 func Authorised(c *identity.Cluster, r *wire.SignedRecovery, now time.Time) error {
 	if len(r.GetSignatures()) > c.Roster().Size() {
@@ -80,6 +80,6 @@ func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySigna
 	case !c.Verify(peer.Key, domainStatement, statement, s.GetSignature()):
 		return identity.ErrSignature
 	}
-	// No stopped cluster could lift a ban, or show that it was lifted. The 2f+1 signers include f+1 honest ones anyway.
+	// No stopped cluster could lift a ban, or show that it was lifted. The n-f signers include f+1 honest ones anyway.
 	return c.WithoutBans().Admits(peer, now.UnixNano())
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
-// deafTo counts the voting brokers that do not hear one. It takes 2f+1 to fault
+// deafTo counts the voting brokers that do not hear one. It takes n-f to fault
 // that one: with f+1, the liars and one broker that is itself cut off could fault all.
 func (s *Report) deafTo(id int) int {
 	return quorum.Count(s.Brokers, func(other Broker) bool { return other.ID != id && other.votes() && !other.hears(id) })

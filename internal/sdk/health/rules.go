@@ -22,7 +22,7 @@ func (s *Report) rulesOf(brokers int) int {
 }
 
 // rulesInForce goes by f+1 brokers' word, since a client may not have heard of an upgrade, or of a recovery
-// that gave one up. With fewer than 2f+1 answers, that word may be a liar's.
+// that gave one up. With fewer than n-f answers, that word may be a liar's.
 func rulesInForce(cluster *identity.Cluster, answers []*wire.BrokerStatus) int {
 	var said []int
 	for _, a := range answers {
@@ -35,7 +35,7 @@ func rulesInForce(cluster *identity.Cluster, answers []*wire.BrokerStatus) int {
 	return rules
 }
 
-// rulesAdvice says what to upgrade, if anything. It is silent until 2f+1 brokers have
+// rulesAdvice says what to upgrade, if anything. It is silent until n-f brokers have
 // later rules, so that the first members to install a release see a healthy cluster.
 func (s *Report) rulesAdvice() string {
 	if s.Rules > int(identity.NewestRules) {

@@ -63,7 +63,7 @@ func (s *Dir) Stable() uint64 { return s.stable.Load() }
 // NoteStable raises Stable to a checkpoint, if that is written. It does not block.
 func (s *Dir) NoteStable(height uint64) { s.raise(&s.stable, height) }
 
-// NoteCopied says that 2f+1 brokers have had every chapter up to a checkpoint. That is more
+// NoteCopied says that n-f brokers have had every chapter up to a checkpoint. That is more
 // than stable, since a broker may write a checkpoint without them. It does not block.
 func (s *Dir) NoteCopied(height uint64) { s.raise(&s.copied, height) }
 

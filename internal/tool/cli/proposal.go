@@ -14,7 +14,7 @@ import (
 )
 
 func (a *app) proposal() *cobra.Command {
-	return parent("proposal", "Read, approve and withdraw changes that need 2f+1 members",
+	return parent("proposal", "Read, approve and withdraw changes that need a quorum of members",
 		a.proposalList(), a.proposalShow(), a.proposalApprove(), a.proposalWithdraw())
 }
 

@@ -22,7 +22,7 @@ func (a *app) recover() *cobra.Command {
 		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverExport())
 	cmd.Long = cmd.Short + `.
 
-One admin makes a plan, the admins of 2f+1 members sign it, and one applies it. Every broker
+One admin makes a plan, the admins of a quorum of members sign it, and one applies it. Every broker
 that can run must be running, and must not restart from the first step to the last.`
 	cmd.Example = "  tallylog recover plan --out recovery.plan\n  tallylog recover sign recovery.plan\n  tallylog recover apply recovery.plan"
 	return cmd

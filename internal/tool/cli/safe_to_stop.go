@@ -34,7 +34,7 @@ func (a *app) brokerSafeToStop() *cobra.Command {
 		Short: "Say whether the cluster can do without a member's broker now",
 		Long: `Say whether the cluster can do without a member's broker now, and exit with 1 if not.
 
-It can if 2f+1 others are sound and hear each other, and enough of them hold all kept history.
+It can if a quorum of others are sound and hear each other, and enough of them hold all kept history.
 The answer reserves nothing, so members must still agree on who goes first.`,
 		Example: "  tallylog broker safe-to-stop bank-a && systemctl restart tallylog-broker\n  tallylog broker safe-to-stop bank-a --spare 1 --wait --timeout 10m",
 		Args:    arguments(1),

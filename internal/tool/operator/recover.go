@@ -102,7 +102,7 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (U
 	return unheard, awaitRejoins(ctx, c)
 }
 
-// awaitRejoins waits until 2f+1 brokers vote with unmarked disks. Until then they
+// awaitRejoins waits until n-f brokers vote with unmarked disks. Until then they
 // vote by leave of the plan, which they forget when they stop.
 func awaitRejoins(ctx context.Context, c *blocking.Conn) error {
 	const pollEvery = 50 * time.Millisecond

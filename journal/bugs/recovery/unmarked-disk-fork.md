@@ -81,11 +81,11 @@ From U to V, B and r have the same disks, keys, clocks and messages in the third
 |---|---|
 | Progress after a restart | r waits for a word from A. Then f silent brokers stop any cluster in which another restarts |
 | Progress in the first run | A block needs more than 2f+1 brokers. Then f silent ones stop any cluster |
-| n = 3f+1 | 3f+3 brokers, for f liars and one old disk |
+| n = 3f+1 | 3f+2 brokers with quorums of n-f, for f liars and one old disk. I first wrote 3f+3, which is one too many |
 | r's acts depend only on what a snapshot restores | A counter in hardware, or a trusted service outside the cluster. A member's stores could be that only if its voter never voted while they were out of reach, and many members have none |
 | Delays have no bound | A broker that is cut off for too long counts as a fault, which is no better |
 
-So the rolled-back broker is one of the f faults unless its operator marks it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` plays the second and third runs, and stays as an expected failure.
+So the rolled-back broker is one of the f faults unless its operator marks it. Version 5 of the rules allows [any size](../../decisions/seats.md), and each member past 3f+1 covers one such disk. `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing` plays the second and third runs within that bound, and `TestOneMoreOldDiskCanForkTheLog` just past it.
 
 ## Setup run again on a new machine
 

@@ -93,7 +93,7 @@ func (c *comparison) compare(peer wire.Seat, theirs claim) {
 	}
 }
 
-// stable returns the highest height that 2f+1 brokers have reached with this broker's hashes.
+// stable returns the highest height that n-f brokers have reached with this broker's hashes.
 func (c *comparison) stable() uint64 {
 	return quorum.Reached(c.cluster.Quorum(), c.matched)
 }

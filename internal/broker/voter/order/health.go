@@ -16,7 +16,7 @@ type Health struct {
 	Links []*wire.BrokerLink
 	// Target is a height that an honest broker has decided, or 0 if none is known.
 	Target uint64
-	// MustRejoin says that it cannot vote until 2f+1 others order its return.
+	// MustRejoin says that it cannot vote until n-f others order its return.
 	MustRejoin bool
 	// Unenrolled is set while it waits for peers to enrol its new log.
 	Unenrolled *Unenrolled
