@@ -30,7 +30,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	var h *home.Home
 	s := store.Start(store.Config{
 		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Member,
-		Address: address, Disk: folder, Log: cfg.Log, Fatal: fatal,
+		Address: address, Disk: folder, SendBytes: cfg.sendBytes(), Log: cfg.Log, Fatal: fatal,
 		Serving: func(serving bool) { h.SetServing(serving) },
 	})
 	h = home.Start(home.Config{

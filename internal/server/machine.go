@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"log/slog"
+	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/backup"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -31,4 +33,9 @@ func RunStore(ctx context.Context, cfg *config.Store, log *slog.Logger, options 
 // RunRelay is Machine.RunRelay on the real machine.
 func RunRelay(ctx context.Context, cfg *config.Relay, log *slog.Logger, options ...Option) error {
 	return thisMachine.RunRelay(ctx, cfg, log, options...)
+}
+
+// Backup is Machine.Backup on the real machine.
+func Backup(ctx context.Context, id config.Identity, path string, patience time.Duration, progress func(backup.Progress)) (backup.Result, error) {
+	return thisMachine.Backup(ctx, id, path, patience, progress)
 }

@@ -10,12 +10,19 @@ import (
 )
 
 // Join has a process supply other members, and returns its ends for pulling new bundles and history.
-func Join(cfg Config, source Source) (live, history *Peers) {
-	old := cfg
-	old.History = true
+func Join(cfg Config, source Source) (forNew, forHistory *Peers) {
+	old, followers := cfg, cfg
+	old.kind, followers.kind = history, follower
 	Supply(cfg, source)
 	Supply(old, source)
+	Supply(followers, source)
 	return NewPeers(cfg), NewPeers(old)
+}
+
+// AsFollower returns the end of a process that has no broker's key, and pulls from its own member too.
+func AsFollower(cfg Config) *Peers {
+	cfg.kind = follower
+	return NewPeers(cfg)
 }
 
 // All gives the filed bundles that a member supplies within a time, and says which those are.

@@ -59,7 +59,7 @@ func (p *Peers) Follow(pulls bool) {
 			if i := slices.IndexFunc(old, func(s *server) bool { return s.Target == to }); i >= 0 {
 				p.servers = append(p.servers, old[i])
 				old = slices.Delete(old, i, i+1)
-			} else if id != p.cfg.Self {
+			} else if id != p.cfg.Self || p.cfg.kind == follower {
 				p.servers = append(p.servers, p.dial(to))
 			}
 		}

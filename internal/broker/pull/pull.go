@@ -14,15 +14,18 @@ import (
 )
 
 // Channel carries wire.Pull both ways.
-var Channel = channel("tallylog/pull/2")
+var Channel = channel("tallylog/pull/2", identity.Broker)
 
 // HistoryChannel is the same for repair. It has an allowance of its own, so that new events never wait for it.
-var HistoryChannel = channel("tallylog/pull-history/1")
+var HistoryChannel = channel("tallylog/pull-history/1", identity.Broker)
 
-func channel(name string) transport.Channel {
+// FollowerChannel is HistoryChannel for followers, whose allowance is their member's third.
+var FollowerChannel = channel("tallylog/pull-follower/1", identity.Reader)
+
+func channel(name string, callers identity.Roles) transport.Channel {
 	return transport.Channel{
 		Name:     name,
-		Callers:  identity.Broker,
+		Callers:  callers,
 		Server:   identity.Broker,
 		Conns:    4 * identity.MaxStores,
 		AtStores: true,
@@ -37,14 +40,22 @@ type Config struct {
 	Network transport.Network
 	Trust   *identity.Trust
 	Self    wire.MemberID
-	History bool // picks HistoryChannel
+	// Spare is what it may supply of history beyond members' allowances.
+	Spare *Spare
+
+	kind kind
 }
 
+type kind int
+
+const (
+	live kind = iota
+	history
+	follower
+)
+
 func (c *Config) channel() transport.Channel {
-	if c.History {
-		return HistoryChannel
-	}
-	return Channel
+	return [...]transport.Channel{Channel, HistoryChannel, FollowerChannel}[c.kind]
 }
 
 var errBadPull = errors.New("a pull names no hash")

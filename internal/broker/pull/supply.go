@@ -18,11 +18,12 @@ const (
 	// MaxAsked is how many may be unanswered.
 	MaxAsked       = 256
 	maxSupplyReads = 4
-	// The stores split these bytes a second evenly.
-	supplyRate, historyRate = 100 << 20, 32 << 20
-	askCost                 = 8 << 10   // bytes that each pull counts for at each store that it may be sought at
-	chapterCost             = 512 << 10 // for turning to another chapter
-	maxSupplyQueue          = 32 << 20
+	// HistoryRate is the bytes a second that it gets even when none are spare. The stores split that evenly, and supplyRate too.
+	HistoryRate    = 32 << 20
+	supplyRate     = 100 << 20
+	askCost        = 8 << 10   // bytes that each pull counts for at each store that it may be sought at
+	chapterCost    = 512 << 10 // for turning to another chapter
+	maxSupplyQueue = 32 << 20
 	// minPause keeps small debts from costing the loop a timer each.
 	minPause = time.Millisecond
 )
@@ -86,8 +87,10 @@ func (s *supplier) servers() int { return max(len(s.cfg.Trust.Cluster().Stores(s
 
 func (s *supplier) charge(bytes int) {
 	whole := rate.Limit(supplyRate)
-	if s.cfg.History {
-		whole = historyRate
+	if s.cfg.kind != live {
+		if whole = HistoryRate; s.cfg.Spare.Covers(s.cfg.Loop.Now(), bytes) {
+			return
+		}
 	}
 	if part := whole / rate.Limit(s.servers()); part != s.allowance.Limit() {
 		s.allowance.SetLimitAt(s.cfg.Loop.Now(), part)
@@ -107,7 +110,7 @@ func (s *supplier) charge(bytes int) {
 }
 
 func (s *supplier) ask(a asked) {
-	if len(s.asks) >= MaxAsked {
+	if len(s.asks) >= MaxAsked || Denial(s.cfg.Trust.Cluster(), a.conn.Peer()) != nil {
 		a.conn.Close()
 		return
 	}

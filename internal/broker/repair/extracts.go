@@ -33,15 +33,16 @@ func (k *keeper) keepExtracts(pause time.Duration) {
 	})
 }
 
+// fillExtracts takes one at a time, since each is whole in memory.
 func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done func(progress bool)) {
 	if len(gaps) == 0 {
 		done(progress)
 		return
 	}
-	d := &extractDownload{gap: gaps[0]}
+	d, since := &extractDownload{gap: gaps[0]}, k.cfg.Loop.Now()
 	next := func(err error) {
 		k.warn(datadir.Gap{Height: d.gap.Height}, err)
-		k.paced(int64(len(d.body)), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })()
+		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
 	}
 	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
 		if ok {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -13,8 +12,8 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// commitSteps is how often progress within a chapter is made durable.
-const commitSteps = 32
+// commitPieces is how often progress within a chapter is made durable.
+const commitPieces = 128
 
 // mending is the filling in of one chapter's bundles.
 type mending struct {
@@ -22,7 +21,7 @@ type mending struct {
 	filing  datadir.Filing
 	lacked  []payloads.Name // at the start, by rising index
 	wanted  []payloads.Name // and not yet asked for
-	steps   int
+	pieces  int
 	changed int   // the keeper's changes at the start
 	failed  error // why some stay wanted
 	done    func(error)
@@ -39,7 +38,7 @@ func (k *keeper) fillBundles(gap datadir.Gap, done func(error)) {
 		switch {
 		case err != nil:
 			done(err)
-		case k.listsStores():
+		case k.cfg.listsStores():
 			m.ask()
 		default:
 			m.offer(m.start)
@@ -48,7 +47,7 @@ func (k *keeper) fillBundles(gap datadir.Gap, done func(error)) {
 }
 
 func (m *mending) ask() {
-	m.cfg.Stores.File(m.cfg.Loop, m.filing.Chapter, nil, func(held []bool) {
+	m.stores.File(m.cfg.Loop, m.filing.Chapter, nil, func(held []bool) {
 		if m.cfg.Store.NoteFiled(m.filing, held) {
 			m.done(nil)
 		} else {
@@ -59,7 +58,7 @@ func (m *mending) ask() {
 
 func (m *mending) offer(then func(lacking []payloads.Name)) {
 	f := m.cfg.Store.Again(m.filing)
-	m.cfg.Stores.File(m.cfg.Loop, f.Chapter, f.Table, func(held []bool) {
+	m.stores.File(m.cfg.Loop, f.Chapter, f.Table, func(held []bool) {
 		m.cfg.Store.NoteFiled(f, held)
 		then(f.Lacking(held))
 	})
@@ -75,48 +74,51 @@ func (m *mending) start(lacking []payloads.Name) {
 	}
 	m.cfg.Log.Info("filling in history from peers", "height", m.filing.Height, "bundles", len(lacking))
 	m.lacked, m.wanted = lacking, lacking
-	m.step()
+	m.stream(m.goesOn, m.fetchPiece, m.finish)
 }
 
-func (m *mending) step() {
+func (m *mending) goesOn() bool {
 	// A store that has come may have the rest.
-	if len(m.wanted) == 0 || m.filing.Height <= m.cfg.Store.History.Floor() || m.changes != m.changed {
-		m.finish()
-		return
-	}
-	var downloads []*bundlesDownload
-	var bytes int64
+	return len(m.wanted) > 0 && m.refused == nil && m.filing.Height > m.cfg.Store.History.Floor() && m.changes == m.changed
+}
+
+func (m *mending) fetchPiece(ended func()) {
 	most := maxBundlesAsked
 	if identity.NamesStores(m.cfg.Trust.Cluster().Config) {
-		most = pull.MaxAsked / stepPieces // since all may be pulled from one peer, which hangs up on more
+		most = maxPulled
 	}
-	for len(downloads) < stepPieces && len(m.wanted) > 0 {
-		count, size := onePiece(m.wanted, most)
-		downloads = append(downloads, &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height, wanted: slices.Clone(m.wanted[:count])})
-		m.wanted, bytes = m.wanted[count:], bytes+size
+	count := onePiece(m.wanted, most)
+	d := &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height, wanted: slices.Clone(m.wanted[:count])}
+	m.wanted = m.wanted[count:]
+	kept := func(err error) {
+		switch m.pieces++; {
+		case err != nil:
+			m.failed, m.refused = err, err
+			ended()
+		case m.pieces%commitPieces == 0:
+			m.offer(func([]payloads.Name) { ended() })
+		default:
+			ended()
+		}
 	}
-	goOn, left := m.paced(bytes, m.step), len(downloads)
-	var refused error
-	for _, d := range downloads {
-		m.download(d, func(err error) {
-			if errors.Is(err, errNotSupplied) {
-				m.failed = err
-			} else {
-				refused = cmp.Or(refused, err)
-			}
-			if left--; left == 0 {
-				m.put(downloads, refused, goOn)
-			}
-		})
-	}
+	m.download(d, func(err error) {
+		if errors.Is(err, errNotSupplied) {
+			m.failed, err = cmp.Or(m.failed, err), nil
+		}
+		if len(d.got) == 0 || err != nil {
+			kept(err)
+		} else {
+			m.stores.Mend(m.cfg.Loop, d.got, kept)
+		}
+	})
 }
 
-// onePiece returns how many of the first bundles one ask is for, and their bytes.
-func onePiece(names []payloads.Name, most int) (count int, size int64) {
-	for ; count < min(len(names), most) && size < pieceSize; count++ {
+// onePiece returns how many of the first bundles one ask is for.
+func onePiece(names []payloads.Name, most int) (count int) {
+	for size := int64(0); count < min(len(names), most) && size < pieceSize; count++ {
 		size += int64(names[count].Size)
 	}
-	return count, size
+	return count
 }
 
 // download asks a store that is being drained before it asks other members. It leaves in d what is yet to be kept.
@@ -139,7 +141,7 @@ func (m *mending) download(d *bundlesDownload, done func(error)) {
 		fromPeers()
 		return
 	}
-	m.cfg.Stores.Read(l, payloads.Wholes(d.wanted), func(found [][]byte) {
+	m.stores.Read(l, payloads.Wholes(d.wanted), func(found [][]byte) {
 		var v verdict
 		l.Go(func() { v = d.keep(found) }, func() {
 			if v == complete {
@@ -149,30 +151,6 @@ func (m *mending) download(d *bundlesDownload, done func(error)) {
 			}
 		})
 	})
-}
-
-// put ends a step. refused is why a store did not keep what it pulled.
-func (m *mending) put(downloads []*bundlesDownload, refused error, goOn func()) {
-	var got []*batch.Bundle
-	for _, d := range downloads {
-		got = append(got, d.got...)
-	}
-	kept := func(err error) {
-		switch m.steps++; {
-		case err != nil:
-			m.failed, m.refused = err, err
-			m.finish()
-		case m.steps%commitSteps == 0:
-			m.offer(func([]payloads.Name) { goOn() })
-		default:
-			goOn()
-		}
-	}
-	if len(got) == 0 || refused != nil {
-		kept(refused)
-	} else {
-		m.cfg.Stores.Mend(m.cfg.Loop, got, kept)
-	}
 }
 
 func (m *mending) finish() {

@@ -32,7 +32,8 @@ type peer struct {
 	link    *transport.Link
 	delay   measure.Average[time.Duration]
 	waiting []*call
-	refills int // that stores are pulling from it
+	refills int      // that stores are pulling from it
+	queue   []func() // that wait for their turn
 }
 
 type call struct {
@@ -41,14 +42,14 @@ type call struct {
 	done  func(answer)
 }
 
-func dialPeers(cfg *Config, connected func(*peer)) []*peer {
+func dialPeers(cfg *Config, ch transport.Channel, connected func(*peer)) []*peer {
 	var peers []*peer
 	for id := range cfg.Trust.Cluster().Seats() {
-		if id == cfg.Notary.Broker {
+		if cfg.isSelf(id) {
 			continue
 		}
 		p := &peer{id: id, loop: cfg.Loop, delay: measure.Average[time.Duration]{Mean: firstDelay}}
-		p.link = transport.KeepBroker(cfg.Loop, cfg.Network, Channel, cfg.Trust, id, func(c transport.Conn) transport.Handler {
+		p.link = transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, id, func(c transport.Conn) transport.Handler {
 			connected(p)
 			return p.open(c)
 		})
@@ -77,17 +78,33 @@ func (p *peer) open(c transport.Conn) transport.Handler {
 	}
 }
 
-func (p *peer) ready() bool { return p.link.Conn() != nil && len(p.waiting) < maxAsked }
+func (p *peer) ready() bool { return p.link.Conn() != nil }
+
+// inTurn runs f once the peer can be asked for more, since it hangs up on too much.
+func (p *peer) inTurn(f func()) {
+	p.queue = append(p.queue, f)
+	p.takeTurns()
+}
+
+func (p *peer) takeTurns() {
+	for len(p.queue) > 0 && len(p.waiting) < maxAsked && p.refills < maxRefills {
+		f := p.queue[0]
+		p.queue = p.queue[1:]
+		f()
+	}
+}
 
 // ask calls done once, and never before it returns.
 func (p *peer) ask(m *wire.RepairAsk, done func(answer)) {
-	if !p.ready() {
-		p.loop.Post(func() { done(answer{}) })
-		return
-	}
-	conn := p.link.Conn()
-	transport.Send(conn, m)
-	p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(p.timeout(), conn.Close), done})
+	p.inTurn(func() {
+		conn := p.link.Conn()
+		if conn == nil {
+			p.loop.Post(func() { done(answer{}) })
+			return
+		}
+		transport.Send(conn, m)
+		p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(p.timeout(), conn.Close), done})
+	})
 }
 
 func (p *peer) timeout() time.Duration { return min(max(4*p.cost(), minTimeout), maxTimeout) }
@@ -97,6 +114,7 @@ func (p *peer) finish(a answer) {
 	p.waiting = slices.Delete(p.waiting, 0, 1)
 	c.timer.Stop()
 	p.observe(p.loop.Now().Sub(c.asked))
+	p.takeTurns()
 	c.done(a)
 }
 
@@ -106,7 +124,9 @@ func (p *peer) observe(delay time.Duration) {
 	p.delay.Mean = max(p.delay.Mean, delay)
 }
 
-func (p *peer) cost() time.Duration { return p.delay.Mean * time.Duration(1+len(p.waiting)+p.refills) }
+func (p *peer) cost() time.Duration {
+	return p.delay.Mean * time.Duration(1+len(p.waiting)+p.refills+len(p.queue))
+}
 
 // verdict is what a download makes of an answer.
 type verdict int
@@ -166,16 +186,4 @@ func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done fu
 		})
 	}
 	p.ask(d.next(), take)
-}
-
-// fetchAll runs at least one download side by side, and reports whether all are complete.
-func fetchAll[D download](l loop.Loop, downloads []D, peers []*peer, done func(ok bool)) {
-	left, all := len(downloads), true
-	for _, d := range downloads {
-		fetch(l, d, peers, func(ok bool) {
-			if left, all = left-1, all && ok; left == 0 {
-				done(all)
-			}
-		})
-	}
 }

@@ -4,24 +4,33 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
+// A peer is asked for so many refills at once, each of so many bundles.
+const maxRefills, maxPulled = 4, pull.MaxAsked / 4
+
 // refill has stores pull bundles from one peer after another, the quickest first. It
 // is how history is fetched once any member lists stores, so that none crosses such a voter.
-func (m *mending) refill(wanted []payloads.Name, untried []*peer, done func(error)) {
-	l := m.cfg.Loop
+func (k *keeper) refill(wanted []payloads.Name, untried []*peer, done func(error)) {
+	l := k.cfg.Loop
 	untried = slices.DeleteFunc(slices.Clone(untried), func(p *peer) bool { return !p.ready() })
 	if len(untried) == 0 {
 		l.Post(func() { done(errNotSupplied) })
 		return
 	}
 	slices.SortStableFunc(untried, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
-	p, since := untried[0], l.Now()
-	wait := p.timeout()
+	untried[0].inTurn(func() { k.refillFrom(wanted, untried[0], untried[1:], done) })
+}
+
+func (k *keeper) refillFrom(wanted []payloads.Name, p *peer, untried []*peer, done func(error)) {
+	l := k.cfg.Loop
+	since, wait := l.Now(), p.timeout()
 	p.refills++
-	m.cfg.Stores.Refill(l, p.id, wanted, wait, func(got []bool, err error) {
+	k.stores.Refill(l, p.id, wanted, wait, func(got []bool, err error) {
 		p.refills--
+		p.takeTurns()
 		var left []payloads.Name
 		for i, name := range wanted {
 			if i >= len(got) || !got[i] {
@@ -33,6 +42,6 @@ func (m *mending) refill(wanted []payloads.Name, untried []*peer, done func(erro
 			return
 		}
 		p.observe(max(p.delay.Mean, failureDelay))
-		m.refill(left, untried[1:], done)
+		k.refill(left, untried, done)
 	})
 }

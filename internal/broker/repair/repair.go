@@ -1,6 +1,7 @@
 // Package repair is the part of a broker that gets stored data from its peers, and
 // gives them its own. It fetches a checkpoint when the broker is too far behind for
-// blocks, fills the gaps in history at a bounded rate, and scrubs the disk for more.
+// blocks, fills the gaps in history as fast as new events allow, and scrubs the disk for more.
+// A Follower fetches in the same ways for a process that is no broker.
 //
 // Nothing that a peer sends is believed: a checkpoint needs f+1 brokers' signatures,
 // and its hash proves every chapter and bundle before it. The caller installs
@@ -11,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -36,12 +38,19 @@ const (
 )
 
 // Channel carries wire.RepairAsk up and wire.RepairAnswer down.
-var Channel = transport.Channel{
-	Name:    "tallylog/repair/2",
-	Callers: identity.Broker,
-	Server:  identity.Broker,
-	Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},
-	Down:    transport.Limits{Head: 4 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
+var Channel = channel("tallylog/repair/2", identity.Broker)
+
+// FollowerChannel is the same for followers, which must not take the connection or allowance of their member's broker.
+var FollowerChannel = channel("tallylog/repair-follower/1", identity.Reader)
+
+func channel(name string, callers identity.Roles) transport.Channel {
+	return transport.Channel{
+		Name:    name,
+		Callers: callers,
+		Server:  identity.Broker,
+		Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},
+		Down:    transport.Limits{Head: 4 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
+	}
 }
 
 // Config wires a Repair. Its callbacks run on Loop.
@@ -61,6 +70,10 @@ type Config struct {
 	Delayed func() bool
 	// Trailing, if set, says whether new blocks are queueing for their bundles. It is called on Loop.
 	Trailing func() bool
+	// Spare is what may be served beyond members' allowances.
+	Spare *pull.Spare
+	// Decisions gives done, on any loop, some decided blocks from a height on.
+	Decisions func(from uint64, done func([]*wire.Agreement))
 	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
 	MembersChanges func() []*wire.MembersChange
 	// Recoveries, if set, returns those that the broker has been through, from any goroutine.
@@ -69,6 +82,13 @@ type Config struct {
 	ProvenSinceLoss func(height uint64) control.Checkpoint
 	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.
 	Fetched func(snapshot *datadir.Snapshot, done func())
+}
+
+// isSelf is false for every broker if this is a follower.
+func (c *Config) isSelf(id wire.Seat) bool { return c.Notary != nil && id == c.Notary.Broker }
+
+func (c *Config) listsStores() bool {
+	return c.Notary != nil && len(c.Trust.Cluster().Stores(c.Notary.Member)) > 0
 }
 
 // Repair is a running repair.
@@ -84,7 +104,7 @@ func New(cfg Config) *Repair {
 	r := &Repair{cfg: cfg}
 	r.transfer = &transfer{cfg: &r.cfg}
 	// A broker that missed changes of keys must learn them before it can reach everyone.
-	r.transfer.peers = dialPeers(&r.cfg, func(p *peer) {
+	r.transfer.peers = dialPeers(&r.cfg, Channel, func(p *peer) {
 		r.transfer.askOffer(p, func(*wire.Signed) {})
 		r.keeper.retrySoon()
 	})
@@ -92,7 +112,8 @@ func New(cfg Config) *Repair {
 	r.transfer.keeper = r.keeper
 	r.skipped = startSkipped(&r.cfg)
 	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.keeper.storesChanged() }, r.damaged)
-	serve(&r.cfg)
+	serve(&r.cfg, Channel, 1)
+	serve(&r.cfg, FollowerChannel, maxFollowers)
 	return r
 }
 

@@ -319,7 +319,7 @@ func TestFillingGivesWayToLateEventsButGoesOn(t *testing.T) {
 	for _, delayed := range []bool{false, true} {
 		c := newCluster(t, 200_000)
 		c.startAll(1, 2, 3, 4)
-		c.delayed = delayed
+		c.delayed, c.machines[0].Link = delayed, &simhost.Link{BytesPerSecond: 100 << 20}
 		n := c.start(0)
 		if whole := c.recover(n, 800*time.Millisecond); whole == delayed {
 			t.Errorf("with events late %v, 11 MB were filled in within 800 ms: %v", delayed, whole)

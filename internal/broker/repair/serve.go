@@ -3,9 +3,12 @@ package repair
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyway/tallylog/internal/broker/pull"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -14,20 +17,21 @@ import (
 
 // What one peer's asks may cost this broker.
 const (
-	serveRate  = 32 << 20 // bytes a second
 	serveBurst = 16 << 20
 	// minAskCost covers opening a chapter, which even the smallest ask can cause.
 	minAskCost = 512 << 10
+	// maxFollowers is how many a member may have connected at once.
+	maxFollowers = 8
 )
 
 var errTooMany = errors.New("an ask names too many bundles")
 
-// server answers one peer, one ask at a time.
+// server answers one member on one channel, one ask at a time.
 type server struct {
 	cfg       *Config
-	conn      transport.Conn
+	conns     []transport.Conn // oldest first
 	allowance *rate.Limiter
-	asks      []*wire.RepairAsk
+	asks      []asked
 	busy      bool
 	// The checkpoint being sent stays in memory, since newer ones soon replace its file.
 	// Only the work of the ask in hand touches these.
@@ -35,53 +39,77 @@ type server struct {
 	pinnedHeight uint64
 }
 
-func serve(cfg *Config) {
+type asked struct {
+	*wire.RepairAsk
+	conn transport.Conn
+}
+
+// serve keeps the newest few of each member's connections.
+func serve(cfg *Config, ch transport.Channel, conns int) {
 	var servers wire.PerMember[server]
-	cfg.Network.Serve(cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
-		return servers.OrNew(c.Peer().Member, func() *server { return &server{cfg: cfg, allowance: rate.NewLimiter(serveRate, serveBurst)} }).open(c)
+	cfg.Network.Serve(cfg.Loop, ch, func(c transport.Conn) transport.Handler {
+		s := servers.OrNew(c.Peer().Member, func() *server { return &server{cfg: cfg, allowance: rate.NewLimiter(pull.HistoryRate, serveBurst)} })
+		if len(s.conns) == conns {
+			s.drop(s.conns[0])
+		}
+		return s.open(c)
 	})
 }
 
 func (s *server) open(c transport.Conn) transport.Handler {
-	if s.conn != nil {
-		s.conn.Close()
-	}
-	s.conn, s.asks = c, nil
+	s.conns = append(s.conns, c)
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.RepairAsk, _ []byte) (func(), error) {
 			if len(m.Bundles) > maxBundlesAsked {
 				return nil, errTooMany
 			}
 			return func() {
-				if c != s.conn || len(s.asks) >= maxAsked {
-					c.Close()
+				if quorum.Count(s.asks, func(a asked) bool { return a.conn == c }) >= maxAsked || !slices.Contains(s.conns, c) {
+					s.drop(c)
 					return
 				}
-				s.asks = append(s.asks, m)
+				s.asks = append(s.asks, asked{m, c})
 				s.next()
-			}, nil
+			}, pull.Denial(s.cfg.Trust.Cluster(), c.Peer())
 		}),
+		Closed: func(error) { s.drop(c) },
 	}
+}
+
+func (s *server) drop(c transport.Conn) {
+	c.Close()
+	s.conns = slices.DeleteFunc(s.conns, func(other transport.Conn) bool { return other == c })
+	s.asks = slices.DeleteFunc(s.asks, func(a asked) bool { return a.conn == c })
 }
 
 func (s *server) next() {
 	if s.busy || len(s.asks) == 0 {
 		return
 	}
-	m, c, l := s.asks[0], s.conn, s.cfg.Loop
+	m, c, l := s.asks[0].RepairAsk, s.asks[0].conn, s.cfg.Loop
 	s.asks, s.busy = s.asks[1:], true
 	r := &reply{}
 	send := func() {
 		transport.Send(c, &r.head, r.body...)
-		l.After(fair.Spend(s.allowance, l.Now(), max(r.extraCost+transport.BodySize(r.body), minAskCost)), func() {
+		var wait time.Duration
+		if cost := max(r.extraCost+transport.BodySize(r.body), minAskCost); !s.cfg.Spare.Covers(l.Now(), cost) {
+			wait = fair.Spend(s.allowance, l.Now(), cost)
+		}
+		l.After(wait, func() {
 			s.busy = false
 			s.next()
 		})
 	}
-	// A member that lists stores supplies bundles from those alone.
-	if m.Kind == wire.RepairAsk_BUNDLES && len(s.cfg.Trust.Cluster().Stores(s.cfg.Notary.Member)) == 0 {
+	switch {
+	case m.Kind == wire.RepairAsk_BUNDLES && !s.cfg.listsStores(): // a member that lists stores supplies bundles from those alone
 		s.readBundles(m, r, send)
-	} else {
+	case m.Kind == wire.RepairAsk_DECISIONS && s.cfg.Decisions != nil:
+		s.cfg.Decisions(m.Height, func(decisions []*wire.Agreement) {
+			l.Post(func() {
+				l.Go(func() { r.add(wire.Encode(&wire.OrderDecisions{Decisions: decisions}), nil) }, send)
+			})
+		})
+	default:
 		l.Go(func() { s.read(m, r) }, send)
 	}
 }
@@ -90,7 +118,7 @@ func (s *server) readBundles(m *wire.RepairAsk, r *reply, done func()) {
 	var names []payloads.Name
 	// Whatever the error, they cannot be had here.
 	s.cfg.Loop.Go(func() { names, _ = s.cfg.Store.NamesIn(m.Height, m.Bundles) }, func() {
-		count, _ := onePiece(names, maxBundlesAsked)
+		count := onePiece(names, maxBundlesAsked)
 		s.cfg.Stores.Read(s.cfg.Loop, payloads.Wholes(names[:count]), func(found [][]byte) {
 			for _, bundle := range found {
 				r.head.Sizes = append(r.head.Sizes, uint32(r.add(bundle, nil)))

@@ -41,6 +41,7 @@ type poll struct {
 	cluster *identity.Cluster
 	need    uint64
 	proven  control.Offer
+	follows bool     // the asker is no broker
 	claims  []uint64 // of each peer heard, the height that it says is settled
 	offered []*candidate
 }
@@ -55,13 +56,23 @@ func (t *transfer) start(need uint64) {
 		return
 	}
 	t.busy = true
-	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need, proven: t.nextProven(need)}, len(t.peers)
+	p := &poll{cluster: t.cfg.Trust.Cluster(), need: need, proven: t.nextProven(need)}
 	if p.proven.Height == 0 && t.cfg.ProvenSinceLoss != nil {
 		if t.blocksTurn {
 			p.proven.Checkpoint = t.cfg.ProvenSinceLoss(need)
 		}
 		t.blocksTurn = !t.blocksTurn
 	}
+	t.poll(p, func(best *candidate) {
+		if t.busy = best != nil; t.busy {
+			t.fetch(p, best)
+		}
+	})
+}
+
+// poll gives done the best checkpoint as soon as there is one, or nil once every peer has had its say.
+func (t *transfer) poll(p *poll, done func(*candidate)) {
+	left := len(t.peers)
 	for _, from := range t.peers {
 		t.askOffer(from, func(offer *wire.Signed) {
 			p.add(from, offer) // a late answer may still spare the fetching of chapters
@@ -71,9 +82,9 @@ func (t *transfer) start(need uint64) {
 			left--
 			if best := p.best(); best != nil && !t.outdated(p) {
 				left = 0
-				t.fetch(p, best)
+				done(best)
 			} else if left == 0 {
-				t.busy = false
+				done(nil)
 			}
 		})
 	}
@@ -156,6 +167,12 @@ func (p *poll) settled() uint64 { return max(p.stable(), p.proven.Height) }
 // It waits until this broker and those heard are a quorum: old keys could otherwise
 // answer before anyone tells of their replacement.
 func (p *poll) best() *candidate {
+	if p.follows { // it is no copy that others count on, and peers cut their extracts by the newest
+		if len(p.claims) < p.cluster.Quorum() {
+			return nil
+		}
+		return p.highest(math.MaxUint64)
+	}
 	if len(p.claims)+1 < p.cluster.Quorum() {
 		return nil
 	}

@@ -29,6 +29,7 @@ const (
 	RepairAsk_SUMMARY    RepairAsk_Kind = 2 // a chapter's summary
 	RepairAsk_PIECE      RepairAsk_Kind = 3 // one piece of a chapter's body
 	RepairAsk_BUNDLES    RepairAsk_Kind = 4 // some bundles of a chapter
+	RepairAsk_DECISIONS  RepairAsk_Kind = 5 // an OrderDecisions from a height on; only followers ask
 )
 
 // Enum value maps for RepairAsk_Kind.
@@ -39,6 +40,7 @@ var (
 		2: "SUMMARY",
 		3: "PIECE",
 		4: "BUNDLES",
+		5: "DECISIONS",
 	}
 	RepairAsk_Kind_value = map[string]int32{
 		"OFFER":      0,
@@ -46,6 +48,7 @@ var (
 		"SUMMARY":    2,
 		"PIECE":      3,
 		"BUNDLES":    4,
+		"DECISIONS":  5,
 	}
 )
 
@@ -340,21 +343,22 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xf9\x01\n" +
+	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x88\x02\n" +
 	"\tRepairAsk\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tallylog.RepairAsk.KindR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\rR\x05piece\x12\x18\n" +
 	"\abundles\x18\x04 \x03(\rR\abundles\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05topic\x18\x06 \x01(\rR\x05topic\"F\n" +
+	"\x05topic\x18\x06 \x01(\rR\x05topic\"U\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CHECKPOINT\x10\x01\x12\v\n" +
 	"\aSUMMARY\x10\x02\x12\t\n" +
 	"\x05PIECE\x10\x03\x12\v\n" +
-	"\aBUNDLES\x10\x04\"}\n" +
+	"\aBUNDLES\x10\x04\x12\r\n" +
+	"\tDECISIONS\x10\x05\"}\n" +
 	"\fRepairAnswer\x12&\n" +
 	"\x05offer\x18\x01 \x01(\v2\x10.tallylog.SignedR\x05offer\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12/\n" +

@@ -774,11 +774,88 @@ func (x *LooseBundle) GetSize() uint32 {
 	return 0
 }
 
+// StoredBackup is a backup's manifest. Writing it is what makes the backup count.
+type StoredBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          *uint64                `protobuf:"varint,1,opt,name=term,proto3,oneof" json:"term,omitempty"` // of a block of the history that the folder holds, even while it is unfinished
+	Checkpoint    uint64                 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Decisions     []*Agreement           `protobuf:"bytes,3,rep,name=decisions,proto3" json:"decisions,omitempty"` // from the block after the checkpoint on; none while it is unfinished
+	Bundles       [][]byte               `protobuf:"bytes,4,rep,name=bundles,proto3" json:"bundles,omitempty"`     // the refs of all that those order
+	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`          // of the last block
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredBackup) Reset() {
+	*x = StoredBackup{}
+	mi := &file_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredBackup) ProtoMessage() {}
+
+func (x *StoredBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredBackup.ProtoReflect.Descriptor instead.
+func (*StoredBackup) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredBackup) GetTerm() uint64 {
+	if x != nil && x.Term != nil {
+		return *x.Term
+	}
+	return 0
+}
+
+func (x *StoredBackup) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *StoredBackup) GetDecisions() []*Agreement {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *StoredBackup) GetBundles() [][]byte {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
+func (x *StoredBackup) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\x1a\x0fretention.proto\"\xea\x03\n" +
+	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\x0fretention.proto\"\xea\x03\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -844,7 +921,16 @@ const file_store_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\rR\x04sizeB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x04size\x18\x04 \x01(\rR\x04size\"\xb1\x01\n" +
+	"\fStoredBackup\x12\x17\n" +
+	"\x04term\x18\x01 \x01(\x04H\x00R\x04term\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\x04R\n" +
+	"checkpoint\x121\n" +
+	"\tdecisions\x18\x03 \x03(\v2\x13.tallylog.AgreementR\tdecisions\x12\x18\n" +
+	"\abundles\x18\x04 \x03(\fR\abundles\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04timeB\a\n" +
+	"\x05_termB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -858,7 +944,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
 	(*ChapterSummary)(nil),    // 0: tallylog.ChapterSummary
 	(*ChapterRecords)(nil),    // 1: tallylog.ChapterRecords
@@ -869,23 +955,26 @@ var file_store_proto_goTypes = []any{
 	(*StoredCheckpoint)(nil),  // 6: tallylog.StoredCheckpoint
 	(*BundleManifest)(nil),    // 7: tallylog.BundleManifest
 	(*LooseBundle)(nil),       // 8: tallylog.LooseBundle
-	(*ExtractSeal)(nil),       // 9: tallylog.ExtractSeal
-	(*Floors)(nil),            // 10: tallylog.Floors
+	(*StoredBackup)(nil),      // 9: tallylog.StoredBackup
+	(*ExtractSeal)(nil),       // 10: tallylog.ExtractSeal
+	(*Floors)(nil),            // 11: tallylog.Floors
+	(*Agreement)(nil),         // 12: tallylog.Agreement
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tallylog.ChapterSummary.records:type_name -> tallylog.ChapterRecords
 	2,  // 1: tallylog.ChapterSummary.lanes:type_name -> tallylog.ChapterLane
-	9,  // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
-	10, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
+	10, // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
+	11, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
 	7,  // 4: tallylog.StoredRestart.manifest:type_name -> tallylog.BundleManifest
 	5,  // 5: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
 	7,  // 6: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
 	8,  // 7: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 8: tallylog.StoredBackup.decisions:type_name -> tallylog.Agreement
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -893,15 +982,17 @@ func file_store_proto_init() {
 	if File_store_proto != nil {
 		return
 	}
+	file_agree_proto_init()
 	file_retention_proto_init()
 	file_store_proto_msgTypes[3].OneofWrappers = []any{}
+	file_store_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,6 +129,7 @@ func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
 	}
 	l.tap(pull.Channel, open)
 	l.tap(pull.HistoryChannel, open)
+	l.tap(pull.FollowerChannel, open)
 }
 
 // denyBundles says that it does not have the bundles that it reported.

@@ -10,7 +10,7 @@ import (
 
 // answerRepairs changes each answer to a peer's repair, and sends it unless change returns false.
 func (l *liar) answerRepairs(change func(m *wire.RepairAnswer, body *[]byte) bool) {
-	l.tap(repair.Channel, func(c link) tap {
+	open := func(c link) tap {
 		if !c.served {
 			return tap{}
 		}
@@ -20,7 +20,9 @@ func (l *liar) answerRepairs(change func(m *wire.RepairAnswer, body *[]byte) boo
 				transport.Send(c, &m, f.Body)
 			}
 		}}
-	})
+	}
+	l.tap(repair.Channel, open)
+	l.tap(repair.FollowerChannel, open)
 }
 
 // forgeRepairs offers, with its gang, a checkpoint far ahead that never was, beside the true

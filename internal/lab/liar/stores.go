@@ -65,7 +65,7 @@ func sendManifests(l *liar, told func()) {
 		told()
 		return falseManifest(b)
 	}
-	for _, ch := range []transport.Channel{pull.Channel, pull.HistoryChannel, channel.Stream} {
+	for _, ch := range []transport.Channel{pull.Channel, pull.HistoryChannel, pull.FollowerChannel, channel.Stream} {
 		l.tap(ch, func(c link) tap {
 			return tap{out: func(f transport.Frame) { c.Send(f.Head, swap(f.Body)) }}
 		})

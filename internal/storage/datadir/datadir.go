@@ -97,11 +97,14 @@ func IsOriginal(folder disk.FS, a Anchor) (bool, error) { return votelog.IsOrigi
 func Adopt(folder disk.FS, a Anchor) error { return votelog.Adopt(folder, a) }
 
 // Open recovers a folder. One of another cluster, broker or format is left as it
-// is, with ErrForeign. An empty one opens with the must-rejoin mark set.
+// is, with ErrForeign. An empty one opens with the must-rejoin mark set, and so does a backup.
 func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Dir, error) {
 	label := Label{Format, cluster, member}
 	readable, exact, err := checkLabel(folder, label)
 	if err != nil {
+		return nil, err
+	}
+	if err := restoreIfBackup(folder, label); err != nil {
 		return nil, err
 	}
 	names, err := sweep(folder)

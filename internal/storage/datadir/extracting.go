@@ -51,6 +51,11 @@ func (s *Dir) Extract() (more bool, err error) {
 	if err := s.cutExtracts(); err != nil {
 		return false, err
 	}
+	return s.ExtractUncut()
+}
+
+// ExtractUncut is Extract for a folder from which nothing may go yet.
+func (s *Dir) ExtractUncut() (more bool, err error) {
 	more, err = s.extractOldest()
 	if s.extracting.supplied = nil; IsAbsent(err) || errors.Is(err, ErrFull) {
 		return false, nil

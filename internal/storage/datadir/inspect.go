@@ -20,6 +20,7 @@ import (
 type Inspection struct {
 	Label      *Label // nil if neither copy can be read
 	Votes      votelog.Condition
+	Backup     *Manifest          // nil unless the folder is a finished backup
 	Checkpoint control.Checkpoint // the newest sound one
 	Floor      uint64
 	// Chapters, Events and Bundles count the history between Floor and Checkpoint.
@@ -53,10 +54,16 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if in.Label != nil && in.Label.IsStore() || in.Label == nil && slices.Contains(names, restartName) {
 		return in, in.checkStore(folder, names, progress)
 	}
-	if in.Votes, err = votelog.Check(folder, names); err != nil {
-		return nil, err
-	} else if in.Votes.Lost {
+	if in.Label != nil && in.Label.IsBackup() {
+		if in.Backup, names, err = finishedBackup(folder, names); errors.Is(err, ErrBackup) {
+			in.problem("%v", err)
+			return in, nil
+		}
+	} else if in.Votes, err = votelog.Check(folder, names); in.Votes.Lost {
 		in.problem("the vote log has lost synced records, so the broker will vote only after a rejoin")
+	}
+	if err != nil {
+		return nil, err
 	}
 	s, err := load(folder, names)
 	if err != nil {
@@ -71,7 +78,12 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 		return nil, err
 	}
 	in.Checkpoint, in.Floor = s.Latest(), s.History.Floor()
-	if err := errors.Join(in.checkCheckpoints(s), in.checkReach(s, folder, names), in.checkLoose(s.Bundles.Store), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
+	if in.Backup != nil {
+		err = in.checkManifest(s)
+	} else {
+		err = errors.Join(in.checkReach(s, folder, names), in.checkLoose(s.Bundles.Store))
+	}
+	if err := errors.Join(err, in.checkCheckpoints(s), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
 		return nil, err
 	}
 	lacks := s.lacking(true)
@@ -118,6 +130,18 @@ func (in *Inspection) checkCheckpoints(s *Dir) error {
 		}
 	}
 	return nil
+}
+
+// checkManifest passes over the bundles that it does not name, which an unfinished run may have torn.
+func (in *Inspection) checkManifest(s *Dir) error {
+	if in.Checkpoint.Height != in.Backup.Checkpoint {
+		in.problem("%s is missing or damaged", checkpointName(in.Backup.Checkpoint))
+	}
+	lacking, err := s.Unreadable(in.Backup.Bundles)
+	if in.Loose = len(in.Backup.Bundles) - len(lacking); len(lacking) > 0 {
+		in.problem("%d bundles of the blocks since the checkpoint are missing or damaged", len(lacking))
+	}
+	return err
 }
 
 // checkReach tells of history that no recovery or export could use.

@@ -52,12 +52,12 @@ func TestInspectFindsDamageToTheLastBundle(t *testing.T) {
 
 func TestANewerFormatIsRefusedUnchanged(t *testing.T) {
 	d := simhost.NewDisk(1)
-	writeLabel(t, d, datadir.StoreFormat+1)
+	writeLabel(t, d, datadir.BackupFormat+1)
 	before := d.Changes()
 	_, opening := datadir.Open(d.Mount(), cluster, 0)
 	_, inspecting := datadir.Inspect(d.Mount(), nil)
 	for _, err := range []error{opening, inspecting} {
-		if !errors.Is(err, datadir.ErrForeign) || !strings.Contains(err.Error(), fmt.Sprint("format ", datadir.StoreFormat+1)) || d.Changes() != before {
+		if !errors.Is(err, datadir.ErrForeign) || !strings.Contains(err.Error(), fmt.Sprint("format ", datadir.BackupFormat+1)) || d.Changes() != before {
 			t.Errorf("got %v, after %d changes", err, d.Changes()-before)
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	Format = 2
 	// StoreFormat is that of a store's folder, so that no release takes one for a broker's.
 	StoreFormat = 3
+	// BackupFormat is that of a backup, which is no member's until a broker opens it.
+	BackupFormat = 4
 	// oldestFormat is the first whose files this build reads as they are. Open gives such a
 	// folder a new label, so that the build that made it does not misread what is added.
 	oldestFormat = 1
@@ -87,9 +89,13 @@ func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
 
 // Labelled reports whether a folder names its cluster, and so opens for no other.
 func Labelled(folder disk.FS) bool {
-	data, _ := disk.ReadFile(folder, labelName) // Open reports a failure
-	_, readable := parseLabel(data)
+	_, readable := labelOf(folder)
 	return readable
+}
+
+func labelOf(folder disk.FS) (_ Label, readable bool) {
+	data, _ := disk.ReadFile(folder, labelName) // Open reports a failure
+	return parseLabel(data)
 }
 
 // Rewritten reports whether a folder's label was written over, which no release does.
@@ -97,6 +103,9 @@ func Rewritten(folder *disk.Dir) (bool, error) { return folder.Rewritten(labelNa
 
 // IsStore reports whether the folder is a store's.
 func (l Label) IsStore() bool { return l.Format == StoreFormat }
+
+// IsBackup reports whether the folder is a backup.
+func (l Label) IsBackup() bool { return l.Format == BackupFormat }
 
 // foreignFile reports whether only the other kind of folder has a file.
 func (l Label) foreignFile(name string) bool {
@@ -114,8 +123,8 @@ func (l Label) otherKind() error {
 }
 
 func (l Label) checkFormat() error {
-	if l.Format < oldestFormat || l.Format > StoreFormat {
-		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads formats %d to %d: upgrade tallylog", ErrForeign, l.Format, oldestFormat, StoreFormat)
+	if l.Format < oldestFormat || l.Format > BackupFormat {
+		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads formats %d to %d: upgrade tallylog", ErrForeign, l.Format, oldestFormat, BackupFormat)
 	}
 	return nil
 }
@@ -124,9 +133,13 @@ func (l Label) checkOwner(want Label) error {
 	switch {
 	case l.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to another cluster, %s, not to %s", ErrForeign, l.Cluster, want.Cluster)
+	case want.IsBackup() && !l.IsBackup():
+		return fmt.Errorf("%w: it is a broker's or store's, and a backup needs a folder of its own", ErrForeign)
+	case l.IsBackup() && want.IsStore():
+		return fmt.Errorf("%w: it is a backup, which goes in the broker's folder, and a store needs a folder of its own", ErrForeign)
 	case l.IsStore() != want.IsStore():
 		return want.otherKind()
-	case l.Member != want.Member:
+	case l.Member != want.Member && !l.IsBackup():
 		return fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, l.Member, want.Member)
 	}
 	return nil

@@ -13,6 +13,8 @@ type View struct {
 	*Dir         // nil for a store's
 	Store *Store // nil for a broker's
 	Label Label
+	// Manifest is nil unless the folder is a backup.
+	Manifest *Manifest
 }
 
 // Loose returns the bundles that are in no chapter.
@@ -36,6 +38,11 @@ func OpenView(folder disk.FS) (*View, error) {
 		return nil, err
 	}
 	v := &View{Label: *in.Label}
+	if v.Label.IsBackup() {
+		if v.Manifest, names, err = finishedBackup(folder, names); err != nil {
+			return nil, err
+		}
+	}
 	if v.Label.IsStore() {
 		v.Store, err = loadStore(folder, names)
 	} else if v.Dir, err = load(folder, names); err == nil {

@@ -58,13 +58,20 @@ func (a *app) connected(do clientAction) func(*cobra.Command, []string) error {
 
 // connect returns a client as the flags describe it.
 func (a *app) connect(ctx context.Context) (*tallylog.Client, error) {
-	if a.profilePath() == "" {
-		return nil, errNoProfile
-	}
-	if a.timeout <= 0 {
-		return nil, badInputf("--timeout must be above zero")
+	if err := a.checkClientFlags(); err != nil {
+		return nil, err
 	}
 	return dial(ctx, a.profilePath())
+}
+
+func (f *clientFlags) checkClientFlags() error {
+	if f.profilePath() == "" {
+		return errNoProfile
+	}
+	if f.timeout <= 0 {
+		return badInputf("--timeout must be above zero")
+	}
+	return nil
 }
 
 func dial(ctx context.Context, path string) (*tallylog.Client, error) {

@@ -43,7 +43,7 @@ func badInputf(format string, args ...any) error { return badInput(fmt.Errorf(fo
 // inputErrors are mended by changing what was given, not by trying again.
 var inputErrors = []error{
 	tallylog.ErrInvalid, tallylog.ErrNotFound, tallylog.ErrTrimmed,
-	disk.ErrLocked, datadir.ErrForeign, server.ErrListen,
+	disk.ErrLocked, datadir.ErrForeign, datadir.ErrBackup, server.ErrListen,
 }
 
 func exitCode(err error) int {

@@ -16,8 +16,8 @@ import (
 func (a *app) inspect() *cobra.Command {
 	return &cobra.Command{
 		Use:   "inspect FOLDER",
-		Short: "Check a stopped broker's or store's data folder",
-		Long: `Check every checksum in a stopped broker's or store's data folder, and list what is
+		Short: "Check a backup, or a stopped broker's or store's data folder",
+		Long: `Check every checksum in a backup or a stopped broker's or store's data folder, and list what is
 damaged or missing. It changes nothing, needs no keys, and exits with 1 if it finds a problem.
 Only a running broker can tell whether its stores together have every bundle.
 
@@ -32,6 +32,9 @@ A broker repairs such problems from its peers once it is started, if they still 
 			report := newFolderReport(found)
 			if err := a.print(report, report.print); err != nil || len(report.Problems) == 0 {
 				return err
+			}
+			if found.Label != nil && found.Label.IsBackup() {
+				return fmt.Errorf("%s has problems: tallylog backup mends it, if the cluster still has the data", args[0])
 			}
 			return fmt.Errorf("%s has problems, which the broker repairs from its peers once it is started, if they still have the data", args[0])
 		}),
@@ -52,13 +55,10 @@ func inspectFolder(ctx context.Context, path string) (found *datadir.Inspection,
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
-	const percent = 100
 	bar := newProgress("checking", percent, false)
 	defer bar.finish()
-	shown := 0
 	return datadir.Inspect(folder, func(done, total int) error {
-		bar.add(percent*done/total - shown)
-		shown = percent * done / total
+		bar.set(int64(done), int64(total))
 		return ctx.Err()
 	})
 }
@@ -68,6 +68,7 @@ type folderLabel struct {
 	Cluster string `json:"cluster"`
 	Broker  int    `json:"broker"`
 	Store   bool   `json:"store"`
+	Backup  bool   `json:"backup"`
 }
 
 type folderReport struct {
@@ -91,7 +92,10 @@ type folderReport struct {
 func newFolderReport(in *datadir.Inspection) folderReport {
 	var label *folderLabel
 	if l := in.Label; l != nil {
-		label = &folderLabel{l.Format, l.Cluster.String(), int(l.Member), l.IsStore()}
+		label = &folderLabel{l.Format, l.Cluster.String(), int(l.Member), l.IsStore(), l.IsBackup()}
+	}
+	if in.Backup != nil {
+		in.Votes.Marked, in.Votes.Height = true, in.Backup.Height()
 	}
 	return folderReport{
 		folderLabel: label,
@@ -105,14 +109,19 @@ func newFolderReport(in *datadir.Inspection) folderReport {
 
 func (r folderReport) print(t *table) {
 	if r.folderLabel != nil {
-		t.row("broker", r.Broker)
+		if !r.Backup {
+			t.row("broker", r.Broker)
+		}
 		t.row("cluster", r.Cluster)
 		t.row("format", r.Format)
 	}
-	if r.folderLabel != nil && r.Store {
+	switch {
+	case r.folderLabel != nil && r.Backup:
+		t.row("backup", fmt.Sprintf("to height %d", r.LastVote))
+	case r.folderLabel != nil && r.Store:
 		t.row("store", fmt.Sprintf("%d bundles of %d chapters", r.Bundles, r.Chapters))
 		t.row("on disk", humanize.IBytes(uint64(r.Bytes)))
-	} else {
+	default:
 		t.row("vote log", fmt.Sprintf("to height %d%s", r.LastVote, when(r.MustRejoin, "; must rejoin")))
 	}
 	if r.Checkpoint > 0 {

@@ -33,6 +33,16 @@ func (p *progress) add(n int) {
 	}
 }
 
+// set is for work whose total may change.
+func (p *progress) set(done, total int64) {
+	if p != nil && total > 0 {
+		p.bar.SetCurrent(min(percent*done/total, percent-1))
+	}
+}
+
+// percent is the total of a bar that is moved by set.
+const percent = 100
+
 // Write counts bytes.
 func (p *progress) Write(b []byte) (int, error) {
 	p.add(len(b))

@@ -56,7 +56,7 @@ func (h *History) survey(known *identity.Cluster, all []*held) (backed []*held) 
 		}
 	}
 	for _, c := range all {
-		holders := quorum.Count(all, func(other *held) bool { return other.Checkpoint == c.Checkpoint })
+		holders := quorum.Count(all, func(other *held) bool { return other.Checkpoint == c.Checkpoint && !other.folder.Label.IsBackup() })
 		proven := max(holders, len(signers[c.Checkpoint])) >= known.Witnesses()
 		if h.noteCheckpoint(c, proven); proven {
 			backed = append(backed, c)
@@ -84,7 +84,7 @@ func (h *History) provenCheckpoint(backed []*held) (best *datadir.Snapshot) {
 func witnessesOf(base *control.State, all []*held) (witnesses []*datadir.View) {
 	for _, c := range all {
 		term := c.ordering.Term()
-		if c.Checkpoint == c.folder.Latest() && !agree.Supersedes(max(term, base.Term()), min(term, base.Term())) {
+		if c.Checkpoint == c.folder.Latest() && !c.folder.Label.IsBackup() && !agree.Supersedes(max(term, base.Term()), min(term, base.Term())) {
 			witnesses = append(witnesses, c.folder)
 		}
 	}

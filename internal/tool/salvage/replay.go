@@ -124,6 +124,9 @@ func (h *History) certified(f *datadir.View, from uint64) iter.Seq2[*wire.Agreem
 func outsideLog(f *datadir.View) []*wire.Agreement {
 	aside, _ := f.Votes.Aside()
 	records := order.Unpack(aside)
+	if f.Manifest != nil {
+		records = append(records, f.Manifest.Decisions...)
+	}
 	for _, height := range f.Checkpoints() {
 		proof, _ := f.Proof(height)
 		records = append(records, order.Unpack(proof)...)

@@ -93,6 +93,8 @@ func (h *History) take(folders []*datadir.View) error {
 		switch {
 		case f.Label.Cluster != h.genesis.ID:
 			return fmt.Errorf("%w: folder %d belongs to cluster %s, not to %s", datadir.ErrForeign, i+1, f.Label.Cluster, h.genesis.ID)
+		case f.Label.IsBackup():
+			h.folders = append(h.folders, f)
 		case h.genesis.Member(f.Label.Member) == nil || !f.Label.IsStore() && anyOf(h.folders, f.Label.Member):
 			return fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", datadir.ErrForeign, i+1, f.Label.Member)
 		case f.Label.IsStore():
@@ -119,14 +121,14 @@ func (h *History) take(folders []*datadir.View) error {
 }
 
 func anyOf(folders []*datadir.View, member wire.MemberID) bool {
-	return slices.ContainsFunc(folders, func(f *datadir.View) bool { return f.Label.Member == member })
+	return slices.ContainsFunc(folders, func(f *datadir.View) bool { return f.Label.Member == member && !f.Label.IsBackup() })
 }
 
 // doubtStores follows a doubt about missing bytes with the likeliest cause.
 func (h *History) doubtStores() {
 	for _, f := range h.folders {
 		given := quorum.Count(h.stores, func(s *datadir.View) bool { return s.Label.Member == f.Label.Member })
-		if listed := len(h.Cluster.Stores(f.Label.Member)); given < listed {
+		if listed := len(h.Cluster.Stores(f.Label.Member)); given < listed && !f.Label.IsBackup() {
 			h.storesLacking = true
 			h.doubt("%s keeps its events in stores, and the folders of %d of its %d were given", h.nameOf(f), given, listed)
 		}
@@ -149,4 +151,9 @@ func (h *History) Doubts() []string {
 	return slices.Concat(gaps, h.doubts)
 }
 
-func (h *History) nameOf(f *datadir.View) string { return h.genesis.Member(f.Label.Member).GetName() }
+func (h *History) nameOf(f *datadir.View) string {
+	if f.Label.IsBackup() {
+		return "a backup"
+	}
+	return h.genesis.Member(f.Label.Member).GetName()
+}
