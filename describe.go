@@ -136,7 +136,7 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 // ClusterFile returns the profile's cluster file with the certificate of every change of keys and
 // addresses since, and of every recovery. Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers to show certificates
-// that the client's own file lacks, and 2f+1 to say that there are none.
+// that the client's own file lacks, and a quorum to say that there are none.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	// Only an ordered read names every recovery that an earlier release made.
 	reading, cancel := context.WithTimeout(ctx, min(2*time.Second, blocking.TimeLeft(ctx)/3))

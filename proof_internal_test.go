@@ -16,7 +16,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -64,9 +63,10 @@ func TestAProofHoldsOnlyUnderPresentBrokerKeys(t *testing.T) {
 	}
 }
 
-// committedProof has an event, its commit and an empty list of rejections. The brokers name one term in the first two, and one in the list.
-func committedProof(t *testing.T, keys *identitytest.Keys, commit *wire.GroupRecord, term, listTerm uint64, rejections ...*wire.Rejection) *wire.EventProof {
-	attested := func(q *wire.Query, answer *wire.QueryAnswer) *wire.Attested {
+// committedProof has an event, its commit and an empty list of rejections. The event and the commit were
+// signed in the era of keys. The brokers attest them in one era, and the list in one.
+func committedProof(t *testing.T, keys, made, listed *identitytest.Keys, commit *wire.GroupRecord, rejections ...*wire.Rejection) *wire.EventProof {
+	attested := func(keys *identitytest.Keys, q *wire.Query, answer *wire.QueryAnswer) *wire.Attested {
 		a := &wire.Attested{Query: q, Answer: answer}
 		for broker := range keys.Cluster.Members() {
 			a.Attestations = append(a.Attestations, keys.Notary(wire.Seat(broker)).Sign(evidence.DomainAttestation, evidence.Attestation(q, answer)))
@@ -84,50 +84,46 @@ func committedProof(t *testing.T, keys *identitytest.Keys, commit *wire.GroupRec
 	facts := &wire.EventFacts{Event: event.Append(nil), Member: 1, Key: b.Key[:], Session: uint64(b.Session), Leaves: b.Events[0].Leaf[:], Signature: b.Signature()}
 	covering := &wire.RecordsQuery{Topic: asked.Topic, Lane: &asked.Lane, Offset: &asked.Offset}
 	return &wire.EventProof{
-		Event:    attested(&wire.Query{Attest: true, Question: &wire.Query_Event{Event: asked}}, &wire.QueryAnswer{Recovery: term, Event: facts}),
+		Opening:  made.Cluster.Era().Opening,
+		Event:    attested(made, &wire.Query{Attest: true, Question: &wire.Query_Event{Event: asked}}, &wire.QueryAnswer{Event: facts}),
 		Requests: [][]byte{wire.Encode(request.Signed)},
 		Records: []*wire.Attested{
-			attested(&wire.Query{Attest: true, Question: &wire.Query_Records{Records: covering}}, &wire.QueryAnswer{Recovery: term, Records: []*wire.GroupRecord{commit}}),
-			attested(dispute.RejectionsQuery(asked, commit), &wire.QueryAnswer{Recovery: listTerm}),
+			attested(made, &wire.Query{Attest: true, Question: &wire.Query_Records{Records: covering}}, &wire.QueryAnswer{Records: []*wire.GroupRecord{commit}}),
+			attested(listed, dispute.RejectionsQuery(asked, commit), &wire.QueryAnswer{}),
 		},
 	}
 }
 
 // Any reader can have an empty list signed for each height, and keep those that a recovery then uses again.
 func TestAListOfRejectionsFromALostHistoryHidesNoRejection(t *testing.T) {
-	const first, second = 200 * agree.RecoveryGap, 400 * agree.RecoveryGap
-	unnamed, named := control.Recoveries{{Height: 20, Term: second}}, control.Recoveries{{Height: 20, Term: second, Steady: 1}}
+	first := identitytest.New(4, 1)
+	_, undone := first.Recover(1, 5, 5)
+	_, second := first.Recover(2, 20, 20)
 	for name, c := range map[string]struct {
-		founded              identity.Rules
-		recoveries           control.Recoveries
-		height, worker       uint64
-		term, listTerm       uint64
-		surelyOfTheSameBlock bool
+		known, signed, made, listed *identitytest.Keys
+		doubts                      control.Recoveries
+		height                      uint64
+		holds                       bool
 	}{
-		"no recovery":                            {identity.ThirdRules, nil, 25, 1, 0, 0, true},
-		"made before a recovery that kept it":    {identity.FourthRules, named, 10, 1, 0, 0, true},
-		"made after a recovery":                  {identity.ThirdRules, named, 25, second + 1, second, second, true},
-		"a list that a recovery gave up":         {identity.FourthRules, named, 25, second + 1, second, 0, false},
-		"that, with an older cluster file":       {identity.FourthRules, nil, 25, second + 1, second, 0, false},
-		"a list of a recovery that was undone":   {identity.FourthRules, named, 10, 1, 0, first, false},
-		"one lost under the third rules":         {identity.ThirdRules, unnamed, 25, second + 1, 0, 0, false},
-		"one of an undone recovery under those":  {identity.ThirdRules, named, 10, 1, 0, 0, false},
-		"that, with both recoveries under those": {identity.ThirdRules, unnamed, 10, 1, 0, 0, false},
+		"no recovery":                          {first, first, first, first, nil, 25, true},
+		"made before a recovery that kept it":  {second, first, first, first, nil, 10, true},
+		"made again after it":                  {second, first, second, second, nil, 10, true},
+		"made after a recovery":                {second, second, second, second, nil, 25, true},
+		"that, with an older cluster file":     {first, second, second, second, nil, 25, true},
+		"a list that a recovery gave up":       {second, second, second, first, nil, 25, false},
+		"that list, with an older file":        {first, second, second, first, nil, 25, false},
+		"a list of a recovery that was undone": {second, first, first, undone, nil, 10, false},
+		"an event of that recovery":            {second, undone, second, second, nil, 10, false},
+		"one of an earlier release's recovery": {first, first, first, first, control.Recoveries{{Height: 20, Term: 5}}, 10, false},
 	} {
-		keys := identitytest.New(4, 1, func(w *wire.Cluster) { w.Rules = uint32(c.founded) })
-		holds := func(request bool, rejections ...*wire.Rejection) bool {
-			p := committedProof(t, keys, &wire.GroupRecord{Height: c.height, Worker: c.worker}, c.term, c.listTerm, rejections...)
+		for _, request := range []bool{false, true} {
+			p := committedProof(t, c.signed, c.made, c.listed, &wire.GroupRecord{Height: c.height, Worker: 1}, &wire.Rejection{})
 			if !request {
 				p.Requests = nil
 			}
-			_, err := verify(keys.Cluster, nil, c.recoveries, dispute.EncodeEvent(p))
-			return err == nil
-		}
-		if !holds(true) {
-			t.Errorf("%s: a commit is refused though its request has no rejection", name)
-		}
-		if alone, overrules := holds(false), holds(true, &wire.Rejection{}); alone != c.surelyOfTheSameBlock || overrules != alone {
-			t.Errorf("%s: the list stands in for a request: %t, and overrules one: %t", name, alone, overrules)
+			if _, err := verify(c.known.Cluster, nil, c.doubts, dispute.EncodeEvent(p)); (err == nil) != c.holds {
+				t.Errorf("%s, with the request %t: %v", name, request, err)
+			}
 		}
 	}
 }
@@ -151,7 +147,7 @@ func TestVerifyAccusesNoBrokerWithRootsFromBothSidesOfARecovery(t *testing.T) {
 // Each step is a vote for that version of the rules, or r for a recovery, or u for one whose term is no date, as the second release made.
 // The cluster is founded under the second.
 func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing.T) {
-	for steps, stands := range map[string]bool{"r4": false, "u4": false, "ru4r": false, "rr34": false, "r3r4": false, "r4r": false, "r4rr": false, "4": true, "34r": true} {
+	for steps, stands := range map[string]bool{"r4": false, "u4": false, "ru4r": false, "rr34": false, "r3r4": false, "r4r": false, "r4rr": false, "4": true, "34r": false} {
 		t.Run(steps, func(t *testing.T) {
 			keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SecondRules) })
 			chain := controltest.New(keys)
@@ -161,7 +157,6 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 				facts := &wire.EventFacts{Height: block.Height, Time: block.Time}
 				return &wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Recovery: term, Event: facts}}}
 			}
-			var again []*wire.EventProof
 			for _, step := range steps {
 				chain.Advance(time.Minute)
 				chain.Decide(nil)
@@ -172,27 +167,19 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 					chain.Decide(nil, chain.Change(func(c *wire.Cluster) { c.Rules = uint32(step - '0') })...)
 					chain.Decide(nil)
 				}
-				if term := chain.State.Doubts().Attested(chain.State.Cluster().Rules()); term != 0 {
-					again = append(again, proof(old, term))
-				}
 			}
 			describe := &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}}
 			info := chain.Decide(nil, chain.Sign(keys.Credential(0, identity.Admin), describe)).Results[0].GetCluster()
-			doubts := config.ClusterFile{}.After(info.GetRecoveries()).AfterUnlisted(info.GetUnlisted()).Doubts()
+			doubts := config.ClusterFile{}.After(control.Recoveries(info.GetRecoveries()).WithUnlisted(info.GetUnlisted())).Doubts()
 
-			if err := dispute.Stands(proof(old, 0), doubts); (err == nil) != stands || err != nil && !strings.Contains(err.Error(), "version 2") {
+			if err := dispute.Stands(proof(old, 0), keys.Cluster, doubts); (err == nil) != stands || err != nil && !strings.Contains(err.Error(), "upgrade") {
 				t.Errorf("the old proof: %v", err)
-			}
-			for _, p := range again {
-				if err := dispute.Stands(p, doubts); err != nil {
-					t.Errorf("one that was made under the fourth rules: %v", err)
-				}
 			}
 			var roots []*wire.Signed
 			for broker, tree := range []string{"lost", "new", "new"} {
 				roots = append(roots, keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, &wire.Root{Height: old.Height, Tree: []byte(tree)}))
 			}
-			if err := evidence.Stands(evidence.FalseRoots(keys.Cluster, roots)[0], doubts); (err == nil) != (steps == "4") {
+			if err := evidence.Stands(evidence.FalseRoots(keys.Cluster, roots)[0], keys.Cluster, doubts); (err == nil) != (steps == "4") {
 				t.Errorf("the evidence: %v", err)
 			}
 		})
@@ -219,13 +206,12 @@ func voteForFourthRules(chain *controltest.Chain) {
 
 func wantUnproven(t *testing.T, lost *control.Decided, kept *controltest.Chain) {
 	facts := &wire.EventFacts{Height: lost.Height, Time: lost.Time}
-	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, kept.State.Doubts()) == nil {
+	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, kept.State.Cluster(), kept.State.Doubts()) == nil {
 		t.Error("the lost event's proof stands")
 	}
 }
 
 func TestAProofThatARecoveryUnderTheSecondRulesGaveUpFallsThoughItsClocksWereAhead(t *testing.T) {
-	known.Bug(t)
 	lost, kept := chainUnder(identity.SecondRules), chainUnder(identity.SecondRules)
 	lost.Skew = int64(24 * time.Hour)
 	lost.Advance(time.Second)
@@ -237,7 +223,6 @@ func TestAProofThatARecoveryUnderTheSecondRulesGaveUpFallsThoughItsClocksWereAhe
 
 // The first recovery went on from an old backup under clocks that were behind, and the second from newer disks.
 func TestAProofOfAnUndoneRecoveryUnderTheThirdRulesFallsThoughItsClocksWereBehind(t *testing.T) {
-	known.Bug(t)
 	lost, kept := chainUnder(identity.ThirdRules), chainUnder(identity.ThirdRules)
 	for range 10 {
 		kept.Advance(time.Minute)
@@ -259,7 +244,6 @@ func TestAFalseRootProvesALieAfterARecoveryUnderTheThirdRules(t *testing.T) {
 
 // No list has such a recovery, so roots cannot name it, and each could be of the history that it gave up.
 func TestAFalseRootProvesALieAfterARecoveryUnderTheSecondRules(t *testing.T) {
-	known.Bug(t)
 	proveFalseRootAfterRecovery(t, identity.SecondRules)
 }
 
@@ -272,7 +256,7 @@ func proveFalseRootAfterRecovery(t *testing.T, rules identity.Rules) {
 		for broker, root := range []*wire.Root{lie, o.Root, o.Root} {
 			roots = append(roots, l.Keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, root))
 		}
-		return evidence.Stands(evidence.FalseRoots(l.Keys.Cluster, roots)[0], l.State.Doubts()) == nil
+		return evidence.Stands(evidence.FalseRoots(l.Keys.Cluster, roots)[0], l.State.Cluster(), l.State.Doubts()) == nil
 	}
 	l.Execute(nil)
 	l.Advance(time.Minute)

@@ -181,7 +181,7 @@ func TestAnExportDropsAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
 				must(t, err)
 				return known
 			}
-			if known := exported(); len(known.Changes) > 0 {
+			if known := exported(); len(known.Chain.Changes()) > 0 {
 				t.Errorf("the export still has version %d", known.Cluster.Version())
 			}
 
@@ -189,8 +189,8 @@ func TestAnExportDropsAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
 				backup.CreateTopic(topic, 1)
 			}
 			key := replaceLastMember(t, cluster)
-			if known := exported(); len(known.Changes) != 1 || !bytes.Equal(known.Cluster.Member(3).BrokerKey, key) {
-				t.Errorf("the export has %d changes up to version %d, and should have just the new key", len(known.Changes), known.Cluster.Version())
+			if known := exported(); len(known.Chain.Changes()) != 1 || !bytes.Equal(known.Cluster.Member(3).BrokerKey, key) {
+				t.Errorf("the export has %d changes up to version %d, and should have just the new key", len(known.Chain.Changes()), known.Cluster.Version())
 			}
 			wantStartFrom(t, cluster.Profile(0), key)
 		})

@@ -25,7 +25,7 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster.WithoutBans(), known.Chain, known.ClusterFile.Doubts(), proof)
+	finding, err := verify(known.Cluster.WithoutBans(), known.Chain.Clusters(), known.ClusterFile.Doubts(), proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
@@ -34,12 +34,12 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 
 // Verify is like the function Verify, but starts from the keys that the client trusts, and the recoveries that it has heard of.
 func (c *Client) Verify(proof []byte) (Finding, error) {
-	return verify(c.conn.Cluster(), c.conn.Core.Trust.Chain(), c.conn.Profile.ClusterFile.After(c.conn.Core.FirstEraDoubts()).Doubts(), proof)
+	return verify(c.conn.Cluster(), c.conn.Core.Trust.Chain().Clusters(), c.conn.Profile.ClusterFile.After(c.conn.Core.FirstEraDoubts()).Doubts(), proof)
 }
 
 // verify counts only the brokers' present keys, since one that was replaced may have leaked, and would count beside the
 // f hostile members. An earlier CA may stand behind a worker's request, which those brokers name by its hash.
-func verify(latest *identity.Cluster, chain *identity.Chain, doubts control.Recoveries, file []byte) (Finding, error) {
+func verify(latest *identity.Cluster, earlier []*identity.Cluster, doubts control.Recoveries, file []byte) (Finding, error) {
 	p, e, err := dispute.Decode(file)
 	if err == nil && p != nil {
 		err = dispute.Stands(p, latest, doubts)
@@ -52,10 +52,6 @@ func verify(latest *identity.Cluster, chain *identity.Chain, doubts control.Reco
 	finding, err := verifyUnder(latest, latest, p, e)
 	if err == nil {
 		return finding, nil
-	}
-	var earlier []*identity.Cluster
-	for ; chain != nil; chain = chain.Before() {
-		earlier = append(earlier, chain.Cluster())
 	}
 	for _, then := range earlier {
 		if mixed, invalid := withBrokersOf(latest, then); invalid == nil {

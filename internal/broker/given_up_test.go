@@ -519,7 +519,7 @@ func TestAWorkerThatAwaitsItsLastResultLearnsThatItsEventsWereLost(t *testing.T)
 			l.Restart(3)
 			l.wipe(0, 1, 2)
 			l.apply(l.plan(3))
-			l.Await("it hears of the recovery", 20*time.Second, func() bool { return core.Recoveries().Term() > 0 })
+			l.Await("it hears of the recovery", 20*time.Second, func() bool { return core.Era().Serial > 0 })
 			if stopped {
 				t.Fatalf("it did not wait for its result, and stopped with %v", err)
 			}
@@ -913,9 +913,8 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedFalls(t *testing.T) {
 	t.Run("they end at its height", func(t *testing.T) { proveUndoneLock(t, false) })
 }
 
-// Answers name no recovery under those rules, so no wait helps, and the lock's date is that of the kept blocks.
+// The lock's date is that of the kept blocks.
 func TestAProofOfALockThatAnUndoneRecoveryDecidedUnderTheThirdRulesFalls(t *testing.T) {
-	known.Bug(t)
 	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.ThirdRules) })
 	height, goOn, undo := l.decideLock(t, true, func() { l.append(2, 50*time.Millisecond) })
 	goOn()
@@ -927,30 +926,29 @@ func TestAProofOfALockThatAnUndoneRecoveryDecidedUnderTheThirdRulesFalls(t *test
 
 func proveUndoneLock(t *testing.T, further bool) {
 	l := startLoaded(t, 4, keepAll())
-	var undone *wire.Attested
+	var undone *wire.EventProof
 	height, core := l.undoLock(t, further, func() { l.append(2, 50*time.Millisecond) }, func(height uint64) { undone = l.proveSecondEvent(height) })
 	l.wantOnlyTheKeptEventProved(undone, height, core)
 }
 
-func (l *loaded) proveSecondEvent(height uint64) (event *wire.Attested) {
+func (l *loaded) proveSecondEvent(height uint64) *wire.EventProof {
 	core, _ := l.Client(1, identity.Reader)
-	asked := &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
-	query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { event = a })
+	p, asked := &wire.EventProof{}, &wire.Query{Height: height, Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: 1}}}
+	query.NewClient(core).Ask(asked, 2*time.Second, func(a *wire.Attested, _ error) { p.Event, p.Opening = a, core.Era().Opening })
 	l.RunFor(3 * time.Second)
-	return event
+	return p
 }
 
-func (l *loaded) wantOnlyTheKeptEventProved(undone *wire.Attested, height uint64, core *client.Client) {
-	t := l.t
-	again := &wire.EventProof{Event: l.proveSecondEvent(height)}
-	if _, err := dispute.VerifyEvent(l.Keys.Cluster, again); err != nil || dispute.Stands(again, core.KnownRecoveries()) != nil {
+func (l *loaded) wantOnlyTheKeptEventProved(undone *wire.EventProof, height uint64, core *client.Client) {
+	t, known := l.t, core.Trust.Cluster()
+	again := l.proveSecondEvent(height)
+	if _, err := dispute.VerifyEvent(known, again); err != nil || dispute.Stands(again, known, nil) != nil {
 		t.Fatalf("the event that was kept cannot be proved: %v", err)
 	}
-	p, kept := &wire.EventProof{Event: undone}, again.Event.Answer.Event
-	e, err := dispute.VerifyEvent(l.Keys.Cluster, p)
-	if err == nil && dispute.Stands(p, core.KnownRecoveries()) == nil && !proto.Equal(e.Facts, kept) {
-		t.Errorf("after the recovery %v, a proof stands that dates the event %d, in block %d, though the log says %d, in block %d",
-			core.KnownRecoveries(), e.Facts.Time, e.Facts.Height, kept.GetTime(), kept.GetHeight())
+	kept := again.Event.Answer.Event
+	if e, err := dispute.VerifyEvent(known, undone); err == nil && dispute.Stands(undone, known, nil) == nil && !proto.Equal(e.Facts, kept) {
+		t.Errorf("after the recovery, a proof stands that dates the event %d, in block %d, though the log says %d, in block %d",
+			e.Facts.Time, e.Facts.Height, kept.GetTime(), kept.GetHeight())
 	}
 }
 
@@ -965,17 +963,14 @@ func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testi
 		loop.Every(hostile.Loop, 200*time.Millisecond, func() { h.submit(ping) })
 		l.RunFor(50 * time.Millisecond)
 	}, func(uint64) { l.RunFor(3 * time.Second) })
-	if core.KnownRecoveries().MayHaveReplaced(0, height) {
-		t.Fatalf("block %d is so near the recovery %v that its roots are doubted anyway", height, core.KnownRecoveries())
-	}
 	roots := h.roots[height]
 	if len(roots) < l.Keys.Cluster.Witnesses() {
 		t.Fatalf("the ping brought %d roots of block %d", len(roots), height)
 	}
 
 	// FalseRoots believes the first history that it meets, so this accuses the signers of the lock.
-	for _, e := range evidence.FalseRoots(l.Keys.Cluster, roots) {
-		if evidence.Stands(e, core.KnownRecoveries()) == nil {
+	for _, e := range slices.Concat(evidence.FalseRoots(l.Keys.Cluster, roots), evidence.FalseRoots(core.Trust.Cluster(), roots)) {
+		if evidence.Stands(e, core.Trust.Cluster(), nil) == nil {
 			t.Errorf("evidence stands that the honest broker %d signed a false root for block %d", e.Broker, height)
 		}
 		hostile.Accuse(wire.Seat(e.Broker), e)

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
-	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -196,15 +195,15 @@ func (l *loaded) signAndSubmit(member wire.Seat, body *wire.Request) *identity.R
 }
 
 // exportFile returns the changes of a file that is exported from the first.
-func (l *loaded) exportFile() (file client.Changes) {
+func (l *loaded) exportFile() (file *identity.Chain) {
 	core, _ := l.Client(0, identity.Admin)
-	core.Export(l.Keys.Cluster, 5*time.Second, func(changes client.Changes, _ error) { file = changes })
-	l.Await("the file is exported", 10*time.Second, func() bool { return file.Cluster != nil })
+	core.Export(identity.NewChain(l.Keys.Cluster), 5*time.Second, func(chain *identity.Chain, _ error) { file = chain })
+	l.Await("the file is exported", 10*time.Second, func() bool { return file != nil })
 	return file
 }
 
 // startWithLostFile returns a cluster whose recovery gave up version 5, and the file of that version, which every broker has.
-func startWithLostFile(t *testing.T, rules identity.Rules) (*loaded, client.Changes) {
+func startWithLostFile(t *testing.T, rules identity.Rules) (*loaded, *identity.Chain) {
 	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(rules) })
 	l.RunFor(time.Second)
 	l.Nodes[3].Kill()
@@ -218,8 +217,8 @@ func startWithLostFile(t *testing.T, rules identity.Rules) (*loaded, client.Chan
 	}
 	l.RunFor(3 * time.Second)
 	file := l.exportFile()
-	if file.Cluster.Version() != 5 {
-		t.Fatalf("the file has version %d", file.Cluster.Version())
+	if file.Cluster().Version() != 5 {
+		t.Fatalf("the file has version %d", file.Cluster().Version())
 	}
 	l.Restart(3)
 	l.wipe(0, 1, 2)

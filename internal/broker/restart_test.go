@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
-	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -128,7 +127,7 @@ func (l *loaded) export() (exported *identity.Cluster) {
 	c, _ := l.Client(1, identity.Reader)
 	var ask func()
 	ask = func() {
-		c.Export(l.Keys.Cluster, 5*time.Second, func(changes client.Changes, err error) {
+		c.Export(identity.NewChain(l.Keys.Cluster), 5*time.Second, func(changes *identity.Chain, err error) {
 			if err == nil && len(changes.Proofs) > 0 {
 				exported = changes.Cluster
 			} else {

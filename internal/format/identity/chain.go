@@ -24,8 +24,13 @@ func NewChain(c *Cluster) *Chain { return &Chain{cluster: c} }
 // Cluster returns what the chain leads to.
 func (ch *Chain) Cluster() *Cluster { return ch.cluster }
 
-// Before returns the chain without its last link, or nil if it has none.
-func (ch *Chain) Before() *Chain { return ch.before }
+// Clusters returns each that the chain passes through, newest first.
+func (ch *Chain) Clusters() (all []*Cluster) {
+	for ; ch != nil; ch = ch.before {
+		all = append(all, ch.cluster)
+	}
+	return all
+}
 
 // Links returns them all, oldest first.
 func (ch *Chain) Links() []*wire.Link { return ch.Since(Stage{}) }

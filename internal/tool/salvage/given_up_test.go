@@ -144,7 +144,7 @@ func expectTheClusterFileTells(t *testing.T, rules identity.Rules) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.filed = config.ClusterFile{}.After(ordering.Recoveries()).Recovered()
+	s.filed = config.ClusterFile{}.After(ordering.Recoveries()).Doubts()
 	s.expectAll(s.disk(0), s.disk(1))
 	s.expectTruth("old folders", old[0], old[1])
 	if values, doubts := s.export(old[0]); len(values) != 21 || len(doubts) != 1 || !strings.Contains(doubts[0], "gave up") {

@@ -14,7 +14,7 @@ import (
 
 func TestTheClusterFileWarnsOfARecoveryUnderTheSecondRules(t *testing.T) {
 	t.Parallel()
-	file := config.ClusterFile{}.AfterUnlisted(agree.RecoveryGap)
+	file := config.ClusterFile{}.Doubting(control.Recoveries{}.WithUnlisted(agree.RecoveryGap))
 	s := run(t, "old", 7, uint32(identity.SecondRules))
 	s.filed = file.Doubts()
 	_, alone := s.export(s.disk(0))
@@ -47,9 +47,9 @@ func TestTheClusterFileWarnsOfAHistoryThatLeftTheSecondRulesByAVoteOfItsOwn(t *t
 	s.stop()
 
 	// A file dates the vote three seconds late.
-	s.filed = config.ClusterFile{}.AfterUnlisted(agree.TermAt(voted.Add(3 * time.Second))).Doubts()
+	s.filed = config.ClusterFile{}.Doubting(control.Recoveries{}.WithUnlisted(agree.TermAt(voted.Add(3 * time.Second)))).Doubts()
 	s.expectAll(s.disk(0), s.disk(1))
-	s.filed = config.ClusterFile{}.AfterUnlisted(agree.TermAt(voted.Add(time.Hour))).Doubts()
+	s.filed = config.ClusterFile{}.Doubting(control.Recoveries{}.WithUnlisted(agree.TermAt(voted.Add(time.Hour)))).Doubts()
 	if _, doubts := s.export(s.disk(0), s.disk(1)); len(doubts) != 1 || !strings.Contains(doubts[0], "version 2") {
 		t.Errorf("got the doubts %q", doubts)
 	}

@@ -12,10 +12,12 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -135,30 +137,35 @@ func TestAnAttestedAnswerHasSignaturesToSpare(t *testing.T) {
 	}
 }
 
-// Until then the block may be an old lock, which a recovery has decided that nothing lists yet.
-func TestABlockIsAttestedOnlyOnceTwoMoreAreExecuted(t *testing.T) {
-	noRejection, unsigned := commits(nil), commits(&wire.RecordsPlace{Height: height})
-	noRejection.GetRecords().Kind, unsigned.Attest = wire.GroupRecord_REJECTION, false
-	for name, c := range map[string]struct {
-		query *wire.Query
-		from  uint64
-	}{
-		"an old commit":       {commits(nil), height},
-		"a new commit":        {commits(&wire.RecordsPlace{Height: height}), height + 2},
-		"that, not attested":  {unsigned, height},
-		"a lack of rejection": {noRejection, height + 2},
-	} {
-		for executed := uint64(height); executed <= height+2; executed++ {
-			r := newRig(1, height)
-			for _, s := range r.servers {
-				s.Executed(executed)
-			}
-			if page, err := r.ask(0, identity.Reader, c.query); (err == nil) != (executed >= c.from) {
-				t.Errorf("%s, at height %d: %d records, %v", name, executed, len(page.GetAnswer().GetRecords()), err)
+// History has a block a moment before the server learns in which era it was executed.
+func TestABlockIsAttestedOnlyOnceItIsExecutedAndOnlyInItsEra(t *testing.T) {
+	asked := commits(&wire.RecordsPlace{Height: height})
+	for executed, answered := range map[uint64]bool{height - 1: false, height: true} {
+		r := newRig(1, height)
+		for _, s := range r.servers {
+			s.Executed(executed)
+			if reply := s.reply(&job{conn: asker{peer: r.keys.Credential(0, identity.Reader).Peer}, call: &wire.QueryCall{Query: asked}}); (reply.Answer != nil) != answered {
+				t.Errorf("at height %d it answers %v", executed, reply)
 			}
 		}
 	}
+	r := newRig(1, height)
+	_, recovered := r.keys.Recover(1, height, height)
+	for _, s := range r.servers {
+		s.Outlined(&state.Outcome{Cluster: recovered.Cluster})
+	}
+	if page, err := r.ask(0, identity.Reader, asked); err == nil {
+		t.Errorf("a client of the first era took %v", page)
+	}
 }
+
+// asker is a connection that only has a peer.
+type asker struct {
+	transport.Conn
+	peer identity.Peer
+}
+
+func (a asker) Peer() identity.Peer { return a.peer }
 
 // The question is not to be attested, so nothing else holds the answer back.
 func TestABrokerSaysNothingOfAHeightThatItHasNotExecuted(t *testing.T) {
