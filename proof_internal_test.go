@@ -167,7 +167,7 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 				chain.Decide(nil)
 				terms := map[rune]uint64{'r': agree.TermAt(time.Unix(0, chain.Now)), 'u': chain.State.Term() + agree.RecoveryGap}
 				if term, recovers := terms[step]; recovers {
-					chain.State.Apply(control.NewBlock(chain.State.Cluster(), chain.State.Height()+1, term, chain.Reports(), nil))
+					chain.State.Apply(chain.State.NewBlock(term, chain.Reports(), nil))
 				} else {
 					chain.Decide(nil, chain.Change(func(c *wire.Cluster) { c.Rules = uint32(step - '0') })...)
 					chain.Decide(nil)
@@ -209,7 +209,7 @@ func chainUnder(rules identity.Rules) *controltest.Chain {
 func recoverChain(chain *controltest.Chain) {
 	chain.Advance(time.Minute)
 	term := agree.TermAt(time.Unix(0, chain.Now+chain.Skew))
-	chain.State.Apply(control.NewBlock(chain.State.Cluster(), chain.State.Height()+1, term, chain.Reports(), nil))
+	chain.State.Apply(chain.State.NewBlock(term, chain.Reports(), nil))
 }
 
 func voteForFourthRules(chain *controltest.Chain) {
@@ -276,7 +276,7 @@ func proveFalseRootAfterRecovery(t *testing.T, rules identity.Rules) {
 	}
 	l.Execute(nil)
 	l.Advance(time.Minute)
-	first := control.NewBlock(l.State.Cluster(), l.State.Height()+1, agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
+	first := l.State.NewBlock(agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
 	l.State.Apply(first)
 	l.Machine.Execute(first, nil)
 	// Earlier builds execute this block too, and must sign the same root.

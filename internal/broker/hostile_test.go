@@ -26,7 +26,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -343,7 +342,7 @@ func (p *padder) send(m *wire.Agreement, claim agree.Claim) *wire.Agreement {
 	if claim != p.claim {
 		p.claim, p.padded, p.accepts = claim, m, nil
 		m.Block = protowire.AppendBytes(protowire.AppendTag(m.Block, 15, protowire.BytesType), make([]byte, p.bytes))
-		claim.Block = proof.Sum(proof.KindBlock, m.Block)
+		claim.Block = control.HashOf(m.Block)
 		m.Vote = agree.Sign(p.notary, claim).Signed
 	}
 	return p.padded

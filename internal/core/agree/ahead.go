@@ -1,5 +1,7 @@
 package agree
 
+import "github.com/tallyway/tallylog/internal/format/proof"
+
 // Parent returns the block of this height on which the broker may WRITE one of the next, or nil.
 //
 // That is only in a height's first round, and once no other block of that term can be decided:
@@ -43,7 +45,11 @@ func (c *Core) StepAhead(m *Message) {
 }
 
 func (c *Core) claimAhead(block *Block) Claim {
-	return Claim{Kind: Write, Height: c.height + 1, Term: c.term, Block: block.Hash}
+	next := c.instance
+	if next.Parent != (proof.Hash{}) {
+		next.Parent = c.Parent().Hash
+	}
+	return Claim{Instance: next, Kind: Write, Height: c.height + 1, Term: c.term, Block: block.Hash}
 }
 
 func (c *Core) writeAhead(record *Message) {

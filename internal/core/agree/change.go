@@ -23,7 +23,7 @@ func (c *Core) Complained() bool { return c.complaints.reaches(c.cfg.Notary.Brok
 func (c *Core) complain(term uint64) {
 	self := c.cfg.Notary.Broker
 	if !c.complaints.reaches(self, term) {
-		c.complaints[self] = &Message{Vote: Sign(c.cfg.Notary, Claim{Kind: Complaint, Term: term})}
+		c.complaints[self] = &Message{Vote: Sign(c.cfg.Notary, c.instance.Complaint(term))}
 		c.broadcast(c.complaints[self])
 	}
 }
@@ -34,18 +34,18 @@ func (c *Core) takeComplaint(v *Vote) {
 	}
 }
 
-// followKeys forgets the complaints under keys that the last block replaced. They name no
+// followKeys forgets the complaints under keys, rules or a roster that the last block replaced. They name no
 // height, so they would otherwise count for ever. It runs before any vote at a new height.
 func (c *Core) followKeys() {
 	before, now := c.keys, c.cfg.Cluster()
-	if before == now {
+	moved := c.instance.of(Complaint) != c.cfg.Instance().of(Complaint)
+	if c.keys, c.instance = now, c.cfg.Instance(); before == now {
 		return
 	}
-	c.keys = now
 	replaced := func(broker wire.Seat) bool {
 		old, _ := before.BrokerKey(broker)
 		key, _ := now.BrokerKey(broker)
-		return old != key
+		return moved || old != key
 	}
 	for id := range wire.Seat(len(c.complaints)) {
 		if replaced(id) {
@@ -154,7 +154,7 @@ func (c *Core) justified(p *Message) bool {
 	}
 	honoured := 0
 	for _, v := range p.Changes {
-		inRound := v.Kind == Change && v.Height == c.height && v.Term == term
+		inRound := v.Kind == Change && v.Instance == c.instance && v.Height == c.height && v.Term == term
 		if inRound && (!v.NamesBlock() || again && v.LockTerm <= p.Certificate.Term) {
 			honoured++
 		}

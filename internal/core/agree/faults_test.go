@@ -207,7 +207,7 @@ func TestBrokerWhoseKeyWasReplacedCastsNoVote(t *testing.T) {
 
 func TestRestartedBrokerComplainsOfTheTermsThatItHasLeft(t *testing.T) {
 	keys := identitytest.New(4, 1).Cheap()
-	core := New(Config{Notary: keys.Notary(1), Cluster: func() *identity.Cluster { return keys.Cluster }}, 0, 0)
+	core := New(Config{Notary: keys.Notary(1), Instance: func() Instance { return Instance{} }, Cluster: func() *identity.Cluster { return keys.Cluster }}, 0, 0)
 	core.Restore(&Message{Vote: Sign(keys.Notary(1), Claim{Kind: Change, Height: 1, Term: 1})})
 	complains := func(s Send) bool { return s.Message.Claim() == Claim{Kind: Complaint} }
 	if !slices.ContainsFunc(core.Standing(), complains) || core.Complained() {

@@ -138,7 +138,7 @@ func (c *Core) Proofs() (lock, skip *Message) {
 // locks reports whether a message proves a lock that counts at this height. Above the
 // height of a Resume, one of the terms that it left belongs to a history that was given up.
 func (c *Core) locks(m *Message) bool {
-	return m.certifies(Write, c.height) && m.Certificate.Term >= c.base && (m.Certificate.Term >= c.floor || c.height == c.resumed)
+	return m.certifies(Write, c.height) && m.Certificate.Instance == c.instance && m.Certificate.Term >= c.base && (m.Certificate.Term >= c.floor || c.height == c.resumed)
 }
 
 // StopVoting undoes StartVoting, for a broker that has learnt of a vote which it has forgotten.

@@ -98,6 +98,7 @@ func (w *world) restart(n *node) {
 		}
 	}
 	n.core = New(Config{
+		Instance:   func() Instance { return Instance{} },
 		Notary:     w.keys.Notary(n.id),
 		Cluster:    func() *identity.Cluster { return w.keys.Cluster },
 		Valid:      w.valid,

@@ -52,7 +52,7 @@ func TestABundleIsOrderedOnlyByFiveDistinctBrokersAndOneHash(t *testing.T) {
 func TestOnlyABlockOfItsParentsTermIsAheadAndOnlyUnderTheThirdRules(t *testing.T) {
 	for rules, allowed := range map[identity.Rules]bool{identity.SecondRules: false, identity.ThirdRules: true} {
 		c := newChain(func(c *wire.Cluster) { c.Rules = uint32(rules) })
-		first := control.NewBlock(c.State.Cluster(), c.State.Height()+1, c.State.Term()+1, c.Reports(), nil)
+		first := c.State.NewBlock(c.State.Term()+1, c.Reports(), nil)
 		if c.State.Check(first) != nil || c.State.Check(first.MarkedAhead()) == nil {
 			t.Errorf("rules %d: a term's first block must pass, and only unmarked", rules)
 		}
@@ -100,20 +100,34 @@ func TestInvalidBlocksFailTheirCheck(t *testing.T) {
 		return c.Sign(reader, &wire.Request{Expires: c.Now + int64(d)})
 	}
 	executed, fresh := c.Ping(reader), c.Ping(reader)
-	c.State.Apply(control.NewBlock(c.Keys.Cluster, 2, 3, c.Reports(), []*identity.Request{executed}))
+	c.State.Apply(c.State.NewBlock(3, c.Reports(), []*identity.Request{executed}))
 	restart(t, c)
 	var flood []*identity.Request
 	for range 129 {
 		flood = append(flood, c.Ping(reader))
+	}
+	edited := func(edit func(*wire.Block)) *control.Block {
+		var body wire.Block
+		_ = wire.Decode(c.Block(c.Reports()).Bytes, &body)
+		edit(&body)
+		block, err := control.OpenBlock(c.State.Cluster(), wire.Encode(&body), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return block
 	}
 	huge := c.OpenStream(reader, string(bytes.Repeat([]byte("a"), control.MaxRequestBytes)))
 	for name, test := range map[string]struct {
 		block *control.Block
 		want  error
 	}{
-		"old height":       {block: control.NewBlock(c.Keys.Cluster, 2, 3, c.Reports(), nil)},
-		"later height":     {block: control.NewBlock(c.Keys.Cluster, 4, 3, c.Reports(), nil)},
-		"earlier term":     {block: control.NewBlock(c.Keys.Cluster, 3, 2, c.Reports(), nil)},
+		"old height":       {block: edited(func(b *wire.Block) { b.Height-- })},
+		"later height":     {block: edited(func(b *wire.Block) { b.Height++ })},
+		"other parent":     {block: edited(func(b *wire.Block) { b.Parent[0]++ })},
+		"no parent":        {block: edited(func(b *wire.Block) { b.Parent = nil })},
+		"other roster":     {block: edited(func(b *wire.Block) { b.NextRoster[0]++ })},
+		"other era":        {block: edited(func(b *wire.Block) { b.Era++ })},
+		"earlier term":     {block: c.State.NewBlock(2, c.Reports(), nil)},
 		"four brokers":     {block: c.Block(append(c.Reports()[:4], c.Report(0)))},
 		"replayed request": {c.Block(c.Reports(), executed), control.ErrUsed},
 		"request twice":    {c.Block(c.Reports(), fresh, fresh), control.ErrUsed},

@@ -17,7 +17,7 @@ import (
 // recoveredFrom returns the chain that a recovery makes of an earlier state of c, an hour later.
 func recoveredFrom(t *testing.T, c *controltest.Chain, state *control.State) *controltest.Chain {
 	next := &controltest.Chain{Keys: c.Keys, State: state, Now: c.Now + int64(time.Hour)}
-	first := control.NewBlock(state.Cluster(), state.Height()+1, agree.TermAt(time.Unix(0, next.Now)), next.Reports(), nil)
+	first := state.NewBlock(agree.TermAt(time.Unix(0, next.Now)), next.Reports(), nil)
 	if err := state.Check(first); err != nil {
 		t.Fatal(err)
 	}
@@ -65,8 +65,8 @@ func TestNoReportOrRequestOfAGivenUpHistoryFitsABlock(t *testing.T) {
 		reports, ping := c.Reports(), c.Ping(c.Keys.Credential(0, identity.Admin))
 		term := agree.TermAt(time.Unix(0, c.Now).Add(time.Hour))
 		fresh := (&controltest.Chain{Keys: c.Keys, State: backup, Now: c.Now}).Reports()
-		if backup.Check(control.NewBlock(backup.Cluster(), backup.Height()+1, term, reports, nil)) == nil ||
-			backup.Check(control.NewBlock(backup.Cluster(), backup.Height()+1, term, fresh, []*identity.Request{ping})) == nil {
+		if backup.Check(backup.NewBlock(term, reports, nil)) == nil ||
+			backup.Check(backup.NewBlock(term, fresh, []*identity.Request{ping})) == nil {
 			t.Error("the first block may hold a lost report or request")
 		}
 		c = recoveredFrom(t, c, backup.Clone())

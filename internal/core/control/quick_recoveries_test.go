@@ -30,7 +30,7 @@ func replaysAfter(t *testing.T, apart time.Duration, keepsFirst bool) bool {
 	})
 	c.Decide(nil, lost)
 	c = &controltest.Chain{Keys: c.Keys, State: backup, Now: c.Now + int64(time.Second)}
-	backup.Apply(control.NewBlock(backup.Cluster(), backup.Height()+1, agree.TermAt(time.Unix(0, c.Now)), c.Reports(), nil))
+	backup.Apply(backup.NewBlock(agree.TermAt(time.Unix(0, c.Now)), c.Reports(), nil))
 	return backup.Check(c.Block(c.Reports(), lost)) == nil
 }
 

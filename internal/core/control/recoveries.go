@@ -91,7 +91,8 @@ func (p *Pool) opening(s *State, term uint64) *Block {
 	if _, ok := s.clockAfter(reports); !ok {
 		return nil
 	}
-	body := &wire.Block{Height: s.height + 1, Term: term, ClusterVersion: s.cluster.Version(), Reinstated: p.dueAgain(s)}
+	body := s.place().begin(s.height+1, term, s.cluster.Version())
+	body.Reinstated = p.dueAgain(s)
 	if s.decidedBy(p.oldDecision) > 0 {
 		body.OldDecision = p.oldDecision
 	}

@@ -18,7 +18,7 @@ func TestOnlyTheThirdRulesCloseStreamsAndRaiseIdsAtARecovery(t *testing.T) {
 		keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) })
 		chain, relay := controltest.New(keys), keys.Credential(0, identity.Relay)
 		chain.Decide(nil, chain.OpenStream(relay, "old:1"))
-		chain.State.Apply(control.NewBlock(keys.Cluster, 2, agree.TermAt(time.Unix(0, chain.Now)), chain.Reports(), nil))
+		chain.State.Apply(chain.State.NewBlock(agree.TermAt(time.Unix(0, chain.Now)), chain.Reports(), nil))
 		var err error
 		if chain.State, err = control.Restore(keys.Cluster, chain.State.Snapshot()); err != nil {
 			t.Fatal(err)
@@ -41,7 +41,7 @@ func TestARecoveryNamesTheLatestTimeOfAnyKeptBlock(t *testing.T) {
 			latest = max(latest, chain.Decide(nil).Time)
 		}
 		chain.Now += int64(time.Minute)
-		d := chain.State.Apply(control.NewBlock(keys.Cluster, chain.State.Height()+1, agree.RecoveryGap, chain.Reports(), nil))
+		d := chain.State.Apply(chain.State.NewBlock(agree.RecoveryGap, chain.Reports(), nil))
 		if over := time.Duration(d.Recoveries[0].GetKeptUntil() - latest); over < 0 || over > time.Second {
 			t.Errorf("after a step of %v, it names a time %v past the latest", step, over)
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -16,7 +15,7 @@ import (
 // recoverLog runs the first block of a recovery.
 func recoverLog(l *statetest.Log) *state.Outcome {
 	l.Advance(time.Minute)
-	block := control.NewBlock(l.State.Cluster(), l.State.Height()+1, agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
+	block := l.State.NewBlock(agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
 	l.State.Apply(block)
 	return l.Machine.Execute(block, nil)
 }

@@ -45,6 +45,8 @@ const (
 	KindSessionResults
 	KindRoster
 	KindEra
+	KindHeader
+	KindPlan
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.
@@ -68,3 +70,11 @@ func ToHash(b []byte) (Hash, bool) {
 }
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// OrNil returns the bytes of a hash for a message, which leaves out the zero one.
+func (h Hash) OrNil() []byte {
+	if h == (Hash{}) {
+		return nil
+	}
+	return h[:]
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -112,7 +111,7 @@ func (l *liar) editBlock(b ballot, edit func(*wire.Block)) bool {
 	edit(&block)
 	honest := b.Claim.Block
 	b.Agreement.Block = wire.Encode(&block)
-	b.Claim.Block = proof.Sum(proof.KindBlock, b.Agreement.Block)
+	b.Claim.Block = control.HashOf(b.Agreement.Block)
 	l.sign(b)
 	return b.Claim.Block != honest
 }
@@ -231,7 +230,7 @@ func complain(l *liar, told func()) {
 	l.tapVotes(func(b ballot) {
 		b.send()
 		if b.Kind == agree.Accept && !l.gangLeads(b.Term) {
-			b.Claim = agree.Claim{Kind: agree.Complaint, Term: b.Term}
+			b.Claim = b.Complaint(b.Term)
 			l.sign(b)
 			b.send()
 			told()

@@ -106,7 +106,7 @@ func complainFar(l *liar, told func()) {
 			return
 		}
 		for _, term := range []uint64{math.MaxUint64, b.Term + 1<<30} {
-			b.Claim = agree.Claim{Kind: agree.Complaint, Term: term}
+			b.Claim = b.Complaint(term)
 			l.sign(b)
 			b.send()
 		}

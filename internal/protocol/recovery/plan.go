@@ -231,7 +231,7 @@ func first[T any](n int, all []T) []T { return all[:min(n, len(all))] }
 
 // hashBlock checks nothing in a block, since a quorum's votes for its hash vouch for it.
 func hashBlock(encoded []byte) (*agree.Block, error) {
-	return &agree.Block{Hash: proof.Sum(proof.KindBlock, encoded), Bytes: encoded}, nil
+	return &agree.Block{Hash: control.HashOf(encoded), Bytes: encoded}, nil
 }
 
 func lastTerm(proofs []*agree.Message) (term uint64) {

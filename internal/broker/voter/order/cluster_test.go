@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -92,6 +93,10 @@ func (c *cluster) run() {
 	c.load(10 * time.Millisecond)
 	c.RunFor(300 * time.Millisecond)
 	c.measure()
+}
+
+func (c *cluster) complaint(term uint64) agree.Claim {
+	return control.New(c.keys.Cluster).Instance().Complaint(term)
 }
 
 func (c *cluster) must(err error) {

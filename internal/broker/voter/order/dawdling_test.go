@@ -106,7 +106,7 @@ func (c *cluster) backComplaints() {
 	c.gang = []wire.Seat{5, 6}
 	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if from >= 5 && frame.GetPing() != nil && c.Rand().IntN(4) == 0 {
-			complaint := agree.Sign(c.keys.Notary(from), agree.Claim{Kind: agree.Complaint, Term: 1 << 18})
+			complaint := agree.Sign(c.keys.Notary(from), c.complaint(1<<18))
 			frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -50,7 +49,7 @@ func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
 			slices.Reverse(block.Reports)
 			m.Block = wire.Encode(&block)
 			other := claim
-			other.Block = proof.Sum(proof.KindBlock, m.Block)
+			other.Block = control.HashOf(m.Block)
 			others[claim] = agree.Sign(c.keys.Notary(0), other).Signed
 			m.Vote.Body = others[claim].Body
 		case others[claim] != nil:
@@ -119,9 +118,9 @@ func TestAFollowerCannotSendDraftsInTheLeadersName(t *testing.T) {
 	c := running(t, 7, 1)
 	c.edit = func(wire.Seat, wire.Seat, *wire.OrderFrame) {}
 	last := c.chain[len(c.chain)-1]
-	forged := control.NewBlock(c.keys.Cluster, last.Height+40, 0, last.Reports, nil)
-	vote := agree.Sign(c.keys.Notary(0), agree.Claim{Kind: agree.Write, Height: forged.Height, Block: forged.Hash}).Signed
-	c.show(6, &wire.Agreement{Vote: &wire.Signed{Body: vote.Body}, Block: forged.Bytes}, 1, 2, 3, 4, 5)
+	forged := wire.Encode(&wire.Block{Height: last.Height + 40, ClusterVersion: 1})
+	vote := agree.Sign(c.keys.Notary(0), agree.Claim{Kind: agree.Write, Height: last.Height + 40, Block: control.HashOf(forged)}).Signed
+	c.show(6, &wire.Agreement{Vote: &wire.Signed{Body: vote.Body}, Block: forged}, 1, 2, 3, 4, 5)
 	held := c.brokers[1].order.Early
 	c.RunFor(5 * time.Millisecond)
 	c.await(20*time.Millisecond, "the draft not to be held", func() bool { return held() == 0 })

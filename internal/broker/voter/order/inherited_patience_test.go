@@ -34,7 +34,7 @@ func TestALeaderInheritsNoSlownessFromAnOutage(t *testing.T) {
 				c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 					// Liar 1 makes up each quorum of complaints. Liar 0 must not, or it would resign its own term.
 					if from < 2 && frame.GetAgreement() != nil {
-						complaint := agree.Sign(c.keys.Notary(1), agree.Claim{Kind: agree.Complaint, Term: 1 << 18})
+						complaint := agree.Sign(c.keys.Notary(1), c.complaint(1<<18))
 						frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
 					}
 				}

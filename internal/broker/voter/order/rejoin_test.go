@@ -126,7 +126,7 @@ func TestComplaintsUnderAReplacedKeyAreNoSignOfDamage(t *testing.T) {
 	b, old := c.brokers[2], identitytest.New(4, 2).Cheap()
 	skip := &wire.Agreement{}
 	for id := range wire.Seat(3) {
-		skip.Certificate = append(skip.Certificate, agree.Sign(old.Notary(id), agree.Claim{Kind: agree.Complaint}).Signed)
+		skip.Certificate = append(skip.Certificate, agree.Sign(old.Notary(id), c.complaint(0)).Signed)
 	}
 	folder, err := datadir.Open(b.Disk.Mount(), c.keys.Cluster.ID, wire.MemberID(b.id))
 	c.must(err)

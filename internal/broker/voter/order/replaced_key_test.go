@@ -18,7 +18,7 @@ import (
 
 // complainForEver has a broker's next pings carry its complaint of the last term there is.
 func (c *cluster) complainForEver(id wire.Seat) {
-	complaint := agree.Sign(c.keys.Notary(id), agree.Claim{Kind: agree.Complaint, Term: math.MaxUint64})
+	complaint := agree.Sign(c.keys.Notary(id), c.complaint(math.MaxUint64))
 	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
 		if from == id && frame.GetPing() != nil {
 			frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}

@@ -89,7 +89,7 @@ func (c *Chain) Reports(held ...batch.Ref) []*control.Report {
 
 // Block returns a next block, which need not be valid.
 func (c *Chain) Block(reports []*control.Report, requests ...*identity.Request) *control.Block {
-	return control.NewBlock(c.State.Cluster(), c.State.Height()+1, c.State.Term(), reports, requests)
+	return c.State.NewBlock(c.State.Term(), reports, requests)
 }
 
 // Decide checks and applies a next block in which 2f+1 brokers hold those bundles.

@@ -118,7 +118,7 @@ func (s *script) traffic(lanes ...uint32) []*batch.Bundle {
 
 // decide executes a block with these reports, if it is valid. They must order no bundle.
 func (s *script) decide(term uint64, reports []*control.Report) {
-	block := control.NewBlock(s.State.Cluster(), s.State.Height()+1, term, reports, nil)
+	block := s.State.NewBlock(term, reports, nil)
 	if s.State.Check(block) == nil {
 		s.keep(s.State.Apply(block), s.Machine.Execute(block, nil))
 	}
