@@ -231,6 +231,7 @@ type ControlSnapshot struct {
 	RevocationRooms []*RevocationRoom      `protobuf:"bytes,70,rep,name=revocation_rooms,json=revocationRooms,proto3" json:"revocation_rooms,omitempty"` // of those members that have one, in order
 	Disks           []*DiskReport          `protobuf:"bytes,71,rep,name=disks,proto3" json:"disks,omitempty"`                                            // from the fourth rules, of those brokers that have reported lately, in order
 	LastBlocks      [][]byte               `protobuf:"bytes,72,rep,name=last_blocks,json=lastBlocks,proto3" json:"last_blocks,omitempty"`                // from the fourth rules, the hashes of the last two, oldest first
+	Parent          []byte                 `protobuf:"bytes,80,opt,name=parent,proto3" json:"parent,omitempty"`                                          // from the fifth rules, the hash of the last block
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -408,6 +409,13 @@ func (x *ControlSnapshot) GetDisks() []*DiskReport {
 func (x *ControlSnapshot) GetLastBlocks() [][]byte {
 	if x != nil {
 		return x.LastBlocks
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetParent() []byte {
+	if x != nil {
+		return x.Parent
 	}
 	return nil
 }
@@ -1584,7 +1592,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xe8\x06\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\x80\a\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1611,7 +1619,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x10revocation_rooms\x18F \x03(\v2\x18.tallylog.RevocationRoomR\x0frevocationRooms\x12*\n" +
 	"\x05disks\x18G \x03(\v2\x14.tallylog.DiskReportR\x05disks\x12\x1f\n" +
 	"\vlast_blocks\x18H \x03(\fR\n" +
-	"lastBlocks\"v\n" +
+	"lastBlocks\x12\x16\n" +
+	"\x06parent\x18P \x01(\fR\x06parent\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
