@@ -102,6 +102,7 @@ func TestNoBlockReinstatesAChangeThatItMayNot(t *testing.T) {
 
 // withChange adds a change to a block that is valid without it.
 func withChange(t *testing.T, c *controltest.Chain, body *wire.Block, change *wire.MembersChange) *control.Block {
+	body.Parent, body.NextRoster = c.State.Instance().Parent.OrNil(), c.State.Instance().Roster.OrNil()
 	for _, r := range c.Reports() {
 		body.Reports = append(body.Reports, r.Signed)
 	}
@@ -115,6 +116,7 @@ func withChange(t *testing.T, c *controltest.Chain, body *wire.Block, change *wi
 	if err := c.State.Check(open()); err != nil {
 		t.Fatal(err)
 	}
+	body.Parent, body.NextRoster = c.State.Instance().Parent.OrNil(), c.State.Instance().Roster.OrNil()
 	body.Reinstated = [][]byte{wire.Encode(change)}
 	return open()
 }

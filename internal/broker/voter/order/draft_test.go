@@ -124,8 +124,8 @@ func TestAFollowerCannotSendDraftsInTheLeadersName(t *testing.T) {
 	held := c.brokers[1].order.Early
 	c.RunFor(5 * time.Millisecond)
 	c.await(20*time.Millisecond, "the draft not to be held", func() bool { return held() == 0 })
-	c.await(time.Second, "that height", func() bool { return uint64(len(c.chain)) >= forged.Height })
-	if c.chain[forged.Height-1].Hash == forged.Hash {
+	c.await(time.Second, "that height", func() bool { return uint64(len(c.chain)) >= last.Height+40 })
+	if c.chain[last.Height+40-1].Hash == control.HashOf(forged) {
 		t.Error("the forged block was decided")
 	}
 }

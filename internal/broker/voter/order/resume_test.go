@@ -149,7 +149,8 @@ func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
 
 // giveUpBlocks has brokers 5 and 6 decide blocks with 0 to 2, which then lose their disks. The other five recover without them.
 func giveUpBlocks(t *testing.T, withheld wire.Vote_Kind) (*cluster, *wire.RecoveryStatement) {
-	c := running(t, 7, 1)
+	c := newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
+	c.run()
 	c.Partition(c.brokers[3].Machine, c.brokers[4].Machine)
 	c.RunFor(300 * time.Millisecond)
 	for _, b := range c.brokers[5:] {
