@@ -103,7 +103,7 @@ func (r Receipt) Recovery() uint64 {
 	if r.rest == nil || r.earlier != nil {
 		return 0
 	}
-	return blocking.RecoveryOf(*r.rest)
+	return r.term
 }
 
 // isStored reports whether a search's outcome says that its records are in the log.

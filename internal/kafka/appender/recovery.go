@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // Recovered closes the sessions that producers share, since a recovery may have ended them for what only
@@ -32,8 +31,7 @@ func (a *Appender) outwaitRecovery(ctx context.Context, s *session) error {
 
 // continues reports whether a closed session's batches are where its receipts say, given that s's history has them all.
 func (s *session) continues(old *session) bool {
-	_, descends := blocking.Of(s.client).Core.KnownRecoveries().After(old.closedIn)
-	return old.term == s.term || old.suspends && descends
+	return old.term == s.term
 }
 
 // kept reports whether repeated records are still in the log, given the offset that their batch got.
