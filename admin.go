@@ -11,6 +11,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -66,7 +68,7 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if err := a.checkStarts(ctx, current, next, false); err != nil {
+	if err := a.checkStarts(ctx, current, next); err != nil {
 		return nil, err
 	}
 	return a.propose(ctx, current, &wire.Propose{Next: next, Note: note})
@@ -103,8 +105,8 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 			return nil, err
 		}
 	}
-	if current.Rules() < identity.ThirdRules && (identity.NamesStores(next) || identity.AllowsSkips(next)) {
-		return nil, fmt.Errorf("skips and stores take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, current.Rules())
+	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {
+		return nil, fmt.Errorf("version %d of the rules has no stores, skips, reading keys or overlap of CAs: run tallylog cluster upgrade first", rules)
 	}
 	checked, err := current.Next(next)
 	if err != nil {
@@ -227,10 +229,7 @@ func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	current := a.client.conn.Cluster()
-	own := current.Member(a.client.conn.Core.Credential.Peer.Member).GetName()
-	enacts := len(p.Approvers) == p.Needed-1 && !slices.Contains(p.Approvers, own)
-	if err := a.checkStarts(ctx, current, p.next, enacts); err != nil {
+	if err := a.checkStarts(ctx, a.client.conn.Cluster(), p.next); err != nil {
 		return nil, err
 	}
 	return p, a.approve(ctx, p)
@@ -239,14 +238,14 @@ func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 // listPatience is how long an approval waits for a list that may never come.
 const listPatience = 5 * time.Second
 
-// toApprove is like Proposal. But before version 3 of the rules, large proposals can make the list too long
+// toApprove is like Proposal. But under the earliest rules, large proposals can make the list too long
 // to send, and even an upgrade must be approved. The id is enough for that, so it then does without the contents.
 func (a Admin) toApprove(ctx context.Context, id string) (*Proposal, error) {
 	if _, err := a.client.conn.Describe(ctx); err != nil {
 		return nil, client.Unasked(err)
 	}
 	current := a.client.conn.Cluster()
-	if current.Rules() >= identity.ThirdRules {
+	if current.Rules().PageProposals() {
 		return a.Proposal(ctx, id)
 	}
 	listing, cancel := context.WithTimeout(ctx, min(blocking.TimeLeft(ctx)/2, listPatience))

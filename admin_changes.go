@@ -102,7 +102,7 @@ func MoveMember(member, address string) Change {
 }
 
 // SetStores gives a member its whole list of stores. One that is left out is drained, and with
-// none the member's broker keeps and serves events itself. It takes version 3 of the rules.
+// none the member's broker keeps and serves events itself.
 func SetStores(member string, addresses ...string) Change {
 	return changeMember(member, func(m *wire.Member) { identity.SetStores(m, addresses...) })
 }
@@ -110,23 +110,24 @@ func SetStores(member string, addresses ...string) Change {
 // ReplaceMember gives the member of the card's name its keys and address. Every
 // certificate from the old CA stops working. The member keeps its stores, unless the card lists others.
 func ReplaceMember(card Card) Change {
-	return changeMember(card.Name, func(m *wire.Member) {
-		m.Ca, m.BrokerKey, m.Address, m.ReadingKey = card.CA, card.BrokerKey, card.Address, card.ReadingKey
-		m.FormerCa = nil
+	return changeNamed("member", card.Name, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
+		m := c.Members[i]
+		m.Ca, m.BrokerKey, m.Address, m.FormerCa = card.CA, card.BrokerKey, card.Address, nil
+		if identity.RulesOf(c).HavePrivateTopics() {
+			m.ReadingKey = card.ReadingKey
+		}
 		if len(card.Stores) > 0 {
 			identity.SetStores(m, card.Stores...)
 		}
+		return nil
 	})
 }
 
 // ChangeCA gives the member of the card's name the CA on it, and changes nothing else. Certificates
-// of the old CA go on working until [RetireCA]. It takes version 3 of the rules.
+// of the old CA go on working until [RetireCA].
 func ChangeCA(card Card) Change {
 	return changeNamed("member", card.Name, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
 		m := c.Members[i]
-		if rules := identity.RulesOf(c); rules < identity.ThirdRules {
-			return fmt.Errorf("an overlap of CAs takes version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, rules)
-		}
 		if bytes.Equal(m.Ca, card.CA) {
 			return fmt.Errorf("%s has the CA on that card already: tallylog setup new-ca makes another", card.Name)
 		}
@@ -141,12 +142,9 @@ func RetireCA(member string) Change {
 }
 
 // SetReadingKeys gives the members of some cards the reading keys on them. Later events of
-// private topics are closed to their old ones. It takes version 3 of the rules.
+// private topics are closed to their old ones.
 func SetReadingKeys(cards ...Card) Change {
 	return Change{apply: func(c *wire.Cluster) error {
-		if rules := identity.RulesOf(c); rules < identity.ThirdRules {
-			return fmt.Errorf("reading keys take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, rules)
-		}
 		for _, card := range cards {
 			if len(card.ReadingKey) == 0 {
 				return fmt.Errorf("the card of %s has no reading key: that member must run tallylog setup reading-key", card.Name)

@@ -12,21 +12,20 @@ import (
 
 // checkStarts refuses a configuration with a new group whose start a lane does not hold now.
 // Votes are counted ahead of execution, which alone knows the lanes, so brokers cannot refuse one for that.
-// enacts is for the last approval.
-func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster, enacts bool) error {
+func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
 	for _, g := range next.GetGroups() {
 		if len(g.Start) == 0 || current.Group(g.Name) != nil {
 			continue
 		}
+		if err := a.client.conn.Core.Trust.TakesWork(); err != nil { // those rules would move a start that a lane does not hold
+			return invalid(err)
+		}
 		lanes := &wire.TopicInfo{Starts: make([]uint64, len(g.Start)), Ends: make([]uint64, len(g.Start))}
 		if topic := current.Topic(wire.TopicID(g.Topic)); topic != nil {
 			o, err := a.client.conn.CurrentOutline(ctx, topic.Name)
-			switch denied := errors.Is(err, ErrDenied); {
-			case denied && enacts && current.Rules() < identity.FourthRules:
-				return fmt.Errorf("before version %d of the rules, the last to approve group %s must see that topic %s still holds its start: leave it to one who can, or run tallylog cluster upgrade first: %w",
-					identity.FourthRules, g.Name, topic.Name, err)
-			case denied:
-				continue // a member votes on topics that it may not see, and the last approver or execution checks
+			switch {
+			case errors.Is(err, ErrDenied):
+				continue // a member votes on topics that it may not see, and execution checks
 			case err != nil:
 				return client.Unasked(err)
 			}

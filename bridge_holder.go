@@ -82,7 +82,7 @@ func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 		},
 	}
 	h.core = worker.Hold(worker.Config{
-		Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis, Checked: &h.group.checked,
+		Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis,
 		Name: h.config.Name, Observer: observer,
 	}, (*holderUser)(h))
 	return func() { h.core.Stop(ErrClosed) }

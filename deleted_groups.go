@@ -70,7 +70,7 @@ func formerNames(changes []*wire.AppliedChange) (names []string) {
 func livesIn(changes []*wire.AppliedChange, name string) (lives []pastLife) {
 	var life pastLife
 	for _, change := range changes {
-		if identity.RulesOf(change.Before) == identity.FirstRules && change.Before.GetVersion() > 1 {
+		if !identity.RulesOf(change.Before).KeepHistory() && change.Before.GetVersion() > 1 {
 			life.follows = change.Height
 		}
 	}
@@ -103,7 +103,7 @@ func stepsOfGroup(changes []*wire.AppliedChange, name string) (steps []groupStep
 	}
 	for _, change := range changes {
 		switch before, after := named(change.Before), named(change.After); {
-		case before == nil && after == nil, identity.RulesOf(change.Before) == identity.FirstRules:
+		case before == nil && after == nil, !identity.RulesOf(change.Before).KeepHistory():
 		case len(steps) > 0 && steps[len(steps)-1].height == change.Height:
 			steps[len(steps)-1].after = after
 		default:

@@ -67,7 +67,7 @@ func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, er
 }
 
 func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error) {
-	result, err := c.describeBegunGroup(ctx, name)
+	result, err := c.describeGroup(ctx, name)
 	if err != nil {
 		return nil, err
 	}

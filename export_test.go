@@ -56,22 +56,6 @@ func (a Admin) ProposeAnyStart(ctx context.Context, changes ...Change) (*Proposa
 	return a.propose(ctx, current, &wire.Propose{Next: next})
 }
 
-// CheckJoinableAt is a worker's look at a group, had that been approved with another start.
-func (c *Client) CheckJoinableAt(ctx context.Context, name string, start ...uint64) error {
-	_, err := c.checkJoinable(ctx, &wire.Group{Name: name, Start: start})
-	return err
-}
-
-// HoldAfter is Hold, with something done between its look at the group and its join.
-func (c *Client) HoldAfter(ctx context.Context, config HolderConfig, meanwhile func()) (*Holder, error) {
-	group, err := c.awaitGroup(ctx, config.Group, config.Topic, false)
-	if err != nil {
-		return nil, err
-	}
-	meanwhile()
-	return c.hold(ctx, config, group)
-}
-
 // RefutedPause follows a question about a version that a writer made up.
 const RefutedPause = refutedPause
 

@@ -3,7 +3,6 @@ package tallylog
 import (
 	"context"
 
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -13,7 +12,7 @@ func (c *Client) keepToPresentGroupOfFirstRules(ctx context.Context, described *
 	info := described.GetGroup().GetInfo()
 	last := info.GetIdentity().GetFollows()
 	// It takes two changes of the configuration to use a name again.
-	if cluster := c.conn.Cluster(); cluster.Rules() == identity.FirstRules && cluster.Version() > 2 {
+	if cluster := c.conn.Cluster(); !cluster.Rules().KeepHistory() && cluster.Version() > 2 {
 		last = described.Height
 	}
 	if last == 0 || last < q.From.Height {

@@ -6,8 +6,10 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +110,22 @@ func TestVoterAndStoreShareOnlyWhatLiesBetweenThem(t *testing.T) {
 				if within(imported, folder) {
 					t.Errorf("%s imports %s", p.ImportPath, imported)
 				}
+			}
+		}
+	}
+}
+
+// Brokers take no work under the first three versions of the rules, so nothing else needs to tell them apart.
+func TestOnlyCoreFormatAndStoredProofsNameRetiredRules(t *testing.T) {
+	retired := regexp.MustCompile(`identity\.(First|Second|Third)Rules\b|\bRules(\(\))? [<>=!]=? [1-3]\b`)
+	for _, p := range shipped(t) {
+		if layer := layerOf(p.ImportPath); layer == "core" || layer == "format" || p.ImportPath == internal+"protocol/dispute" {
+			continue
+		}
+		for _, name := range p.GoFiles {
+			source, err := os.ReadFile(filepath.Join(p.Dir, name))
+			if named := retired.Find(source); err != nil || named != nil {
+				t.Errorf("%s in %s names %s (%v)", name, p.ImportPath, named, err)
 			}
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/tallytest"
@@ -173,13 +174,7 @@ func TestALedgerThatIsPinnedToThePresentGroupsIDHasNoOtherGroupsCommits(t *testi
 			change(tallylog.CreateGroup(tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}, nil))
 			settle(t, c, 3)
 			if founding != identity.NewestRules {
-				p, err := c.Admin().Upgrade(ctx, "", tallylog.NewestRules)
-				must(t, err)
-				for version := uint64(0); version < p.Version; {
-					described, err := c.DescribeCluster(ctx)
-					must(t, err)
-					version = described.Version
-				}
+				upgrade(t, c)
 			}
 
 			info, err := c.DescribeGroup(ctx, tallytest.Group)
@@ -204,8 +199,16 @@ func must(t *testing.T, err error) {
 }
 
 // foundedWith starts a cluster of two lanes under any rules, and returns a client with enough approvals.
-func foundedWith(t *testing.T, rules identity.Rules) *tallylog.Client {
-	return dialAll(t, runFounded(t, rules))
+// Both take work under retired rules too, to leave the history that earlier releases did.
+func foundedWith(t *testing.T, rules identity.Rules, options ...server.Option) *tallylog.Client {
+	return asFirstRelease(dialAll(t, runFounded(t, rules, append(options, takeAnyWork)...)))
+}
+
+func takeAnyWork(h *server.Host) { h.Trust.OldestRules = identity.FirstRules }
+
+func asFirstRelease(c *tallylog.Client) *tallylog.Client {
+	sdk.Of(c).Core.Trust.OldestRules = identity.FirstRules
+	return c
 }
 
 func runFounded(t *testing.T, rules identity.Rules, options ...server.Option) devnet.Dir {
@@ -290,6 +293,9 @@ func TestTheLedgerOfAGroupThatWasMadeAgainCreditsEachOffsetOnce(t *testing.T) {
 				t.Errorf("the proof shows %+v", found.Event)
 			}
 
+			if rules.Retired() {
+				upgrade(t, c)
+			}
 			w, err := c.NewWorker(tallylog.WorkerConfig{Group: tallytest.Group, Topic: "other"}, func(context.Context, tallylog.Batch) error { return nil })
 			must(t, err)
 			_, held := c.Hold(ctx, tallylog.HolderConfig{Group: tallytest.Group, Topic: "other", OnChange: func() {}, OnEvents: func() {}})

@@ -210,11 +210,11 @@ func (c *Client) awaitReadership(ctx context.Context, event *wire.EventQuery, ve
 
 func (c *Client) askReadership(ctx context.Context, topic wire.TopicID, version uint64) (*wire.Readership, error) {
 	// Earlier rules refuse the question, and nothing can be encrypted under them.
-	if c.conn.Cluster().Rules() < identity.ThirdRules {
+	if !c.conn.Cluster().Rules().HavePrivateTopics() {
 		if _, err := c.conn.Describe(ctx); err != nil {
 			return nil, err
 		}
-		if now := c.conn.Cluster(); now.Rules() < identity.ThirdRules {
+		if now := c.conn.Cluster(); !now.Rules().HavePrivateTopics() {
 			return &wire.Readership{LatestVersion: now.Version()}, nil
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
@@ -67,27 +66,6 @@ func TestAnEventBetweenTwoThatShareARejectionIsNotRejected(t *testing.T) {
 			if !slices.Equal(listed, proved) || len(listed) != int(1-offset%2) || len(listed) > 0 && listed[0].Offset != offset {
 				t.Errorf("for offset %d the ledger has %+v, and the proof %+v", offset, listed, proved)
 			}
-		}
-	})
-}
-
-// Those rules list one event an entry, so this takes several commits.
-func TestTheThirdRulesListEveryUnreadableEventToo(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		const count = 3 * group.MaxRejections
-		c := foundedWith(t, identity.ThirdRules)
-		p, err := c.OpenProducer(t.Context(), "")
-		must(t, err)
-		for range count {
-			_, err := p.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic, Lane: new(0)}, func(f *lane.Fields) { f.Key = []byte("\xf7\x9c\x00tlp\xc1\x01") })
-			must(t, err)
-		}
-		must(t, p.Flush(t.Context()))
-		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
-		r := &privateRig{T: t}
-		r.awaitCommitted(c, count)
-		if listed := r.rejections(c); len(listed) != count || len(slices.Compact(listed)) != count {
-			t.Errorf("%d events of %d are listed", len(listed), count)
 		}
 	})
 }

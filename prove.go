@@ -121,7 +121,7 @@ func (c *Client) mayReadHistory(group string) bool {
 }
 
 func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) error {
-	if cluster := c.conn.Cluster(); cluster.Version() == 1 || cluster.Rules() == identity.FirstRules {
+	if cluster := c.conn.Cluster(); cluster.Version() == 1 || !cluster.Rules().KeepHistory() {
 		return nil // it has no record of any
 	}
 	changes, _, err := c.conn.AppliedChanges(ctx)
@@ -133,8 +133,8 @@ func (c *Client) proveDeletedGroups(ctx context.Context, p *wire.EventProof) err
 			if uint32(l.topic) == p.Event.Query.GetEvent().Topic && l.deletedAt >= p.Event.Answer.Event.Height && c.mayReadHistory(name) {
 				records, requests := p.Records, p.Requests
 				err := c.proveRecords(ctx, p, name, l.described(l.id))
-				// Earlier releases search no deleted group, and one from the first rules is not for every reader.
-				if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) {
+				// A group from the first rules is not for every reader.
+				if errors.Is(err, ErrDenied) {
 					p.Records, p.Requests = records, requests
 				} else if err != nil {
 					return err

@@ -227,8 +227,8 @@ func TestRequestsAndAppendsGoOnWhileEveryBrokersClockSteps(t *testing.T) {
 func TestAClusterWhoseTimeJumpedPastEveryCertificateCanUpgrade(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		var ahead calendars
-		dir := runFounded(t, identity.FirstRules, ahead.install)
-		c := dialAll(t, dir)
+		dir := runFounded(t, identity.FirstRules, ahead.install, takeAnyWork)
+		c := asFirstRelease(dialAll(t, dir))
 		appendPayments(t, c, 2, 0, 1)
 		ahead.Store(int64(400 * day))
 		awaitDenial(t, c)

@@ -15,55 +15,11 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/tallytest"
 )
-
-// Under the third rules execution moves a start that a lane does not hold, so only the last approver can stop that.
-func TestBeforeTheVoteAGroupsStartIsNotEnactedByOneWhoCannotSeeItsLanes(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		dir, ctx := runFounded(t, identity.ThirdRules), t.Context()
-		member := func(id int) *tallylog.Client {
-			c, err := tallylog.Dial(ctx, dir.MemberProfile(id), madeup.Dialer(t))
-			must(t, err)
-			t.Cleanup(func() { must(t, c.Close()) })
-			return c
-		}
-		insiders := []string{"bank-0", "bank-1"}
-		_, err := dialAll(t, dir).Admin().Propose(ctx, "", tallylog.CreateTopic(tallylog.TopicConfig{Name: "closed", Lanes: 1, Writers: insiders, Readers: insiders}))
-		must(t, err)
-		p, err := member(0).Admin().Propose(ctx, "", tallylog.CreateGroup(tallylog.GroupConfig{Name: "audit", Topic: "closed", Members: insiders}, []uint64{0}))
-		must(t, err)
-		early := member(2).Admin()
-		for range 2 { // to approve again adds nothing
-			_, err = early.Approve(ctx, p.ID)
-			must(t, err)
-		}
-		if last, err := member(3).Admin().Approve(ctx, p.ID); !errors.Is(err, tallylog.ErrDenied) {
-			t.Fatalf("an outsider's last approval gave %+v, %v", last, err)
-		}
-		if p, err = member(1).Admin().Approve(ctx, p.ID); err != nil || !p.Applied {
-			t.Errorf("an insider's last approval gave %+v, %v", p, err)
-		}
-	})
-}
-
-// Earlier builds approve without looking, and retention can move just after this one has looked.
-func TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		c, ctx := foundedWith(t, identity.ThirdRules), t.Context()
-		appendPayments(t, c, 2, 0, 5)
-		group := tallylog.GroupConfig{Name: "successor", Topic: tallytest.Topic, Members: []string{"*"}}
-		_, err := c.Admin().ProposeAnyStart(ctx, tallylog.CreateGroup(group, []uint64{8, 8}))
-		must(t, err)
-		if info, err := c.DescribeGroup(ctx, group.Name); err == nil && info.Lanes[0].Committed != 8 {
-			t.Errorf("the group was approved to start at offset 8, and began at %d", info.Lanes[0].Committed)
-		}
-	})
-}
 
 // remakeAt deletes the usual group, and makes it again with a start that nobody has checked.
 func remakeAt(t *testing.T, c *tallylog.Client, start uint64) {
@@ -82,39 +38,94 @@ func joinAndLeave(t *testing.T, c *tallylog.Client) error {
 	return h.Close(t.Context())
 }
 
-func TestNoWorkerJoinsAGroupWhoseStartWasMoved(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		dir := runFounded(t, identity.ThirdRules)
-		c := dialAll(t, dir)
-		appendPayments(t, c, 2, 0, 3)
-		settle(t, c, 3) // so that later groups of the name start with epochs
-		remakeAt(t, c, 8)
-		// A new client knows only the group of the cluster file, which has no start.
-		if err := joinAndLeave(t, dialAll(t, dir)); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("joining gave %v", err)
-		}
-		_, err := c.Admin().Upgrade(t.Context(), "", int(identity.FourthRules))
+func upgrade(t *testing.T, c *tallylog.Client) {
+	p, err := c.Admin().Upgrade(t.Context(), "", tallylog.NewestRules)
+	must(t, err)
+	for version := uint64(0); version < p.Version; {
+		described, err := c.DescribeCluster(t.Context())
 		must(t, err)
-		if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("after the vote, joining gave %v", err)
+		version = described.Version
+	}
+}
+
+func TestRetiredRulesTakeNoWorkUntilTheVote(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []identity.Rules{identity.FirstRules, identity.SecondRules, identity.ThirdRules} {
+		madeup.Run(t, fmt.Sprint("rules ", rules), func(t *testing.T) {
+			dir, ctx := runFounded(t, rules), t.Context()
+			c, idle := dialAll(t, dir), dialAll(t, dir)
+			_, opened := c.OpenProducer(ctx, "")
+			worker, err := c.NewWorker(tallylog.WorkerConfig{Group: tallytest.Group}, func(context.Context, tallylog.Batch) error { return nil })
+			must(t, err)
+			_, started := c.Admin().Propose(ctx, "", tallylog.CreateGroup(tallylog.GroupConfig{Name: "audit", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{0, 0}))
+			for what, err := range map[string]error{"a producer": opened, "a worker": worker.Run(ctx), "a holder": joinAndLeave(t, c), "a group with a start": started} {
+				if !errors.Is(err, tallylog.ErrRefused) || !errors.Is(err, tallylog.ErrInvalid) || !strings.Contains(err.Error(), "tallylog cluster upgrade") {
+					t.Errorf("%s got %v", what, err)
+				}
+			}
+
+			upgrade(t, c)
+			appendPayments(t, idle, 2, 0, 3) // which may know no more than its cluster file
+			settle(t, dialAll(t, dir), 3)
+		})
+	}
+}
+
+// Programs of earlier releases do not ask first.
+func TestBrokersPassOnNoJoinOrSendUnderRetiredRules(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c := asFirstRelease(dialAll(t, runFounded(t, identity.ThirdRules)))
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // it gets no answer
+		defer cancel()
+		if _, err := c.Hold(ctx, tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}}); err == nil {
+			t.Error("it has joined")
+		}
+		p, err := c.OpenProducer(t.Context(), "")
+		must(t, err)
+		pending, err := p.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Lane: new(0)})
+		must(t, err)
+		time.Sleep(10 * time.Second)
+		group, err := c.DescribeGroup(t.Context(), tallytest.Group)
+		if must(t, err); group.Lanes[0].End > 0 || group.Lanes[0].Epoch > 0 {
+			t.Errorf("the first lane is %+v", group.Lanes[0])
+		}
+
+		upgrade(t, c)
+		if at, err := pending.Wait(t.Context()); err != nil || at[0].Offset != 0 {
+			t.Errorf("after the vote, the send is at %v, %v", at, err)
 		}
 	})
 }
 
-func TestNoWorkerJoinsAGroupWhoseStartRetentionHadPassed(t *testing.T) {
+// An earlier release could approve any start, and its rules moved that into each lane's range.
+func TestNoWorkerJoinsAGroupWhoseStartWasMoved(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []identity.Rules{identity.FirstRules, identity.ThirdRules} {
+		madeup.Run(t, fmt.Sprint("rules ", rules), func(t *testing.T) {
+			dir := runFounded(t, rules)
+			c := dialAll(t, dir)
+			remakeAt(t, c, 8)
+			if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrInvalid) {
+				t.Errorf("joining gave %v", err)
+			}
+			upgrade(t, c)
+			// A new client knows only the group of the cluster file, which has no start.
+			if err := joinAndLeave(t, dialAll(t, dir)); !errors.Is(err, tallylog.ErrNotFound) {
+				t.Errorf("after the vote, joining gave %v", err)
+			}
+		})
+	}
+}
+
+// The group inherits epochs, and no ledger is left to show whether it has had a worker.
+func TestNoWorkerJoinsAMovedGroupOfAUsedNameWhoseLedgerIsGone(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		c, ctx := foundedWith(t, identity.ThirdRules), t.Context()
-		_, err := c.Admin().Propose(ctx, "", tallylog.UpdateTopic(tallytest.Topic, func(topic *tallylog.TopicConfig) { topic.RetentionAge.Duration = time.Second }))
-		must(t, err)
+		c := foundedWith(t, identity.FirstRules)
 		appendPayments(t, c, 2, 0, 3)
 		settle(t, c, 3)
-		for ; ; time.Sleep(50 * time.Millisecond) {
-			lanes, err := c.DescribeTopic(ctx, tallytest.Topic)
-			if must(t, err); lanes[0].Start > 0 {
-				break
-			}
-		}
-		remakeAt(t, c, 0)
+		remakeAt(t, c, 8)
+		upgrade(t, c)
+		passRetention(t, c)
 		if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
 			t.Errorf("joining gave %v", err)
 		}
@@ -144,27 +155,14 @@ func passRetention(t *testing.T, c *tallylog.Client) {
 	}
 }
 
-// The group inherits epochs, and no ledger is left to show whether it has had a worker.
-func TestNoWorkerJoinsAMovedGroupOfAUsedNameWhoseLedgerIsGone(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		c := foundedWith(t, identity.ThirdRules)
-		appendPayments(t, c, 2, 0, 3)
-		settle(t, c, 3)
-		remakeAt(t, c, 8)
-		passRetention(t, c)
-		if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("joining gave %v", err)
-		}
-	})
-}
-
 func TestAGroupOfAUsedNameThatHasWorkedCanBeJoinedThoughItsLedgerIsGone(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		c := foundedWith(t, identity.ThirdRules)
+		c := foundedWith(t, identity.FirstRules)
 		appendPayments(t, c, 2, 0, 3)
 		settle(t, c, 3)
 		remakeAt(t, c, 0)
 		settle(t, c, 3)
+		upgrade(t, c)
 		passRetention(t, c)
 		must(t, joinAndLeave(t, c))
 	})
@@ -172,92 +170,13 @@ func TestAGroupOfAUsedNameThatHasWorkedCanBeJoinedThoughItsLedgerIsGone(t *testi
 
 func TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		c := foundedWith(t, identity.ThirdRules)
-		appendPayments(t, c, 2, 0, 3)
-		settle(t, c, 3)
-		remakeAt(t, c, 0)
-		settle(t, c, 3)
-		must(t, joinAndLeave(t, c))
-	})
-}
-
-// A worker of an earlier release joins without looking, and the offsets then look like its progress.
-func TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		c := foundedWith(t, identity.ThirdRules)
-		remakeAt(t, c, 8)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // it gets no answer
-		defer cancel()
-		join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: tallytest.Group}}}
-		if _, err := sdk.Of(c).Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: join}}); err == nil {
-			t.Error("it has joined")
-		}
-		if info, err := c.DescribeGroup(t.Context(), tallytest.Group); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("the group has begun: %+v, %v", info, err)
-		}
-	})
-}
-
-// Honest brokers pass this join on, since the start is in range. The worker cannot know that of a group which it has not looked at.
-func TestBeforeTheVoteAWorkerStopsIfAGroupWithAStartTookTheNameBeforeItsJoin(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		c := foundedWith(t, identity.ThirdRules)
-		appendPayments(t, c, 2, 0, 3)
-		for range 2 { // the second time, only the id differs
-			h, err := c.HoldAfter(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}}, func() { remakeAt(t, c, 1) })
-			if err == nil {
-				must(t, h.Close(t.Context()))
-			}
-			if !errors.Is(err, tallylog.ErrNotFound) {
-				t.Errorf("joining gave %v", err)
-			}
-		}
-		must(t, joinAndLeave(t, c))
-	})
-}
-
-// A worker that stopped in that way has been granted lanes, and may be started again.
-func TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		c, ctx := foundedWith(t, identity.ThirdRules), t.Context()
-		appendPayments(t, c, 2, 0, 3)
-		settle(t, c, 3)
-		remakeAt(t, c, 0)
-		must(t, joinAndLeave(t, c))
-		must(t, c.CheckJoinableAt(ctx, tallytest.Group, 0, 0))
-		if err := c.CheckJoinableAt(ctx, tallytest.Group, 0, 8); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("the look gave %v", err)
-		}
-		settle(t, c, 3)
-		must(t, c.CheckJoinableAt(ctx, tallytest.Group, 0, 8))
-	})
-}
-
-// No ledger is left to show that its offsets are not commits.
-func TestAMovedGroupThatWasJoinedIsRefusedThoughRetentionHasPassedItsMaking(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		c := foundedWith(t, identity.ThirdRules)
-		appendPayments(t, c, 2, 0, 3)
-		remakeAt(t, c, 3)
-		must(t, joinAndLeave(t, c))
-		passRetention(t, c)
-		if err := c.CheckJoinableAt(t.Context(), tallytest.Group, 8, 8); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("the look gave %v", err)
-		}
-	})
-}
-
-// Such a group has no id, which would tell its ledger from those of earlier groups of its name.
-func TestAMovedGroupOfTheFirstRulesThatWasJoinedIsRefusedUntilItHasACommit(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
 		c := foundedWith(t, identity.FirstRules)
+		appendPayments(t, c, 2, 0, 3)
+		settle(t, c, 3)
 		remakeAt(t, c, 0)
+		settle(t, c, 3)
+		upgrade(t, c)
 		must(t, joinAndLeave(t, c))
-		if err := c.CheckJoinableAt(t.Context(), tallytest.Group, 8, 8); !errors.Is(err, tallylog.ErrNotFound) {
-			t.Errorf("the look gave %v", err)
-		}
 	})
 }
 
@@ -305,7 +224,7 @@ func TestAnEventAndItsCommitAreFoundByItsOwnDateAfterAnUpgrade(t *testing.T) {
 	for _, founding := range []identity.Rules{identity.NewestRules, identity.FirstRules} {
 		madeup.Run(t, fmt.Sprint("founded under rules ", founding), func(t *testing.T) {
 			var ahead atomic.Int64
-			c, ctx := dialAll(t, runFounded(t, founding, func(h *server.Host) { h.Loop = fastCalendarLoop{h.Loop, &ahead} })), t.Context()
+			c, ctx := foundedWith(t, founding, func(h *server.Host) { h.Loop = fastCalendarLoop{h.Loop, &ahead} }), t.Context()
 			setClocks := func(to time.Duration) {
 				_, err := c.DescribeCluster(ctx)
 				must(t, err)

@@ -34,7 +34,7 @@ const patience = time.Minute
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger, "old-broker": oldBroker, "old-relay": oldRelay, "kafka-client": kafkaClient})
+	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger, "old-broker": oldBroker, "old-relay": oldRelay, "old-producer": oldProducer, "kafka-client": kafkaClient})
 }
 
 // rejecter works in the settlement group until SIGTERM, and rejects each event that has
@@ -71,7 +71,7 @@ func TestScripts(t *testing.T) {
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends,
-			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "start-previous": startPrevious,
+			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "replace": replace, "start-previous": startPrevious,
 		},
 	})
 }

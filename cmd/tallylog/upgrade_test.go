@@ -16,35 +16,60 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
-// oldBroker runs the broker whose settings it is given, as a build with only the first rules.
+// old-broker SETTINGS RULES
+//
+// runs a broker as a build with no later rules, which takes work under any.
 func oldBroker() {
 	ctx, stop := ossignal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	cfg, err := config.LoadBroker(os.Args[1])
 	cobra.CheckErr(err)
-	cobra.CheckErr(server.RunBroker(ctx, cfg, slog.Default(), firstRulesOnly))
+	cobra.CheckErr(server.RunBroker(ctx, cfg, slog.Default(), asOldBuild))
 }
 
 // oldRelay does the same for a standalone relay.
 func oldRelay() {
 	cfg, err := config.LoadRelay(os.Args[1])
 	cobra.CheckErr(err)
-	cobra.CheckErr(server.RunRelay(context.Background(), cfg, slog.Default(), firstRulesOnly))
+	cobra.CheckErr(server.RunRelay(context.Background(), cfg, slog.Default(), asOldBuild))
 }
 
-func firstRulesOnly(h *server.Host) { h.Trust.NewestRules = identity.FirstRules }
+func asOldBuild(h *server.Host) {
+	rules, err := strconv.Atoi(os.Args[2])
+	cobra.CheckErr(err)
+	h.Trust.OldestRules, h.Trust.NewestRules = identity.FirstRules, identity.Rules(rules)
+}
 
-// oldCluster BROKERS
+// old-producer TOPIC VALUE
 //
-// lays out in the folder c a cluster that was founded under the first rules.
+// appends one event under any rules.
+func oldProducer() {
+	ctx := context.Background()
+	c, err := tallylog.Dial(ctx, os.Getenv("TALLYLOG_PROFILE"))
+	cobra.CheckErr(err)
+	blocking.Of(c).Core.Trust.OldestRules = identity.FirstRules
+	p, err := c.OpenProducer(ctx, "")
+	cobra.CheckErr(err)
+	pending, err := p.Send(ctx, nil, tallylog.Event{Topic: os.Args[1], Value: []byte(os.Args[2])})
+	cobra.CheckErr(err)
+	_, err = pending.Wait(ctx)
+	cobra.CheckErr(err)
+}
+
+// old-cluster BROKERS RULES
+//
+// lays out in the folder c a cluster that was founded under those rules.
 func oldCluster(ts *testscript.TestScript, _ bool, args []string) {
-	lay(ts, devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(number(ts, ts.Getenv("PORT0")), number(ts, args[0])), Rules: identity.FirstRules})
+	brokers := devnet.Loopback(number(ts, ts.Getenv("PORT0")), number(ts, args[0]))
+	lay(ts, devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: brokers, Rules: identity.Rules(number(ts, args[1]))})
 }
 
 // previousRelease names the variable that has the path of the last release's program.
@@ -132,6 +157,19 @@ func install(ts *testscript.TestScript, _ bool, members []string) {
 		if !storeFirst {
 			awaitServing(ts)
 			others()
+		}
+	}
+}
+
+// replace MEMBER...
+//
+// has each member in turn replace those servers with this build, and waits for nothing.
+func replace(ts *testscript.TestScript, _ bool, members []string) {
+	for _, m := range members {
+		for server, settings := range serversOf(ts, m) {
+			signal(ts, false, []string{"TERM", "old-" + server + "-" + m})
+			ends(ts, false, []string{"0", "old-" + server + "-" + m})
+			start(ts, false, []string{server + "-" + m, "tallylog", server, "--config", settings})
 		}
 	}
 }

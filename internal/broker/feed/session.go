@@ -14,8 +14,7 @@ import (
 // session returns the live session that the consumer has a right to, or nil.
 func (c *consumer) session() *group.Worker {
 	w, live := c.feed.block.Workers.Get(wire.WorkerID(c.hello.GetWorker()))
-	// A voter of the third release tells its homes no topic.
-	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group || w.Topic != 0 && w.Topic != wire.TopicID(c.hello.Topic) {
+	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group || w.Topic != wire.TopicID(c.hello.Topic) {
 		return nil
 	}
 	return w
@@ -23,10 +22,6 @@ func (c *consumer) session() *group.Worker {
 
 // awaitsJoin reports whether the consumer is a worker whose session this broker has yet to see.
 func (c *consumer) awaitsJoin() bool { return c.hello.Group != "" && c.joined == nil }
-
-// knowsSession reports whether all that the consumer was sent was checked against its session's topic
-// and copies. A home of a voter of the third release has only its configuration, which may be older.
-func (c *consumer) knowsSession() bool { return c.joined != nil && c.joined.Topic != 0 }
 
 // followSession acts on the latest block's sessions.
 func (c *consumer) followSession() {
@@ -65,7 +60,7 @@ func (c *consumer) own(grants []*wire.Grant) {
 
 // maySkipBytes is false where a voucher must mean that this broker sent the events.
 func (c *consumer) maySkipBytes() bool {
-	if c.knowsSession() {
+	if c.joined != nil {
 		return c.joined.Copies == wire.Copies_COPIES_DIGEST
 	}
 	return c.hello.Group == "" || c.feed.cfg.Trust.Cluster().Group(c.hello.Group).GetCopies() == wire.Copies_COPIES_DIGEST

@@ -70,7 +70,7 @@ func (h *History) settleDoubts(c *client.Client, later control.Recoveries, done 
 		kept: first.GetHeight() - 1, term: first.GetTerm(), latest: later.Term(), done: done,
 	}
 	s.askEnds()
-	return s.close
+	return s.queries.Close
 }
 
 // settling is one try at asking about some lanes.
@@ -78,7 +78,6 @@ type settling struct {
 	history *History
 	client  *client.Client
 	queries *query.Client
-	fetcher *Fetcher          // set while it fetches the last events again
 	lanes   []*wire.LaneRange // that it is asking about
 	seen    map[uint32]reach  // when it began
 	kept    uint64            // the height that the cluster went on from
@@ -93,8 +92,6 @@ func (s *settling) ask(q *wire.Query, answered func(*wire.QueryAnswer)) {
 		switch {
 		case result == nil:
 			s.timeOut()
-		case errors.Is(err, client.ErrInvalid) && q.GetEnds() != nil:
-			s.askThirdRelease()
 		case errors.Is(err, client.ErrTrimmed):
 			s.askStarts(q.GetEnds() != nil)
 		case err != nil:
@@ -149,10 +146,6 @@ func (s *settling) askHashes() {
 	hashed := slices.DeleteFunc(slices.Clone(s.lanes), func(r *wire.LaneRange) bool { return !s.hasHash(r) })
 	now := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: hashed, Time: math.MaxInt64, Chains: true}
 	s.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: now}}, func(a *wire.QueryAnswer) {
-		if len(a.Chains) < len(hashed) {
-			s.askThirdRelease()
-			return
-		}
 		if s.lanes = hashed; s.settles(a) {
 			s.lanes = bare
 			s.askEnds()
@@ -235,14 +228,6 @@ func (s *settling) lose(r *wire.LaneRange) {
 }
 
 func (s *settling) finish(how string) {
-	s.close()
-	s.done(how)
-}
-
-func (s *settling) close() {
 	s.queries.Close()
-	if s.fetcher != nil {
-		s.fetcher.Close()
-		s.fetcher = nil
-	}
+	s.done(how)
 }

@@ -11,22 +11,12 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // The clocks were an hour ahead for a while, so a kept block is dated past the lost events.
 func TestASourceCannotHideALossAfterBlockTimeSteppedBack(t *testing.T) {
-	withEitherRelease(t, hideALoss)
-}
-
-func withEitherRelease(t *testing.T, test func(*testing.T, *rig)) {
-	for name, third := range map[string]bool{"this release": false, "the third release": true} {
-		t.Run(name, func(t *testing.T) { test(t, newRig(t, setup{seed: 1, thirdRelease: third})) })
-	}
-}
-
-func hideALoss(t *testing.T, r *rig) {
+	r := newRig(t, setup{seed: 1})
 	c := r.consume(0, 0)
 	r.flow(time.Second, 0)
 	r.world.RunFor(2 * time.Second)
@@ -55,10 +45,7 @@ func hideALoss(t *testing.T, r *rig) {
 }
 
 func TestASourceThatOverstatesItsHeightStopsNoConsumerAtARecoveryThatLostNothing(t *testing.T) {
-	withEitherRelease(t, overstateAHeight)
-}
-
-func overstateAHeight(t *testing.T, r *rig) {
+	r := newRig(t, setup{seed: 1})
 	c := r.consume(0, 0)
 	r.flow(time.Second, 0)
 	r.brokers[c.sourceIDs()[0]].understated = 1 << 40
@@ -101,22 +88,4 @@ func (h endsOf) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
 		return lane.Head{}, datadir.ErrMissing
 	}
 	return (&lane.Run{Entries: h.rig.truth[id.Number]}).Head(int(offset)), nil
-}
-
-func (r *rig) answerAsThirdRelease(conn transport.Conn) transport.Handler {
-	return transport.Handler{Receive: transport.Decoding(func(call *wire.QueryCall, _ []byte) (func(), error) {
-		return func() {
-			r.asked++
-			answer := &wire.QueryAnswer{}
-			switch q := call.Query.Question.(type) {
-			case *wire.Query_Offsets:
-				for _, asked := range q.Offsets.Lanes {
-					answer.Offsets = append(answer.Offsets, min(asked.To, uint64(len(r.heights[asked.Lane]))))
-				}
-			default:
-				answer.Refusal = wire.Refuse(wire.Refusal_INVALID, "the broker does not know this question")
-			}
-			transport.Send(conn, &wire.QueryReply{Id: call.Id, Answer: answer})
-		}, nil
-	})}
 }

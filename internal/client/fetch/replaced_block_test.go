@@ -89,11 +89,11 @@ func TestALedgerScanDoesNotRestOnABlockThatARecoveryMayHaveReplaced(t *testing.T
 	}
 }
 
-// Those brokers give no running hash, and the lane's end, date and last event are as they were.
-func TestAConsumerStopsIfBrokersOfTheThirdReleaseReplacedItsLastEventsWithAsMany(t *testing.T) {
+// The lane's end, date and last event are as they were.
+func TestAConsumerStopsIfARecoveryReplacedItsLastEventsWithAsMany(t *testing.T) {
 	for first, want := range map[string]error{"pay 10": nil, "pay 99": client.ErrHistoryLost} {
 		for _, later := range []int{0, 3} {
-			r := newRig(t, setup{seed: 1, thirdRelease: true})
+			r := newRig(t, setup{seed: 1})
 			c := r.consume(0, 0)
 			r.log.Append(statetest.Event(0, "pay 10"), statetest.Event(0, "pay 20"))
 			c.mustCatchUp(time.Second)

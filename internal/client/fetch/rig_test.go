@@ -26,7 +26,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
@@ -42,8 +41,6 @@ type setup struct {
 	copies     wire.Copies
 	cacheBytes int64
 	lies       map[wire.Seat]string
-	// thirdRelease has the brokers answer queries as that release does.
-	thirdRelease bool
 }
 
 // rig is real feeds on a simulated network, all given the blocks of one state machine.
@@ -131,11 +128,7 @@ func (r *rig) startBroker(id wire.Seat) *broker {
 		Delayed: func() bool { return b.delayed },
 	})
 	b.feed.SetServing(true)
-	if r.thirdRelease {
-		p.Network.Serve(p.Loop, channel.Query, r.answerAsThirdRelease)
-	} else {
-		queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, History: endsOf{rig: r}}).Executed(math.MaxUint64)
-	}
+	queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, History: endsOf{rig: r}}).Executed(math.MaxUint64)
 	requests.New(requests.Config{
 		Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge,
 		MembersChanges: func() []*wire.MembersChange { return nil },

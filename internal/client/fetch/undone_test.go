@@ -20,20 +20,18 @@ func (r *rig) goOnFromNewerDisks(blocks func()) {
 }
 
 func TestAConsumerStopsIfARecoveryFarAboveItsEventsLacksThem(t *testing.T) {
-	for _, third := range []bool{false, true} {
-		for size, want := range map[int]error{10: nil, 11: client.ErrHistoryLost} {
-			r := newRig(t, setup{seed: 1, thirdRelease: third})
-			c := r.consume(0, 0, 1)
+	for size, want := range map[int]error{10: nil, 11: client.ErrHistoryLost} {
+		r := newRig(t, setup{seed: 1})
+		c := r.consume(0, 0, 1)
+		r.append(2, 10, 0)
+		r.append(2, 10, 1)
+		c.mustCatchUp(time.Second)
+		r.goOnFromNewerDisks(func() {
 			r.append(2, 10, 0)
-			r.append(2, 10, 1)
-			c.mustCatchUp(time.Second)
-			r.goOnFromNewerDisks(func() {
-				r.append(2, 10, 0)
-				r.append(2, size, 1)
-			})
-			if r.world.RunFor(5 * time.Second); !errors.Is(c.failures[0], want) || want == nil && c.cfg.History.term == 0 {
-				t.Errorf("third release %t, size %d: the lane failed with %v", third, size, c.failures[0])
-			}
+			r.append(2, size, 1)
+		})
+		if r.world.RunFor(5 * time.Second); !errors.Is(c.failures[0], want) || want == nil && c.cfg.History.term == 0 {
+			t.Errorf("size %d: the lane failed with %v", size, c.failures[0])
 		}
 	}
 }
@@ -71,46 +69,44 @@ func TestAConsumerWhosePlaceHasExpiredGoesOnOnlyIfItsSourcesHadPassedIt(t *testi
 
 // It has left lane 0, and the recovery went on from a folder with a gap there.
 func TestAConsumerDoesNotWaitForGoodToCompareAnOldPlaceThatTheBrokersLack(t *testing.T) {
-	for _, third := range []bool{false, true} {
-		for size, want := range map[int]error{10: nil, 11: client.ErrHistoryLost} {
-			r := newRig(t, setup{seed: 1, thirdRelease: third, cacheBytes: 1})
-			c := r.consume(0, 0, 1)
+	for size, want := range map[int]error{10: nil, 11: client.ErrHistoryLost} {
+		r := newRig(t, setup{seed: 1, cacheBytes: 1})
+		c := r.consume(0, 0, 1)
+		r.append(2, 10, 0)
+		c.mustCatchUp(time.Second)
+		c.Drop(0)
+		r.append(2, 10, 1)
+		r.append(2, 10, 1)
+		r.world.RunFor(2 * time.Second)
+		r.goOnFromNewerDisks(func() {
 			r.append(2, 10, 0)
-			c.mustCatchUp(time.Second)
-			c.Drop(0)
 			r.append(2, 10, 1)
-			r.append(2, 10, 1)
-			r.world.RunFor(2 * time.Second)
-			r.goOnFromNewerDisks(func() {
-				r.append(2, 10, 0)
-				r.append(2, 10, 1)
-				r.append(2, size, 1)
-			})
-			for _, b := range r.brokers {
-				b.lacks = func(number uint32, _ int) bool { return number == 0 }
-			}
-			if r.idle(time.Minute); !errors.Is(c.failures[1], want) || want == nil && c.cfg.History.term == 0 {
-				t.Errorf("third release %t, size %d: it is in term %d, and the lane failed with %v", third, size, c.cfg.History.term, c.failures[1])
-			}
+			r.append(2, size, 1)
+		})
+		for _, b := range r.brokers {
+			b.lacks = func(number uint32, _ int) bool { return number == 0 }
+		}
+		if r.idle(time.Minute); !errors.Is(c.failures[1], want) || want == nil && c.cfg.History.term == 0 {
+			t.Errorf("size %d: it is in term %d, and the lane failed with %v", size, c.cfg.History.term, c.failures[1])
 		}
 	}
 }
 
-// The brokers of the third release can say where the lane ends, but for a minute cannot send its events.
+// For a minute the brokers lack the place.
 func TestAConsumerWaitsWhileItsLastEventsCannotBeCompared(t *testing.T) {
-	r := newRig(t, setup{seed: 1, thirdRelease: true, cacheBytes: 1})
+	r := newRig(t, setup{seed: 1, cacheBytes: 1})
 	c := r.consume(0, 0)
 	r.append(2, 10, 0)
 	c.mustCatchUp(time.Second)
 	r.goOnFromNewerDisks(func() { r.append(2, 11, 0) })
 	for _, b := range r.brokers {
-		b.gap = true
+		b.lacks = func(uint32, int) bool { return true }
 	}
 	if r.idle(time.Minute); c.failures[0] != nil || c.cfg.History.term != 0 {
 		t.Fatalf("it did not wait, and has the error %v", c.failures[0])
 	}
 	for _, b := range r.brokers {
-		b.gap = false
+		b.lacks = nil
 	}
 	if r.idle(15 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
 		t.Errorf("the lane failed with %v", c.failures[0])

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -134,7 +133,7 @@ func (s *source) ask(r *voucherRequest) {
 	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.trackOf(s).Shown().To < n.to }) {
 		return
 	}
-	receipts := &wire.FeedReceipts{Id: s.fetcher.newID(), NameTopic: s.fetcher.cluster().Rules() >= identity.FourthRules}
+	receipts := &wire.FeedReceipts{Id: s.fetcher.newID(), NameTopic: true}
 	for _, n := range r.needs {
 		t := n.cursor.trackOf(s)
 		shown := t.Shown()

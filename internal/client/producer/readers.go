@@ -69,7 +69,7 @@ func (p *Producer) resume() {
 // Batches in the clear name none until the cluster has asked for one.
 func (p *Producer) address(b *Batch) (readership uint32, ok bool) {
 	c := p.cfg.Client.Trust.Cluster()
-	if c.Rules() < identity.FourthRules || !b.builder.Encrypted() && p.readers.floor == 0 {
+	if !b.builder.Encrypted() && p.readers.floor == 0 {
 		return 0, true
 	}
 	if readership = b.builder.Readership(c); uint64(readership) >= min(p.readers.floor, c.Version()) {

@@ -113,15 +113,14 @@ func TestSendsThatAreTurnedBackKeepTheirOrderAndCursorAcrossRelays(t *testing.T)
 	}
 }
 
-// The batch names no version, since it was sealed under the third rules.
 func TestAPrivateSendThatIsUnderWayAtTheVoteIsAppendedOnce(t *testing.T) {
-	c := startPrivate(t, func(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) })
+	c := startPrivate(t, func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules - 1) })
 	s := open(t, c, 0, "")
 	early := s.secret([]byte(secretText))
 	var tickets []producer.Ticket
 	ticker := loop.Every(s.core.Loop, time.Millisecond, func() { tickets = append(tickets, s.add(nil, early)) })
-	s.change(func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
-	c.Await("the rules rise", 10*time.Second, func() bool { return s.core.Trust.Cluster().Rules() == identity.FourthRules })
+	s.change(func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules) })
+	c.Await("the rules rise", 10*time.Second, func() bool { return s.core.Trust.Cluster().Rules() == identity.NewestRules })
 	c.RunFor(100 * time.Millisecond)
 	ticker.Stop()
 	for i, ticket := range tickets {

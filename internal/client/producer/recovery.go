@@ -17,7 +17,7 @@ func (p *Producer) recovered(lost error) {
 	if lost != nil {
 		p.noteLoss(lost)
 		p.Stop(lost)
-	} else if p.ackedField() != nil {
+	} else {
 		p.takeUp()
 	}
 }
@@ -27,7 +27,7 @@ func (p *Producer) takeUp() {
 	if p.cancelTakeUp != nil {
 		p.cancelTakeUp()
 	}
-	op := &wire.RenewProducer{Session: uint64(p.session), Acked: p.ackedField(), Told: p.toldField()}
+	op := &wire.RenewProducer{Session: uint64(p.session), Acked: new(p.acked), Told: slices.Clone(p.told[:])}
 	p.cancelTakeUp = p.cfg.Client.Submit(&wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: op}}, upkeepEvery, func(_ *wire.Result, err error) {
 		p.cancelTakeUp = nil
 		switch {
@@ -43,22 +43,6 @@ func (p *Producer) takeUp() {
 			p.cancelTakeUp = func() { timer.Stop() }
 		}
 	})
-}
-
-// ackedField is nil under rules that do not know it.
-func (p *Producer) ackedField() *uint64 {
-	if p.cfg.Client.Trust.Cluster().Rules() < identity.FourthRules {
-		return nil
-	}
-	return new(p.acked)
-}
-
-// toldField goes with ackedField.
-func (p *Producer) toldField() []byte {
-	if p.ackedField() == nil {
-		return nil
-	}
-	return slices.Clone(p.told[:])
 }
 
 // noteLoss fails Drain, though every batch may have had its outcome.

@@ -39,7 +39,7 @@ func (p *Producer) upkeep() {
 
 // hoards reports whether it has fallen idle with results that could displace those that another producer awaits.
 func (p *Producer) hoards() bool {
-	return p.untold > idleBytes && p.loop.Now().Sub(p.lastSealed) >= upkeepEvery && p.ackedField() != nil
+	return p.untold > idleBytes && p.loop.Now().Sub(p.lastSealed) >= upkeepEvery
 }
 
 // renew leaves out Acked, so it never lifts a recovery's suspension.

@@ -95,7 +95,6 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 			r.p.pace = min(r.p.pace, maxPace)
 		}
 		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
-		// Relays of the second release grant guests nothing, which means no limit.
 		r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
 		if !r.guest() {
 			r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), len(results) == 0)

@@ -13,6 +13,8 @@ import (
 
 func underThirdRules(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) }
 
+func underLastRules(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules - 1) }
+
 // signed is what brokers 0 to 2 would sign for the rogue. Those of older releases named no topic.
 func (r *earlyRig) signed(topic uint32) (vouchers []*wire.Signed) {
 	for broker := range wire.MemberID(3) {
@@ -55,10 +57,10 @@ func TestAVoucherThatNamesItsTopicCountsForNothingBeforeTheVote(t *testing.T) {
 }
 
 func TestAWorkerKeepsItsLanesAndCommitsAcrossTheVote(t *testing.T) {
-	c := start(t, 4, 20*time.Millisecond, underThirdRules)
+	c := start(t, 4, 20*time.Millisecond, underLastRules)
 	c.settle(1)
-	c.Carry(control.Upgraded(c.Keys.Cluster, identity.FourthRules), 0, 1, 2)
-	c.Await("the rules change", 10*time.Second, func() bool { return identity.Rules(c.Nodes[0].Broker.Status().Rules) == identity.FourthRules })
+	c.Carry(control.Upgraded(c.Keys.Cluster, identity.NewestRules), 0, 1, 2)
+	c.Await("the rules change", 10*time.Second, func() bool { return identity.Rules(c.Nodes[0].Broker.Status().Rules) == identity.NewestRules })
 	before := c.describe().Lanes
 	c.RunFor(10 * time.Second)
 	for i, l := range c.describe().Lanes {

@@ -15,8 +15,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
-	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -35,22 +33,8 @@ type Config struct {
 	// Topic, unless it is 0, must be that of the group.
 	Topic wire.TopicID
 	// Basis is what that id rests on.
-	Basis client.Basis
-	// Checked, if set, is the only group with a start that may be joined before the fourth rules.
-	Checked  *CheckedStart
+	Basis    client.Basis
 	Observer Observer
-}
-
-// CheckedStart is a group that is known to have begun at its start. Before the fourth rules, a
-// join cannot name it, and execution lets one that has taken its name begin elsewhere.
-type CheckedStart struct {
-	Group uint64 // its id
-	Start []uint64
-}
-
-func (c *CheckedStart) covers(joined *wire.GroupResult) bool {
-	start := joined.Config.Start
-	return c == nil || len(start) == 0 || joined.GroupId == c.Group && slices.Equal(start, c.Start)
 }
 
 // Observer is told what happens to a worker. Any field may be nil.
@@ -188,19 +172,13 @@ func (h *Holder) join() {
 	if h.leaving || h.stopped {
 		return
 	}
-	meant := &wire.Join{Group: h.Group, Name: h.Name, Topic: uint32(h.Topic), Again: h.everJoined, GroupId: h.groupID}
-	join, checked := meant, (*CheckedStart)(nil)
-	if h.Client.Trust.Cluster().Rules() < identity.FourthRules {
-		join, checked = &wire.Join{Group: h.Group, Name: h.Name}, h.Checked
-	}
+	join := &wire.Join{Group: h.Group, Name: h.Name, Topic: uint32(h.Topic), Again: h.everJoined, GroupId: h.groupID}
 	// If two joins were executed, lanes would go to a session that nobody keeps.
 	request, staying := groupRequest(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}), func() bool { return !h.leaving }
 	h.cancelJoin = h.Client.SubmitToRetry(request, requestDeadline, staying, func(outcome *wire.Result, err error) {
 		h.cancelJoin = nil
 		result := outcome.GetGroup()
 		switch {
-		case err == nil && (!group.Meant(meant, result.Config.Topic, result.GroupId) || !checked.covers(result)):
-			h.finish(client.RefusalError(group.NotMeant(h.Group)))
 		case err == nil:
 			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
 			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)

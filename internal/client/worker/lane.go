@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -166,10 +165,10 @@ func (l *Lane) entry() *wire.LaneCommit {
 	if !l.released { // the group forgets it when the lane moves
 		c.Trouble = l.trouble
 	}
-	sharing := l.mayShareRejections()
+	// Events with one reason share an entry, since a writer can make unreadable ones far faster than commits could list them.
 	for _, r := range l.rejections {
 		n := len(c.Rejections)
-		if sharing && n > 0 && c.Rejections[n-1].Reason == r.Reason && c.Rejections[n-1].Add(r.Offset) {
+		if n > 0 && c.Rejections[n-1].Reason == r.Reason && c.Rejections[n-1].Add(r.Offset) {
 			continue
 		}
 		if n == group.MaxRejections {
@@ -182,12 +181,6 @@ func (l *Lane) entry() *wire.LaneCommit {
 		cut(c, l.taken)
 	}
 	return c
-}
-
-// mayShareRejections reports whether events with one reason can share an entry. A writer can
-// make unreadable ones far faster than routine commits can list them one by one.
-func (l *Lane) mayShareRejections() bool {
-	return l.session.holder.Client.Trust.Cluster().Rules() >= identity.FourthRules
 }
 
 // cut leaves all from an offset on, and any release, to a later commit.

@@ -17,7 +17,7 @@ const (
 
 // countEntry is for the rejection at an index, once all before it are counted.
 func (l *Lane) countEntry(i int) {
-	if i == 0 || l.rejections[i].Reason != l.rejections[i-1].Reason || !l.mayShareRejections() {
+	if i == 0 || l.rejections[i].Reason != l.rejections[i-1].Reason {
 		l.addEntries(1)
 	}
 }

@@ -30,7 +30,7 @@ func TestAWorkerThatMissesTheDeletionOfItsGroupDoesNotWorkInTheNext(t *testing.T
 		rules identity.Rules
 		topic uint32
 	}{
-		"the same topic": {identity.NewestRules, 1}, "another topic": {identity.NewestRules, 2}, "another topic, under the first rules": {0, 2},
+		"the same topic": {identity.NewestRules, 1}, "another topic": {identity.NewestRules, 2}, "another topic, under the last rules": {identity.NewestRules - 1, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 4, 100*time.Millisecond, func(c *wire.Cluster) {
@@ -50,7 +50,7 @@ func TestAWorkerThatMissesTheDeletionOfItsGroupDoesNotWorkInTheNext(t *testing.T
 			if c.RunFor(5 * time.Second); !errors.Is(m.err, client.ErrNotFound) || len(m.sessions) != 1 {
 				t.Errorf("it has had the sessions %v, and stopped with %v", m.sessions, m.err)
 			}
-			if epoch := c.describe().Lanes[0].Epoch; test.rules >= identity.FourthRules && epoch != before {
+			if epoch := c.describe().Lanes[0].Epoch; epoch != before {
 				t.Errorf("the new group granted it a lane, whose epoch went from %d to %d", before, epoch)
 			}
 		})

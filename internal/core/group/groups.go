@@ -56,7 +56,6 @@ type Lanes interface {
 type Changes struct {
 	Records []*wire.GroupRecord
 	Workers Workers
-	Moved   MovedStarts
 }
 
 // Groups is the state of all groups.
@@ -168,7 +167,7 @@ func (gs *Groups) EndBlock(env Env) Changes {
 		}
 	}
 	gs.publish()
-	changes := Changes{Records: gs.records, Workers: gs.view, Moved: gs.movedStarts(env)}
+	changes := Changes{Records: gs.records, Workers: gs.view}
 	gs.records = nil
 	return changes
 }

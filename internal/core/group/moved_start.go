@@ -6,24 +6,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// MovedStarts has, by name, the refusal that is due to each group which earlier rules began elsewhere than
-// at its start, and which has yet to grant a lane. Those rules must execute a join all the same, so brokers
-// act on this outside execution. It is immutable.
-type MovedStarts map[string]*wire.Refusal
-
-func (gs *Groups) movedStarts(env Env) (moved MovedStarts) {
-	for _, g := range gs.groups {
-		if refusal := g.movedStart(env); refusal != nil {
-			if moved == nil {
-				moved = MovedStarts{}
-			}
-			moved[g.Name] = refusal
-		}
-	}
-	return moved
-}
-
-// movedStart goes by the clock that a grant starts, since a group inherits epochs with its name.
+// movedStart refuses a group which earlier rules began elsewhere than at its start, and which has yet to grant a lane.
+// It goes by the clock that a grant starts, since a group inherits epochs with its name.
 func (g *group) movedStart(env Env) *wire.Refusal {
 	start := g.config(env).GetStart()
 	if len(start) != len(g.Lanes) || slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.MemberSince != 0 }) {
@@ -31,14 +15,14 @@ func (g *group) movedStart(env Env) *wire.Refusal {
 	}
 	for number, l := range g.Lanes {
 		if l.Committed != start[number] {
-			return StartMoved(g.Name, number, start[number], l.Committed)
+			return startMoved(g.Name, number, start[number], l.Committed)
 		}
 	}
 	return nil
 }
 
-// StartMoved is the refusal of a group that would begin a lane at another offset than was approved.
-func StartMoved(name string, lane int, approved, actual uint64) *wire.Refusal {
+// startMoved is the refusal of a group that would begin a lane at another offset than was approved.
+func startMoved(name string, lane int, approved, actual uint64) *wire.Refusal {
 	return wire.Refuse(wire.Refusal_NOT_FOUND,
 		"the start of group %q was not found: it was to begin at offset %d of lane %d, and would at %d: delete it, and create it with another", name, approved, lane, actual)
 }

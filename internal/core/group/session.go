@@ -61,8 +61,8 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 		return nil, wire.Refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
 	case !env.Cluster.MayWork(peer.Member, g.Name):
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %d may not work in group %q", peer.Member, g.Name)
-	case env.Cluster.Rules() >= identity.FourthRules && !Meant(join, g.Topic, g.Identity.GetId()):
-		return nil, NotMeant(g.Name)
+	case env.Cluster.Rules() >= identity.FourthRules && !meant(join, g.Topic, g.Identity.GetId()):
+		return nil, notMeant(g.Name)
 	case len(join.Name) > MaxNameBytes:
 		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
 	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
@@ -83,13 +83,13 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
 }
 
-// Meant reports whether a join is for the group with that topic and id, and not for another of its name.
-func Meant(join *wire.Join, topic uint32, id uint64) bool {
+// meant reports whether a join is for the group with that topic and id, and not for another of its name.
+func meant(join *wire.Join, topic uint32, id uint64) bool {
 	return (join.Topic == 0 || join.Topic == topic) && (!join.Again || join.GroupId == id)
 }
 
-// NotMeant is the refusal of a join that is not.
-func NotMeant(name string) *wire.Refusal {
+// notMeant is the refusal of a join that is not.
+func notMeant(name string) *wire.Refusal {
 	return wire.Refuse(wire.Refusal_NOT_FOUND, "group %q not found: the group that now has its name is another, or of another topic", name)
 }
 

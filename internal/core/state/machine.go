@@ -94,7 +94,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	env.Before, env.Cluster = cluster, d.Cluster
 	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
 	changes := m.groups.EndBlock(env)
-	out.Workers, out.Records, out.MovedStarts = changes.Workers, changes.Records, changes.Moved
+	out.Workers, out.Records = changes.Workers, changes.Records
 	m.retention.count(d.Block, out)
 	if cluster.Rules() == identity.FirstRules {
 		m.retainByFirstRules(env, d.Block, out)

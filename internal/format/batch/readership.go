@@ -24,6 +24,9 @@ func (b *Builder) Encrypted() bool { return b.encrypted }
 
 // Readership returns the latest version that the batch may name, or 0 if it has an event in the clear that c would encrypt.
 func (b *Builder) Readership(c *identity.Cluster) uint32 {
+	if c.Rules().Retired() { // which know no such field
+		return 0
+	}
 	version := uint32(min(c.Version(), MaxReadership))
 	for e := range b.Events() {
 		if !private.Encrypted(e) && c.Private(e.Lane().Topic) {

@@ -13,8 +13,9 @@ import (
 
 // Trust holds the newest configuration that a process knows. It is safe for concurrent use.
 type Trust struct {
-	// NewestRules are those of the process's build. A test may set others before it starts.
-	NewestRules Rules
+	// NewestRules are those of the process's build, and OldestRules the first that are not retired.
+	// A test may set others before it starts, to stand for an earlier release.
+	OldestRules, NewestRules Rules
 
 	cluster atomic.Pointer[Cluster]
 	agreed  atomic.Pointer[Cluster] // nil except in a voter
@@ -28,7 +29,7 @@ type Trust struct {
 
 // NewTrust starts from c, to which a cluster file's changes lead.
 func NewTrust(c *Cluster, filed ...*wire.MembersChange) *Trust {
-	t := &Trust{NewestRules: NewestRules, start: c.Config, filed: filed}
+	t := &Trust{OldestRules: FourthRules, NewestRules: NewestRules, start: c.Config, filed: filed}
 	t.cluster.Store(c)
 	t.chain.Store(NewChain(c))
 	return t

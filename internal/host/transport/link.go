@@ -92,9 +92,6 @@ func (k *Link) Address() string { return k.choice.current.Address }
 // Err returns why the link is down. It is nil while the link is up, and during the first dial.
 func (k *Link) Err() error { return k.err }
 
-// SetHaste replaces the channel's Haste, for a caller that has learnt how often its servers speak.
-func (k *Link) SetHaste(haste time.Duration) { k.channel.Haste = haste }
-
 // Close ends the link for good. If it was up, the handler's Closed still runs.
 func (k *Link) Close() {
 	k.closed = true

@@ -26,6 +26,8 @@ type Channel struct {
 	Conns int
 	// Idles says that callers hear only answers, so they find a dead server by calling it.
 	Idles bool
+	// Appends says that callers bring new events, so they are refused with the cause under retired rules.
+	Appends bool
 	// AtStores says that a member's stores answer it, if the member lists any.
 	AtStores bool
 	// Haste is how much sooner than Patience a caller that has a choice leaves a server that has gone silent.
@@ -54,8 +56,6 @@ type Conn interface {
 	Taken() uint64
 	// Strain says when frames were last slow to arrive.
 	Strain() Strain
-	// KnowsSigns reports whether the peer has signs of life, as builds do from the third release on.
-	KnowsSigns() bool
 	// Hold stops reading frames, or starts again, to push back on the peer.
 	// A peer that is kept from writing for DeadAfter gives up the connection.
 	Hold(held bool)

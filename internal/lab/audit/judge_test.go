@@ -356,7 +356,7 @@ func TestEpochsMustJumpAtARecoveryThatFoundNoOwner(t *testing.T) {
 
 func TestOperationsThatCannotBePlayedAreRefused(t *testing.T) {
 	for names, valid := range map[string]bool{
-		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": false, "retention,upgrade": false, "recovery,loss": false,
+		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": true, "retention,upgrade": true, "recovery,loss": false,
 	} {
 		if _, err := ParseOperations(strings.Split(names, ",")); (err == nil) != valid {
 			t.Errorf("%s: %v", names, err)

@@ -17,13 +17,10 @@ func (j *judge) laneByKey() {
 	}
 }
 
-// oneMap: a version of the group has one set of workers, owners, epochs and moves, and versions never fall. The first rules did not promise that.
+// oneMap: a version of the group has one set of workers, owners, epochs and moves, and versions never fall.
 func (j *judge) oneMap() {
 	var last Entry
 	for _, d := range j.of[Described] {
-		if slices.ContainsFunc(j.of[Upgraded], func(u Entry) bool { return d.Began < u.At }) {
-			continue
-		}
 		if last.Group != nil && last.At < d.Began {
 			j.require(d.Group.Version >= last.Group.Version, "version %d was described after %d", d.Group.Version, last.Group.Version)
 		}

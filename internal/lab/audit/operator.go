@@ -48,10 +48,8 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Loss: inCalm(asErrand(Loss, (*errand).loseHistory)), Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 }
 
-var needLaterRules = []Operation{Retention, Remake, Clocks, Privacy, Keys, Readers, Topics, Ledgers, Loss}
-
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
-var apartFrom = map[Operation][]Operation{Loss: {Recovery}, Siblings: {Upgrade}, Readers: {Keys, Privacy}}
+var apartFrom = map[Operation][]Operation{Loss: {Recovery}, Readers: {Keys, Privacy}}
 
 // Operations lists them all.
 func Operations() []Operation { return slices.Sorted(maps.Keys(operations)) }
@@ -65,8 +63,6 @@ func ParseOperations(names []string) (list []Operation, _ error) {
 			return nil, fmt.Errorf("%q is none of %v", name, Operations())
 		case slices.Contains(list, o):
 			return nil, fmt.Errorf("%s is named twice", o)
-		case o == Upgrade && slices.ContainsFunc(list, func(o Operation) bool { return slices.Contains(needLaterRules, o) }):
-			return nil, fmt.Errorf("%s must come before any of %v, which the first rules lack", Upgrade, needLaterRules)
 		}
 		for _, other := range apartFrom[o] {
 			if slices.Contains(names, string(other)) {

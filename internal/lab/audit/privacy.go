@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
-	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
 // openedAt finds the part of every value that says when its session began to open.
@@ -38,14 +37,7 @@ func (r *run) insiders() string {
 
 // makePrivate takes the topic from one of its readers. From then on, every other check is of encrypted events.
 func (r *run) makePrivate(ctx context.Context) error {
-	giveKeys := []string{"member", "reading-keys"} // which an upgraded cluster lacks
-	for m := range members {
-		giveKeys = append(giveKeys, filepath.Join(clusterDir(r.Dir).Member(m), member.CardFile))
-	}
 	if err := errors.Join(
-		r.configure(ctx, func(c *tallylog.ClusterInfo) bool {
-			return !slices.ContainsFunc(c.Members, func(m tallylog.MemberInfo) bool { return len(m.ReadingKey) == 0 })
-		}, giveKeys...),
 		r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return len(c.Groups[0].Members) == members-1 }, "group", "update", devnet.Group, "--members", r.insiders()),
 		r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return len(c.Topics[0].Readers) == members-1 }, "topic", "update", devnet.Topic, "--readers", r.insiders()),
 	); err != nil {

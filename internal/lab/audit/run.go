@@ -68,9 +68,6 @@ type run struct {
 	gateway string
 	// honest and liars are brokers.
 	honest, liars []*node
-	// awaitingUpgrade are the stores to add once the rules allow them. The admins' turn guards upgraded.
-	awaitingUpgrade []*node
-	upgraded        bool
 	// turns has a lock for each role, held by whoever is stopping or starting its nodes.
 	// The stores' may be taken by one who has the brokers' or the admins'.
 	turns map[role]*sync.Mutex
@@ -151,7 +148,7 @@ func (r *run) lay(port int) error {
 		spec.Terms.Settings.RetentionBytes = sharedRetention
 	}
 	if r.with(Upgrade) {
-		spec.Rules = identity.FirstRules
+		spec.Rules = identity.NewestRules - 1
 	}
 	order := random.Perm(members)
 	gang := []wire.MemberID{wire.MemberID(order[0]), wire.MemberID(order[1])}

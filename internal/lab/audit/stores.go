@@ -16,7 +16,7 @@ import (
 // MaxStores is the most that a member starts with. It has a place for one more.
 const MaxStores = 3
 
-// castStores draws each member's stores. The first rules have none, so then they wait for the upgrade.
+// castStores draws each member's stores.
 func (r *run) castStores(random *rand.Rand, port int, spec *devnet.Spec) {
 	spec.Stores = make([][]devnet.Server, members)
 	for m, voter := range r.nodes[broker] {
@@ -25,13 +25,11 @@ func (r *run) castStores(random *rand.Rand, port int, spec *devnet.Spec) {
 			drawn = 2
 		}
 		for k, server := range devnet.Loopback(port+m*(MaxStores+1), MaxStores+1) {
-			n := &node{part: voter.part, command: r.Command, address: server.Address, vacant: k >= drawn || r.with(Upgrade)}
+			n := &node{part: voter.part, command: r.Command, address: server.Address, vacant: k >= drawn}
 			n.Role, n.Index = store, k
 			r.nodes[store] = append(r.nodes[store], n)
 			if !n.vacant {
 				spec.Stores[m] = append(spec.Stores[m], server)
-			} else if k < drawn {
-				r.awaitingUpgrade = append(r.awaitingUpgrade, n)
 			}
 		}
 	}
@@ -45,7 +43,7 @@ func (r *run) storesOf(brokers ...*node) []*node {
 // addStore gives some member, honest or not, one more store.
 func (s saboteur) addStore(ctx context.Context) error {
 	places := s.pick(slices.DeleteFunc(slices.Clone(s.nodes[store]), func(n *node) bool { return !n.vacant }), 1)
-	if len(places) == 0 || s.Stores == 0 || s.with(Siblings) || s.with(Upgrade) && !s.upgraded {
+	if len(places) == 0 || s.Stores == 0 || s.with(Siblings) {
 		return nil
 	}
 	return s.add(ctx, places[0])

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
-// upgrade goes without the liars, either of whom could otherwise hold it up for ever. The members then add their stores.
+// upgrade goes without the liars, either of whom could otherwise hold it up for ever.
 func (r *run) upgrade(ctx context.Context) error {
 	args := []string{"cluster", "upgrade"}
 	for _, n := range r.liars {
@@ -20,25 +20,22 @@ func (r *run) upgrade(ctx context.Context) error {
 		return err
 	}
 	propose := r.proposer(args...)
-	var applied []operator.AppliedChange // the first rules keep none, so the upgrade is the first
+	var height uint64
 	if err := await(ctx, "the upgrade to take force", func(ctx context.Context) bool {
-		if applied, _ = operator.ClusterHistory(ctx, r.client); len(applied) == 0 {
-			_ = propose(ctx) // the history tells
+		applied, _ := operator.ClusterHistory(ctx, r.client)
+		for _, change := range applied {
+			if slices.ContainsFunc(change.Changes, func(d tallylog.Difference) bool { return d.Setting == "rules" }) {
+				height = change.Height
+				return true
+			}
 		}
-		return len(applied) > 0
+		_ = propose(ctx) // the history tells
+		return false
 	}); err != nil {
 		return err
 	}
-	r.note(Entry{Kind: Upgraded, Number: uint64(before.Rules), Height: applied[0].Height})
-	return r.inTurnOf(admin, func() error {
-		r.upgraded = true
-		for _, n := range r.awaitingUpgrade {
-			if err := r.add(ctx, n); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	r.note(Entry{Kind: Upgraded, Number: uint64(before.Rules), Height: height})
+	return nil
 }
 
 // noteRules notes the status, for the rules that it shows.

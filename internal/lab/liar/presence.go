@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -36,9 +35,7 @@ func callSilent(l *liar, told func()) {
 		}
 		slices.Sort(heard)
 		silence := &wire.Silence{Time: core.Loop.Wall().Add(-slanderPeriod).UnixNano(), Workers: slices.Compact(heard)}
-		if heard = nil; l.Trust.Cluster().Rules() >= identity.ThirdRules {
-			silence.Unheard = wire.PackIDs(silence.Workers...)
-		}
+		heard, silence.Unheard = nil, wire.PackIDs(silence.Workers...)
 		request := &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: silence}}}
 		core.Submit(&wire.Request{Op: request}, 4*slanderPeriod, func(_ *wire.Result, err error) {
 			if err == nil {

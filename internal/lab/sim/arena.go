@@ -184,7 +184,7 @@ func (a *arena) step() {
 		a.submit(wire.Seat(a.rand.IntN(len(a.members))), describe, func(result *wire.Result) {
 			if info := result.GetGroup().GetInfo(); info != nil {
 				a.info = info
-				a.descriptions.judge(a.run, info, true)
+				a.descriptions.judge(a.run, info)
 			}
 			done(nil)
 		})

@@ -41,9 +41,6 @@ func (w *witness) checkBlock(block *wire.Block, size int) {
 			r.violate(CleanBlocks, "block %d has a report of broker %d from before it rejoined at %d", block.Height, signed.Broker, at)
 		}
 	}
-	if r.keys.Cluster.Rules() == identity.FirstRules && !r.upgrade.inForce(block.Height) {
-		return
-	}
 	for _, signed := range block.Requests {
 		if bytes.Equal(signed.Certificate, w.revoked) && block.Height > w.revokedAt {
 			r.violate(CleanBlocks, "block %d has a request under a certificate that was revoked at %d", block.Height, w.revokedAt)

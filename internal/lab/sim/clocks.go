@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
 )
@@ -64,8 +63,8 @@ func (s *stopwatches) jumps(reading int64, plannedTerms []uint64) bool {
 
 func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
 	r, s := w.run, &w.stopwatches
-	// Before the first block, and under the first rules, a broker goes by its calendar.
-	if report.Height == 0 || r.keys.Cluster.Rules() == identity.FirstRules {
+	// Before the first block, a broker goes by its calendar.
+	if report.Height == 0 {
 		return
 	}
 	first := s.highest == 0
@@ -86,9 +85,6 @@ func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
 func (r *run) judgeTime() {
 	if starts := r.observer.starts; r.plan.retention == ampleRetention && slices.Max(starts) > 0 {
 		r.violate(TrueTime, "events were removed before their age: lanes start at %v", starts)
-	}
-	if r.exported.Cluster().Rules() == identity.FirstRules {
-		return
 	}
 	var off time.Duration
 	right := func() bool {

@@ -14,8 +14,7 @@ const OneGroup check.Promise = "one-group"
 // descriptions are those of one name, each asked for after the last was answered.
 type descriptions struct{ last *wire.GroupInfo }
 
-// judge asks less of the first rules, which could give a version two contents.
-func (d *descriptions) judge(r *run, info *wire.GroupInfo, oneContent bool) {
+func (d *descriptions) judge(r *run, info *wire.GroupInfo) {
 	now := &wire.GroupInfo{Version: info.Version, Workers: info.Workers}
 	for number, l := range info.Lanes {
 		now.Lanes = append(now.Lanes, &wire.GroupLaneInfo{Owner: l.Owner, Epoch: l.Epoch, Moving: l.Moving})
@@ -23,7 +22,7 @@ func (d *descriptions) judge(r *run, info *wire.GroupInfo, oneContent bool) {
 			r.violate(OneGroup, "the epoch of lane %d fell from %d to %d", number, before[number].Epoch, l.Epoch)
 		}
 	}
-	if d.last != nil && (now.Version < d.last.Version || oneContent && now.Version == d.last.Version && !proto.Equal(now, d.last)) {
+	if d.last != nil && (now.Version < d.last.Version || now.Version == d.last.Version && !proto.Equal(now, d.last)) {
 		r.violate(OneGroup, "the description %v is followed by %v", d.last, now)
 	}
 	d.last = now

@@ -23,7 +23,7 @@ func reconfigure(r *run, _ time.Duration) string {
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.Seat
 	struck := some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8}))
-	if r.exported.Cluster().Rules() != identity.FirstRules && r.rand.IntN(4) > 0 {
+	if r.rand.IntN(4) > 0 {
 		struck = []*brokerNode{pick(r.rand, r.brokers)}
 	}
 	for _, b := range struck {
@@ -116,7 +116,7 @@ func (r *run) readConfig() {
 // checkRekeyed fails the run if a change of keys alone has left no quorum.
 func (r *run) checkRekeyed(next *identity.Cluster) {
 	exported := r.exported.Cluster()
-	if waiting := rekeyed(exported, next); exported.Rules() != identity.FirstRules && next.Version() > exported.Version() && waiting > next.Faulty() {
+	if waiting := rekeyed(exported, next); next.Version() > exported.Version() && waiting > next.Faulty() {
 		r.violate(Progress, "%d brokers wait for a cluster file at once", waiting)
 	}
 }

@@ -17,12 +17,9 @@ import (
 // WithinLimits says that a limited certificate gets nothing that it does not name.
 const WithinLimits check.Promise = "within-limits"
 
-// limits reports whether the plan has limited certificates, which earlier rules refuse.
-func (p *plan) limits() bool { return p.secrets && p.rules >= identity.ThirdRules }
-
 // limited returns a certificate that has these limits if the plan has any.
 func (r *run) limited(member wire.MemberID, roles identity.Roles, units ...string) *identity.Credential {
-	if !r.plan.limits() || roles&^(identity.Producer|identity.Worker|identity.Reader) != 0 {
+	if !r.plan.secrets || roles&^(identity.Producer|identity.Worker|identity.Reader) != 0 {
 		return r.keys.Credential(member, roles)
 	}
 	return r.keys.Limited(member, roles, identity.Limits(strings.Join(units, " ")))
@@ -30,7 +27,7 @@ func (r *run) limited(member wire.MemberID, roles identity.Roles, units ...strin
 
 // addTrespasser adds a client that is limited to the sandbox, and tries all that its member may do elsewhere.
 func (r *run) addTrespasser() {
-	if !r.plan.limits() {
+	if !r.plan.secrets {
 		return
 	}
 	credential := r.limited(0, identity.Producer|identity.Worker|identity.Reader, "group:"+sandbox, "topic:"+sandbox)

@@ -79,11 +79,6 @@ func (m *meter) countOnLoop(domain identity.Domain) {
 		if s.process != m.step.Process || !b.character.honest() {
 			continue
 		}
-		// The first rules go on past a bad voucher, which is then checked in execution.
-		if domain != identity.DomainVoucher || !m.run.upgrade.mayExecuteFirstRules(b) {
-			m.run.violate(BoundedCost, "%s checked over %d signatures in one step of a loop, the last of them for %s", s.Address, maxStepChecks, domain)
-		} else {
-			m.stepChecks-- // so that the step's next check is judged too
-		}
+		m.run.violate(BoundedCost, "%s checked over %d signatures in one step of a loop, the last of them for %s", s.Address, maxStepChecks, domain)
 	}
 }

@@ -57,7 +57,7 @@ func (o *observer) look() {
 	o.client.Submit(&wire.Request{Op: &wire.Request_Group{Group: describe}}, requestDeadline, func(result *wire.Result, err error) {
 		lanes := result.GetGroup().GetInfo().GetLanes()
 		if err == nil {
-			o.descriptions.judge(r, result.GetGroup().GetInfo(), r.upgrade.inForce(result.Height))
+			o.descriptions.judge(r, result.GetGroup().GetInfo())
 		}
 		for number, l := range lanes {
 			r.history.Committed(check.Commit{Group: identitytest.Group, Lane: uint32(number), Epoch: l.Epoch, Offset: l.Committed})

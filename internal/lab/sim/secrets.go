@@ -106,9 +106,6 @@ func (s *secrets) govern() {
 		return
 	}
 	r.After(between(r.rand, 100*time.Millisecond, 2*time.Second), s.govern)
-	if r.exported.Cluster().Rules() < identity.ThirdRules {
-		return
-	}
 	next := r.nextConfig()
 	switch {
 	case !identity.NamesReadingKeys(next):
@@ -191,7 +188,7 @@ func (s *secrets) write(c *client.Client, hostile bool) {
 // superseded reports whether a later configuration, which is known to be in force, refuses what is encrypted under c.
 func superseded(c, later *identity.Cluster) bool {
 	present := later.Readership(secretsTopic)
-	return later.Rules() >= identity.FourthRules && present != nil && !slices.EqualFunc(c.Readership(secretsTopic).GetKeys(), present.Keys, bytes.Equal)
+	return present != nil && !slices.EqualFunc(c.Readership(secretsTopic).GetKeys(), present.Keys, bytes.Equal)
 }
 
 // forgery is a way to encrypt. Any but the honest one makes an event that must open for nobody.

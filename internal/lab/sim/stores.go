@@ -29,7 +29,7 @@ type storeNode struct {
 // drawStores must follow all that settles the plan's rules, members and faults.
 func (p *plan) drawStores(r *rand.Rand) {
 	p.stores = make([]int, len(p.characters))
-	if p.rules >= identity.ThirdRules && r.IntN(unsplitOneIn) > 0 {
+	if r.IntN(unsplitOneIn) > 0 {
 		for id := range p.stores {
 			if p.flood == nil {
 				p.stores[id] = r.IntN(maxStores + 1)
@@ -107,9 +107,6 @@ func (b *brokerNode) lost() bool {
 
 // restock has the members vote for another list of stores for one of them. Each new address is used once.
 func restock(r *run, _ time.Duration) string {
-	if r.exported.Cluster().Rules() < identity.ThirdRules {
-		return ""
-	}
 	b := r.brokers[r.rand.IntN(len(r.plan.characters))]
 	stores := some(r.rand, b.listed(), pick(r.rand, []float64{0, 0.6, 0.6, 1}))
 	for range min(r.rand.IntN(3), maxStores-len(stores)) {

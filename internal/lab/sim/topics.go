@@ -42,7 +42,7 @@ const (
 type topicsPlan struct {
 	name                  string
 	batches, events, size int // for the busy topic; events is of each batch
-	early                 int // batches before those, under the first rules, of the busy topic alone
+	early                 int // batches before those, before an upgrade, of the busy topic alone
 	retention             uint64
 	ownSizes              bool
 	quietAge              time.Duration // 0 for the cluster's

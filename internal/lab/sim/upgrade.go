@@ -14,16 +14,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// One seed in upgradeEvery starts under earlier rules, each version in turn, and upgrades during its storm.
+// One seed in upgradeEvery starts under the last release's rules, and upgrades during its storm.
 const upgradeEvery = 8
-
-// firstRulesFaults are those that the first rules can take.
-var firstRulesFaults = []string{
-	"kill", "power-loss", "freeze", "reset", "slow-link", "clock-step", "partition", "one-way-cuts", "lost-votes", "blackout", "kill-leader",
-	"power-loss-mid-write", "power-loss-after-vote", "resign", "failed-sync", "slow-disk", "full-disk", "wipe", "rot", "old-disk",
-	"wild-clock", "client-clock", "leave", "zombie", "failing-pulls", "ambush", "old-votes-rot",
-	"restock", "cut-store", "lose-stores", "rot-events", "wipe-all",
-}
 
 // upgrade is the members' way from earlier rules to the newest.
 type upgrade struct {
@@ -38,19 +30,14 @@ type upgrade struct {
 // planUpgrade draws nothing, so the other seeds are as they would be without it.
 func (r *run) planUpgrade() {
 	p := &r.plan
-	unbounded := p.flood == &hoard // the first rules do not bound what it takes
-	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || unbounded}
+	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0}
 	if !r.upgrade.done {
-		earlier := r.result.Seed / upgradeEvery % uint64(identity.NewestRules-identity.FirstRules)
-		p.rules, r.upgrade.switched = identity.FirstRules+identity.Rules(earlier), math.MaxUint64
-		if n := len(p.characters); n%3 != 1 { // which earlier rules do not allow
+		p.rules, r.upgrade.switched = identity.NewestRules-1, math.MaxUint64
+		if n := len(p.characters); n%3 != 1 { // which those rules do not allow
 			p.dropSoundBrokers((n - 1) % 3)
 		}
-		if t := p.topics; t != nil { // the first rules give a topic no limits of its own
-			t.early, t.ownSizes, t.quietAge = t.batches/2, false, 0
-		}
-		if p.rules == identity.FirstRules {
-			p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return !slices.Contains(firstRulesFaults, f.name) })
+		if t := p.topics; t != nil {
+			t.early = t.batches / 2
 		}
 	}
 }
@@ -164,11 +151,6 @@ func (u *upgrade) leftBehind(b *brokerNode, err error) bool {
 
 // inForce reports whether the newest rules are known to have come before a block.
 func (u *upgrade) inForce(height uint64) bool { return height > u.switched }
-
-// mayExecuteFirstRules reports whether a broker is not yet known to be past the upgrade.
-func (u *upgrade) mayExecuteFirstRules(b *brokerNode) bool {
-	return b.broker.Status().Executed < u.switched
-}
 
 func (u *upgrade) left() error {
 	if !u.done {

@@ -94,8 +94,6 @@ func (c *conn) Taken() uint64 { return c.other.taken }
 
 func (c *conn) Strain() transport.Strain { return c.strain }
 
-func (c *conn) KnowsSigns() bool { return true }
-
 func (c *conn) Hold(held bool) {
 	c.held = held
 	c.wake()

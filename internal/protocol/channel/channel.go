@@ -3,6 +3,7 @@ package channel
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -50,6 +51,7 @@ var Presence = transport.Channel{
 var Produce = transport.Channel{
 	Name:    "tallylog/produce/2",
 	Idles:   true,
+	Appends: true,
 	Callers: identity.Producer,
 	Server:  identity.Relay,
 	Up:      transport.Limits{Body: batch.MaxBytes, Queue: 2 * ProducerBuffer},
@@ -63,6 +65,7 @@ var Stream = transport.Channel{
 	Server:   identity.Broker,
 	Conns:    2 * identity.MaxStreams,
 	AtStores: true,
+	Haste:    600 * time.Millisecond, // so that a relay leaves a frozen store within about a second
 	Up:       transport.Limits{Head: 64, Body: batch.MaxBundleBytes, Queue: RelayWindow + 3*batch.MaxBundleBytes},
 	Down:     transport.Limits{Head: 16 << 20, Queue: 32 << 20},
 }

@@ -45,7 +45,7 @@ lacks the rules stops, and is one of the f faults until it is upgraded.`,
 			if err != nil {
 				return err
 			}
-			if status.Rules < int(identity.ThirdRules) {
+			if !identity.Rules(status.Rules).HavePrivateTopics() {
 				noteRestricted(cluster)
 			}
 			return a.printProposal(p)

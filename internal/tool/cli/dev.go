@@ -231,8 +231,8 @@ func (s devServer) start(ended func(error)) (*devnet.Process, error) {
 	return p, config.Replace(config.Beside(s.settings, s.prefix+"pid"), fmt.Appendln(nil, p.PID()), config.Public)
 }
 
-// awaitDev prints the ready line once all brokers vote, all stores and relays serve, an empty batch
-// has gone the whole way of an append, and the newest rules are in force.
+// awaitDev prints the ready line once all brokers vote, all stores and relays serve, the newest rules
+// are in force, and an empty batch has gone the whole way of an append.
 func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 	a.logOnlyWarnings()
 	c, err := dial(ctx, dir.Profile())
@@ -248,13 +248,16 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 			return false, err
 		}
 		cluster, err := c.DescribeCluster(ctx)
-		return err == nil && lackingRelays(cluster) == nil && appendNothing(ctx, c) == nil, nil
+		return err == nil && lackingRelays(cluster) == nil, nil
 	})
 	if err == nil {
 		err = upgradeDev(ctx, c)
 	}
 	if err == nil {
 		err = giveDevReadingKeys(ctx, c, dir)
+	}
+	if err == nil {
+		err = poll(ctx, func() (bool, error) { return appendNothing(ctx, c) == nil, nil })
 	}
 	if err != nil {
 		return err

@@ -94,7 +94,7 @@ func (f *Folder) Path(name string) string { return filepath.Join(f.Dir, name) }
 func (f *Folder) Sign(c *identity.Cluster) (config.Signature, error) {
 	id, ok := c.MemberNamed(f.Card.Name)
 	card := f.Card
-	if c.Rules() < identity.ThirdRules {
+	if !c.Rules().HavePrivateTopics() {
 		card.ReadingKey = nil
 	}
 	if !ok || !bytes.Equal(config.Encode(config.CardOf(c.Member(id))), config.Encode(card)) {

@@ -26,7 +26,7 @@ const (
 	StoreSilence = 10
 )
 
-// maxList is the bytes of a chapter's table, or of the hello of an earlier release, which had no pages.
+// maxList is the bytes of a chapter's table.
 const maxList = 80 << 20
 
 // HelloPage is how many loose bundles a store lists in one frame.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 )
 
@@ -61,7 +60,7 @@ func (o *Order) validAfter(parent, b *agree.Block) bool {
 func (o *Order) overlap() bool {
 	parent := o.core.Parent()
 	switch {
-	case parent == nil || o.state.Cluster().Rules() < identity.ThirdRules:
+	case parent == nil || !o.state.Cluster().Rules().OverlapHeights():
 		return false
 	case o.core.Leader() != o.self:
 		return o.followAhead()

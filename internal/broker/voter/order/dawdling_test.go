@@ -112,26 +112,6 @@ func (c *cluster) backComplaints() {
 	}
 }
 
-// The third release knows no backlog in evidence.
-func TestABacklogDeposesNoLeaderOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) })
-	c.run()
-	c.brokers[0].order.Trust().NewestRules = identity.ThirdRules
-	c.RunFor(time.Second)
-	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
-		if due := frame.GetDue(); due != nil && to == 0 {
-			due.Backlog = nil
-		}
-	}
-	for range 100 {
-		c.submit(c.request(6), c.brokers[1:]...)
-	}
-	c.RunFor(2 * time.Second)
-	c.wantTerm(c.brokers[3], 0)
-	c.atMost("the longest wait", percentile(c.waits, 100), time.Second)
-}
-
 // Each follower is given other requests, as many as it will forward, and the leader none.
 func TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader(t *testing.T) {
 	if testing.Short() {

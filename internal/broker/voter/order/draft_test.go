@@ -12,24 +12,22 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-func TestAHeightWaitsForTwoSyncsUnderTheThirdRulesAndThreeBefore(t *testing.T) {
+func TestAHeightWaitsForTwoSyncs(t *testing.T) {
 	t.Parallel()
 	const sync = 20 * time.Millisecond
-	for rules, syncs := range map[identity.Rules]int{identity.SecondRules: 3, identity.ThirdRules: 2} {
-		c := newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) })
-		for _, b := range c.brokers {
-			b.SyncTime = sync
-		}
-		c.start(c.brokers...)
-		c.awaitProgress(3*time.Second, c.brokers...)
-		c.RunFor(time.Second)
-		c.awaitProgress(3*time.Second, c.brokers...)
-		c.RunFor(5 * sync)
-		c.submit(c.request(0), c.brokers...)
-		c.await(time.Second, "the request", func() bool { return len(c.waits) > 0 })
-		if got := int(c.waits[0] / sync); got != syncs {
-			t.Errorf("under rules %d a request waited for %v, want %d syncs", rules, c.waits[0], syncs)
-		}
+	c := newCluster(t, 7, 1)
+	for _, b := range c.brokers {
+		b.SyncTime = sync
+	}
+	c.start(c.brokers...)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.RunFor(time.Second)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.RunFor(5 * sync)
+	c.submit(c.request(0), c.brokers...)
+	c.await(time.Second, "the request", func() bool { return len(c.waits) > 0 })
+	if c.waits[0]/sync != 2 {
+		t.Errorf("a request waited for %v", c.waits[0])
 	}
 }
 

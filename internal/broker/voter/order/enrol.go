@@ -22,23 +22,16 @@ type enrolment struct {
 	// roll has the name of each broker's first log, or nil for one not met. It is empty if this broker cannot know.
 	roll           [][]byte
 	unsaved, saves bool // the roll has changed since a write began, and a write is under way
-	warned         bool // of peers that cannot enrol it
 }
 
 // Unenrolled is how far a new log is from being trusted.
 type Unenrolled struct {
 	Has, Needs int
-	// Earlier counts the peers in reach that ignore the question, as a release does that keeps no roll.
-	Earlier int
 }
 
 // String gives the cause and the remedy.
 func (u *Unenrolled) String() string {
-	cause := fmt.Sprintf("its new vote log is enrolled by %d of the %d peers that it needs", u.Has, u.Needs)
-	if u.Earlier == 0 {
-		return cause + ": start those that are down"
-	}
-	return cause + ", and an earlier release enrols none: if all are up, run that release here too until the cluster has started"
+	return fmt.Sprintf("its new vote log is enrolled by %d of the %d peers that it needs: start those that are down", u.Has, u.Needs)
 }
 
 // unenrolled is nil unless the log is new, and those that vote are too few to order a rejoin instead.
@@ -46,19 +39,7 @@ func (o *Order) unenrolled() *Unenrolled {
 	if !o.rejoin.enrolment.pending || o.voting || o.quorumSaysItVotes() {
 		return nil
 	}
-	u := &Unenrolled{Has: quorum.Count(o.peers, func(p *peer) bool { return p.enrolled }), Needs: o.enrolmentsNeeded()}
-	if o.state.Cluster().Rules() < identity.FourthRules {
-		u.Earlier = quorum.Count(o.peers, func(p *peer) bool { return p.answered && o.isLive(p) && !p.enrolled && !p.refused })
-	}
-	return u
-}
-
-func (o *Order) tendEnrolment() {
-	e := &o.rejoin.enrolment
-	if u := o.unenrolled(); u != nil && u.Earlier > 0 && !e.warned && o.hearsQuorum() && o.hasStalled() {
-		e.warned = true
-		o.cfg.Log.Warn("this broker cannot vote", "because", u.String(), "peers_of_an_earlier_release", u.Earlier)
-	}
+	return &Unenrolled{Has: quorum.Count(o.peers, func(p *peer) bool { return p.enrolled }), Needs: o.enrolmentsNeeded()}
 }
 
 // loadEnrolment gives a log that has no block its name, which is on disk before any peer hears it. It blocks.

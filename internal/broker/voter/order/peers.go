@@ -40,8 +40,6 @@ type peer struct {
 	dialled  time.Duration // when the last dial back to it ended
 	dialling bool
 
-	newestRules identity.Rules // by its last report
-
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
 	voting     bool

@@ -51,7 +51,6 @@ func (o *Order) hasRejoined() bool { return o.voting && !o.rejoin.lost }
 func (o *Order) tendRejoin() {
 	o.tendResumption()
 	o.tendVoiding()
-	o.tendEnrolment()
 	switch {
 	case o.hasRejoined():
 	case o.mayTrustLog():

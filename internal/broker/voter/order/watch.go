@@ -172,13 +172,6 @@ func (o *Order) sendDue(to wire.Seat) int {
 		}
 	}
 	size := proto.Size(evidence)
-	// An earlier release would ignore the backlog, and then be blamed for it.
-	if len(evidence.Backlog) > 0 && o.peers[to].newestRules < identity.FourthRules {
-		for _, r := range evidence.Backlog {
-			o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Request{Request: r}})
-		}
-		evidence.Backlog = nil
-	}
 	o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Due{Due: evidence}})
 	return size
 }

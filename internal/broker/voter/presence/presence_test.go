@@ -193,8 +193,8 @@ func TestASilentWorkerThatIsGivenALaneLosesItsExtraTime(t *testing.T) {
 	b.wantAccused("a session after it got the other's lanes", 2)
 }
 
-func TestTheUnheardAreListedTogetherAndOnlyUnderTheThirdRules(t *testing.T) {
-	for rules, statements := range map[identity.Rules]int{identity.SecondRules: 0, identity.ThirdRules: 3} {
+func TestTheUnheardAreListedTogetherAndOnlyUnderRulesThatKnowTheList(t *testing.T) {
+	for rules, statements := range map[identity.Rules]int{identity.SecondRules: 0, identity.FourthRules: 3} {
 		b := newBroker(t, func(c *wire.Cluster) { c.Rules = uint32(rules) })
 		credential := b.keys.Credential(1, identity.Worker)
 		b.call(credential, b.join(credential))

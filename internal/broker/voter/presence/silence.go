@@ -156,7 +156,7 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	}
 	s.reviewStranded(cluster, workers, s.now.Sub(s.lookedAt))
 	s.lookedAt = s.now
-	listing := cluster.Rules() >= identity.ThirdRules && s.now.Sub(s.listedAt) >= restateEvery
+	listing := !cluster.Rules().Retired() && s.now.Sub(s.listedAt) >= restateEvery
 	for worker := range workers.All() {
 		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
 		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace

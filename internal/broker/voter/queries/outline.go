@@ -2,7 +2,6 @@ package queries
 
 import (
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -17,12 +16,11 @@ type lastBlock struct {
 	lanes    *state.LaneView
 	versions control.Versions
 	recovery uint64
-	moved    group.MovedStarts
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Recoveries.Term(), o.MovedStarts})
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Recoveries.Term()})
 }
 
 // outline describes a topic as of the last executed block, so that a read can start without a quorum.

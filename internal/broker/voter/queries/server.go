@@ -198,8 +198,8 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*
 		return s.event(peer, q.Event, bundle)
 	case *wire.Query_Outline:
 		return s.outline(peer, q.Outline)
-	case *wire.Query_StartOf:
-		return s.startOf(peer, query.Height, q.StartOf)
+	case *wire.Query_StartOf: // the last release asks after a description, which has refused any moved start
+		return &wire.QueryAnswer{}, nil
 	case *wire.Query_Readership:
 		return s.readership(peer, q.Readership)
 	case *wire.Query_EvidenceAgainst:

@@ -69,7 +69,6 @@ type Server struct {
 	revoked uint64         // revocations in it, as relays were last told
 
 	recoveries control.Recoveries // as of the last executed block
-	starts     starts
 }
 
 type member struct {
@@ -97,9 +96,7 @@ func New(config Config) *Server {
 func (s *Server) Executed(e *state.Executed) {
 	// Copied out, so that the queued step does not keep the block's payloads.
 	answers, signed, steady, recoveries := e.Answers, e.Signed, e.Steady, e.Recoveries
-	starts := starts{e.Cluster, e.MovedStarts}
 	s.config.Loop.Post(func() {
-		s.starts = starts
 		recovered := recoveries.Term() != s.recoveries.Term()
 		if s.steady, s.recoveries = steady, recoveries; recovered {
 			s.tell(identity.Anyone)
@@ -231,7 +228,8 @@ func (s *Server) submit(c transport.Conn, r *identity.Request) {
 		s.reply(c, &wire.FrontReply{Result: result})
 		return
 	}
-	if s.starts.bar(r, s.config.Trust.Cluster()) {
+	// Only execution can sign a refusal, and retired rules would accept it. Clients find the cause before they ask.
+	if r.Body.GetGroup().GetJoin() != nil && s.config.Trust.TakesWork() != nil {
 		return
 	}
 	_, again := m.waiting[r.ID]
