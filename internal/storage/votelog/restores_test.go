@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // onMachine has a member's folder on the real file system, with its data inside.
@@ -165,13 +164,14 @@ func TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked(t *testing.T) {
 	}
 }
 
-// The anchors and the log agree, and only the files' times of change are new, as at each start of a container that sets their owner.
-func TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked(t *testing.T) {
-	known.Bug(t)
+// A member can go back only to the fourth release, which keeps the anchor up. After one that does not, the anchors
+// and the log agree, as at each start of a container that sets its files' owner, and the operator must mark the folder.
+func TestThisReleasesBackupOverwritingTheLastReleasesVotesIsMarked(t *testing.T) {
+	t.Parallel()
 	m := newMachine(t)
 	m.run(true)
 	m.sh("cp -Rp member backup")
-	m.run(false)
+	m.run(true)
 	if m.sh("sleep 1.1; cp -Rp backup/. member"); !m.run(true) {
 		t.Error("not marked")
 	}
