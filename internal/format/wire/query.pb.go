@@ -250,7 +250,7 @@ type Query_Readership struct {
 }
 
 type Query_StartOf struct {
-	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group, which is refused if its start was moved, as of the last executed block
+	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group; only the last release asks, and the answer is empty
 }
 
 func (*Query_Offsets) isQuery_Question() {}
