@@ -227,7 +227,7 @@ func TestLibrdkafkaWithDefaultsIsToldTrueOffsetsThroughKills(t *testing.T) {
 
 // This client sends five records a round trip. With no bound on its queue, a slow machine would have them time out there.
 func TestLibrdkafkaStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
-	throughKills(t, promise{once: true, writeOnly: true},
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true},
 		librdkafkaSender("enable.idempotence=true", "partitioner=murmur2_random", "batch.num.messages=1", "queue.buffering.max.messages=1000"))
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog/internal/host/account"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
@@ -37,7 +38,6 @@ var errProtocol = errors.New("not a request that can be answered")
 // that many are under way at once. Another does all else, in the order of the requests.
 type conn struct {
 	*Gateway
-	number  uint64
 	socket  net.Conn
 	link    context.Context // ends with the connection
 	origin  string
@@ -51,16 +51,15 @@ type conn struct {
 	named    atomic.Int32    // the library, if the client has said
 
 	// These belong to the reading goroutine.
-	in       []byte
-	producer int64 // the id in the last idempotent batch, or negative
-	warned   bool  // of keys with acks=0
+	appends *appender.Conn
+	sarama  bool // it has given that name
+	warned  bool // of keys with acks=0
 
 	// These belong to the answering one.
 	showedID bool // a request has named a member id
 	peer     *consumer.Link
 	fetches  *fetches
 	walk     walk
-	gaps     gaps
 	joining  *slowJoin
 }
 
@@ -79,7 +78,7 @@ type turn struct {
 func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined), producer: -1, gaps: newGaps()}
+	c := &conn{Gateway: g, socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined), appends: g.appender.NewConn()}
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
 	if err := c.greet(); err != nil {
@@ -116,9 +115,7 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	c.answerRequests(hangUp)
 	c.abandonJoin()
 	c.linger()
-	if c.producer >= 0 {
-		g.appender.Rest(c.producer)
-	}
+	c.appends.Close()
 }
 
 // greet admits the client, and learns who it is and where it should find the gateway.
@@ -184,15 +181,7 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 		}
 		defer c.requestMemory.Release(size)
 	}
-	// Appends copy what they need, but other requests are read from until their turn.
-	frame := c.in
-	if key != kmsg.Produce || size > int64(cap(frame)) {
-		frame = make([]byte, size)
-	}
-	frame = frame[:size]
-	if key == kmsg.Produce && size <= maxRequestBytes {
-		c.in = frame
-	}
+	frame := make([]byte, size)
 	if key == kmsg.Produce {
 		c.produces.Store(true)
 	}

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,7 +27,7 @@ import (
 
 const (
 	maxConnections = 4096
-	// maxRequestMemory bounds the bytes of all produce requests that are being read or copied.
+	// maxRequestMemory bounds the bytes of all produce requests that are being read, and again of those that await their answers.
 	maxRequestMemory = 512 << 20
 	// maxDecoding bounds the requests that are being decoded, which takes many times their size.
 	maxDecoding = 16
@@ -71,10 +70,9 @@ type Gateway struct {
 	metrics    metrics
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
-	accepted   atomic.Uint64
 
-	connections, requestMemory, producing, decoding *semaphore.Weighted
-	warnings                                        *rate.Limiter
+	connections, requestMemory, heldMemory, producing, decoding *semaphore.Weighted
+	warnings                                                    *rate.Limiter
 }
 
 // New checks a configuration. It does not need the cluster to be up. It returns ctx's error if
@@ -87,13 +85,14 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("a gateway's name has at most %d characters", maxNameBytes)
 	}
 	g := &Gateway{
-		Config: config, appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
+		Config: config, consumers: consumer.NewRegistry(config.Clients),
 		lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
-		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory),
+		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory), heldMemory: semaphore.NewWeighted(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}
 	g.catalog = newCatalog(config)
+	g.appender = appender.New(config.Clients, g.catalog.accepted)
 	g.metrics = newMetrics(g.consumers.Count)
 	if config.Advertise != "" {
 		var err error
@@ -110,9 +109,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 // Serve answers clients until ctx ends. It then closes the listener, answers the batches
 // that it has read, hands its consumers' lanes over and returns. A Gateway serves once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
-	appending, stopAppending := context.WithCancel(context.WithoutCancel(ctx))
 	var upkeep, connections sync.WaitGroup
-	upkeep.Go(func() { g.appender.Run(appending) })
 	g.catalog.info.latest(time.Now()) // so that the log tells of a recovery before any client comes
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -127,7 +124,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	defer time.AfterFunc(g.Timeout, giveUp).Stop()
 	connections.Wait()
 
-	stopAppending()
+	upkeep.Go(g.appender.Close)
 	g.consumers.Close()
 	upkeep.Wait()
 	_ = g.lock.Close() // the process is about to let go of it anyway

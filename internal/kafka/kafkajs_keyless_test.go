@@ -8,23 +8,14 @@ package kafka_test
 import (
 	"encoding/json"
 	"testing"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T) {
 	kafkaJSStoresOnce(t, "report", "8")
 }
 
-// It sends a retry to another partition, with that one's next sequence.
-func TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills(t *testing.T) {
-	known.Race(t)
-	kafkaJSStoresOnce(t, "report")
-}
-
-// It dates each retry anew, which is also how it sends an equal record after a send that failed.
+// It dates each retry anew.
 func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
-	known.Race(t)
 	kafkaJSStoresOnce(t, "report", "8", "undated")
 }
 

@@ -2,16 +2,16 @@ package kafka_test
 
 import (
 	"fmt"
-	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -38,12 +38,9 @@ func withoutKeys(send sender) sender {
 // promise is what a client's settings promise beyond true offsets.
 type promise struct {
 	once, noErrors bool
-	// writeOnly takes the right to read from the gateway, which must then refuse the retries of what its forerunner stored.
+	// writeOnly takes the right to read from the gateway.
 	writeOnly bool
 }
-
-// unknownServerError is that answer in the words of franz-go, sarama and librdkafka.
-var unknownServerError = regexp.MustCompile(`UNKNOWN_SERVER_ERROR|Unexpected \(unknown\?\) server error|Unknown broker error`)
 
 func writeOnly(lanes uint32) tallytest.Config {
 	return tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: lanes, Writers: []string{"*"}, Readers: []string{"bank-1"}}}}
@@ -61,7 +58,6 @@ func throughKills(t *testing.T, want promise, send sender) {
 	r := newRig(t, config, quietly)
 	var mu sync.Mutex
 	var failures []error
-	var lastFailed, lastAcknowledged int // the highest payments
 	acknowledged := map[string]tallylog.Position{}
 	payments, stop := make(chan payment), make(chan struct{})
 	var running sync.WaitGroup
@@ -69,10 +65,9 @@ func throughKills(t *testing.T, want promise, send sender) {
 		send(r, payments, func(p payment, lane int32, offset int64, err error) {
 			mu.Lock()
 			defer mu.Unlock()
-			if n, _ := strconv.Atoi(p.Value); err != nil {
-				failures, lastFailed = append(failures, err), max(lastFailed, n)
+			if err != nil {
+				failures = append(failures, err)
 			} else {
-				lastAcknowledged = max(lastAcknowledged, n)
 				acknowledged[p.Value] = tallylog.Position{Lane: int(lane), Offset: uint64(offset)}
 			}
 		})
@@ -107,32 +102,6 @@ func throughKills(t *testing.T, want promise, send sender) {
 		eventually(t, "an answer is lost", func() bool { return r.answers.lost.Load() > 0 })
 		r.crash()
 	}
-	// The refusals must end, in every lane.
-	var settled int
-	if want.writeOnly {
-		mu.Lock()
-		settled = lastAcknowledged
-		mu.Unlock()
-		ended := func() bool {
-			mu.Lock()
-			defer mu.Unlock()
-			settled = max(settled, lastFailed)
-			for n := range 3 * accounts {
-				if _, ok := acknowledged[strconv.Itoa(settled+1+n)]; !ok {
-					return false
-				}
-			}
-			return true
-		}
-		// The bound is in payments, since a client's backlog may take any time.
-		for limit := count() + 100_000; !ended(); {
-			before := count()
-			if before > limit {
-				t.Fatal("some account has had no payment acknowledged since the last refusal")
-			}
-			eventually(t, "more are acknowledged", func() bool { return count() > before })
-		}
-	}
 	close(stop)
 	running.Wait()
 	must(0, rival.Close(t.Context()))(t)
@@ -156,12 +125,6 @@ func throughKills(t *testing.T, want promise, send sender) {
 	if want.noErrors && len(failures) > 0 {
 		t.Error(failures[0])
 	}
-	if want.writeOnly && lastFailed > settled {
-		t.Errorf("payment %d failed, after the refusals had ended", lastFailed)
-	}
-	if i := slices.IndexFunc(failures, func(err error) bool { return !unknownServerError.MatchString(err.Error()) }); want.writeOnly && i >= 0 {
-		t.Error(failures[i])
-	}
 	r.wantKeysInTheirLanes(lanes)
 }
 
@@ -178,5 +141,39 @@ func TestFranzIsToldTrueOffsetsThroughKills(t *testing.T) {
 }
 
 func TestFranzStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
-	throughKills(t, promise{once: true, writeOnly: true}, franzSender)
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, franzSender)
+}
+
+// The packaged unit restarts the gateway after 5 s.
+func TestSaramaSetAsDocumentedOutlastsARestartOfFiveSeconds(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, config := newRig(t, tallytest.Config{}), saramaIdempotent()
+		config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, r
+		config.Producer.Return.Successes = true
+		producer := must(sarama.NewSyncProducer([]string{r.address}, config))(t)
+		defer func() { _ = producer.Close() }()
+		failures := make(chan error, 100)
+		go func() {
+			defer close(failures)
+			for range cap(failures) {
+				if _, _, err := producer.SendMessage(&sarama.ProducerMessage{Topic: topic, Key: sarama.StringEncoder("acct-1")}); err != nil {
+					failures <- err
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+		}()
+		time.Sleep(time.Second)
+		r.stop()
+		time.Sleep(5 * time.Second)
+		r.start()
+		failed := 0
+		for err := range failures {
+			if failed++; failed == 1 {
+				t.Log(err)
+			}
+		}
+		if failed > 0 {
+			t.Errorf("%d of %d sends failed", failed, cap(failures))
+		}
+	})
 }

@@ -19,8 +19,10 @@ const (
 // noteLibrary takes the name that most clients give in a connection's first request.
 // franz-go gives it only in a version that is not offered.
 func (c *conn) noteLibrary(q *kmsg.ApiVersionsRequest, body []byte) {
-	switch {
-	case q.Version < 0 || q.Version > q.MaxVersion() || c.decode(q, body) != nil:
+	if q.Version < 0 || q.Version > q.MaxVersion() || c.decode(q, body) != nil {
+		return
+	}
+	switch c.sarama = c.sarama || q.ClientSoftwareName == "sarama"; {
 	case q.ClientSoftwareName == "kgo", q.ClientSoftwareName == "apache-kafka-java", q.ClientSoftwareName == "sarama":
 		c.named.Store(int32(ofOtherStock))
 	case strings.Contains(q.ClientSoftwareName+" "+q.ClientSoftwareVersion, "rdkafka"),
@@ -35,12 +37,6 @@ func (c call) library() library {
 		return ofOtherStock // by default, 1.45 gives its name only so
 	}
 	return named
-}
-
-// mayRedate reports whether the client of a produce request may date a retry anew, as KafkaJS and sarama before 1.48 do.
-// What they say of themselves does not show that, but neither knows the request's version 8. Nor do librdkafka and aiokafka, which keep their dates.
-func (c call) mayRedate(q *kmsg.ProduceRequest) bool {
-	return q.Version < 8 && c.library() != ofLibrdkafka && !strings.HasPrefix(c.caller.ClientID, "aiokafka-")
 }
 
 // mayBeKafkaPython judges by a fetch, since that client gives its name on one connection at most. It knows no

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -16,8 +18,8 @@ import (
 )
 
 const (
-	// maxDecompressed bounds all the batches of one request together.
-	maxDecompressed = 256 << 20
+	// maxDecoded is a records.Decoder's budget for one request.
+	maxDecoded = 256 << 20
 	// maxProduceParts bounds the topics and lanes of one request together.
 	maxProduceParts = 16384
 	// minProduceWait stands in for a timeout that no append could meet.
@@ -33,17 +35,8 @@ func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r
 		r.ProducerID, r.ProducerEpoch = q.ProducerID, q.ProducerEpoch+1
 		return nil
 	}
-	r.ProducerID, r.ProducerEpoch = c.appender.NewProducer(), 0
+	r.ProducerID, r.ProducerEpoch = appender.NewProducerID(rand.Uint64()), 0
 	return nil
-}
-
-// appending is one batch of a request.
-type appending struct {
-	topic     string
-	numbering records.Numbering
-	answer    *kmsg.ProduceResponseTopicPartition
-	receipt   appender.Receipt
-	err       error
 }
 
 // produce starts a request's appends, and returns the function that waits for them.
@@ -52,56 +45,26 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		return nil, err
 	}
 	if q.Acks == 0 {
-		return c.produceUnanswered(ctx, q), nil
+		// The client will not try again, so the gateway waits out any outage, even if the client goes.
+		_, done := c.startAppends(ctx, q, len(body))
+		return func(context.Context) kmsg.Response {
+			select {
+			case <-done:
+			case <-c.link.Done():
+			}
+			return nil
+		}, nil
 	}
 	c.spacing.begin()
 	began := time.Now()
-	deadline := began.Add(min(produceWait(q), c.Timeout))
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
 	// A client that hangs up sends its batches again, or has given them up.
-	ctx, stop := c.whileConnected(ctx)
-	defer stop()
-	r, batches := c.startAppends(ctx, q)
-	// It waits apart from the connection's earlier answers, so as to time the appends alone.
-	took := make(chan time.Duration, 1)
-	go func() {
-		ctx, cancel := context.WithDeadline(c.link, deadline)
-		defer cancel()
-		for i := range batches {
-			batches[i].wait(ctx)
-		}
-		took <- time.Since(began)
-	}()
-	// A connection that ends gives no more answers.
-	answering := context.AfterFunc(c.link, func() {
-		for i := range batches {
-			batches[i].receipt.Untold()
-		}
-	})
+	ctx, cancel := context.WithTimeout(c.link, min(produceWait(q), c.Timeout))
+	runs, done := c.startAppends(ctx, q, len(body))
 	return func(ctx context.Context) kmsg.Response {
-		c.spacing.end(<-took)
-		// A recovery may have come while a batch waited for the others, or for earlier answers.
-		for i := range batches {
-			b := &batches[i]
-			if b.err == nil && b.receipt.Recalled() {
-				_, b.err = c.catalog.info.since(ctx, began) // an idle gateway has heard of no recovery
-			}
-			if b.err == nil {
-				b.err = c.catalog.follow(ctx)
-			}
-		}
+		defer cancel()
+		c.spacing.end((<-done).Sub(began))
 		c.walk.end()
-		listening := answering() && !c.hungUp()
-		c.conclude(batches)
-		for _, b := range batches {
-			if listening && b.err == nil {
-				b.receipt.Told()
-			} else {
-				b.receipt.Untold()
-			}
-		}
-		return r
+		return c.conclude(ctx, q, runs)
 	}, nil
 }
 
@@ -110,77 +73,54 @@ func produceWait(q *kmsg.ProduceRequest) time.Duration {
 	return max(time.Duration(q.TimeoutMillis)*time.Millisecond*9/10, minProduceWait)
 }
 
-// produceUnanswered is produce for acks=0. The client will not try again, so the gateway
-// waits out any outage, and reads no more from it meanwhile.
-func (c call) produceUnanswered(ctx context.Context, q *kmsg.ProduceRequest) func(context.Context) kmsg.Response {
-	_, batches := c.startAppends(ctx, q)
-	for _, b := range batches {
-		if b.err != nil {
-			c.discard(b.err)
-		}
-	}
-	return func(context.Context) kmsg.Response {
-		for _, b := range batches {
-			if b.err == nil {
-				if b.wait(c.link); b.err != nil && c.link.Err() == nil {
-					c.discard(b.err)
-				}
-			}
-		}
-		return nil
-	}
-}
-
 // discard is all the refusal that acks=0 gets. Hanging up would lose what the client has sent since.
 func (c call) discard(err error) {
 	c.warn("dropped records that were sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", err)
 }
 
-func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg.ProduceResponse, batches []appending) {
-	r = q.ResponseKind().(*kmsg.ProduceResponse)
-	refusal := checkProduce(q)
+// startAppends returns a run for each partition of each topic, and a channel for the time at which all have their answers.
+func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int) ([][]*appender.Run, <-chan time.Time) {
+	decoder, refusal := records.Decoder{Budget: maxDecoded}, checkProduce(q)
+	if q.Acks == 0 {
+		decoder.Skip = c.discard
+	}
 	if refusal == nil {
 		if refusal = c.producing.Acquire(ctx, 1); refusal == nil {
 			defer c.producing.Release(1)
 		}
 	}
-	decoder := records.Decoder{Budget: maxDecompressed}
-	if q.Acks == 0 {
-		decoder.Skip = c.discard
-	} else if refusal == nil {
-		c.appender.Prepare(ctx, c.startsIn(q))
-	}
-	for _, t := range q.Topics {
-		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))
-		r.Topics = append(r.Topics, kmsg.ProduceResponseTopic{Topic: t.Topic, TopicID: t.TopicID, Partitions: answers})
-		for i, p := range t.Partitions {
-			answers[i].Default()
-			answers[i].Partition = p.Partition
-			b := appending{topic: t.Topic, numbering: records.NumberingOf(p.Records), answer: &answers[i], err: refusal}
-			if refusal == nil {
-				b.receipt, b.err = c.startAppend(ctx, &decoder, &b, p, q)
-			}
-			batches = append(batches, b)
-		}
-	}
-	for _, b := range batches {
-		b.receipt.Push()
-	}
-	return r, batches
-}
-
-// startsIn returns those of a request's batches that are their producer's first in a lane.
-func (c call) startsIn(q *kmsg.ProduceRequest) (starts []appender.Start) {
-	for _, t := range q.Topics {
-		known := c.catalog.known(t.Topic)
+	topics := make([][]*appender.Run, len(q.Topics))
+	for i, t := range q.Topics {
 		for _, p := range t.Partitions {
-			n := records.NumberingOf(p.Records)
-			if n.ProducerID >= 0 && n.Sequence == 0 && known != nil && p.Partition >= 0 && int(p.Partition) < known.lanes {
-				starts = append(starts, appender.Start{Numbering: n, Topic: t.Topic, Lane: int(p.Partition)})
+			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Err: refusal}
+			if q.Acks == 0 {
+				r.Numbering = records.Unnumbered
+			}
+			if refusal == nil {
+				r.Err = c.decodeRun(ctx, q, &decoder, r, p.Records)
+			}
+			if topics[i] = append(topics[i], r); r.Err != nil && q.Acks == 0 {
+				c.discard(r.Err)
 			}
 		}
 	}
-	return starts
+	held := int64(size + maxDecoded - decoder.Budget)
+	if c.heldMemory.Acquire(ctx, held) != nil {
+		held = 0 // and the appender refuses the runs, since ctx has ended
+	}
+	var waits []func()
+	for _, runs := range topics {
+		waits = append(waits, c.appends.Append(ctx, runs, decoder.Skip))
+	}
+	done := make(chan time.Time, 1)
+	go func() {
+		for _, wait := range waits {
+			wait()
+		}
+		c.heldMemory.Release(held)
+		done <- time.Now()
+	}()
+	return topics, done
 }
 
 func checkProduce(q *kmsg.ProduceRequest) error {
@@ -193,74 +133,68 @@ func checkProduce(q *kmsg.ProduceRequest) error {
 	return checkOffered(q)
 }
 
-func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appending, p kmsg.ProduceRequestTopicPartition, q *kmsg.ProduceRequest) (appender.Receipt, error) {
-	t, err := c.catalog.lane(ctx, b.topic, p.Partition)
+func (c call) decodeRun(ctx context.Context, q *kmsg.ProduceRequest, decoder *records.Decoder, r *appender.Run, raw []byte) error {
+	t, err := c.catalog.lane(ctx, r.Topic, r.Partition)
 	if err != nil {
-		return appender.Receipt{}, err
+		return err
 	}
-	batch, err := decoder.Decode(p.Records, b.topic, int(p.Partition))
-	if err != nil {
-		return appender.Receipt{}, err
+	if r.Events, err = decoder.Decode(raw); err != nil {
+		return err
 	}
-	c.metrics.received.Add(float64(len(batch.Events)))
+	c.metrics.received.Add(float64(len(r.Events)))
 	var misplaced error
 	if !c.AnyLane {
-		misplaced = checkKeys(batch.Events, t.lanes)
+		misplaced = checkKeys(r, t.lanes)
 	}
-	if q.Acks == 0 {
-		// The client would never hear of a refusal. Nor can records go to their keys' lanes,
-		// since it has split each key's among batches that come in any order.
-		if misplaced != nil {
-			c.warn("stored a key outside its lane, since it was sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", misplaced)
-		} else if !c.warned && len(batch.Events) > 0 && batch.Events[0].Key != nil {
-			c.warned = true
-			c.warn("a client sends keys with acks=0, and they have no order if it uses several connections: in kafka-go, set RequiredAcks",
-				"client", c.caller.ClientID, "from", c.origin)
-		}
-		return c.appender.AppendInParts(ctx, batch, c.discard)
+	switch {
+	case r.Numbered() && c.mayBeOlderSarama(q):
+		return errOlderSarama
+	case q.Acks != 0:
+		return misplaced
+	// The client would never hear of a refusal. Nor can records go to their keys' lanes,
+	// since it has split each key's among batches that come in any order.
+	case misplaced != nil:
+		c.warn("stored a key outside its lane, since it was sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", misplaced)
+	case !c.warned && len(r.Events) > 0 && r.Events[0].Key != nil:
+		c.warned = true
+		c.warn("a client sends keys with acks=0, and they have no order if it uses several connections: in kafka-go, set RequiredAcks",
+			"client", c.caller.ClientID, "from", c.origin)
 	}
-	if batch.ProducerID >= 0 {
-		c.producer, batch.Connection = batch.ProducerID, c.number
-		batch.Redated, batch.Windowless = c.mayRedate(q), c.library() == unknownLibrary
-	}
-	if misplaced != nil {
-		return appender.Receipt{}, misplaced
-	}
-	if !c.AnyLane {
-		batch.KeyedFor = t.lanes
-	}
-	return c.appender.Append(ctx, batch)
+	return nil
 }
 
-func checkKeys(events []tallylog.Event, lanes int) error {
-	for i := range events {
-		if e := &events[i]; e.Key != nil && tallylog.LaneOfKey(e.Key, lanes) != *e.Lane {
+func checkKeys(r *appender.Run, lanes int) error {
+	for i := range r.Events {
+		if key := r.Events[i].Key; key != nil && tallylog.LaneOfKey(key, lanes) != int(r.Partition) {
 			return fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
 				"set partitioner=murmur2_random (librdkafka, kcat, confluent-kafka), sarama.NewMurmur2Partitioner (sarama) or "+
 				"kafka.Murmur2Balancer (kafka-go), or keep the default partitioner (Java, franz-go, KafkaJS, kafka-python): %w",
-				tallylog.LaneOfKey(e.Key, lanes), *e.Lane, kerr.InvalidRecord)
+				tallylog.LaneOfKey(key, lanes), r.Partition, kerr.InvalidRecord)
 		}
 	}
 	return nil
 }
 
-func (b *appending) wait(ctx context.Context) {
-	// Java retries an unknown producer id for ever unless it is given some start offset.
-	b.answer.BaseOffset, b.answer.LogStartOffset = -1, 0
-	if b.err == nil {
-		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
-	}
-}
-
-// conclude puts the batches' errors in the answer.
-func (c call) conclude(batches []appending) {
-	for _, b := range batches {
-		err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err)
-		if err == nil {
-			continue
+// conclude makes the answer of runs that have theirs.
+func (c call) conclude(ctx context.Context, q *kmsg.ProduceRequest, topics [][]*appender.Run) kmsg.Response {
+	// A recovery may have come while a run waited for the others, or for earlier answers.
+	follow := sync.OnceValue(func() error { return c.catalog.follow(ctx) })
+	response := q.ResponseKind().(*kmsg.ProduceResponse)
+	for i, t := range q.Topics {
+		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))
+		response.Topics = append(response.Topics, kmsg.ProduceResponseTopic{Topic: t.Topic, TopicID: t.TopicID, Partitions: answers})
+		for j, r := range topics[i] {
+			a, err := &answers[j], r.Err
+			a.Default()
+			if a.Partition, a.BaseOffset, a.LogStartOffset = r.Partition, int64(r.Offset), 0; err == nil {
+				err = follow()
+			}
+			if err != nil {
+				a.BaseOffset, a.ErrorCode, a.ErrorMessage = -1, c.code(ofAppends, err), new(err.Error())
+			}
 		}
-		b.answer.BaseOffset, b.answer.ErrorCode, b.answer.ErrorMessage = -1, c.code(ofAppends, err), new(err.Error())
 	}
+	return response
 }
 
 // readProduce stands in for kmsg, which would size slices by counts that only the size

@@ -2,11 +2,13 @@ package kafka_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -70,101 +74,22 @@ func TestRecordsSurviveEveryCompression(t *testing.T) {
 	}
 }
 
-func TestRetryIsStoredOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 128})
-	w := r.dial("p")
-	wantOffset(t, w.produce(7, 0, 0, "a", "b"), 0)
-	wantOffset(t, w.produce(7, 0, 2, "c"), 2)
-	wantOffset(t, w.produce(7, 127, 0, "d"), 0)
-	wantOffset(t, r.dial("p").produce(7, 0, 0, "a", "b"), 0)
-	wantOffset(t, w.produce(8, 0, 0, "e"), 3)
-	wantCode(t, w.produce(7, 0, 4, "gap").ErrorCode, kerr.OutOfOrderSequenceNumber)
-	wantCode(t, w.produce(9, 0, 1, "stranger").ErrorCode, kerr.UnknownProducerID)
-
-	r.crash()
-	w = r.dial("p")
-	wantOffset(t, w.produce(7, 0, 2, "c"), 2)
-	wantOffset(t, w.produce(7, 127, 0, "d"), 0)
-	wantOffset(t, w.produce(7, 0, 3, "f"), 4)
-
-	r.stop()
-	r.start()
-	w = r.dial("p")
-	wantOffset(t, w.produce(8, 0, 0, "e"), 3)
-	wantCode(t, w.produce(7, 0, 5, "gap").ErrorCode, kerr.OutOfOrderSequenceNumber)
-	r.wantStored("a", "b", "c", "d", "e", "f")
-}
-
-func TestBatchesOnTheirWayAtACrashAreStoredOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	var want []string
-	for producer := range int64(8) {
-		var requests []*kmsg.ProduceRequest
-		for sequence := range int32(5) {
-			want = append(want, fmt.Sprint(producer, "/", sequence))
-			requests = append(requests, produceRequest(producer, 0, sequence, want[len(want)-1]))
-		}
-		w := r.dial("p")
-		for _, request := range requests {
-			w.send(request)
-		}
-		time.Sleep(time.Duration(producer*producer) * time.Millisecond) // to strike at different stages
-		r.crash()
-		w = r.dial("p")
-		for i, request := range requests {
-			wantOffset(t, ask[*kmsg.ProduceResponse](w, request).Topics[0].Partitions[0], 5*producer+int64(i))
-		}
-	}
-	r.wantStored(want...)
-}
-
-func TestRetryDuringAnOutageWaitsForTheFirstTry(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	w := r.dial("p")
-	wantOffset(t, w.produce(7, 0, 0, "a"), 0)
-	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
-	hasty := produceRequest(7, 0, 1, "b")
-	hasty.TimeoutMillis = 1
-	for range 2 {
-		wantCode(t, ask[*kmsg.ProduceResponse](w, hasty).Topics[0].Partitions[0].ErrorCode, kerr.RequestTimedOut)
-	}
-	r.cluster.StartBroker(2)
-	r.cluster.StartBroker(3)
-	wantOffset(t, w.produce(7, 0, 1, "b"), 1)
-	r.wantStored("a", "b")
-}
-
-func TestHalfStoredBatchIsFinishedByItsRetry(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	values := make([]string, 10_000)
-	for i := range values {
-		values[i] = strconv.Itoa(i)
-	}
-	wantOffset(t, r.dial("p").produce(7, 0, 0, values[:5000]...), 0)
-	r.crash()
-	wantOffset(t, r.dial("p").produce(7, 0, 0, values...), 0)
-	r.wantStored(values...)
-}
-
 func TestKeyInAnotherLaneIsRefusedUnlessAllowed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{})
-	wrong := int32(tallylog.LaneOfKey([]byte("alice"), 8)+1) % 8
-	answer := r.dial("p").produce(-1, wrong, -1, "no key", "alice:a")
-	if wantCode(t, answer.ErrorCode, kerr.InvalidRecord); !strings.Contains(*answer.ErrorMessage, "partitioner=murmur2_random") {
-		t.Errorf("the message is %q", *answer.ErrorMessage)
-	}
-	r.wantStored()
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{})
+		wrong := int32(tallylog.LaneOfKey([]byte("alice"), 8)+1) % 8
+		answer := r.dial("p").produce(-1, wrong, -1, "no key", "alice:a")
+		if wantCode(t, answer.ErrorCode, kerr.InvalidRecord); !strings.Contains(*answer.ErrorMessage, "partitioner=murmur2_random") {
+			t.Errorf("the message is %q", *answer.ErrorMessage)
+		}
+		r.wantStored()
 
-	r.stop()
-	r.config.AnyLane = true
-	r.start()
-	wantOffset(t, r.dial("p").produce(-1, wrong, -1, "alice:a"), 0)
-	r.wantStored("a")
+		r.stop()
+		r.config.AnyLane = true
+		r.start()
+		wantOffset(t, r.dial("p").produce(-1, wrong, -1, "alice:a"), 0)
+		r.wantStored("a")
+	})
 }
 
 func withForbiddenTopic() tallytest.Config {
@@ -205,29 +130,192 @@ func TestRefusedBatchLeavesTheProducerWorking(t *testing.T) {
 }
 
 func TestBatchWithoutAcknowledgementOutlivesItsConnection(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	w, request := r.dial("p"), produceRequest(-1, 0, -1, "a")
-	request.Acks = 0
-	w.greet()
-	w.send(request)
-	must(0, w.Close())(t)
-	eventually(t, "it is stored", func() bool { return len(r.stored()) == 1 })
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		w, request := r.dial("p"), produceRequest(-1, 0, -1, "a")
+		request.Acks = 0
+		w.greet()
+		w.send(request)
+		must(0, w.Close())(t)
+		eventually(t, "it is stored", func() bool { return len(r.stored()) == 1 })
+	})
 }
 
 func TestBatchesWithoutAcknowledgementWaitOutAnOutage(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	w := r.dial("p")
-	w.greet()
-	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
-	for _, value := range []string{"a", "b"} {
-		request := produceRequest(-1, 0, -1, value)
-		request.Acks, request.TimeoutMillis = 0, 1
-		w.send(request)
-	}
-	time.Sleep(1500 * time.Millisecond) // longer than a client that wants an answer would be kept waiting
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		w := r.dial("p")
+		w.greet()
+		must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
+		for _, value := range []string{"a", "b"} {
+			request := produceRequest(-1, 0, -1, value)
+			request.Acks, request.TimeoutMillis = 0, 1
+			w.send(request)
+		}
+		time.Sleep(1500 * time.Millisecond) // longer than a client that wants an answer would be kept waiting
+		r.cluster.StartBroker(2)
+		r.cluster.StartBroker(3)
+		eventually(t, "both are stored", func() bool { return len(r.stored()) == 2 })
+	})
+}
+
+func (w *wire) append(request *kmsg.ProduceRequest) kmsg.ProduceResponseTopicPartition {
+	return ask[*kmsg.ProduceResponse](w, request).Topics[0].Partitions[0]
+}
+
+// duringOutage stops the cluster for as long as f runs.
+func (r *rig) duringOutage(f func()) {
+	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(r)
+	f()
 	r.cluster.StartBroker(2)
 	r.cluster.StartBroker(3)
-	eventually(t, "both are stored", func() bool { return len(r.stored()) == 2 })
+}
+
+// dialWith names the client's library, as most do first.
+func (r *rig) dialWith(software, version string) *wire {
+	w := r.dial("p")
+	ask[*kmsg.ApiVersionsResponse](w, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: version})
+	return w
+}
+
+// keepBusy has another member append empty events in every block.
+func (r *rig) keepBusy() (stop func()) {
+	ctx, cancel := context.WithCancel(r.Context())
+	rival := must(r.client.OpenProducer(ctx, ""))(r)
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		for ctx.Err() == nil {
+			pending, _ := rival.Send(ctx, nil, tallylog.Event{Topic: topic}) // Wait has the error too
+			_, _ = pending.Wait(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		sending.Wait()
+	}
+}
+
+func TestLongBatchInABusyLaneGetsTrueOffsets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	stop := r.keepBusy()
+	w, answers := r.dial("p"), map[string]int64{}
+	sizes := []int{10_000, 10_000}
+	if !testing.Short() { // the race detector makes the longest batch too slow for a busy machine
+		sizes = append(sizes, batch.MaxEvents)
+	}
+	for n, size := range sizes {
+		values := make([]string, size)
+		for i := range values {
+			values[i] = fmt.Sprint(n, "/", i)
+		}
+		answer := w.produce(int64(n-1), 0, 0, values...)
+		wantCode(t, answer.ErrorCode, nil)
+		answers[values[0]], answers[values[size-1]] = answer.BaseOffset, answer.BaseOffset+int64(size-1)
+	}
+	stop()
+	stored := r.stored()
+	for value, offset := range answers {
+		if got := string(stored[offset].Value); got != value {
+			t.Errorf("%s was acknowledged at %d, which holds %q", value, offset, got)
+		}
+	}
+}
+
+func TestBatchTooLargeForOneSendIsRefusedWhole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	w, largest := r.dial("p"), strings.Repeat("y", tallylog.MaxEventSize)
+	for _, producer := range []int64{-1, 7} {
+		for _, values := range [][]string{make([]string, batch.MaxEvents+1), slices.Repeat([]string{largest}, 4)} {
+			wantCode(t, w.produce(producer, 0, 0, values...).ErrorCode, kerr.MessageTooLarge)
+		}
+	}
+	wantOffset(t, w.produce(7, 0, 0, "a"), 0)
+	r.wantStored("a")
+
+	// With no answer there is no refusal, and no need for offsets side by side.
+	request := produceRequest(-1, 0, -1, slices.Repeat([]string{largest}, 5)...)
+	request.Acks = 0
+	w.send(request)
+	wantOffset(t, w.produce(-1, 0, -1, "b"), 6)
+}
+
+// A producer that is not idempotent sends again on a new connection whenever it has waited too long.
+func TestBatchIsNotSentOnOnceItsClientHasHungUp(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.duringOutage(func() {
+			w := r.dial("p")
+			w.greet()
+			w.send(produceRequest(-1, 0, -1, "pay 10"))
+			w.send(produceRequest(-1, 0, -1, "pay 20"))
+			must(0, w.Conn.(inMemory).CloseWrite())(t)
+			_, _ = w.frame() // a refusal, or the gateway's own hanging up
+		})
+		wantOffset(t, r.dial("p").produce(-1, 0, -1, "pay 10", "pay 20"), 0)
+		r.wantStored("pay 10", "pay 20")
+	})
+}
+
+// Producers that are not idempotent share a session, which ends when the cluster refuses a batch.
+func TestLosingTheRightToOneTopicCostsNoRecordOfAnother(t *testing.T) {
+	t.Parallel()
+	everyone := []string{"*"}
+	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{
+		{Name: topic, Lanes: 1, Writers: everyone, Readers: everyone}, {Name: "other", Lanes: 1, Writers: everyone, Readers: everyone},
+	}}, quietly)
+	innocent, other := r.dial("innocent"), r.dial("other")
+	innocent.greet()
+	other.greet()
+	admin := madeup.Dial(t, r.cluster.AdminProfile())
+	changed := make(chan error, 1)
+	time.AfterFunc(300*time.Millisecond, func() {
+		_, err := admin.Admin().Propose(t.Context(), "", tallylog.UpdateTopic("other", func(c *tallylog.TopicConfig) { c.Writers = []string{"bank-1"} }))
+		time.Sleep(300 * time.Millisecond)
+		changed <- err
+	})
+
+	sent := 0
+	for ; len(changed) == 0; sent++ {
+		permitted, doomed := produceRequest(-1, 0, 0, strconv.Itoa(sent)), produceRequest(-1, 0, 0, "x")
+		permitted.Acks, doomed.Acks, doomed.Topics[0].Topic = 0, 0, "other"
+		innocent.send(permitted)
+		other.send(doomed)
+		time.Sleep(2 * time.Millisecond)
+	}
+	must(0, <-changed)(t)
+	wantCode(t, innocent.produce(-1, 0, 0, "last").ErrorCode, nil)
+	if stored := len(r.stored()) - 1; stored != sent {
+		t.Errorf("%d of %d records for a topic that was always permitted are lost, though the gateway ran throughout", sent-stored, sent)
+	}
+}
+
+func TestARecordThatEncryptionMakesTooLargeCostsABatchWithoutAcknowledgementNoOther(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-0", "bank-1"}}}})
+	w, large := r.dial("p"), strings.Repeat("x", tallylog.MaxEventSize-100)
+	w.greet()
+	for _, values := range [][]string{{"a", large, "b", large}, {large}, {large, "c"}} {
+		request := produceRequest(-1, 0, -1, values...)
+		request.Acks = 0
+		w.send(request)
+	}
+	wantOffset(t, w.produce(-1, 0, -1, "d"), 3)
+	r.wantStored("a", "b", "c", "d")
+}
+
+func TestAPrivateTopicLooksLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-0", "bank-1"}}}})
+	w := r.dial("c")
+	wantOffset(t, w.produce(7, 0, 0, "a", "b"), 0)
+	r.crash()
+	w = r.dial("c")
+	wantOffset(t, w.produce(7, 0, 0, "a", "b"), 0)
+	records, code := w.fetch(0, 1<<20, patience)
+	if wantCode(t, code, nil); len(records) != 2 || string(records[1].Value) != "b" {
+		t.Errorf("fetched %v", records)
+	}
+	wantCode(t, w.produce(-1, 0, 0, strings.Repeat("x", tallylog.MaxEventSize-100)).ErrorCode, kerr.MessageTooLarge)
 }

@@ -41,3 +41,13 @@ func (c *conn) close() {
 		_ = c.tcp().Close()
 	}
 }
+
+// tcp returns the socket beneath any TLS.
+func (c *conn) tcp() net.Conn { return beneathTLS(c.socket) }
+
+func beneathTLS(socket net.Conn) net.Conn {
+	if secure, ok := socket.(secureConn); ok {
+		return secure.tcp
+	}
+	return socket
+}

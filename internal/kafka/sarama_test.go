@@ -176,5 +176,5 @@ func BenchmarkSaramaStart(b *testing.B) {
 }
 
 func TestSaramaStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
-	throughKills(t, promise{once: true, writeOnly: true}, saramaSender(saramaIdempotent()))
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, saramaSender(saramaIdempotent()))
 }

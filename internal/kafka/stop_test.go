@@ -15,7 +15,7 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
-// The next process may not read, and so would have to refuse the retry of a stored batch.
+// A producer that is not idempotent would have a batch stored again if it got no answer.
 func TestOrderlyStopAnswersEveryBatchThatItHasSentOn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, writeOnly(1), quietly)

@@ -1,330 +1,239 @@
-// Package appender appends Kafka producers' batches. It stores an idempotent producer's
-// retry once and answers it with the true offset, whichever of the member's gateways took
-// the first try. Where it cannot tell whether a batch is stored, it refuses.
-//
-// It keeps nothing on disk. Each stripe of lanes that a Kafka producer writes has a
-// named Tallylog producer, whose cursor holds the stripe's next sequences. The cluster
-// stores the cursor with the events or not at all, and opening the name again settles both.
-// A gateway that opens a name also fences that stripe at the others, as [Appender.exclude] says.
-//
-// Callers must append one connection's batches in the order that they came.
 package appender
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/twmb/franz-go/pkg/kerr"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
-	"github.com/tallyway/tallylog/internal/kafka/records"
-)
-
-const (
-	namePrefix = "kafka."
-	// maxSlots bounds the names used, since the cluster keeps each for good.
-	maxSlots = 2048
-	// openAtOnce is how many sessions are opened at a time.
-	openAtOnce = 64
-	// idleAfter is when a slot's session closes.
-	idleAfter = 2 * time.Minute
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 var (
-	// ErrGap means that a batch was not stored because earlier ones of its lane are missing.
-	ErrGap = errors.New("leaves a gap")
-	// errClaimLost means that the slot went to another owner or session first.
-	errClaimLost = errors.New("the producer name has another owner")
-	// errRemade is trouble that clients retry, and their keys are then checked again.
-	errRemade = errors.New("the topic was made again after a recovery, with another number of lanes")
-	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
+	// Kafka's answer has only the first offset, and only one batch's offsets are sure to follow it.
 	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record, and what a private topic adds to each: %w",
 		batch.MaxEvents, batch.MaxBytes>>20, lane.EventOverhead, kerr.MessageTooLarge)
+	errEarlierRules = fmt.Errorf("idempotent producers must wait until the members have run tallylog cluster upgrade: %w", kerr.NotEnoughReplicas)
 )
 
 // Appender is safe for concurrent use.
 type Appender struct {
 	clients  *pool.Pool
-	prefix   string
-	maxSlots int
-	finder   *finder
+	accepted func() error
 	closing  sync.WaitGroup
 
-	listing *semaphore.Weighted // a lock that can be waited for with a context, over the next two
-	// The member's producers were last listed as of this time, and are settled up to this session.
-	listedAt time.Time
-	listedTo uint64
-
-	mu       sync.Mutex
-	youngest uint64 // the last session that was opened for an owner
-	owners   map[owner]*slot
-	slots    []*slot
-	borrowed map[string]*slot // by name
-	// plain serves the producers that are not idempotent, by topic, since a refusal ends a session.
-	plain     map[string]*slot
-	courses   *simplelru.LRU[courseKey, *course]
-	abandoned map[laneKey]*abandoned
-	memory    *memory
+	mu sync.Mutex
+	// unnumbered is shared by all connections. It is by topic, since a refusal ends a session.
+	unnumbered map[string]*port
 }
 
-// New returns the appender of the gateway with that name. The caller must Run it.
-func New(clients *pool.Pool, gateway string) *Appender {
-	courses, _ := simplelru.NewLRU[courseKey, *course](maxCourses, nil) // it fails only for no size
-	return &Appender{
-		clients: clients, prefix: namePrefix + gateway + ".", maxSlots: maxSlots,
-		finder: newFinder(clients), listing: semaphore.NewWeighted(1), memory: newMemory(maxRetired), courses: courses,
-		owners: map[owner]*slot{}, borrowed: map[string]*slot{}, plain: map[string]*slot{}, abandoned: map[laneKey]*abandoned{},
-	}
+// New returns an appender that sends nothing while accepted, which must not wait, returns an error. The caller must close it.
+func New(clients *pool.Pool, accepted func() error) *Appender {
+	return &Appender{clients: clients, accepted: accepted, unnumbered: map[string]*port{}}
 }
 
-// NewProducer returns the id for an idempotent producer.
-func (a *Appender) NewProducer() int64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.memory.newID()
-}
-
-// Append copies a batch to be sent. It blocks only while the buffer is full, a session
-// opens or may yet be fenced, or the lane is read for an earlier try.
-func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
-	switch {
-	case a.fit(b.Events) < len(b.Events):
-		return Receipt{}, errTooLarge
-	case b.ProducerID < 0:
-		return a.AppendInParts(ctx, b, nil)
+// Close gives the runs that nobody waits for a last chance. Every Conn must be closed by then.
+func (a *Appender) Close() {
+	for _, p := range a.unnumbered {
+		a.close(p)
 	}
-	for {
-		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) && !a.fencedAtOnce(ctx, r) {
-			return r, err
-		}
-	}
-}
-
-// Start is an idempotent producer's first batch in a lane.
-type Start struct {
-	records.Numbering
-	Topic string
-	Lane  int
-}
-
-// Prepare opens side by side the sessions that some batches will need, which Append would open
-// one after another. It leaves every failure, and every producer that may be forgotten, to Append.
-func (a *Appender) Prepare(ctx context.Context, starts []Start) {
-	if len(starts) < 2 || len(a.unnamed(starts)) == 0 || a.list(ctx, time.Now()) != nil {
-		return
-	}
-	var opening errgroup.Group
-	opening.SetLimit(openAtOnce)
-	for _, b := range a.unnamed(starts) {
-		opening.Go(func() error { return a.inSession(ctx, b, func(*session) error { return nil }) })
-	}
-	_ = opening.Wait()
-}
-
-// unnamed returns a batch for each owner that has no name, and cannot have been forgotten.
-func (a *Appender) unnamed(starts []Start) map[owner]records.Batch {
-	unnamed := map[owner]records.Batch{}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, s := range starts {
-		// With no timestamp, it counts as older than any horizon.
-		b := records.Batch{Numbering: s.Numbering, Events: []tallylog.Event{{Topic: s.Topic, Lane: &s.Lane}}}
-		if o := ownerOf(b); a.owners[o] == nil && !a.memory.mayHaveForgotten(b) {
-			unnamed[o] = b
-		}
-	}
-	return unnamed
-}
-
-// AppendInParts is Append for any number of one topic's events that will not be retried. Other events
-// may fall between the parts, so the receipt's offset is the last part's. If skip is set,
-// it is told of each event that encryption makes too large, and the others are appended.
-func (a *Appender) AppendInParts(ctx context.Context, b records.Batch, skip func(error)) (r Receipt, err error) {
-	events := b.Events
-	if len(events) == 0 {
-		return Receipt{}, nil
-	}
-	s := a.usePlain(events[0].Topic)
-	defer a.done(s)
-	if err := s.turn.Acquire(ctx, 1); err != nil {
-		return Receipt{}, err
-	}
-	defer s.turn.Release(1)
-	// Nobody may have waited for the send that ended the session.
-	if !s.session.working() || s.session.lastFailed() {
-		a.close(s.session)
-		if s.session, err = a.openSession(ctx, ""); err != nil {
-			return Receipt{}, err
-		}
-	}
-	err = s.session.checkLanes(ctx, b)
-	for len(events) > 0 && err == nil {
-		switch n := a.fit(events); {
-		case n > 0:
-			r, err = s.session.send(ctx, events[:n], 0, nil)
-			events = events[n:]
-		case skip != nil:
-			skip(fmt.Errorf("a record has %d bytes, and with what a private topic adds the most is %d: %w", events[0].Size(), tallylog.MaxEventSize, kerr.MessageTooLarge))
-			events = events[1:]
-		default:
-			return Receipt{}, errTooLarge
-		}
-	}
-	return r, err
-}
-
-func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, err error) {
-	o, lane := ownerOf(b), *b.Events[0].Lane
-	a.mu.Lock()
-	c, named := a.reach(o, lane), a.owners[o] != nil
-	a.mu.Unlock()
-	if !named {
-		// Another of the member's gateways may have taken the first try.
-		if err := a.list(ctx, time.Now()); err != nil {
-			return r, err
-		}
-	}
-	var ended []cursor
-	var endedFor *session
-	if c.mayRepeat(b) {
-		if err = a.inSession(ctx, b, func(s *session) error { endedFor = s; return nil }); err != nil {
-			return r, err
-		}
-		if ended, err = a.outwaitEarlierEpochs(ctx, b); err != nil {
-			return r, err
-		}
-		if !c.blindTo(b) {
-			ended = nil
-		}
-	}
-	err = a.inSession(ctx, b, func(s *session) (err error) {
-		if endedFor != s && c.mayRepeat(b) {
-			return errClaimLost
-		}
-		if err = a.admit(ctx, s, b); err == nil {
-			r, err = s.appendOnce(ctx, b, c, ended, a.finder)
-		}
-		return err
-	})
-	return r, err
-}
-
-// admit refuses a batch whose lane may have had sequences that the cursor lacks.
-func (a *Appender) admit(ctx context.Context, s *session, b records.Batch) error {
-	c, lane := &s.cursor, *b.Events[0].Lane
-	if !c.partial {
-		return nil
-	}
-	behind, ok := c.stored(lane, b.Sequence)
-	if c.saw(lane) {
-		if ok && behind == 0 && a.mayBeOvertaken(c, b) {
-			return a.admitRedated(ctx, s, b)
-		}
-		return nil
-	}
-	if ok && behind > 0 && newestOf(b.Events) <= c.newest {
-		return nil // the count may have just wrapped, which only the lane can show
-	}
-	a.mu.Lock()
-	err := a.memory.admitAsFirst(b)
-	a.mu.Unlock()
-	if err != nil || !b.Redated {
-		return err
-	}
-	return a.admitRedated(ctx, s, b)
-}
-
-// inSession calls f with sole use of the session of a batch's owner, which it opens if need be.
-func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*session) error) error {
-	s, err := a.use(b)
-	if err != nil {
-		return err
-	}
-	defer a.done(s)
-	if err := s.turn.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.turn.Release(1)
-	o := ownerOf(b)
-	if !a.claims(s, o) {
-		return errClaimLost
-	}
-	if !s.session.working() || s.session.cursor.owner != o || a.outdated(s.session) {
-		if err := a.open(ctx, s, b); err != nil {
-			return err
-		}
-		if a.outdated(s.session) {
-			return errClaimLost // the opening brought news of a recovery
-		}
-	}
-	if err = f(s.session); errors.Is(err, ErrGap) {
-		return cmp.Or(a.checkHeld(ctx, s), err)
-	}
-	return err
-}
-
-// open gives the slot a session for a batch's owner.
-func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
-	if err := a.outwaitRecovery(ctx, s.session); err != nil {
-		return err
-	}
-	a.giveUp(s.session)
-	next, found, err := a.openName(ctx, s)
-	if err != nil {
-		return err
-	}
-	var c cursor
-	if err = a.vacate(ctx, s, next.producer, found, ownerOf(b)); err == nil {
-		err = a.exclude(ctx, next.producer.Session(), ownerOf(b))
-	}
-	if err == nil {
-		c, err = a.takeOver(s, found, b)
-	}
-	if err != nil {
-		a.close(next)
-		return err
-	}
-	next.resume(c, s.session)
-	s.session = next
-	return nil
-}
-
-func (a *Appender) close(s *session) {
-	if s != nil && !s.closed {
-		s.closed, s.closedIn = true, a.clients.Recovery()
-		a.closing.Go(s.close)
-	}
-}
-
-// Rest closes the sessions of a producer that has hung up, so that they do not count
-// against the member's limit. It may still come back.
-func (a *Appender) Rest(producer int64) {
-	a.closeIf(func(s *slot) bool {
-		return slices.ContainsFunc(s.claims, func(o owner) bool { return o.producer == producer }) && s.quiet()
-	})
-}
-
-// Run closes idle sessions until ctx ends, and then all. No other method may be running by then.
-func (a *Appender) Run(ctx context.Context) {
-	a.closing.Go(func() { a.finder.run(ctx) })
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(idleAfter):
-			a.closeIf(func(s *slot) bool { return s.quiet() && time.Since(s.lastUsed) >= idleAfter })
-		}
-	}
-	a.closeIf(func(*slot) bool { return true })
 	a.closing.Wait()
+}
+
+// port is a session, and the way to its loop.
+type port struct {
+	*blocking.Conn
+	client  *tallylog.Client
+	session *Session
+}
+
+func (a *Appender) newPort() *port {
+	next := a.clients.Next()
+	conn := blocking.Of(next)
+	return &port{conn, next, NewSession(conn.Core, a.accepted)}
+}
+
+func (a *Appender) portOf(topic string) *port {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.unnumbered[topic] == nil {
+		a.unnumbered[topic] = a.newPort()
+	}
+	return a.unnumbered[topic]
+}
+
+func (a *Appender) close(p *port) {
+	closed := make(chan struct{})
+	p.Loop.Post(func() { p.session.Close(func() { close(closed) }) })
+	a.closing.Go(func() {
+		select {
+		case <-closed:
+		case <-p.Done():
+		case <-time.After(closeWait):
+		}
+	})
+}
+
+// Conn appends one connection's runs. It is not safe for concurrent use.
+type Conn struct {
+	appender *Appender
+	port     *port // for numbered runs
+	writer   *Writer
+}
+
+// NewConn costs nothing until it is used. The caller must close it.
+func (a *Appender) NewConn() *Conn { return &Conn{appender: a} }
+
+// Close frees the connection's session once all its runs have their answers.
+func (c *Conn) Close() {
+	if c.port != nil {
+		c.appender.close(c.port)
+	}
+}
+
+// Append starts appending some runs of one topic, whose events it keeps and changes. It returns a function that waits
+// until all have their answers, as they do soon after ctx ends. Runs that have an Err must be given too.
+//
+// If nobody is to be answered, discard is set, and is told of all that is not stored. Runs are then cut to fit.
+func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wait func()) {
+	var numbered, others []*Run
+	for _, r := range runs {
+		if r.Numbered() {
+			numbered = append(numbered, r)
+		} else if r.Err == nil {
+			others = append(others, r)
+		}
+	}
+	var waits []func()
+	if len(numbered) > 0 {
+		if c.port == nil {
+			c.port = c.appender.newPort()
+		}
+		waits = append(waits, c.port.start(ctx, c.prepare(ctx, c.port, numbered, nil)))
+	}
+	if len(others) > 0 {
+		p := c.appender.portOf(others[0].Topic)
+		if others = c.prepare(ctx, p, others, discard); len(others) > 0 {
+			waits = append(waits, p.start(ctx, others))
+		}
+	}
+	return func() {
+		for _, wait := range waits {
+			wait()
+		}
+		for _, r := range others {
+			if r.Err != nil && discard != nil {
+				discard(r.Err)
+			}
+		}
+	}
+}
+
+func (p *port) start(ctx context.Context, runs []*Run) (wait func()) {
+	done := make(chan struct{})
+	q := &Request{Runs: runs, Done: func() { close(done) }}
+	p.Loop.Post(func() { p.session.Take(q) })
+	stop := context.AfterFunc(ctx, func() { p.Loop.Post(func() { p.session.Abandon(q, ctx.Err()) }) })
+	return func() {
+		defer stop()
+		select {
+		case <-done:
+		case <-p.Done():
+			for _, r := range runs {
+				if !r.answered {
+					r.Err = cmp.Or(r.Err, client.ErrClosed)
+				}
+			}
+		}
+	}
+}
+
+// prepare refuses what the cluster would, since a batch that the cluster refuses ends the session.
+func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(error)) (ready []*Run) {
+	first := slices.IndexFunc(runs, func(r *Run) bool { return r.Err == nil })
+	if first < 0 {
+		return runs
+	}
+	topic, err := p.admit(runs[first])
+	if err != nil { // the configuration may have changed since the client last heard of it
+		if _, err = p.Describe(ctx); err == nil {
+			topic, err = p.admit(runs[first])
+		}
+	}
+	overhead := p.client.Overhead(runs[first].Topic)
+	for _, r := range runs {
+		for i := range r.Events {
+			r.Events[i].Lane = lane.ID{Topic: topic, Number: uint32(r.Partition)}
+		}
+		switch r.Err = cmp.Or(r.Err, err, ctx.Err()); {
+		case r.Err != nil:
+		case discard != nil:
+			ready = append(ready, r.cut(overhead, discard)...)
+			continue
+		case fit(r.Events, overhead) < len(r.Events):
+			r.Err = errTooLarge
+		case r.Numbered():
+			if c.writer == nil || c.writer.producer != r.ProducerID {
+				c.writer = NewWriter(p.Cluster(), r.ProducerID)
+			}
+			c.writer.Claim(r, overhead > 0)
+		}
+		ready = append(ready, r)
+	}
+	return ready
+}
+
+// admit returns the id of a run's topic, if it may be sent under the configuration that the client has.
+func (p *port) admit(r *Run) (wire.TopicID, error) {
+	cluster, credential := p.Cluster(), p.Core.Credential
+	id := wire.TopicID(cluster.TopicNamed(r.Topic).GetId())
+	switch denial := credential.Peer.Denial(identity.KindTopic, r.Topic); {
+	case id == 0:
+		return 0, fmt.Errorf("topic %q: %w", r.Topic, client.ErrNotFound)
+	case denial != nil:
+		return 0, client.RefusalError(denial)
+	case !cluster.MayWrite(credential.Member, id):
+		return 0, fmt.Errorf("this member is %w to write topic %q", client.ErrDenied, r.Topic)
+	case r.Numbered() && cluster.Rules() < identity.FifthRules:
+		return 0, errEarlierRules
+	}
+	return id, private.CheckReaders(cluster, id)
+}
+
+// fit returns how many of the first events make one run, if encryption adds so much to each.
+func fit(events []lane.Fields, overhead int) int {
+	size := (&batch.Trailer{Runs: make([]batch.Run, 1)}).Size()
+	for n := range events {
+		one := events[n].Size() + overhead
+		if size += lane.EventOverhead + one; size > batch.MaxEventBytes || one > lane.MaxEventSize || n == batch.MaxEvents {
+			return n
+		}
+	}
+	return len(events)
+}
+
+// cut returns the parts of a run that is not numbered, less the events that encryption makes too large.
+func (r *Run) cut(overhead int, discard func(error)) (parts []*Run) {
+	for events := r.Events; len(events) > 0; {
+		n := fit(events, overhead)
+		if n > 0 {
+			parts = append(parts, &Run{Numbering: r.Numbering, Topic: r.Topic, Partition: r.Partition, Events: events[:n]})
+		} else {
+			discard(fmt.Errorf("a record has %d bytes, and with what a private topic adds the most is %d", events[0].Size(), lane.MaxEventSize))
+		}
+		events = events[max(n, 1):]
+	}
+	return parts
 }

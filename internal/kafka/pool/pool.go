@@ -41,14 +41,6 @@ func (p *Pool) Next() *tallylog.Client { return p.clients[p.turn.Add(1)%uint32(l
 // Any returns a client for a question that makes no work.
 func (p *Pool) Any() *tallylog.Client { return p.clients[0] }
 
-// Recovery returns the term of the last one that any client has heard of, or 0.
-func (p *Pool) Recovery() (term uint64) {
-	for _, client := range p.clients {
-		term = max(term, blocking.Of(client).Recovery())
-	}
-	return term
-}
-
 // RecoveryOf returns the id of the last one that a client has heard of, or is empty.
 func RecoveryOf(client *tallylog.Client) string {
 	if term := blocking.Of(client).Recovery(); term > 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 )
 
@@ -22,6 +22,8 @@ const (
 	// maxItems bounds a batch's records and headers together, since each takes far
 	// more room in memory than on the wire.
 	maxItems = 250_000
+	// ItemBytes is that room.
+	ItemBytes = 96
 	// maxMillis is the last time that fits an event's timestamp.
 	maxMillis = math.MaxInt64 / int64(time.Millisecond)
 
@@ -46,6 +48,12 @@ type Numbering struct {
 	Sequence      int32
 }
 
+// Unnumbered is the numbering of a producer that is not idempotent.
+var Unnumbered = Numbering{ProducerID: -1}
+
+// Numbered reports whether the producer is idempotent.
+func (n Numbering) Numbered() bool { return n.ProducerID >= 0 }
+
 // Precedes reports whether n is earlier than another of its epoch. Sequences wrap at 2^31.
 func (n Numbering) Precedes(other Numbering) bool {
 	return n.ProducerEpoch == other.ProducerEpoch && (other.Sequence-n.Sequence)<<1 > 0
@@ -55,84 +63,71 @@ func (n Numbering) Precedes(other Numbering) bool {
 func NumberingOf(raw []byte) Numbering {
 	var head kmsg.RecordBatch
 	if head.ReadFrom(raw) != nil {
-		return Numbering{ProducerID: -1}
+		return Unnumbered
 	}
 	return Numbering{head.ProducerID, head.ProducerEpoch, head.FirstSequence}
 }
 
-// Batch is what a producer sent to one lane. Its events alias the bytes that were decoded.
-type Batch struct {
-	Numbering
-	Events []tallylog.Event
-	// Connection numbers the one that it came on, from 1. Decode leaves it 0.
-	Connection uint64
-	// KeyedFor is the number of lanes among which its keys were found to be in the right one, or 0. Decode leaves it 0.
-	KeyedFor int
-	// Redated says that its client may date a retry anew. Decode leaves it false.
-	Redated bool
-	// Windowless says that its client may leave more answers unread than Kafka allows. Decode leaves it false.
-	Windowless bool
-}
-
 // Decoder decodes the batches of one request.
 type Decoder struct {
-	// Budget is how many more bytes it may decompress.
+	// Budget is how many more bytes it may take: those that it decompresses, and ItemBytes for each record and header.
 	Budget int
 	// Skip, if set, is told of each record that no event can hold, and the rest of its batch is kept.
-	Skip   func(error)
-	events []tallylog.Event
+	Skip func(error)
 }
 
-// Decode reads exactly one batch. Its Events are good until the next call.
-func (d *Decoder) Decode(raw []byte, topic string, number int) (Batch, error) {
+// Decode reads exactly one batch. Its events have no lane, and may alias raw.
+func (d *Decoder) Decode(raw []byte) ([]lane.Fields, error) {
 	head, err := decodeHead(raw)
 	if err != nil {
-		return Batch{}, err
+		return nil, err
 	}
 	body := head.Records
 	if codec := head.Attributes & codecMask; codec != 0 {
 		if body, err = decompress(codec, body, min(d.Budget, MaxBytes)); err != nil {
 			d.Budget -= min(d.Budget, MaxBytes) // the most that the attempt can have cost
-			return Batch{}, err
+			return nil, err
 		}
 		d.Budget -= len(body)
 	}
-	r := reader{Reader: kbin.Reader{Src: body}, base: head.FirstTimestamp, items: maxItems - int(head.NumRecords)}
+	items := min(maxItems, d.Budget/ItemBytes)
+	r := reader{Reader: kbin.Reader{Src: body}, base: head.FirstTimestamp, items: items - int(head.NumRecords)}
 	if len(body) > MaxBytes || r.items < 0 {
-		return Batch{}, errTooLarge
+		return nil, errTooLarge
 	}
-	d.events = d.events[:0]
+	defer func() { d.Budget -= (items - max(r.items, 0)) * ItemBytes }()
+	events := make([]lane.Fields, 0, head.NumRecords)
 	for i := range head.NumRecords {
-		e := tallylog.Event{Topic: topic, Lane: &number}
+		var e lane.Fields
 		millis, err := r.record(&e)
 		if err != nil {
-			return Batch{}, fmt.Errorf("record %d: %w", i, err)
+			return nil, fmt.Errorf("record %d: %w", i, err)
 		}
 		switch err := complete(&e, millis); {
 		case err == nil:
-			d.events = append(d.events, e)
+			events = append(events, e)
 		case d.Skip != nil:
 			d.Skip(err)
 		default:
-			return Batch{}, fmt.Errorf("record %d: %w", i, err)
+			return nil, fmt.Errorf("record %d: %w", i, err)
 		}
 	}
 	if len(r.Src) > 0 {
-		return Batch{}, errMalformed
+		return nil, errMalformed
 	}
-	return Batch{Numbering: NumberingOf(raw), Events: d.events}, nil
+	return events, nil
 }
 
 var (
 	errMalformed = fmt.Errorf("the batch is malformed: %w", kerr.InvalidRecord)
-	errTooLarge  = fmt.Errorf("a batch may have %d records and headers, and %d bytes once decompressed: %w", maxItems, MaxBytes, kerr.MessageTooLarge)
+	errTooLarge  = fmt.Errorf("a batch may have %d records and headers, and %d bytes once decompressed, if its request has room for them: %w", maxItems, MaxBytes, kerr.MessageTooLarge)
 )
 
 func decodeHead(raw []byte) (head kmsg.RecordBatch, err error) {
 	switch {
 	case len(raw) > magicAt && raw[magicAt] != magic:
 		err = fmt.Errorf("only the record format of Kafka 0.11 and later is accepted: %w", kerr.UnsupportedForMessageFormat)
-	case head.ReadFrom(raw) != nil || int(head.Length) != len(raw)-lengthEnd || head.NumRecords <= 0 || head.ProducerID >= 0 && head.FirstSequence < 0:
+	case head.ReadFrom(raw) != nil || int(head.Length) != len(raw)-lengthEnd || head.NumRecords <= 0 || head.ProducerID >= 0 && (head.FirstSequence < 0 || head.ProducerEpoch < 0):
 		err = errMalformed
 	case uint32(head.CRC) != crc32.Checksum(raw[crcEnd:], castagnoli):
 		err = fmt.Errorf("the batch's checksum is wrong: %w", kerr.CorruptMessage)
@@ -149,7 +144,7 @@ type reader struct {
 	items int   // how many more headers are allowed
 }
 
-func (r *reader) record(e *tallylog.Event) (millis int64, err error) {
+func (r *reader) record(e *lane.Fields) (millis int64, err error) {
 	b := kbin.Reader{Src: r.VarintBytes()}
 	b.Int8() // attributes
 	millis = r.base + b.Varlong()
@@ -160,7 +155,7 @@ func (r *reader) record(e *tallylog.Event) (millis int64, err error) {
 		return 0, errTooLarge
 	}
 	for range headers {
-		e.Headers = append(e.Headers, tallylog.Header{Name: b.VarintString(), Value: b.VarintBytes()})
+		e.Headers = append(e.Headers, lane.Header{Name: b.VarintString(), Value: b.VarintBytes()})
 	}
 	if !b.Ok() || len(b.Src) > 0 {
 		return 0, errMalformed
@@ -169,16 +164,18 @@ func (r *reader) record(e *tallylog.Event) (millis int64, err error) {
 }
 
 // complete gives an event its timestamp, unless it is past the limits.
-func complete(e *tallylog.Event, millis int64) error {
+func complete(e *lane.Fields, millis int64) error {
 	switch {
 	case private.Marked(e.Key):
 		return fmt.Errorf("its key starts with the bytes that mark an encrypted event: %w", kerr.InvalidRecord)
-	case e.Size() > tallylog.MaxEventSize:
-		return fmt.Errorf("it has %d bytes, and the most is %d: %w", e.Size(), tallylog.MaxEventSize, kerr.MessageTooLarge)
+	case e.Size() > lane.MaxEventSize:
+		return fmt.Errorf("it has %d bytes, and the most is %d: %w", e.Size(), lane.MaxEventSize, kerr.MessageTooLarge)
 	case millis < -maxMillis || millis > maxMillis:
 		return fmt.Errorf("its timestamp is not between the years 1678 and 2262: %w", kerr.InvalidTimestamp)
-	case millis != -1: // which stands for none
-		e.Timestamp = time.UnixMilli(millis)
+	case millis == -1: // which stands for none
+		e.Timestamp = time.Now().UnixNano()
+	default:
+		e.Timestamp = millis * int64(time.Millisecond)
 	}
 	return nil
 }

@@ -58,17 +58,28 @@ func TestDecompressionIsCapped(t *testing.T) {
 	value := make([]byte, 100_000)
 	for name, p := range packings(body(tallylog.Record{Value: value})) {
 		d := Decoder{Budget: 150_000}
-		if b, err := d.Decode(seal(p.codec, 1, p.bytes), "t", 0); err != nil || !bytes.Equal(b.Events[0].Value, value) {
+		if b, err := d.Decode(seal(p.codec, 1, p.bytes)); err != nil || !bytes.Equal(b[0].Value, value) {
 			t.Errorf("%s within the budget: %v", name, err)
 		}
-		if _, err := d.Decode(seal(p.codec, 1, p.bytes), "t", 0); !errors.Is(err, kerr.MessageTooLarge) {
+		if _, err := d.Decode(seal(p.codec, 1, p.bytes)); !errors.Is(err, kerr.MessageTooLarge) {
 			t.Errorf("%s past the budget: %v", name, err)
 		}
 	}
 	for name, p := range packings(make([]byte, MaxBytes+1)) {
-		if _, err := (&Decoder{Budget: 1 << 30}).Decode(seal(p.codec, 1, p.bytes), "t", 0); !errors.Is(err, kerr.MessageTooLarge) {
+		if _, err := (&Decoder{Budget: 1 << 30}).Decode(seal(p.codec, 1, p.bytes)); !errors.Is(err, kerr.MessageTooLarge) {
 			t.Errorf("%s past one batch's limit: %v", name, err)
 		}
+	}
+}
+
+// A request's events are all kept until it is answered, and tiny records take many times their bytes.
+func TestRecordsCountAgainstTheBudgetHoweverSmall(t *testing.T) {
+	d, raw := Decoder{Budget: 5 * ItemBytes}, seal(0, 2, body(tallylog.Record{}, tallylog.Record{}))
+	if _, err := d.Decode(raw); err != nil || d.Budget != ItemBytes {
+		t.Errorf("two records with a header each left %d bytes: %v", d.Budget, err)
+	}
+	if _, err := d.Decode(raw); !errors.Is(err, kerr.MessageTooLarge) {
+		t.Errorf("past the budget: %v", err)
 	}
 }
 
@@ -77,7 +88,7 @@ func TestZstdWithTheWindowOfItsHighestLevelIsRead(t *testing.T) {
 	const window128MiB, lastRawBlock = 17 << 3, 1
 	plain := body(tallylog.Record{Value: []byte("x")})
 	frame := append([]byte{0x28, 0xb5, 0x2f, 0xfd, 0, window128MiB, byte(len(plain)<<3 | lastRawBlock), 0, 0}, plain...)
-	if b, err := (&Decoder{Budget: 1 << 20}).Decode(seal(codecZstd, 1, frame), "t", 0); err != nil || string(b.Events[0].Value) != "x" {
+	if b, err := (&Decoder{Budget: 1 << 20}).Decode(seal(codecZstd, 1, frame)); err != nil || string(b[0].Value) != "x" {
 		t.Errorf("got %+v, %v", b, err)
 	}
 }
@@ -122,7 +133,7 @@ func TestBadBatchesGetKafkasErrors(t *testing.T) {
 		"transactional": {seal(0x10, 1, good), kerr.InvalidTxnState},
 		"unknown codec": {seal(5, 1, good), kerr.UnsupportedCompressionType},
 	} {
-		if _, err := (&Decoder{Budget: 1}).Decode(c.raw, "t", 0); !errors.Is(err, c.want) {
+		if _, err := (&Decoder{Budget: 1 << 30}).Decode(c.raw); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
@@ -136,28 +147,26 @@ func FuzzDecode(f *testing.F) {
 		f.Add(p.codec, int32(2), p.bytes)
 	}
 	f.Fuzz(func(t *testing.T, attributes int16, count int32, body []byte) {
-		sent, err := (&Decoder{Budget: 1 << 16}).Decode(seal(attributes, count, body), "t", 0)
+		sent, err := (&Decoder{Budget: 1 << 16}).Decode(seal(attributes, count, body))
 		if _, isKafkas := errors.AsType[*kerr.Error](err); isKafkas {
 			return
 		} else if err != nil {
 			t.Fatal(err)
 		}
 		var stored []tallylog.Record
-		for i := range sent.Events {
-			e := &sent.Events[i]
+		for i := range sent {
+			e := &sent[i]
 			if len(e.Headers) > maxHeaders || slices.ContainsFunc(e.Headers, func(h tallylog.Header) bool { return !utf8.ValidString(h.Name) }) {
 				return // such headers are altered
 			}
-			if e.Timestamp.IsZero() {
-				e.Timestamp = time.UnixMilli(1)
-			}
-			stored = append(stored, tallylog.Record{Key: e.Key, Value: e.Value, Headers: slices.Clone(e.Headers), Timestamp: e.Timestamp, Member: "m"})
+			e.Timestamp -= e.Timestamp % int64(time.Millisecond) // for one that had none
+			stored = append(stored, tallylog.Record{Key: e.Key, Value: e.Value, Headers: slices.Clone(e.Headers), Timestamp: time.Unix(0, e.Timestamp), Member: "m"})
 			e.Headers = slices.DeleteFunc(e.Headers, func(h tallylog.Header) bool { return strings.HasPrefix(h.Name, reserved) })
 			e.Headers = append(e.Headers, tallylog.Header{Name: MemberHeader, Value: []byte("m")})
 		}
 		raw, _ := Append(nil, stored, nil, 1<<30)
-		if served, err := new(Decoder).Decode(raw, "t", 0); err != nil || !reflect.DeepEqual(served.Events, sent.Events) {
-			t.Errorf("sent %+v, and was served %+v (%v)", sent.Events, served.Events, err)
+		if served, err := (&Decoder{Budget: 1 << 20}).Decode(raw); err != nil || !reflect.DeepEqual(served, sent) {
+			t.Errorf("sent %+v, and was served %+v (%v)", sent, served, err)
 		}
 	})
 }

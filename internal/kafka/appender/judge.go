@@ -1,0 +1,76 @@
+package appender
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
+)
+
+var (
+	// Every client retries NOT_ENOUGH_REPLICAS, which says truly that this try stored nothing.
+	errBehindRetry = fmt.Errorf("an earlier batch of the partition must be sent again first: %w", kerr.NotEnoughReplicas)
+	errNoRoom      = fmt.Errorf("the member's producers have written to %d partitions in the last %v, which is the limit: %w",
+		state.MaxEntries, state.WriterGrace, kerr.NotEnoughReplicas)
+
+	errOldEpoch = fmt.Errorf("the producer has begun a later epoch in the partition: %w", kerr.InvalidProducerEpoch)
+	errTwin     = fmt.Errorf("the batch opens an epoch, and has a record that an earlier epoch stored. "+
+		"Look in the topic before sending its records again: %w", kerr.UnknownServerError)
+)
+
+// verdict is an answer, or else says to send the run again.
+type verdict struct {
+	offset   uint64
+	err      error
+	again    bool
+	replaces batch.Stamp
+}
+
+// numbers returns the run as its batch's trailer has it.
+func (r *Run) numbers() batch.Run {
+	return batch.Run{Lane: r.Events[0].Lane, Events: uint32(len(r.Events)), First: uint32(r.Sequence), Note: r.note, Replaces: r.replaces}
+}
+
+// judge decides on a run that was turned back. If it is behind one that the client has been told to retry, then any gap is the
+// gateway's doing. Told of that, a client would give up, or number its unanswered runs afresh and so have some stored twice.
+func (r *Run) judge(at Landing, behind bool) verdict {
+	own, epoch, kept := r.numbers(), uint16(r.ProducerEpoch), at.Entry.Runs(nil)
+	for _, k := range kept {
+		if k.Epoch == epoch && k.First == own.First && k.Events == own.Events && sameDigest(k.Note, own.Note) {
+			return verdict{offset: k.Offset}
+		}
+	}
+	switch {
+	case len(kept) == 0 && at.NoRoom:
+		return verdict{err: errNoRoom}
+	case own.InOrder(epoch, at.Entry.Stamp()):
+		return verdict{again: true}
+	case behind:
+		return verdict{err: errBehindRetry}
+	case len(kept) == 0:
+		// As in Kafka, a producer that has been forgotten goes on from wherever it is.
+	case epoch < kept[len(kept)-1].Epoch:
+		return verdict{err: errOldEpoch}
+	case epoch == kept[len(kept)-1].Epoch || own.First > 0:
+		return verdict{err: fmt.Errorf("sequence %d leaves a gap, or was used for other records or before the last %d batches: %w",
+			own.First, batch.KeptRuns, kerr.OutOfOrderSequenceNumber)}
+	case r.repeatsAny(kept):
+		return verdict{err: errTwin}
+	}
+	return verdict{again: true, replaces: at.Entry.Stamp()}
+}
+
+// repeatsAny reports whether the run has the last record of one that was kept. When some of
+// librdkafka's records expire, it sends all its other unanswered ones again in a new epoch.
+func (r *Run) repeatsAny(kept []batch.KeptRun) bool {
+	for i := range r.Events {
+		mark := r.writer.mark(&r.Events[i])
+		if slices.ContainsFunc(kept, func(k batch.KeptRun) bool { return k.Note != batch.Note{} && markOf(k.Note) == mark }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,225 @@
+// Package appender appends Kafka producers' batches, which it calls runs. The cluster's execution alone decides
+// whether a numbered run is appended, so a gateway remembers nothing, and any of a member's can answer any retry.
+//
+// A [Line] decides what to send and to answer, and has no goroutine, clock or socket. A [Session] drives one on a
+// client's loop, in the simulator too. An [Appender] gives connections their sessions.
+package appender
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/kafka/records"
+)
+
+const (
+	// A line remembers that its client must retry so many runs of each of so many partitions.
+	maxOwedRuns       = 64
+	maxOwedPartitions = 16384
+)
+
+// Run is one Kafka batch.
+type Run struct {
+	records.Numbering
+	Topic     string
+	Partition int32
+	Events    []lane.Fields
+	// Offset, which is of the first event, and Err are the answer. A run that is taken with an Err keeps it.
+	Offset uint64
+	Err    error
+
+	writer   *Writer // nil unless it is numbered
+	note     batch.Note
+	next     records.Numbering // of the run that would continue it
+	replaces batch.Stamp
+	request  *Request
+	arrival  uint64
+	inFlight bool
+	answered bool
+}
+
+// Request is runs that came together.
+type Request struct {
+	Runs []*Run
+	// Done is called once all have their answers.
+	Done func()
+
+	unanswered int
+}
+
+// Landing is what the cluster made of a run.
+type Landing struct {
+	Offset uint64
+	// TurnedBack says that it was not appended, which may be for another run's sake. Entry is then what its writer had in the lane.
+	TurnedBack, NoRoom bool
+	Entry              batch.Entry
+	// Err is set if its session ended first.
+	Err error
+}
+
+// partition is what one series of sequences belongs to.
+type partition struct {
+	producer int64
+	topic    string
+	number   int32
+}
+
+func (r *Run) partition() partition { return partition{r.ProducerID, r.Topic, r.Partition} }
+
+// Line is the runs that go through one session. Numbered ones must all be of one connection, and be taken in the order that they came.
+type Line struct {
+	waiting    []*Run // to be sent, by arrival
+	arrivals   uint64
+	unanswered int
+	// queues has the numbered runs that are waiting or in flight.
+	queues map[partition][]*Run
+	// owed has those that the client has been told to retry.
+	owed *simplelru.LRU[partition, []records.Numbering]
+}
+
+// NewLine returns an empty line.
+func NewLine() *Line {
+	owed, _ := simplelru.NewLRU[partition, []records.Numbering](maxOwedPartitions, nil) // it fails only for no size
+	return &Line{queues: map[partition][]*Run{}, owed: owed}
+}
+
+// Idle reports whether every run has its answer.
+func (l *Line) Idle() bool { return l.unanswered == 0 }
+
+// Waiting reports whether any run has yet to be sent.
+func (l *Line) Waiting() bool {
+	l.waiting = slices.DeleteFunc(l.waiting, func(r *Run) bool { return r.answered })
+	return len(l.waiting) > 0
+}
+
+// Take adds a request that has at least one run.
+func (l *Line) Take(q *Request) {
+	q.unanswered, l.unanswered = len(q.Runs), l.unanswered+len(q.Runs)
+	for _, r := range q.Runs {
+		l.arrivals++
+		if r.request, r.arrival = q, l.arrivals; r.Err != nil {
+			l.answer(r, 0, r.Err)
+			continue
+		}
+		if l.waiting = append(l.waiting, r); r.Numbered() {
+			r.next = r.Numbering
+			r.next.Sequence = int32(batch.Next(uint32(r.Sequence), uint32(len(r.Events))))
+			l.queues[r.partition()] = append(l.queues[r.partition()], r)
+		}
+	}
+}
+
+// Flow offers each run that may go now, in order, until one is not taken. Each that is taken must land, in the same order.
+func (l *Line) Flow(send func(*Run) (taken bool)) {
+	for _, r := range l.waiting {
+		if !r.answered && l.mayGo(r) {
+			if r.inFlight = send(r); !r.inFlight {
+				break
+			}
+		}
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(r *Run) bool { return r.inFlight })
+}
+
+// mayGo lets a run follow others of its partition only if it would be in order after them. So a batch is turned
+// back only for a run that can then be judged, and an outage queues no copies of what is in flight.
+func (l *Line) mayGo(r *Run) bool {
+	if !r.Numbered() {
+		return true
+	}
+	queue := l.queues[r.partition()]
+	at := slices.IndexFunc(queue, func(other *Run) bool { return !other.inFlight })
+	if queue[at] != r || slices.ContainsFunc(queue[at:], func(later *Run) bool { return later.inFlight }) {
+		return false
+	}
+	return at == 0 || queue[at-1].next == r.Numbering
+}
+
+// Land takes the outcome of a run that was sent.
+func (l *Line) Land(r *Run, at Landing) {
+	r.inFlight = false
+	switch {
+	case r.answered:
+		l.leave(r)
+		return
+	case !at.TurnedBack:
+		l.answer(r, at.Offset, at.Err)
+		return
+	}
+	// Behind another that is to go again, the entry is not the one that it will meet.
+	if r.replaces = 0; l.queues[r.partition()][0] == r {
+		owed, _ := l.owed.Peek(r.partition())
+		v := r.judge(at, slices.ContainsFunc(owed, func(n records.Numbering) bool { return n.Precedes(r.Numbering) }))
+		if r.replaces = v.replaces; !v.again {
+			l.answer(r, v.offset, v.err)
+			return
+		}
+	}
+	place, _ := slices.BinarySearchFunc(l.waiting, r, func(a, b *Run) int { return cmp.Compare(a.arrival, b.arrival) })
+	l.waiting = slices.Insert(l.waiting, place, r)
+}
+
+// Abandon answers what is left of a request whose time is up, or whose client has gone. None of it is sent after that.
+func (l *Line) Abandon(q *Request, err error) {
+	for _, r := range q.Runs {
+		if !r.answered {
+			l.answer(r, 0, err)
+		}
+	}
+}
+
+// Refuse answers all that have yet to be sent.
+func (l *Line) Refuse(err error) { l.Abandon(&Request{Runs: l.waiting}, err) }
+
+func (l *Line) answer(r *Run, offset uint64, err error) {
+	r.Offset, r.Err, r.answered, r.Events = offset, err, true, nil
+	if r.Numbered() {
+		l.noteOwed(r)
+	}
+	if !r.inFlight {
+		l.leave(r)
+	}
+	l.unanswered--
+	if r.request.unanswered--; r.request.unanswered == 0 {
+		r.request.Done()
+	}
+}
+
+func (l *Line) leave(r *Run) {
+	if queue := slices.DeleteFunc(l.queues[r.partition()], func(other *Run) bool { return other == r }); len(queue) > 0 {
+		l.queues[r.partition()] = queue
+	} else {
+		delete(l.queues, r.partition())
+	}
+}
+
+// noteOwed follows a numbered run's answer.
+func (l *Line) noteOwed(r *Run) {
+	owed, _ := l.owed.Get(r.partition())
+	owed = slices.DeleteFunc(owed, func(n records.Numbering) bool {
+		return n == r.Numbering || n.ProducerEpoch < r.ProducerEpoch || r.Err == nil && n.Precedes(r.Numbering)
+	})
+	if r.Err != nil && retried(r.Err) && len(owed) < maxOwedRuns {
+		owed = append(owed, r.Numbering)
+	}
+	if len(owed) == 0 {
+		l.owed.Remove(r.partition())
+	} else {
+		l.owed.Add(r.partition(), owed)
+	}
+}
+
+// retried reports whether clients send a run again after an error.
+func retried(err error) bool {
+	if exact, ok := errors.AsType[*kerr.Error](err); ok {
+		return exact.Retriable
+	}
+	return !errors.Is(err, client.ErrDenied)
+}

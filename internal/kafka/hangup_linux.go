@@ -1,8 +1,0 @@
-package kafka
-
-import "golang.org/x/sys/unix"
-
-func peerClosed(fd int) bool {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State != unix.BPF_TCP_ESTABLISHED
-}
