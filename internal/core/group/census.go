@@ -4,14 +4,17 @@ package group
 type census struct {
 	workers        []int // that are staying
 	lanes, late    []int
-	behind         []int    // lanes past the stall age that get more events than are committed
-	load, progress []uint64 // of all its lanes
-	benched        []bool   // it is held back and has no lane, so it is on time by no merit
+	behind         []int              // lanes past the stall age that get more events than are committed
+	load, progress []uint64           // of all its lanes
+	benched        []bool             // it is held back and has no lane, so it is on time by no merit
+	holdings       map[uint64]holding // by worker
 }
+
+type holding struct{ lanes, late int }
 
 func (g *group) takeCensus(env Env, stallAge int64) census {
 	n := len(g.Standings)
-	c := census{make([]int, n), make([]int, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n), make([]bool, n)}
+	c := census{make([]int, n), make([]int, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n), make([]bool, n), map[uint64]holding{}}
 	for _, w := range g.Workers {
 		if !w.Leaving {
 			c.workers[w.Peer.Member]++
@@ -20,6 +23,8 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 	for _, l := range g.Lanes {
 		if l.Owner != 0 {
 			c.lanes[l.Member]++
+			h := c.holdings[l.Owner]
+			c.holdings[l.Owner] = holding{h.lanes + 1, h.late + oneIf(!onTime(env, l, stallAge))}
 			c.load[l.Member] += l.Load
 			c.progress[l.Member] += l.Progress
 			if !onTime(env, l, stallAge) {
