@@ -53,6 +53,49 @@ the dead broker came back on an empty disk, and its first report made the switch
 So a claim lasts 10 s of steady time, and a broker makes none until it votes. A limit in blocks was the other option, but a leader that makes blocks quickly
 could then run out every claim before it was owed the switch.
 
+## Retiring the first three rules
+
+### The problem
+
+Clients and brokers did full service under four versions of the rules, and each new feature had to work under all of them. Branches for old rules and old programs lay in about 30 files outside the cores. Some could not be made right: under the third rules a join must begin a group wherever execution had moved its start, and 130 lines of looking first still left three marked tests.
+
+### Options (on paper)
+
+| Option | Verdict |
+|---|---|
+| Go on serving every version | Each change of format pays for it, and the old faults stay open |
+| Rewrite old folders offline | Every broker must switch at one agreed height, which takes agreement |
+| Refuse sends and joins in execution, or make such a block invalid | The earlier releases accept them, so one chain would have two roots, and old folders would not replay |
+| **Replay, agree, read, recover and vote, but let no work in at the edges** | Chosen |
+
+It deleted about 1,000 lines, tests included, and added 540.
+
+### Where the refusal lies
+
+Only execution can sign a refusal, so there is no one place.
+
+- The client refuses a producer, a worker or a group with a start. It first makes an ordered read, since a cluster file names the rules of the founding for ever. I first meant to go by the rules that brokers name in their replies, but f liars and one that lags, or a quorum that is still replaying, could then have stopped a worker for good.
+- A relay turns producers away in the handshake, with the cause. That is no denial, so they try again, and go on after the vote.
+- A broker passes on no join. Consumers of the first three releases are told the cause by the feed. A worker of the fourth release on a cluster of older rules only waits, since nothing that it reads could carry the cause.
+
+A hostile broker or relay can still have work ordered, and the old rules then execute it as they always did.
+
+### What stayed
+
+- Tests of stored history need to write it under the old rules. `Trust.OldestRules` lets a test do so, as `NewestRules` lets it play an old build.
+- The handshake still takes a peer without signs of life, so that the second release's programs hear a refusal and not silence.
+- The query `start_of` has an empty answer. The fourth release's client asks it even under the fourth rules, and without an answer would refuse a sound group whose ledger has expired.
+
+### The price
+
+A cluster of retired rules takes no work from the first member's install until the vote. One that cannot stop goes through the fourth release first.
+
+### What failed
+
+`dev` proved a cluster ready by an empty append, and only then upgraded it, so it never became ready. It now votes first.
+
+Raising the newest version alone broke execution. A request with an unknown field "needed" the last listed rules, and counted as unknown only if those were the newest. So it was accepted, even under the fourth rules, where the last release refuses it. A new version needs its own list of fields from the start, even an empty one. `TestARequestWithAnUnknownFieldIsRefused` caught it, and the recorded chain of the new version had recorded it.
+
 ## Reading certificates and encoding hashes without a library's choices
 
 ### The problem

@@ -14,6 +14,6 @@ The change moved the timing of `TestAPeerPaysForTheSignaturesInBlocksAndRequests
 
 **Limit.** A follower cannot tell a deaf leader from a client that does not send to it, so it can time only what it forwards. Under such a leader a member of seven is sure of about 80 small requests and 146 KiB a second, and no more.
 
-**A second try.** An independent try at breaking the fix gave each follower a flood of its own, of small, large or dear requests, and the leader none, beside liars that backed any complaint. No honest leader of this build was replaced (`TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader`). One that ignored the new field was, which the plain requests mend (`TestABacklogDeposesNoLeaderOfAnEarlierRelease`). That test models the earlier release, and does not run it.
+**A second try.** An independent try at breaking the fix gave each follower a flood of its own, of small, large or dear requests, and the leader none, beside liars that backed any complaint. No honest leader of this build was replaced (`TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader`). One that ignored the new field was, which plain requests to such a leader mended. Those went when the third rules were retired.
 
 **Found by** the models that reviewed the third release.

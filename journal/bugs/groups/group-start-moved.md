@@ -28,15 +28,13 @@ An open proposal could hold back retention. I rejected that on paper, since one 
 
 It found that a group which never began [lost its name's epochs and stopped proofs](never-began.md), which is mended.
 
-Under the third rules, a last approver that could not see the topic enacted the start unchecked. `Approve` now refuses that one approval until the vote, and says to leave it to a member that can see (`TestBeforeTheVoteAGroupsStartIsNotEnactedByOneWhoCannotSeeItsLanes`). If only the proposer can see the topic, a group with a start must wait for the vote.
+Under the third rules, a last approver that could not see the topic enacted the start unchecked. `Approve` now refuses that one approval until the vote, and says to leave it to a member that can see. If only the proposer can see the topic, a group with a start must wait for the vote.
 
 ## Before the vote
 
 A start can still move if an earlier build approves last, if two approve at once, or if retention passes it just after the check. The third rules must execute as recorded, so clients now find that out. Until a group has had a worker, its offsets are where it began. So a worker looks before it joins, and refuses a group whose offsets are not its start, with both in the error. It does not join, so the evidence stays, also past the vote. `DescribeGroup` gives the same error, and with it the commands and the Kafka gateway.
 
 A group of a new name has had no worker while its epochs are 0. One that follows another inherits epochs, so there the client asks the brokers, as the next section tells.
-
-The tests are `TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll`, `TestNoWorkerJoinsAGroupWhoseStartWasMoved`, `TestNoWorkerJoinsAGroupWhoseStartRetentionHadPassed` and `TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain`.
 
 The cost is one more ordered read as a worker starts, unless it knows that the fourth rules are in force, and a description of the group if that has a start. Describing a group with no workers can take another read and a query.
 
@@ -47,23 +45,29 @@ At first the client looked for a move in the group's ledger, and took the group 
 The state always knew, since a lane's first grant starts a clock, but the third rules' descriptions cannot show that. So each block's outcome now lists the groups whose start was moved and which have granted no lane (`core/group/moved_start.go`), and it is used in three places:
 
 - Brokers answer the query `start_of` from it. If f+1 of an earlier release say that they do not know that query, the client needs a kept move, and otherwise refuses the group and says to upgrade the brokers.
-- Before the vote, a broker passes on no join of such a group, whatever the worker's release (`TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved`). That also covers a group that is made again between a worker's look and its join. Only execution can sign a refusal, so the worker waits, and `tallylog group describe` gives the cause.
+- Before the vote, a broker passes on no join of such a group, whatever the worker's release. That also covers a group that is made again between a worker's look and its join. Only execution can sign a refusal, so the worker waits, and `tallylog group describe` gives the cause.
 - The fourth rules refuse its joins and descriptions (`TestAfterTheVoteAGroupWhoseStartWasMovedIsRefusedUnlessItHasWorked`).
 
 The cost is that before the vote, a join of a group with a start waits up to a second if it comes just after a broker's start or a change of the configuration. Beside earlier brokers, a group of a used name that has a start, and has been idle for longer than its retention, is refused until they are upgraded.
 
 ## A join that is ordered all the same
 
-One broker is enough to have a join ordered, and the third rules must accept it. So a worker could begin a moved group that took the name between its look and its join. It now compares the join's result with what it looked at, and stops with `ErrNotFound` before it fetches anything if the group has a start and is another (`TestBeforeTheVoteAWorkerStopsIfAGroupWithAStartTookTheNameBeforeItsJoin`).
+One broker is enough to have a join ordered, and the third rules must accept it. So a worker could begin a moved group that took the name between its look and its join. It now compares the join's result with what it looked at, and stops with `ErrNotFound` before it fetches anything if the group has a start and is another.
 
-That join has been granted lanes, so to brokers the group has begun, and the worker may be started again. The look therefore also refuses a group whose offsets are not its start while its ledger is whole and has no commit (`TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit`).
+That join has been granted lanes, so to brokers the group has begun, and the worker may be started again. The look therefore also refuses a group whose offsets are not its start while its ledger is whole and has no commit.
 
 The cost is that before the vote, a worker whose group is made again with a sound start in that moment stops too, and must be started again. A worker of a group with a start reads one page of the ledger as it starts, until retention has passed the group's making.
 
-## What is left
+## What was left
 
-An earlier release's worker checks nothing, so it still begins a moved group if some broker lies, is of that release, or has yet to learn of the group. Voters cannot refuse the block, since agreement runs ahead of the lanes and earlier brokers would accept it. Once that worker has committed, the events are skipped or settled already. `TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` is marked as a known bug.
+An earlier release's worker checks nothing, so it still begins a moved group if some broker lies, is of that release, or has yet to learn of the group. Voters cannot refuse the block, since agreement runs ahead of the lanes and earlier brokers would accept it. Once that worker has committed, the events are skipped or settled already.
 
-A moved group that was joined also counts as begun if it was made under the first rules, or once retention has passed its making, since no state of the third rules tells a lane's first offset from one that was committed. The group holds retention back from its first waiting event, so that takes a topic which has had none for its whole retention. `TestAMovedGroupThatWasJoinedIsRefusedThoughRetentionHasPassedItsMaking` and `TestAMovedGroupOfTheFirstRulesThatWasJoinedIsRefusedUntilItHasACommit` are marked as known bugs.
+A moved group that was joined also counts as begun if it was made under the first rules, or once retention has passed its making, since no state of the third rules tells a lane's first offset from one that was committed. The group holds retention back from its first waiting event, so that takes a topic which has had none for its whole retention.
+
+## How it was closed
+
+All of the last four sections served joins under the first three rules, and [those are now refused](../../decisions/upgrades.md#retiring-the-first-three-rules). So the client's looks, the brokers' list of moved groups and their tests are gone. A group with a start cannot be proposed or approved under those rules either, so this build moves none. One that an earlier release moved, and that has had no worker, is refused after the vote (`TestNoWorkerJoinsAGroupWhoseStartWasMoved`).
+
+A moved group that was joined under the old rules still counts as begun, since no state tells its first offset from a commit. That takes an earlier release's broker, or a hostile one together with a worker that does not ask first. The changelog therefore says to compare such groups with their approved starts before the upgrade.
 
 **Found by** the models that reviewed the third release.

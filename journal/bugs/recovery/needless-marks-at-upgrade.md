@@ -4,7 +4,7 @@
 
 **Cause.** An earlier release keeps no anchor, so only [the files' times](unmarked-disk-fork.md#what-is-open-beside-an-earlier-release) can show a restore in place. The label is written once, so one that was written after its birth stays so for good. A new link moves a file's time of change, as a restore that keeps times does.
 
-**Why it is open.** Each history leaves just what a harmful one does, so any rule that spares it misses a mark, and that can fork the log.
+**Why it is a limit.** Each history leaves just what a harmful one does, so any rule that spares it misses a mark, and that can fork the log.
 
 | Harmless | Harmful | What is the same |
 |---|---|---|
@@ -13,8 +13,8 @@
 
 A broker that has also voted since its restore has blocks with its own later reports. Those could be told from blocks before the backup only by comparing their calendar readings with the label's time. A clock that was set back before a fresh restore would pass that test, and no other promise depends on a clock, so it was not built.
 
-[The manual](../../../docs/operations.md#restoring-from-a-backup) lists both cases.
+Only the first three releases kept no anchor, so an upgrade from the fourth meets none of this. [The guarantees](../../../docs/guarantees.md#what-no-design-can-promise) state the limit.
 
-**Tests.** `TestAFolderThatHasVotedSinceItsRestoreIsNotMarkedAtAnUpgrade` and `TestAFolderWithAHardLinkedBackupIsNotMarkedAtAnUpgrade` are expected failures.
+**Tests.** `TestAHarmlessHistoryMarksOnlyAFolderWithoutAnAnchorAndOnlyOnce` plays both histories, and checks the bound.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -56,7 +56,7 @@ An earlier release keeps no outer file. If only it cast the lost votes, or its b
 | The files of votes alone, written in place with new times | An earlier release that was started again without a quorum | Every broker of a cluster that is upgraded in an outage |
 | This release's backup, written in place after going back | A change of owner under this release | Every such container at every start, so that a restart of all would take a recovery |
 
-In each, the broker's disks are the same in both runs, so the proof below applies with the harmless event as its second run. `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` is an expected failure.
+In each, the broker's disks are the same in both runs, so the proof below applies with the harmless event as its second run. So this is a limit, like a snapshot of the whole machine, and it concerns only the first three releases. A member can now go back only to the fourth, which keeps the outer file (`TestThisReleasesBackupOverwritingTheLastReleasesVotesIsMarked`).
 
 ## What cannot be closed
 
@@ -103,7 +103,7 @@ That counts on the honest peer's roll. One that was itself set up again has lost
 
 **Cost.** Brokers that are set up from copies of their keys, as the packages' are, start a cluster only once 2f+2 are up, so f absent members can delay a founding. One of them that first starts while f others are down waits, however little it is late. A peer that was marked, or whose log an earlier release began, enrols nobody.
 
-**A founding beside an earlier release.** A tester found that a new cluster with brokers of both releases may never start, and that nothing said why. It cannot safely be made to. A peer of an earlier release keeps no roll, and says the same hello to two logs of one broker. If that counted, or if fewer enrolments did beside it, it could be the one honest peer that both logs share, and both would vote in one round. So the log and `status` name the cause and the remedy, which is to found the cluster on the earlier release and upgrade then. To upgrade the others instead is no remedy, since their peers have met those logs without a name. The test is `TestANewLogSaysThatPeersOfAnEarlierReleaseCannotEnrolIt`.
+**A founding beside an earlier release.** A tester found that a new cluster with brokers of both releases may never start, and that nothing said why. It cannot safely be made to. A peer of an earlier release keeps no roll, and says the same hello to two logs of one broker. If that counted, or if fewer enrolments did beside it, it could be the one honest peer that both logs share, and both would vote in one round. So the log and `status` name the cause and the remedy, which is to found the cluster on the earlier release and upgrade then. To upgrade the others instead is no remedy, since their peers have met those logs without a name. That warning went when the third rules were retired, since this build founds no cluster that those releases can join.
 
 ## One lost disk beside f silent members
 
