@@ -128,7 +128,7 @@ func (l *loaded) export() (exported *identity.Cluster) {
 	var ask func()
 	ask = func() {
 		c.Export(identity.NewChain(l.Keys.Cluster), 5*time.Second, func(changes *identity.Chain, err error) {
-			if err == nil && len(changes.Proofs) > 0 {
+			if err == nil && len(changes.Changes()) > 0 {
 				exported = changes.Cluster
 			} else {
 				ask()

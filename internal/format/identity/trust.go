@@ -13,8 +13,9 @@ import (
 
 // Trust holds the newest configuration that a process knows. It is safe for concurrent use.
 type Trust struct {
-	// NewestRules are those of the process's build. A test may set others before it starts.
-	NewestRules Rules
+	// NewestRules are those of the process's build, and OldestRules the first that are not retired.
+	// A test may set others before it starts, to stand for an earlier release.
+	OldestRules, NewestRules Rules
 
 	cluster atomic.Pointer[Cluster]
 	agreed  atomic.Pointer[Cluster] // nil except in a voter
@@ -31,7 +32,7 @@ func (t *Trust) Cluster() *Cluster { return t.cluster.Load() }
 
 // TrustChain starts from the end of a cluster file's chain.
 func TrustChain(ch *Chain) *Trust {
-	t := &Trust{NewestRules: NewestRules}
+	t := &Trust{OldestRules: FourthRules, NewestRules: NewestRules}
 	t.cluster.Store(ch.Cluster())
 	t.chain.Store(ch)
 	return t

@@ -23,3 +23,7 @@ An export and the `.newest` copy start from the changes that stand. That copy ou
 `recover` had [faults of its own](plan-reinstates-refused-changes.md) with such a file.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+A recovery no longer gives up a change of keys that its signers know of, and an era's certificate names the keys in force. So clients no longer compare their files with the brokers' lists. See [the signed chain](../../decisions/signed-chain.md).

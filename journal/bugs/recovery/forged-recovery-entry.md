@@ -11,3 +11,7 @@
 **Cost.** An export from a file that lists a later recovery than the brokers name needs a quorum. A false `unlisted_recovery` was still copied by an export that got no ordered read, and [now needs a quorum too](export-in-a-stall.md). Offline, `verify` must still take the list of the file that it is given.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+Recoveries in a file are now certificates. An unsigned entry can only keep first-era proofs from being believed. See [the signed chain](../../decisions/signed-chain.md).

@@ -21,3 +21,7 @@ Before version 4 of the rules an export can list no recovery, since earlier rele
 **What no fix can change.** An export with no later change that an earlier release made, or that was made under version 2, which records no recovery, is the old file byte for byte. The copy must outrank that. `TestAKeptCopyWithAGivenUpChangeYieldsToAnExportThatTellsOfNoRecovery` is marked as a known bug.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+A cluster that an earlier release recovered opens an era at its upgrade, and the export then has a certificate with the keys in force. That outranks the copy. If it rests on the replaced key, neither file is believed, and the error names both. The test is `TestAKeptCopyOutranksAFileOnlyByWhatItsChainProves`. See [the signed chain](../../decisions/signed-chain.md).

@@ -11,3 +11,7 @@
 **Test.** `TestAProofFromBeforeTheListedRecoveriesIsNotJudgedByThem`.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+An opening repeats every earlier cut, so no recovery is forgotten. The test is `TestNoRecoveryIsForgotten`. See [the signed chain](../../decisions/signed-chain.md).

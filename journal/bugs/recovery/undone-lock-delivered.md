@@ -17,3 +17,7 @@ An earlier attempt went on in silence when the brokers could not compare for 10 
 **What is left.** The brokers on the newer disks may serve the consumer before the second recovery. Their heights then seem to pass the lock, and if its place has expired too, or the brokers cannot compare for 10 s, it is not told. To count only the very connections that brought the event would stop a worker for any lane that it had left as a source or its session ended. `TestAConsumerIsToldOfAnUndoneLockThoughItsPlaceHasExpired` is marked as a known bug.
 
 **Found by** a model that read the code.
+
+## Closed by eras
+
+A consumer's place names its era, and sources of another era count for nothing, so their heights can no longer seem to pass the lock. What cannot be compared counts as lost. The test is `TestAConsumerIsToldOfAnUndoneLockThoughItCannotCompare`. See [the signed chain](../../decisions/signed-chain.md).

@@ -56,3 +56,7 @@ Under version 3 of the rules no answer names a recovery, so the wait does not he
 [Consumers](undone-lock-delivered.md) and [producers](replaced-result.md) that took something from the lock have fixes of their own.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+A carried block's root and attestations are signed in the new era, so they frame nobody, and its cut marks the block as doubted for any later era. Brokers no longer wait two blocks before they attest one. See [the signed chain](../../decisions/signed-chain.md).
