@@ -129,7 +129,7 @@ func (l *loaded) export() (exported *identity.Cluster) {
 	ask = func() {
 		c.Export(identity.NewChain(l.Keys.Cluster), 5*time.Second, func(changes *identity.Chain, err error) {
 			if err == nil && len(changes.Changes()) > 0 {
-				exported = changes.Cluster
+				exported = changes.Cluster()
 			} else {
 				ask()
 			}

@@ -96,7 +96,13 @@ func (s *Session) open() {
 		switch {
 		case err == nil:
 			// The producer would take its session up again, and send what is in flight into the new history.
-			s.unwatch = [...]func(){s.client.WatchRecoveries(func(error) { s.fail(errRecovered) }), s.client.WatchWelcome(s.fail)}
+			opened := s.client.Recovery()
+			changed := func(lost error) {
+				if lost != nil || s.client.Recovery() != opened { // and not at an upgrade
+					s.fail(errRecovered)
+				}
+			}
+			s.unwatch = [...]func(){s.client.WatchHistory(changed), s.client.WatchWelcome(s.fail)}
 			s.producer, s.topic = p, ""
 		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrLimit), errors.Is(err, client.ErrClosed), errors.Is(err, identity.ErrOutdated):
 			s.line.Refuse(err)
