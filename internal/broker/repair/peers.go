@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
@@ -33,6 +34,7 @@ type peer struct {
 	delay   measure.Average[time.Duration]
 	waiting []*call
 	refills int      // that stores are pulling from it
+	pulled  int      // the bundles of those
 	queue   []func() // that wait for their turn
 }
 
@@ -87,7 +89,7 @@ func (p *peer) inTurn(f func()) {
 }
 
 func (p *peer) takeTurns() {
-	for len(p.queue) > 0 && len(p.waiting) < maxAsked && p.refills < maxRefills {
+	for len(p.queue) > 0 && len(p.waiting) < maxAsked && p.refills < maxRefills && p.pulled+maxPulled <= pull.MaxAsked {
 		f := p.queue[0]
 		p.queue = p.queue[1:]
 		f()

@@ -8,8 +8,8 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// A peer is asked for so many refills at once, each of so many bundles.
-const maxRefills, maxPulled = 4, pull.MaxAsked / 4
+// A peer is asked for up to so many refills at once, which fit its queue, each of up to so many bundles.
+const maxRefills, maxPulled = 12, pull.MaxAsked / 4
 
 // refill has stores pull bundles from one peer after another, the quickest first. It
 // is how history is fetched once any member lists stores, so that none crosses such a voter.
@@ -27,9 +27,9 @@ func (k *keeper) refill(wanted []payloads.Name, untried []*peer, done func(error
 func (k *keeper) refillFrom(wanted []payloads.Name, p *peer, untried []*peer, done func(error)) {
 	l := k.cfg.Loop
 	since, wait := l.Now(), p.timeout()
-	p.refills++
+	p.refills, p.pulled = p.refills+1, p.pulled+len(wanted)
 	k.stores.Refill(l, p.id, wanted, wait, func(got []bool, err error) {
-		p.refills--
+		p.refills, p.pulled = p.refills-1, p.pulled-len(wanted)
 		p.takeTurns()
 		var left []payloads.Name
 		for i, name := range wanted {

@@ -48,18 +48,7 @@ func ReadChecked(folder FS, name string) (section []byte, end int64, err error) 
 	return section, end, AsDamage(name, err)
 }
 
-// AppendChecked puts a second section after the first of a checked file, and does not sync it.
-func AppendChecked(folder FS, name string, section []byte) error {
-	return AsDamage(name, With(folder, name, Cached, func(f File) error {
-		_, end, err := readSection(f, 0) // a damaged length must not misplace the write
-		if err == nil {
-			_, err = f.WriteAt(Checked(section), end)
-		}
-		return err
-	}))
-}
-
-// ReadAppended returns that second section. If there is none, the error is ErrDamaged.
+// ReadAppended returns a second section that follows the first of a checked file. If there is none, the error is ErrDamaged.
 func ReadAppended(folder FS, name string) (section []byte, err error) {
 	err = With(folder, name, Cached, func(f File) error {
 		_, end, err := readHeader(f, 0)

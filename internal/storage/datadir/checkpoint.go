@@ -17,7 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 )
 
-// A checkpoint is a checked file that holds a wire.StoredCheckpoint. Its proof may follow, as a second section with a wire.OrderDecisions.
+// A checkpoint is a checked file that holds a wire.StoredCheckpoint. The fourth release appended its proof, as a second section with a wire.OrderDecisions.
 const checkpointPrefix = "checkpoint-"
 
 // newestKept checkpoints stay beside the stable one, so that damage to one costs little,
@@ -121,6 +121,18 @@ func (s *Dir) ReadCheckpoint(height uint64) (*Snapshot, error) {
 	return snapshot, err
 }
 
+// Proof returns the blocks that an earlier release appended to a checkpoint, or nil if there are none or they are damaged.
+func (s *Dir) Proof(height uint64) ([]byte, error) {
+	blocks, err := disk.ReadAppended(s.reserve, checkpointName(height))
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil
+	}
+	return blocks, err
+}
+
+// TopChapter returns the height of the highest chapter that has a file. It does not block.
+func (s *Dir) TopChapter() uint64 { return s.catalog.all().top() }
+
 func checkpointName(height uint64) string { return fmt.Sprintf("%s%016d", checkpointPrefix, height) }
 
 func readCheckpoint(folder disk.FS, height uint64) (*wire.StoredCheckpoint, *Snapshot, error) {
@@ -219,7 +231,6 @@ func (s *Dir) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
 	if i, found := slices.BinarySearch(s.checkpoints, snapshot.Height); !found {
 		s.checkpoints = slices.Insert(s.checkpoints, i, snapshot.Height)
 	}
-	delete(s.withProof, snapshot.Height)
 	s.setLatest(snapshot)
 	return nil
 }
@@ -269,11 +280,9 @@ func (s *Dir) Trim(floor, stable uint64) error {
 	if upToLatest >= newestKept {
 		oldestKept = s.checkpoints[upToLatest-newestKept]
 	}
-	lasting := s.lasting(floor, latest)
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(height uint64) bool {
-		old := height < oldestKept && height != stable && height != s.Proven() && !slices.Contains(lasting, height)
+		old := height < oldestKept && height != stable && height != s.Proven()
 		if old {
-			delete(s.withProof, height)
 			err = errors.Join(err, disk.DiscardSlowly(s.reserve, checkpointName(height)))
 		}
 		return old

@@ -62,7 +62,6 @@ type Dir struct {
 
 	checkpointing  sync.Mutex             // held while checkpoints are written or removed
 	checkpoints    []uint64               // heights, rising
-	withProof      map[uint64]bool        // those whose files end with one
 	recent         atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
 	stable, copied atomic.Uint64          // kept in each checkpoint
 	proven         atomic.Uint64          // likewise
@@ -142,9 +141,6 @@ func load(folder disk.FS, names []string) (*Dir, error) {
 	s.catalog = newCatalog(s.reserve, names)
 	stored, summary, err := s.findCheckpoints(names)
 	if err != nil {
-		return nil, err
-	}
-	if err := s.findProofs(); err != nil {
 		return nil, err
 	}
 	own := &Store{reserve: s.reserve, places: newPlaceFiles(s.reserve, names, false, func(k key) { s.Doubt(k.height) })}

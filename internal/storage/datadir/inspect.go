@@ -165,9 +165,6 @@ func (in *Inspection) checkReach(s *Dir, folder disk.FS, names []string) error {
 	case from == 0 && reach < top:
 		in.problem("there are chapters up to block %d, but no checkpoint, and no votes that lead to them from block 1, %s: "+
 			"a recovery or export can use none of them", top, cause)
-	case reach == from && !s.withProof[from] && len(s.withProof) > 0:
-		in.problem("nothing here proves %s, since the votes after it are gone, %s: "+
-			"to recover or export from this folder alone, remove that file from a copy of it", checkpointName(from), cause)
 	case reach < top:
 		in.problem("there are chapters up to block %d, but the later checkpoints and the votes that lead to them are gone, %s: "+
 			"a recovery or export from this folder alone goes back to about block %d", top, cause, reach)

@@ -49,24 +49,6 @@ func (s *stopped) highestVote(d *simhost.Disk) uint64 {
 	return c.Height
 }
 
-func TestBackupsWithVotesAboveAGapAreRecovered(t *testing.T) {
-	t.Parallel()
-	s, gapped, _ := gappedBackups(t)
-	s.restore(gapped...)
-	s.expectRecovery(earlyEvents)
-}
-
-// Without the proof of its last block, a plan may name an earlier one, which the broker refuses.
-func TestABrokerWithVotesAboveAGapProvesTheBlocksOfItsCheckpointsProof(t *testing.T) {
-	t.Parallel()
-	s, gapped, _ := gappedBackups(t)
-	s.restore(nil, nil, nil, gapped[3])
-	if account := s.plan().Accounts[3]; account.GetDecision() == nil {
-		t.Fatalf("the broker claims block %d, and gives no proof of it", account.GetHeight())
-	}
-	s.expectRecovery(earlyEvents)
-}
-
 func TestABackupsBrokerDoesNotReplayGivenUpBlocksFromAboveAGap(t *testing.T) {
 	t.Parallel()
 	s, gapped, whole := gappedBackups(t)

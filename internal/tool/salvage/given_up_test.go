@@ -34,7 +34,7 @@ func (s *stopped) aside() (copies []*simhost.Disk) {
 	return copies
 }
 
-// without copies a folder, but for the files with some prefixes. With the votes go those that prove its checkpoints.
+// without copies a folder, but for the files with some prefixes.
 func (s *stopped) without(d *simhost.Disk, prefixes ...string) *simhost.Disk {
 	copied := simhost.NewDisk(0)
 	copied.Restore(d.Snapshot())
@@ -42,8 +42,6 @@ func (s *stopped) without(d *simhost.Disk, prefixes ...string) *simhost.Disk {
 	for _, name := range names {
 		if slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(name, p) }) && copied.Mount().Remove(name) != nil {
 			s.t.Fatal("cannot remove ", name)
-		} else if slices.Contains(prefixes, "votes") && strings.HasPrefix(name, "checkpoint") {
-			s.cutProof(copied, name)
 		}
 	}
 	return copied

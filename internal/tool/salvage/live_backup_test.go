@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -127,57 +125,6 @@ func repeat(n int, add func(int), size int) {
 	}
 }
 
-func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
-	known.Bug(t)
-	t.Parallel()
-	for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
-		s := start(t, uint32(rules))
-		add := s.produce("a", firstLane)
-		repeat(8, add, 40_000)
-		s.RunFor(300 * time.Millisecond)
-		older := s.beginBackup(s.disk(0)).take("")
-		add(1)
-		s.RunFor(300 * time.Millisecond)
-		torn := s.beginBackup(s.disk(3)).take("bundles")
-		repeat(3, add, 1)
-		s.RunFor(300 * time.Millisecond)
-		s.stop()
-		s.restore(older, nil, nil, torn)
-		if ids, _ := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{3}) {
-			t.Errorf("the plan says that it gives up blocks of brokers %v", ids)
-		}
-		s.expectRecovery(9)
-	}
-}
-
-// The lock is of a block that the folder had not seen decided, and that a recovery would decide.
-func TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes(t *testing.T) {
-	known.Bug(t)
-	t.Parallel()
-	for writes, acknowledged := 1, false; !acknowledged; writes++ {
-		s := start(t, uint32(identity.NewestRules))
-		add := s.produce("a", firstLane)
-		add(1)
-		s.RunFor(300 * time.Millisecond)
-		torn := s.beginBackup(s.disk(3)).take("bundles")
-		from := s.disk(3).Syncs()
-		var watch func()
-		watch = func() {
-			if s.disk(3).Syncs() >= from+writes {
-				torn.take("")
-			} else {
-				s.Nodes[3].Loop.After(10*time.Microsecond, watch)
-			}
-		}
-		s.Nodes[3].Loop.Post(watch)
-		add(1)
-		acknowledged = len(torn.left) > 0
-		s.stop()
-		s.restore(nil, nil, nil, torn)
-		s.expectRecovery(1)
-	}
-}
-
 func TestBlocksThatOneBackupLacksTheBundlesOfAreKeptIfAnotherHasThose(t *testing.T) {
 	t.Parallel()
 	s := start(t, uint32(identity.NewestRules))
@@ -241,40 +188,6 @@ func slowBackup(t *testing.T, pause time.Duration) (*stopped, *backup) {
 	return s, b
 }
 
-func TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered(t *testing.T) {
-	known.Bug(t)
-	t.Parallel()
-	s, b := slowBackup(t, 300*time.Millisecond)
-	if values, _ := s.export(b.take("").to); len(values) < 60 || !slices.Equal(values, s.values[:len(values)]) {
-		t.Errorf("%d events were exported", len(values))
-	}
-	s.restore(nil, nil, nil, b)
-	s.expectRecovery(60)
-}
-
-func TestABackupWhoseVotesAreTooLateIsExportedAndThePlanShowsIt(t *testing.T) {
-	t.Parallel()
-	s, b := slowBackup(t, 300*time.Millisecond)
-	if values, _ := s.export(b.take("").to); len(values) < 60 || !slices.Equal(values, s.values[:len(values)]) {
-		t.Errorf("%d events were exported", len(values))
-	}
-	s.restore(nil, nil, nil, b)
-	if executed := s.plan().Executed(); len(executed) > 0 {
-		t.Fatalf("brokers %v have executed the last block", executed)
-	}
-}
-
-func TestABackupThatOutlastsAllItsVotesIsWorthAnEarlierCheckpoint(t *testing.T) {
-	t.Parallel()
-	s, b := slowBackup(t, 3*time.Second)
-	values, _ := s.export(b.skip("votes").take("").to)
-	if len(values) < 20 || !slices.Equal(values, s.values[:len(values)]) {
-		t.Errorf("%d events were exported", len(values))
-	}
-	s.restore(nil, nil, nil, b)
-	s.expectRecovery(len(values))
-}
-
 func TestInspectAndThePlanTellOfABackupWithNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	s, b := slowBackup(t, 3*time.Second)
@@ -284,75 +197,6 @@ func TestInspectAndThePlanTellOfABackupWithNoCheckpoint(t *testing.T) {
 	s.restore(nil, nil, nil, b)
 	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{3}) || highest < 60 {
 		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
-	}
-}
-
-// unprovedBackup has read its newest checkpoint before the proof was added, and has outlasted its votes.
-func unprovedBackup(t *testing.T) (_ *stopped, _ *backup, newest string) {
-	s := start(t, uint32(identity.NewestRules))
-	add := s.produce("a", firstLane)
-	for range 22 {
-		add(40_000)
-		s.RunFor(50 * time.Millisecond)
-	}
-	s.stop()
-	b := s.beginBackup(s.disk(3)).skip("votes").take("")
-	newest = fmt.Sprintf("checkpoint-%016d", s.Nodes[3].Broker.Status().Checkpoint)
-	s.cutProof(b.to, newest)
-	return s, b, newest
-}
-
-func (s *stopped) cutProof(d *simhost.Disk, checkpoint string) {
-	section, _, err := disk.ReadChecked(d.Mount(), checkpoint)
-	if err != nil || disk.WriteChecked(d.Mount(), checkpoint, section, nil) != nil {
-		s.t.Fatal("cannot cut ", checkpoint)
-	}
-}
-
-func TestABackupWhoseNewestCheckpointHasNoProofIsRecovered(t *testing.T) {
-	known.Bug(t)
-	s, b, _ := unprovedBackup(t)
-	s.restore(nil, nil, nil, b)
-	s.expectRecovery(1)
-}
-
-func TestInspectNamesACheckpointWithNoProofAndTheBackupIsRecoveredWithoutIt(t *testing.T) {
-	t.Parallel()
-	s, b, newest := unprovedBackup(t)
-	if problems := s.problems(b.to); !strings.Contains(problems, "nothing here proves "+newest) {
-		t.Errorf("the problems are %q", problems)
-	}
-	if err := b.to.Mount().Remove(newest); err != nil {
-		t.Fatal(err)
-	}
-	s.restore(nil, nil, nil, b)
-	s.expectRecovery(1)
-}
-
-// The chapters go that the copy has yet to read, and the extracts that replace them are not on its list.
-func TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents(t *testing.T) {
-	known.Bug(t)
-	s := start(t, uint32(identity.NewestRules), func(c *wire.Cluster) {
-		brief := proto.CloneOf(c.Topics[0])
-		brief.Id, brief.Name, brief.RetentionAge = uint32(len(c.Topics)+1), "brief", int64(time.Second)
-		c.Topics, c.Settings.RetentionBytes = append(c.Topics, brief), 16<<20
-	})
-	kept := s.produce("a", firstLane)
-	brief := s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
-	load := func() {
-		for range 20 {
-			kept(10)
-			brief(100_000)
-			s.RunFor(200 * time.Millisecond)
-		}
-	}
-	load()
-	b := s.beginBackup(s.disk(3)).take("bundles")
-	load()
-	s.RunFor(8 * time.Second)
-	s.stop()
-	if values, doubts := s.export(b.skip("votes").take("").to); len(values) < 10 || !slices.Equal(values, s.values[:len(values)]) {
-		t.Errorf("%d events were exported, with the doubts %q", len(values), doubts)
 	}
 }
 
@@ -498,12 +342,46 @@ func TestABackupOfAStoreThatOutlastsACheckpointIsExportedAndRecovered(t *testing
 	}
 }
 
-func TestAPlanWaitsForTheStoresThatMayHaveTheBundlesOfACheckpointsProof(t *testing.T) {
+// Each kind of file is copied at one of three moments, between which checkpoints pass and one topic's chapters go.
+func TestACopyOfARunningFolderNeverGivesAWrongAnswer(t *testing.T) {
 	t.Parallel()
-	s, voter := voterBackupBesideOthersStores(t, 0)
-	s.restore(nil, nil, nil, s.beginBackup(voter.to).skip("votes"))
-	s.RunFor(10 * time.Second)
-	if err := s.plan().CheckSearches(); err == nil || !strings.Contains(err.Error(), "stores") {
-		t.Errorf("with the stores down, the plan says: %v", err)
+	s := start(t, newest, func(c *wire.Cluster) { c.Topics[0].Lanes = 1 }, twoTopics)
+	add, brief := s.produce("a", firstLane), s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
+	var moments []*simhost.Disk
+	for range 3 {
+		for range 8 {
+			add(10)
+			brief(100_000)
+			s.RunFor(300 * time.Millisecond)
+		}
+		moments = append(moments, s.beginBackup(s.disk(3)).take("").to)
+	}
+	for range 12 {
+		torn, picked := simhost.NewDisk(0), ""
+		for _, kind := range []string{"bundles", "chapter", "checkpoint", "extract", "label", "places", "votes"} {
+			at := s.Rand().IntN(len(moments))
+			b := s.beginBackup(moments[at])
+			b.to, picked = torn, picked+fmt.Sprint(kind, at, " ")
+			b.take(kind)
+		}
+		values, _ := s.export(torn)
+		for i, value := range values {
+			if value != "" && value != s.values[i] {
+				t.Errorf("%s: offset %d was exported as %q", picked, i, value)
+			}
+		}
+		s.Nodes[3].Kill()
+		s.disk(3).Restore(torn.Snapshot())
+		s.mark(s.disk(3))
+		s.Restart(3)
+		add(10)
+		s.Await(picked+"is mended", time.Minute, func() bool {
+			status := s.Nodes[3].Broker.Status()
+			return s.AllVoting() && status.GetMissingBlocks() == 0 && status.GetExecuted() >= s.Nodes[0].Broker.Status().GetExecuted()
+		})
+		s.RunFor(2 * time.Second)
+		if values, doubts := s.export(s.beginBackup(s.disk(3)).take("").to); !slices.Equal(values, s.values) {
+			t.Fatalf("%s: the broker has %d of %d events, with the doubts %q", picked, len(values), len(s.values), doubts)
+		}
 	}
 }

@@ -29,15 +29,13 @@ type job struct {
 
 // checkpoints writes checkpoints one at a time, and frees what a stable one covers.
 type checkpoints struct {
-	cfg        *Config
-	hashes     *comparison
-	whole      []uint64 // by broker: the highest matching checkpoint up to which it had all chapters
-	unwritten  []*job
-	unproved   []proving
-	lastProved uint64
-	written    func()
-	writing    bool // the first of them, now
-	stalled    bool // for want of space
+	cfg       *Config
+	hashes    *comparison
+	whole     []uint64 // by broker: the highest matching checkpoint up to which it had all chapters
+	unwritten []*job
+	written   func()
+	writing   bool // the first of them, now
+	stalled   bool // for want of space
 }
 
 func startCheckpoints(cfg *Config, written func()) *checkpoints {
@@ -168,12 +166,9 @@ func (cs *checkpoints) tend() {
 	}
 	cs.cfg.Stable(stable - min(stable, kept))
 	var err error
-	proving := slices.Clone(cs.unproved)
 	cs.cfg.Loop.Go(func() {
-		proving, err = cs.addProofs(proving)
-		err = errors.Join(err, st.Trim(min(st.History.Floor(), needed), stable), st.Tend())
+		err = errors.Join(st.Trim(min(st.History.Floor(), needed), stable), st.Tend())
 	}, func() {
-		cs.noteProved(proving)
 		if err != nil {
 			cs.cfg.Fatal(fmt.Errorf("tending the data folder: %w", err))
 			return
