@@ -141,6 +141,7 @@ func (b *Backup) checkChain() error {
 }
 
 func (b *Backup) prune() (err error) {
+	b.checkpointing.Lock()
 	latest := b.Latest().Height
 	for _, height := range b.checkpoints {
 		if height != latest {
@@ -148,6 +149,7 @@ func (b *Backup) prune() (err error) {
 		}
 	}
 	b.checkpoints = slices.DeleteFunc(b.checkpoints, func(height uint64) bool { return height != latest })
+	b.checkpointing.Unlock()
 	// Each call of Trim removes only a few files.
 	for before, now := -1, 0; err == nil && now != before; {
 		var names []string

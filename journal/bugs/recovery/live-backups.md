@@ -1,6 +1,6 @@
 # Backups of running brokers could not be recovered
 
-The first fault below is fixed. The second is [open](#what-is-still-open), as are two narrower cases.
+All of this is closed by [`tallylog backup`](../../decisions/backups.md), and copies of running folders are no longer backups. The first fix below, older checkpoints with proofs appended, went with that. The rest of this file is as it stood before.
 
 ## How it showed
 
