@@ -23,7 +23,7 @@ import (
 )
 
 // Admin acts for one member, and needs a certificate with the admin role. What belongs
-// to all changes only by a proposal that 2f+1 members have approved.
+// to all changes only by a proposal that a quorum of members have approved.
 type Admin struct{ client *Client }
 
 // Admin returns the client's administrative calls.
@@ -221,7 +221,7 @@ func findProposal(list *wire.ClusterInfo, id string) (*wire.ProposalInfo, error)
 	return list.Proposals[i], nil
 }
 
-// Approve adds the member's approval. The one that makes 2f+1 applies the proposal,
+// Approve adds the member's approval. The one that makes a quorum applies the proposal,
 // unless it is an upgrade that must wait for a broker. It fails with ErrTrimmed if
 // retention has passed the start of a group that the proposal creates.
 func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {

@@ -66,4 +66,4 @@ I guessed that these clusters would also go on once healed. Where liars and old 
 
 ## The simulator
 
-A third of its seeds draw 5, 6 or 8 brokers. One in four founds a cluster of 40 members in which a few, drawn at random, have the seats. Two without a seat run clients, and a broker that was doomed has its seat empty from the start. Closed seats are tested only on the simulated host, in `TestEventsFlowAmongSparseSeats`.
+A third of its seeds draw 5, 6 or 8 brokers, unless they start under earlier rules or play a flood. One in four founds a cluster of 40 members in which a few, drawn at random, have the seats. Two without a seat run clients, and a broker that was doomed has its seat empty from the start. Seeds 1 to 160 and 1,000 to 1,239 passed, as did 86 picked for such seats. Closed seats are tested only on the simulated host, in `TestEventsFlowAmongSparseSeats`.

@@ -33,7 +33,7 @@ type transfer struct {
 }
 
 // poll collects offers. A checkpoint is proved by f+1 of them, since one is honest. To
-// want 2f+1 would strand a broker that the others need for their quorum.
+// want n-f would strand a broker that the others need for their quorum.
 //
 // But that one may have the only honest copy of its chapters, and a broker that has
 // jumped cannot make them by executing. So it first fetches those that are not settled.

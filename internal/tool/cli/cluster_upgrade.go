@@ -19,7 +19,7 @@ func (a *app) clusterUpgrade() *cobra.Command {
 		Short: "Propose the newest rules that brokers have",
 		Long: `Propose the newest rules that brokers have. If they are in force already, do nothing.
 
-Once 2f+1 members have approved, the rules take force as soon as every broker has them.
+Once a quorum of members have approved, the rules take force as soon as every broker has them.
 From then on, older brokers, relays and clients stop until they are upgraded.
 
 --without names up to f members whose brokers are not waited for. Each of those that

@@ -2,7 +2,7 @@
 // folder may be damaged or forged, as long as no more than f are forged alike.
 //
 // It takes the highest checkpoint that f+1 brokers hold or have signed for, and executes
-// the blocks above it that have 2f+1 votes. That gives every lane's running hash, which
+// the blocks above it that have n-f votes. That gives every lane's running hash, which
 // proves the events below it, whichever folder they come from. Its calls block.
 package salvage
 

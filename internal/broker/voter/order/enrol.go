@@ -15,7 +15,7 @@ import (
 var unnamed = []byte{0}
 
 // enrolment keeps a broker that is set up again from trusting its empty log. Each new log draws a name, and each
-// broker enrols only the first log of a peer that it meets. A log needs 2f+1 others, or 2f if it is the sole one made
+// broker enrols only the first log of a peer that it meets. A log needs n-f others, or one fewer if it is the sole one made
 // where its keys were. So any two logs of one broker need f+1 of the same peers, and an honest one refuses the second.
 type enrolment struct {
 	pending, sole bool
