@@ -117,7 +117,10 @@ func Start(cfg Config) {
 		}
 		r.target, r.gainedAt = result.GetHeight(), r.loop.Now()
 		if m := r.folder.Manifest; m != nil {
-			if r.result.Previous = m.Height(); max(m.Height(), r.folder.Latest().Height) >= r.target {
+			if r.result.Previous = m.Height(); !r.keptIn(c.Trust.Cluster().Era()) {
+				r.end(errRecovered)
+				return
+			} else if r.top() >= r.target {
 				r.end(fmt.Errorf("%w: it is ahead of the cluster, which is at block %d, %s", datadir.ErrBackup, r.target, keepIt))
 				return
 			}
@@ -129,6 +132,17 @@ func Start(cfg Config) {
 }
 
 const keepIt = "so it may hold events that the cluster no longer has: keep it, and take a new one in another folder"
+
+var errRecovered = fmt.Errorf("%w: the cluster has been recovered since it was taken, %s", datadir.ErrBackup, keepIt)
+
+// top is the highest block of which the folder has anything.
+func (r *run) top() uint64 { return max(r.folder.Manifest.Height(), r.folder.Latest().Height) }
+
+// keptIn reports whether an era is sure to have every block that the folder has.
+func (r *run) keptIn(era *identity.Era) bool {
+	then, err := r.Genesis.Opened(r.folder.Manifest.Opening)
+	return err == nil && era.Judge(identity.Position{Era: then.Era(), Height: r.top()}) == identity.Kept
+}
 
 // denial is asked for only once brokers have turned the run away, since the cluster file may be old.
 func (r *run) denial() error {
@@ -192,13 +206,15 @@ func (r *run) gained(missing uint64) { r.least, r.gainedAt, r.fruitless = missin
 
 // begin is the first step that stores anything. The tail's bundles come first, since brokers find only recent ones by their refs.
 func (r *run) begin(t *tail, newer *datadir.Snapshot) {
-	if m := r.folder.Manifest; m != nil && agree.Supersedes(t.Term, m.Term) {
-		r.end(fmt.Errorf("%w: the cluster has been recovered since it was taken, %s", datadir.ErrBackup, keepIt))
+	era := t.ordering.Cluster().Era()
+	if m := r.folder.Manifest; m != nil && (!r.keptIn(era) || len(m.Opening) == 0 && agree.Supersedes(t.Term, m.Term)) {
+		r.end(errRecovered)
 		return
 	}
+	t.Opening, t.Chain = era.Opening, r.Client.Trust.Chain().Links()
 	var lacking []batch.Ref
 	r.work(func() (err error) {
-		if err = r.folder.Begin(t.Term); err == nil && newer != nil {
+		if err = r.folder.Begin(t.Opening, t.Term); err == nil && newer != nil {
 			err = r.folder.Install(newer)
 		}
 		if err == nil {

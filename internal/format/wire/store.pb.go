@@ -782,6 +782,8 @@ type StoredBackup struct {
 	Decisions     []*Agreement           `protobuf:"bytes,3,rep,name=decisions,proto3" json:"decisions,omitempty"` // from the block after the checkpoint on; none while it is unfinished
 	Bundles       [][]byte               `protobuf:"bytes,4,rep,name=bundles,proto3" json:"bundles,omitempty"`     // the refs of all that those order
 	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`          // of the last block
+	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"`     // of the era of that history; empty for the first
+	Chain         []*Link                `protobuf:"bytes,7,rep,name=chain,proto3" json:"chain,omitempty"`         // the certificates up to the last block, and perhaps later ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,11 +853,25 @@ func (x *StoredBackup) GetTime() int64 {
 	return 0
 }
 
+func (x *StoredBackup) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+func (x *StoredBackup) GetChain() []*Link {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\x0fretention.proto\"\xea\x03\n" +
+	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\vchain.proto\x1a\x0fretention.proto\"\xea\x03\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -921,7 +937,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\rR\x04size\"\xb1\x01\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"\xf1\x01\n" +
 	"\fStoredBackup\x12\x17\n" +
 	"\x04term\x18\x01 \x01(\x04H\x00R\x04term\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -929,7 +945,9 @@ const file_store_proto_rawDesc = "" +
 	"checkpoint\x121\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x13.tallylog.AgreementR\tdecisions\x12\x18\n" +
 	"\abundles\x18\x04 \x03(\fR\abundles\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04timeB\a\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x18\n" +
+	"\aopening\x18\x06 \x01(\fR\aopening\x12$\n" +
+	"\x05chain\x18\a \x03(\v2\x0e.tallylog.LinkR\x05chainB\a\n" +
 	"\x05_termB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
@@ -959,6 +977,7 @@ var file_store_proto_goTypes = []any{
 	(*ExtractSeal)(nil),       // 10: tallylog.ExtractSeal
 	(*Floors)(nil),            // 11: tallylog.Floors
 	(*Agreement)(nil),         // 12: tallylog.Agreement
+	(*Link)(nil),              // 13: tallylog.Link
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tallylog.ChapterSummary.records:type_name -> tallylog.ChapterRecords
@@ -970,11 +989,12 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 6: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
 	8,  // 7: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
 	12, // 8: tallylog.StoredBackup.decisions:type_name -> tallylog.Agreement
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 9: tallylog.StoredBackup.chain:type_name -> tallylog.Link
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -983,6 +1003,7 @@ func file_store_proto_init() {
 		return
 	}
 	file_agree_proto_init()
+	file_chain_proto_init()
 	file_retention_proto_init()
 	file_store_proto_msgTypes[3].OneofWrappers = []any{}
 	file_store_proto_msgTypes[9].OneofWrappers = []any{}

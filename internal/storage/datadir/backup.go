@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,12 +59,14 @@ func OpenBackup(folder disk.FS, cluster proof.Hash) (*Backup, error) {
 	return b, errors.Join(err, b.Bundles.log.Resync())
 }
 
-// Begin notes which history the folder is of. Call it before anything is stored.
-func (b *Backup) Begin(term uint64) error {
-	if b.Manifest != nil {
+// Begin notes which history the folder is of. Call it before anything of an era is stored, if that has kept all that is here.
+func (b *Backup) Begin(opening []byte, term uint64) error {
+	if b.Manifest == nil {
+		b.Manifest = &Manifest{}
+	} else if bytes.Equal(b.Manifest.Opening, opening) {
 		return nil
 	}
-	b.Manifest = &Manifest{Term: term}
+	b.Manifest.Opening, b.Manifest.Term = opening, term
 	return b.Manifest.write(b.reserve)
 }
 

@@ -21,8 +21,11 @@ var ErrBackup = errors.New("unusable backup")
 
 // Manifest says what a backup is worth. Whatever else its folder has is from a run that did not end.
 type Manifest struct {
-	// Term is that of a block of the history that the folder holds.
-	Term       uint64
+	// Opening names the era of the history that the folder holds. Term tells apart the histories of the first era.
+	Opening []byte
+	Term    uint64
+	// Chain leads from the cluster's founding to the keys and era of the last block.
+	Chain      []*wire.Link
 	Checkpoint uint64
 	// Decisions are the blocks after the checkpoint, with their votes. One of them proves it.
 	Decisions []*wire.Agreement
@@ -34,7 +37,7 @@ type Manifest struct {
 func (m *Manifest) Height() uint64 { return m.Checkpoint + uint64(len(m.Decisions)) }
 
 func (m *Manifest) write(folder disk.FS) error {
-	stored := &wire.StoredBackup{Term: new(m.Term), Checkpoint: m.Checkpoint, Decisions: m.Decisions, Time: m.Time}
+	stored := &wire.StoredBackup{Opening: m.Opening, Term: new(m.Term), Chain: m.Chain, Checkpoint: m.Checkpoint, Decisions: m.Decisions, Time: m.Time}
 	for _, ref := range m.Bundles {
 		stored.Bundles = append(stored.Bundles, chapter.AppendRef(nil, ref))
 	}
@@ -54,7 +57,7 @@ func readManifest(folder disk.FS, names []string) (*Manifest, error) {
 	if err != nil || wire.Decode(section, &stored) != nil || slices.ContainsFunc(stored.Bundles, func(ref []byte) bool { return len(ref) != chapter.RefSize }) {
 		return nil, fmt.Errorf("%w: its manifest, the file named %s, is missing or damaged, so take a new one in another folder", ErrBackup, manifestName)
 	}
-	m := &Manifest{Term: stored.GetTerm(), Checkpoint: stored.Checkpoint, Decisions: stored.Decisions, Time: stored.Time}
+	m := &Manifest{Opening: stored.Opening, Term: stored.GetTerm(), Chain: stored.Chain, Checkpoint: stored.Checkpoint, Decisions: stored.Decisions, Time: stored.Time}
 	for _, ref := range stored.Bundles {
 		m.Bundles = append(m.Bundles, chapter.RefAt(ref))
 	}
