@@ -216,6 +216,20 @@ func (l *HeldLane) Wanted() bool { return l.wanted.Load() }
 // to receive or to open. Those with a [Record.Err] are listed as rejected. Committed shows when that is done.
 func (l *HeldLane) Commit(offset uint64) { l.CommitPast(offset, nil, "") }
 
+// Rewind has the stream give its events again, from the offset that was last given to Commit.
+// OnEvents is called once Peek accepts that.
+func (l *HeldLane) Rewind() {
+	l.client.conn.Loop.Post(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.start > l.core.Next() {
+			l.drop()
+			l.start = l.core.Next()
+			l.room.notify()
+		}
+	})
+}
+
 // Gap is the offsets [From, To) of events that were passed over.
 type Gap struct{ From, To uint64 }
 

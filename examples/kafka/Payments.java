@@ -40,9 +40,8 @@ public class Payments {
                 Thread.currentThread().interrupt();
             }
         }));
-        // An automatic commit would also cover a payment that was skipped, or whose settling threw.
-        var settings = Map.<String, Object>of("bootstrap.servers", gateway, "group.id", GROUP, "enable.auto.commit", false,
-                "client.id", "settle-" + ProcessHandle.current().pid()); // tells its fetches from other programs'
+        // An automatic commit would also cover a payment whose settling threw.
+        var settings = Map.<String, Object>of("bootstrap.servers", gateway, "group.id", GROUP, "enable.auto.commit", false);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(TOPIC));
             while (!stopping) {
@@ -50,15 +49,9 @@ public class Payments {
                 var records = consumer.poll(Duration.ofMillis(200));
                 for (var lane : records.partitions()) {
                     for (var record : records.records(lane)) {
-                        var epoch = record.headers().lastHeader("tallylog-epoch." + GROUP);
-                        if (epoch == null) {
-                            // The lane may no longer be ours. Go back, or a later commit could pass this payment.
-                            consumer.seek(lane, record.offset());
-                            break;
-                        }
-                        // A payment can come twice. Store the lane's epoch and next offset with its effect, to refuse a repeat.
-                        // If the epoch is lower than the stored one, seek back as above. If the offset is above the next, seek to that.
-                        System.out.printf("%d %s %d %s %s%n", record.partition(), new String(epoch.value()), record.offset(), record.key(), record.value());
+                        // A payment can come twice. In the transaction that settles it, check that its offset is the lane's
+                        // next, and raise that. Pass over a lower one. At a higher one, seek to the next and leave this loop.
+                        System.out.printf("%d %d %s %s%n", record.partition(), record.offset(), record.key(), record.value());
                         settled.put(lane, new OffsetAndMetadata(record.offset() + 1));
                     }
                 }

@@ -2,11 +2,11 @@
 
     tallylog kafka --listen 127.0.0.1:9092 &
     python3 payments.py 127.0.0.1:9092 send acct-1 'pay 10'
-    python3 payments.py 127.0.0.1:9092 settle
+    python3 payments.py 127.0.0.1:9092 settle payments.db
 """
 
-import os
 import signal
+import sqlite3
 import sys
 import threading
 
@@ -31,14 +31,32 @@ def send(gateway, account, payment):
     producer.flush()
 
 
-def settle(gateway):
+def settle_once(database, record):
+    """Settles a payment only if it is its lane's next. Returns the offset that is next then."""
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        row = database.execute("SELECT next FROM lanes WHERE lane = ?", (record.partition(),)).fetchone()
+        following = row[0] if row else 0  # where the group began
+        if record.offset() != following:
+            return following
+        database.execute("INSERT INTO settled VALUES (?, ?)", (record.key(), record.value()))
+        database.execute("REPLACE INTO lanes VALUES (?, ?)", (record.partition(), following + 1))
+    print(record.partition(), record.offset(), record.key(), record.value(), flush=True)
+    return following + 1
+
+
+def settle(gateway, path):
+    database = sqlite3.connect(path, timeout=60)  # all the group's consumers share it
+    database.executescript("""
+        CREATE TABLE IF NOT EXISTS lanes (lane INTEGER PRIMARY KEY, next INTEGER);
+        CREATE TABLE IF NOT EXISTS settled (account BLOB, payment BLOB);
+    """)
     stopping = threading.Event()
     for stop in signal.SIGINT, signal.SIGTERM:
         signal.signal(stop, lambda *_: stopping.set())
     consumer = Consumer({
         "bootstrap.servers": gateway,
         "group.id": GROUP,
-        "client.id": f"settle-{os.getpid()}",  # tells its fetches from other programs'
         "enable.auto.offset.store": False,  # commits only what has been settled
         "auto.commit.interval.ms": 1000,  # well within the group's stall age
     })
@@ -50,16 +68,11 @@ def settle(gateway):
                 continue
             if record.error():
                 raise KafkaException(record.error())
-            epoch = dict(record.headers()).get("tallylog-epoch." + GROUP)
-            if epoch is None:
-                # The lane may no longer be ours. Go back, or a later commit could pass this payment.
-                consumer.seek(TopicPartition(TOPIC, record.partition(), record.offset()))
-                stopping.wait(0.2)
-                continue
-            # A payment can come twice. Store the lane's epoch and next offset with its effect, to refuse a repeat.
-            # If the epoch is lower than the stored one, seek back as above. If the offset is above the next, seek to that.
-            print(record.partition(), int(epoch), record.offset(), record.key(), record.value(), flush=True)
-            consumer.store_offsets(record)
+            following = settle_once(database, record)
+            if record.offset() < following:
+                consumer.store_offsets(record)  # it was settled, now or before
+            else:
+                consumer.seek(TopicPartition(TOPIC, record.partition(), following))  # the client has skipped some
     finally:
         consumer.close()  # commits, and hands the lanes over
 

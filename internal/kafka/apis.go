@@ -52,7 +52,7 @@ func (c call) begin(ctx context.Context, request kmsg.Request, body []byte) (fun
 	c.metrics.requests.WithLabelValues(key.Name()).Inc()
 	switch {
 	case key == kmsg.ApiVersions:
-		c.noteLibrary(request.(*kmsg.ApiVersionsRequest), body)
+		c.noteSarama(request.(*kmsg.ApiVersionsRequest), body)
 		return func(context.Context) kmsg.Response { return apiVersions(version) }, nil
 	case version < 0 || version > request.MaxVersion():
 		return nil, fmt.Errorf("%w: %s has no version %d", errProtocol, key.Name(), version)
@@ -77,9 +77,6 @@ func (c *conn) decode(request kmsg.Request, body []byte) error {
 }
 
 func (c call) answer(ctx context.Context, request kmsg.Request) kmsg.Response {
-	if key := kmsg.Key(request.Key()); key != kmsg.ListOffsets && key != kmsg.Fetch && key != kmsg.Heartbeat {
-		c.walk.end()
-	}
 	response := request.ResponseKind()
 	err := checkOffered(request)
 	if err == nil {

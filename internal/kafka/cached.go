@@ -16,6 +16,7 @@ type cached[T any] struct {
 	asOf   time.Time // when it was asked for; zero if there is no value yet
 	got    time.Time // when it came
 	err    error     // of the last try
+	wanted time.Time // the latest time that anyone has asked for
 	asking chan struct{}
 }
 
@@ -24,6 +25,13 @@ func (c *cached[T]) peek() T {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.value
+}
+
+// lastTook returns how long the value at hand took to come.
+func (c *cached[T]) lastTook() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.got.Sub(c.asOf)
 }
 
 // since returns a value that was asked for no earlier than a time.
@@ -55,15 +63,18 @@ func (c *cached[T]) recent(ctx context.Context, within time.Duration) (T, error)
 	if time.Since(got) < within {
 		return value, nil
 	}
-	return c.since(ctx, asOf)
+	return c.since(ctx, asOf.Add(1))
 }
 
 // latest returns the value at hand. If that is too old it asks again, and asking closes when that ends.
 func (c *cached[T]) latest(oldest time.Time) (value T, asking <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.asOf.After(oldest) {
+	if !c.asOf.IsZero() && !c.asOf.Before(oldest) {
 		return c.value, nil
+	}
+	if oldest.After(c.wanted) {
+		c.wanted = oldest
 	}
 	if c.asking == nil {
 		c.asking = make(chan struct{})
@@ -72,6 +83,7 @@ func (c *cached[T]) latest(oldest time.Time) (value T, asking <-chan struct{}) {
 	return c.value, c.asking
 }
 
+// refresh asks again at once for a caller that came meanwhile, which may be waiting for other answers first.
 func (c *cached[T]) refresh() {
 	ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
 	defer cancel()
@@ -84,5 +96,8 @@ func (c *cached[T]) refresh() {
 		c.value, c.asOf, c.got = value, began, time.Now()
 	}
 	close(c.asking)
-	c.asking = nil
+	if c.asking = nil; err == nil && began.Before(c.wanted) {
+		c.asking = make(chan struct{})
+		go c.refresh()
+	}
 }

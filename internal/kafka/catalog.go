@@ -22,12 +22,11 @@ const configMaxAge = time.Second
 
 // topic is what never changes of a topic between two recoveries, and what is known of its lanes.
 type topic struct {
-	name    string
-	id      [16]byte
-	lanes   int
-	ranges  cached[[]tallylog.LaneRange]
-	pending cached[pending]
-	stamps  stamps
+	name   string
+	id     [16]byte
+	lanes  int
+	ranges cached[[]tallylog.LaneRange]
+	stamps stamps
 }
 
 // view is the cluster's configuration at one time. It is never changed.
@@ -86,8 +85,6 @@ func (c *catalog) newTopic(v *view, config tallylog.TopicConfig) *topic {
 		}
 		return ranges, err
 	}
-	t.pending.timeout = c.info.timeout
-	t.pending.ask = func(ctx context.Context) (pending, error) { return c.describePending(ctx, t.name) }
 	return t
 }
 

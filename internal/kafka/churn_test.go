@@ -22,13 +22,12 @@ import (
 	"github.com/tallyway/tallylog/internal/kafka/records"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 	"github.com/tallyway/tallylog/tallytest"
 )
-
-const epochHeader = records.EpochHeader + group
 
 // family is one kind of Kafka client.
 type family struct {
@@ -38,6 +37,8 @@ type family struct {
 	consume func(j *journal, name string) (leave, kill func())
 	// dropsOne is set for a client that, as it leaves, may commit one event that it never showed.
 	dropsOne bool
+	// madeUp is set for one that can run in made-up time. Classic groups' clients would stop it, by waiting for a mutex.
+	madeUp bool
 }
 
 // payment has a value that counts up.
@@ -47,30 +48,31 @@ func (p payment) content(member string) check.Content {
 	return check.ContentOf(0, 0, []byte(p.Key), []byte(member+p.Value))
 }
 
-// delivery has no epoch if it was served outside the group.
 type delivery struct {
 	payment
-	Lane          uint32
-	Offset        uint64
-	Epoch, Member string
+	Lane   uint32
+	Offset uint64
+	Member string
 }
 
-func deliveryOf(e tallylog.Record, epoch uint64) delivery {
-	return delivery{payment{string(e.Key), string(e.Value)}, uint32(e.Lane), e.Offset, fmt.Sprint(epoch), e.Member}
+func deliveryOf(e tallylog.Record) delivery {
+	return delivery{payment{string(e.Key), string(e.Value)}, uint32(e.Lane), e.Offset, e.Member}
 }
 
 // journal is what all clients of a test sent and got.
 type journal struct {
 	*rig
 	began time.Time
+	books *database
 	sent  int // belongs to pay while that runs
 
 	mu       sync.Mutex
 	history  *check.History
 	outcomes *check.Producer
-	tenures  map[check.Owner]*check.Tenure
-	handled  map[string]int // by worker, with an epoch
+	runs     map[check.Owner][]*check.Tenure // of consecutive offsets, for each program and lane
+	handled  map[string]int                  // by program
 	reached  map[uint32]uint64
+	names    map[uint64]string // of the group's workers
 }
 
 // acknowledged takes a negative offset for one that the client did not learn.
@@ -88,25 +90,24 @@ func (j *journal) delivered(worker string, d delivery) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	owner := check.Owner{Lane: d.Lane, Worker: worker}
-	if d.Epoch != "" {
-		owner.Group = group
-		owner.Epoch, _ = strconv.ParseUint(d.Epoch, 10, 64)
-		j.handled[worker]++
-		j.reached[d.Lane] = max(j.reached[d.Lane], d.Offset+1)
+	j.handled[worker]++
+	j.books.settle(tallylog.Position{Lane: int(d.Lane), Offset: d.Offset}, d.Value)
+	j.reached[d.Lane] = max(j.reached[d.Lane], d.Offset+1)
+	runs := j.runs[owner]
+	if len(runs) == 0 || runs[len(runs)-1].To != d.Offset {
+		runs = append(runs, j.history.Tenure(owner))
 	}
-	if t := j.tenures[owner]; t == nil || d.Epoch == "" && d.Offset != t.To {
-		j.tenures[owner] = j.history.Tenure(owner)
-	}
-	j.tenures[owner].Deliver(time.Since(j.began), []check.Event{{Offset: d.Offset, Content: d.content(d.Member)}})
+	j.runs[owner] = runs
+	runs[len(runs)-1].Deliver(time.Since(j.began), []check.Event{{Offset: d.Offset, Content: d.content(d.Member)}})
 }
 
-// watch notes the group's offsets, and returns the group.
+// watch notes the names of the group's workers, and returns the group.
 func (j *journal) watch() *tallylog.GroupInfo {
 	info := j.group()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for _, l := range info.Lanes {
-		j.history.Committed(check.Commit{Group: group, Lane: uint32(l.Lane), Epoch: l.Epoch, Offset: l.Committed})
+	for _, w := range info.Workers {
+		j.names[w.ID] = w.Name
 	}
 	return info
 }
@@ -138,7 +139,7 @@ func (r *rig) corrupt(lies ...string) *liar.Tally {
 		must(0, r.cluster.StopBroker(int(m)))(r)
 		settings := must(config.LoadBroker(filepath.Join(filepath.Dir(r.cluster.Profile(int(m))), member.BrokerFile)))(r)
 		running.Go(func() {
-			_ = server.RunBroker(ctx, settings, slog.New(slog.DiscardHandler), func(h *server.Host) { // the tally shows that it ran
+			_ = madeup.Machine(r.TB).RunBroker(ctx, settings, slog.New(slog.DiscardHandler), func(h *server.Host) { // the tally shows that it ran
 				h.Network, h.Disk = liar.Wrap(liar.Config{
 					Loop: h.Loop, Network: h.Network, Disk: h.Disk, Trust: h.Trust, Credential: h.Credential, Notary: h.Notary,
 					Lies: lies, Gang: gang, Active: func() bool { return true }, Tally: tally,
@@ -157,7 +158,7 @@ func (r *rig) corrupt(lies ...string) *liar.Tally {
 func (j *journal) goWorker(name string) (leave func()) {
 	w := must(j.cluster.Client(1).NewWorker(tallylog.WorkerConfig{Group: group, Name: name}, func(_ context.Context, b tallylog.Batch) error {
 		for _, e := range b.Events {
-			j.delivered(name, deliveryOf(e, b.Epoch))
+			j.delivered(name, deliveryOf(e))
 		}
 		return nil
 	}))(j)
@@ -202,29 +203,59 @@ func (j *journal) drain() {
 	})
 }
 
-// creditDropped counts one event as shown by a worker that has left, if the ledger
-// credits it with exactly one more than it showed. The checker finds any other gap.
-func (j *journal) creditDropped(worker string) {
-	for entry, err := range j.cluster.Client(0).Ledger(j.Context(), tallylog.HistoryFilter{Group: group}) {
-		must(0, err)(j)
-		j.mu.Lock()
-		t := j.tenures[check.Owner{Group: group, Lane: uint32(entry.Lane), Epoch: entry.Epoch, Worker: worker}]
-		j.mu.Unlock()
-		if t == nil || entry.To != t.To+1 {
-			continue
+// judgeCommits checks that the ledger credits each offset once, to a worker whose program had it, and
+// that a program goes on only from its last event or from a committed offset. Programs that
+// share a client id cannot be told apart in the ledger. So many events may have been dropped as one left.
+func (j *journal) judgeCommits(mayDrop int) {
+	committed, starts := map[int]uint64{}, map[tallylog.Position]bool{}
+	for entry, err := range j.client.Ledger(j.Context(), tallylog.HistoryFilter{Group: group}) {
+		if must(0, err)(j); entry.From != committed[entry.Lane] {
+			j.Errorf("lane %d was committed from %d after %d", entry.Lane, entry.From, committed[entry.Lane])
 		}
-		stored := j.stored()
-		e := stored[slices.IndexFunc(stored, func(e tallylog.Record) bool { return e.Lane == entry.Lane && e.Offset == t.To })]
-		j.Logf("%s dropped offset %d of lane %d as it left", worker, e.Offset, e.Lane)
-		j.delivered(worker, deliveryOf(e, entry.Epoch))
-		return
+		committed[entry.Lane], starts[tallylog.Position{Lane: entry.Lane, Offset: entry.To}] = entry.To, true
+		programs := []string{"a", "b", "c"}
+		if name := j.names[entry.Worker]; name == "go" || slices.Contains(programs, name) {
+			programs = []string{name}
+		}
+		for offset := entry.From; offset < entry.To; offset++ {
+			switch had := func(program string) bool { return j.had(program, entry.Lane, offset) }; {
+			case slices.ContainsFunc(programs, had):
+			case mayDrop > 0 && offset == entry.To-1 && programs[0] == "a":
+				mayDrop--
+				j.Logf("a dropped offset %d of lane %d as it left", offset, entry.Lane)
+			default:
+				j.Errorf("offset %d of lane %d is credited to %v, which never had it", offset, entry.Lane, programs)
+			}
+		}
 	}
+	for owner, runs := range j.runs {
+		for _, run := range runs {
+			if run.From > 0 && !starts[tallylog.Position{Lane: int(owner.Lane), Offset: run.From}] {
+				j.Errorf("%s went to offset %d of lane %d, which was never the group's", owner.Worker, run.From, owner.Lane)
+			}
+		}
+	}
+	if rejected := j.rejected(); len(rejected) > 0 {
+		j.Errorf("%v are rejected", rejected)
+	}
+}
+
+func (j *journal) had(program string, lane int, offset uint64) bool {
+	return slices.ContainsFunc(j.runs[check.Owner{Lane: uint32(lane), Worker: program}], func(run *check.Tenure) bool { return run.From <= offset && offset < run.To })
 }
 
 // churn runs a family through joins, a leave, a kill and a crash of the gateway, beside
 // a Go worker and with two lying brokers, and has the checker judge what it saw.
 func churn(t *testing.T, f family) {
-	t.Parallel()
+	if !f.madeUp {
+		t.Parallel()
+		churnNow(t, f)
+	} else {
+		madeup.Test(t, func(t *testing.T) { churnNow(t, f) })
+	}
+}
+
+func churnNow(t *testing.T, f family) {
 	// On a slow machine the stall rules would hold the gateway's member back, and leave a consumer with no lane.
 	all := []string{"*"}
 	r := newRig(t, tallytest.Config{
@@ -232,8 +263,8 @@ func churn(t *testing.T, f family) {
 		Topics:  []tallylog.TopicConfig{{Name: topic, Lanes: 8, Writers: all, Readers: all}},
 		Groups:  []tallylog.GroupConfig{{Name: group, Topic: topic, Members: all, StallAge: tallylog.Duration{Duration: time.Hour}}},
 	})
-	j := &journal{rig: r, began: time.Now(), history: check.New(1)}
-	j.outcomes, j.tenures = j.history.Producer("kafka"), map[check.Owner]*check.Tenure{}
+	j := &journal{rig: r, began: time.Now(), books: newDatabase(), history: check.New(1)}
+	j.outcomes, j.runs, j.names = j.history.Producer("kafka"), map[check.Owner][]*check.Tenure{}, map[uint64]string{}
 	j.handled, j.reached = map[string]int{}, map[uint32]uint64{}
 	lies := j.corrupt("forge", "reorder", "mislead-workers", "report-unstored", "vouch-for-anyone", "call-silent")
 	finish := j.pay(f)
@@ -246,9 +277,6 @@ func churn(t *testing.T, f family) {
 	j.await("a", "b", "c", "go")
 	leaveA()
 	j.await("b", "c", "go")
-	if f.dropsOne {
-		j.creditDropped("a")
-	}
 	j.crash()
 	j.await("b", "c", "go")
 	killB()
@@ -257,13 +285,13 @@ func churn(t *testing.T, f family) {
 	finish()
 	j.drain()
 	leaveC()
-	j.judge()
+	j.judge(f)
 	if told := lies.Counts(); told["forge"]+told["reorder"] == 0 {
 		t.Errorf("no false event was sent; the lies told were %v", told)
 	}
 }
 
-func (j *journal) judge() {
+func (j *journal) judge(f family) {
 	sent, stored, last := j.sent, j.stored(), map[string]int{}
 	if len(stored) != sent {
 		j.Errorf("%d payments were sent, and %d are stored", sent, len(stored))
@@ -278,11 +306,16 @@ func (j *journal) judge() {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	verdict := check.Judge(check.Rules{Drained: []string{group}}, j.history)
+	verdict := check.Judge(check.Rules{}, j.history)
 	for _, v := range verdict.Violations {
 		j.Error(v)
 	}
-	j.Logf("%d payments, %d moves, %d delivered again", sent, len(verdict.Groups[group].Moves), verdict.Groups[group].Redelivered)
+	if f.dropsOne {
+		j.judgeCommits(1)
+	} else {
+		j.judgeCommits(0)
+		wantEachOnce(j, sent, j.books)
+	}
 }
 
 func franzFamily(options ...kgo.Opt) family {
@@ -303,10 +336,13 @@ func franzProduce(j *journal, payments <-chan payment) {
 }
 
 // mortal dials connections that all close when it ends, as a killed process's do.
-type mortal struct{ alive context.Context }
+type mortal struct {
+	rig   *rig
+	alive context.Context
+}
 
 func (m mortal) Dial(network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(m.alive, network, address)
+	conn, err := m.rig.DialContext(m.alive, network, address)
 	if err == nil {
 		context.AfterFunc(m.alive, func() { _ = conn.Close() })
 	}
@@ -319,10 +355,7 @@ func (m mortal) dialContext(_ context.Context, network, address string) (net.Con
 
 // withHeader takes in one of a record's headers.
 func (d *delivery) withHeader(name string, value []byte) {
-	switch name {
-	case epochHeader:
-		d.Epoch += string(value)
-	case records.MemberHeader:
+	if name == records.MemberHeader {
 		d.Member += string(value)
 	}
 }
@@ -330,7 +363,7 @@ func (d *delivery) withHeader(name string, value []byte) {
 func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func()) {
 	alive, die := context.WithCancel(j.Context())
 	client := j.franz(append([]kgo.Opt{
-		kgo.ClientID(name), kgo.Dialer(mortal{alive}.dialContext), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.RequestRetries(2),
+		kgo.ClientID(name), kgo.Dialer(mortal{j.rig, alive}.dialContext), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.RequestRetries(2),
 		kgo.HeartbeatInterval(200 * time.Millisecond), kgo.AutoCommitInterval(200 * time.Millisecond), kgo.AutoCommitMarks(),
 		kgo.FetchMaxWait(200 * time.Millisecond),
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()), // so that a reset would skip events
@@ -379,8 +412,9 @@ func TestFranzWithOneClientIDKeepsEveryPromise(t *testing.T) {
 func TestFranzKIP848KeepsEveryPromise(t *testing.T) {
 	skipIfShort(t)
 	var used heartbeats
-	churn(t, franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used)))
-	if used.Load() == 0 {
+	f := franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used))
+	f.madeUp = true
+	if churn(t, f); used.Load() == 0 {
 		t.Error("the client fell back on the classic protocol")
 	}
 }

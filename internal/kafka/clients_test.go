@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -107,7 +108,7 @@ func kcatFamily(assignor string, named bool) family {
 		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+id, "-X", "partition.assignment.strategy="+assignor,
 			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic)
 		return launch(j, cmd, func(l kcatLine) {
-			j.delivered(name, delivery{payment{l.Key, l.Payload}, l.Partition, l.Offset, l.header(epochHeader), l.header(records.MemberHeader)})
+			j.delivered(name, delivery{payment{l.Key, l.Payload}, l.Partition, l.Offset, l.header(records.MemberHeader)})
 		}).endings(j)
 	}}
 }
@@ -301,7 +302,7 @@ func sendsAndSettles(t *testing.T, program, file, shown string, status int) {
 		t.Errorf("send printed %q", out)
 	}
 	var out strings.Builder
-	settle := example("settle")
+	settle := example("settle", filepath.Join(t.TempDir(), "payments.db"))
 	settle.Stdout, settle.Stderr = &out, t.Output()
 	must(0, settle.Start())(t)
 	eventually(t, "it is committed", func() bool { return r.group().Lanes[lane].Committed == 1 })
@@ -309,7 +310,7 @@ func sendsAndSettles(t *testing.T, program, file, shown string, status int) {
 	if err := settle.Wait(); settle.ProcessState.ExitCode() != status {
 		t.Errorf("settle ended with %v", err)
 	}
-	if want := fmt.Sprintf("%d 1 0 %s\n", lane, shown); out.String() != want {
+	if want := fmt.Sprintf("%d 0 %s\n", lane, shown); out.String() != want {
 		t.Errorf("settle printed %q, want %q", out.String(), want)
 	}
 }
@@ -324,8 +325,10 @@ func TestKcatShowsWhyAGroupIsUnknown(t *testing.T) {
 func TestKcatFromTheEndSkipsNothingForItsGroup(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	r.fill(0, make([]tallylog.Event, 100)...)
-	if out, err := r.kcat("-o", "end", "-G", group, topic).CombinedOutput(); err == nil {
-		t.Errorf("kcat succeeded: %s", out)
-	}
+	launch(r, r.kcat("-q", "-o", "end", "-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic), func(any) {})
+	eventually(t, "a commit is refused for good", func() bool {
+		r.fill(0, tallylog.Event{})
+		return r.metric("errors_total POLICY_VIOLATION") > 0
+	})
 	r.wantCommitted(0)
 }

@@ -3,34 +3,32 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
-// offsetCommit answers once the group has accepted the offsets. It ignores the
-// generation, since each lane's grant says whether the client may commit it.
+// offsetCommit answers once the group has accepted the offsets.
 func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
 	member, err := c.find(q.Group, q.MemberID)
 	if err != nil {
 		return err
 	}
-	member.Heard(c.peer)
-	waits := map[*kmsg.OffsetCommitResponseTopicPartition]func(context.Context) error{}
+	defer c.attend(member)()
+	commits := map[*kmsg.OffsetCommitResponseTopicPartition]*consumer.Commit{}
 	for _, asked := range q.Topics {
 		answers := make([]kmsg.OffsetCommitResponseTopicPartition, len(asked.Partitions))
 		r.Topics = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers})
 		for i, p := range asked.Partitions {
-			a := &answers[i]
-			a.Partition = p.Partition
-			if asked.Topic != member.Topic {
-				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
-			} else if wait, err := member.Commit(int(p.Partition), p.Offset); err != nil {
-				a.ErrorCode = c.code(ofGroups, err)
-			} else {
-				waits[a] = wait
+			commit, err := c.startCommit(member, q.Generation, asked.Topic, p)
+			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, err); err == nil {
+				commits[&answers[i]] = commit
 			}
 		}
 	}
@@ -38,14 +36,33 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 		c.warn("a consumer commits after each event, so it handles only one for each block: in kafka-go, set CommitInterval",
 			"client", c.caller.ClientID, "from", c.origin, "group", q.Group)
 	}
-	// The client's heartbeats queue behind this request, so the wait must not expire it.
-	ctx, cancel := context.WithTimeout(ctx, member.Timeout/2)
+	// The client's heartbeats queue behind this request, and it gives up its lanes if none is answered for its session.
+	ctx, cancel := context.WithTimeout(ctx, member.Session/2)
 	defer cancel()
-	defer member.Heard(c.peer)
-	for a, wait := range waits {
-		a.ErrorCode = c.code(ofGroups, wait(ctx))
+	for a, commit := range commits {
+		a.ErrorCode = c.code(ofGroups, cmp.Or(commit.Wait(ctx), c.catalog.accepted()))
 	}
 	return nil
+}
+
+func (c call) startCommit(member *consumer.Consumer, generation int32, topic string, p kmsg.OffsetCommitRequestTopicPartition) (*consumer.Commit, error) {
+	switch {
+	case topic != member.Topic:
+		return nil, kerr.UnknownTopicOrPartition
+	case p.Offset < 0:
+		return nil, fmt.Errorf("%d is no offset: %w", p.Offset, kerr.PolicyViolation)
+	}
+	commit, err := member.Commit(generation, p.Partition, uint64(p.Offset), c.catalog.allowsSkips(member.Group))
+	switch {
+	case errors.Is(err, groups.ErrSentBack):
+		c.warn("refused a commit", "client", c.caller.ClientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset, "error", err)
+	case errors.Is(err, groups.ErrRewind):
+		c.metrics.rewinds.Inc()
+	case err == nil && commit.Behind:
+		c.metrics.rewinds.Inc()
+		c.warn("a commit below the group's offset moved nothing", "client", c.caller.ClientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset)
+	}
+	return commit, err
 }
 
 func (c call) offsetFetch(ctx context.Context, q *kmsg.OffsetFetchRequest, r *kmsg.OffsetFetchResponse) error {
@@ -112,10 +129,9 @@ func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup)
 // groupOffsets returns a group's topic, and by lane the offsets that were asked for, or more.
 func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) (*topic, map[int32]uint64, error) {
 	// An owner knows them, which matters since sarama asks for one lane at a time.
-	if len(asked.Topics) == 1 {
-		t := asked.Topics[0]
-		if offsets, ok := c.peer.Committed(asked.Group, t.Topic, t.Partitions); ok {
-			own, err := c.catalog.lane(ctx, t.Topic, 0)
+	if m := c.member; m != nil && len(asked.Topics) == 1 && m.Group == asked.Group && m.Topic == asked.Topics[0].Topic {
+		if offsets, ok := m.Committed(asked.Topics[0].Partitions); ok {
+			own, err := c.catalog.lane(ctx, m.Topic, 0)
 			return own, offsets, err
 		}
 	}

@@ -38,6 +38,7 @@ var errProtocol = errors.New("not a request that can be answered")
 // that many are under way at once. Another does all else, in the order of the requests.
 type conn struct {
 	*Gateway
+	number  uint64
 	socket  net.Conn
 	link    context.Context // ends with the connection
 	origin  string
@@ -48,7 +49,6 @@ type conn struct {
 	stopping context.Context // ends when the gateway is to read no more requests
 	produces atomic.Bool     // a produce request has been read
 	orderly  atomic.Bool     // its end is not to be a reset
-	named    atomic.Int32    // the library, if the client has said
 
 	// These belong to the reading goroutine.
 	appends *appender.Conn
@@ -56,11 +56,11 @@ type conn struct {
 	warned  bool // of keys with acks=0
 
 	// These belong to the answering one.
-	showedID bool // a request has named a member id
-	peer     *consumer.Link
+	// member is the consumer whose id it last carried. That does not make its fetches that one's.
+	member   *consumer.Consumer
+	answered time.Time
 	fetches  *fetches
 	walk     walk
-	joining  *slowJoin
 }
 
 // call is one request's context.
@@ -78,7 +78,7 @@ type turn struct {
 func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	c := &conn{Gateway: g, socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined), appends: g.appender.NewConn()}
+	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined), appends: g.appender.NewConn()}
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
 	if err := c.greet(); err != nil {
@@ -96,8 +96,6 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	defer g.connections.Release(1)
 	g.metrics.connections.Inc()
 	defer g.metrics.connections.Dec()
-	c.peer = g.consumers.NewLink(link)
-	defer c.peer.Close()
 	go func() {
 		defer hangUp()
 		// A client that wants no acknowledgements may be gone before its batches are sent.
@@ -110,10 +108,10 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 		close(c.turns)
 		c.ignoreRequests()
 	}()
-	c.fetches = newFetches(g.Clients, g.backlogs, c.peer.Signal)
+	c.fetches = newFetches(g.Clients, g.backlogs)
 	defer c.fetches.close()
 	c.answerRequests(hangUp)
-	c.abandonJoin()
+	c.tellOfHangUp()
 	c.linger()
 	c.appends.Close()
 }
@@ -215,11 +213,10 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 // answerRequests returns once the reading goroutine has passed on its last request.
 func (c *conn) answerRequests(hangUp func()) {
 	var out []byte
-	for t := range c.turns {
+	for t, ok := c.nextTurn(); ok; t, ok = c.nextTurn() {
 		if c.link.Err() != nil {
 			continue
 		}
-		c.walk.resume()
 		ctx, cancel := context.WithTimeout(c.link, c.Timeout)
 		response := t.answer(ctx)
 		cancel()
@@ -233,9 +230,21 @@ func (c *conn) answerRequests(hangUp func()) {
 		} else if kmsg.Key(response.Key()) != kmsg.ApiVersions { // which clients do not count
 			c.endInOrder()
 		}
-		c.walk.answered = time.Now()
+		c.answered = time.Now()
 		if cap(out) > keptBuffer {
 			out = nil
+		}
+	}
+}
+
+// nextTurn tidies after a client that stops fetching meanwhile.
+func (c *conn) nextTurn() (t turn, ok bool) {
+	for {
+		select {
+		case t, ok = <-c.turns:
+			return t, ok
+		case <-c.fetches.idle.C:
+			c.fetches.close()
 		}
 	}
 }

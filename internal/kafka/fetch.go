@@ -3,8 +3,8 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -12,34 +12,32 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
 const (
 	// maxFetchBytes keeps an answer within the buffers that a connection reuses.
 	maxFetchBytes = keptBuffer / 2
-	// The ends of lanes that a consumer holds are asked for again after rangesRenewal, and not used after rangesMaxAge.
-	rangesRenewal = 500 * time.Millisecond
-	rangesMaxAge  = 2 * rangesRenewal
-	// rangesPatience bounds the wait for them in a fetch that names no wait of its own.
-	rangesPatience = 2 * time.Second
+	// endsPatience bounds the wait for the cluster in a fetch that names no wait of its own.
+	endsPatience = 2 * time.Second
 	// failurePause is how long an answer with nothing but errors is held back.
 	failurePause = 500 * time.Millisecond
-	// doubtPause is the time between looks at a lane that may be the caller's own.
-	doubtPause = 50 * time.Millisecond
 	// firstFetchOfBatches is the first version whose clients read record batches.
 	firstFetchOfBatches = 4
 )
 
+// errNoReader is trouble that clients retry, since a consumer that has yet to hear of a restart fetches as a reader does.
+var errNoReader = errors.New("a fetch that is no consumer's needs a gateway with the role reader")
+
 // wanted is one lane of a fetch.
 type wanted struct {
-	topic  *topic
-	lane   int
-	offset uint64
-	limit  int
-	behind bool // the lane is known to have events there
-	stale  bool // its end may have moved on since the cluster last said
-	answer *kmsg.FetchResponseTopicPartition
+	topic       *topic
+	lane        int
+	offset, end uint64
+	stale       bool // the end may have moved on since the cluster last said
+	limit       int
+	answer      *kmsg.FetchResponseTopicPartition
 }
 
 // fetch answers as soon as any lane has events.
@@ -57,30 +55,22 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 	}
 	waiting, stop := context.WithTimeout(ctx, wait)
 	defer stop()
-	named := lanesOf(q)
-	c.peer.BeginFetch(c.caller, named)
-	lanes, failed := c.planFetch(ctx, q, named, r)
+	lanes, failed := c.planFetch(ctx, q, r)
 	defer c.fetches.begin(lanes)()
-	defer withholdStaleEnds(lanes)
 	for {
-		found := c.gather(ctx, lanes, min(int(q.MaxBytes), maxFetchBytes), mayBeKafkaPython(q))
-		var again <-chan time.Time
-		switch {
-		case found.events || found.probe || c.peer.Nudged():
+		switch served, failure := c.gather(lanes, min(int(q.MaxBytes), maxFetchBytes)); {
+		case served:
 			return nil
-		case found.failure || failed:
+		case failure || failed:
 			// Clients ask again at once, so they would report it thousands of times.
 			select {
 			case <-time.After(failurePause):
 			case <-waiting.Done():
 			}
 			return nil
-		case found.doubt:
-			again = time.After(doubtPause)
 		}
 		select {
-		case <-c.peer.Wake:
-		case <-again:
+		case <-c.fetches.woken:
 		case <-waiting.Done():
 			return nil
 		}
@@ -95,137 +85,137 @@ func waitOf(q *kmsg.FetchRequest) time.Duration {
 	return time.Duration(q.MaxWaitMillis)*time.Millisecond + time.Millisecond
 }
 
-func lanesOf(q *kmsg.FetchRequest) map[string][]int {
-	lanes := map[string][]int{}
-	for _, t := range q.Topics {
-		numbers := slices.Grow(lanes[t.Topic], len(t.Partitions))
-		for _, p := range t.Partitions {
-			numbers = append(numbers, int(p.Partition))
+// planFetch gives each lane an empty answer, and returns those that can be read.
+func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
+	came, wait := time.Now(), cmp.Or(waitOf(q), endsPatience)
+	waiting, stop := context.WithTimeout(ctx, wait)
+	defer stop()
+	asked, failed := c.lanesOf(waiting, q, r)
+	held := map[*topic]bool{} // whether all its lanes are
+	for _, w := range asked {
+		claim := c.claim(w)
+		if claim.Standing == groups.Owner {
+			c.fetches.endsOf(w.topic).hold(w.lane, claim.Epochs, came)
 		}
-		lanes[t.Topic] = numbers
+		if all, seen := held[w.topic]; all || !seen {
+			held[w.topic] = claim.Standing != groups.Outside
+		}
 	}
-	return lanes
+	for t, held := range held {
+		c.fetches.endsOf(t).ask(came, held)
+	}
+	var ranges []tallylog.LaneRange
+	var stale bool
+	var err error
+	for i, w := range asked {
+		if i == 0 || w.topic != asked[i-1].topic {
+			ranges, stale, err = c.fetches.endsOf(w.topic).get(ctx, came, wait, held[w.topic])
+		}
+		if err != nil {
+			w.answer.ErrorCode, failed = c.code(ofTopics, err), true
+			continue
+		}
+		if w.stale = stale; ranges != nil {
+			w.end, w.answer.LogStartOffset = ranges[w.lane].End, int64(ranges[w.lane].Start)
+		}
+		w.reach(w.end)
+		lanes = append(lanes, w)
+	}
+	if ctx.Err() != nil && time.Since(came) > wait {
+		c.warn("a reader got no answer, since the cluster takes longer to give a lane's end than it waits: in kafka-go, raise MaxWait",
+			"client", c.caller.ClientID, "from", c.origin)
+	}
+	return lanes, failed
 }
 
-// planFetch gives each lane an empty answer, and returns those that can be read.
-func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, named map[string][]int, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
+// lanesOf returns those that a fetch names, if they exist.
+func (c call) lanesOf(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) (lanes []wanted, failed bool) {
 	for _, asked := range q.Topics {
 		answers := make([]kmsg.FetchResponseTopicPartition, len(asked.Partitions))
 		r.Topics = append(r.Topics, kmsg.FetchResponseTopic{Topic: asked.Topic, Partitions: answers})
-		var ranges []tallylog.LaneRange
-		var ranged *topic
-		var stale bool
-		var rangesErr error
 		for i, p := range asked.Partitions {
 			a := &answers[i]
 			a.Default()
 			a.Partition, a.HighWatermark, a.RecordBatches = p.Partition, -1, []byte{}
 			t, err := c.catalog.lane(ctx, asked.Topic, p.Partition)
-			if err == nil && t != ranged {
-				ranged = t
-				ranges, stale, rangesErr = c.fetches.ranges(ctx, t, c.peer.Holds(t.name, named[t.name]), cmp.Or(waitOf(q), rangesPatience))
-			}
 			if err == nil && p.FetchOffset < 0 {
 				err = fmt.Errorf("offset %d: %w", p.FetchOffset, unreadable)
 			}
-			if err = cmp.Or(err, rangesErr); err != nil {
-				a.ErrorCode, failed = c.code(ofTopics, err), true
-				continue
+			if a.ErrorCode = c.code(ofTopics, err); err != nil {
+				failed = true
+			} else {
+				lanes = append(lanes, wanted{topic: t, lane: int(p.Partition), offset: uint64(p.FetchOffset), limit: int(p.PartitionMaxBytes), answer: a})
 			}
-			a.LogStartOffset = int64(ranges[p.Partition].Start)
-			raiseEnd(a, ranges[p.Partition].End)
-			lanes = append(lanes, wanted{t, int(p.Partition), uint64(p.FetchOffset), int(p.PartitionMaxBytes), p.FetchOffset < a.HighWatermark, stale, a})
 		}
 	}
 	return lanes, failed
 }
 
-// raiseEnd says that a lane reaches at least an offset. With no transactions, all of it is stable.
-func raiseEnd(a *kmsg.FetchResponseTopicPartition, end uint64) {
-	a.HighWatermark = max(a.HighWatermark, int64(end))
-	a.LastStableOffset = a.HighWatermark
-}
-
-// withholdStaleEnds says that they are not known. An error would do too, but kafka-go hands that to its program.
-// Such lanes are given no events, since a program compares those with the end to see whether it has read all.
-func withholdStaleEnds(lanes []wanted) {
-	for _, w := range lanes {
-		if w.stale {
-			w.answer.HighWatermark, w.answer.LastStableOffset = -1, -1
-		}
+// reach says that a lane reaches at least an offset. With no transactions, all of it is stable.
+// A stale end is given as unknown. An error would do too, but kafka-go hands that to its program.
+func (w wanted) reach(end uint64) {
+	if !w.stale {
+		w.answer.HighWatermark = max(w.answer.HighWatermark, int64(end))
+		w.answer.LastStableOffset = w.answer.HighWatermark
 	}
 }
 
-// findings is what one look at a fetch's lanes came to.
-type findings struct{ events, probe, failure, doubt bool }
+func (c call) claim(w wanted) consumer.Claim {
+	return c.consumers.Of(c.caller, w.topic.name).Claim(int32(w.lane), w.offset, c.fetches.woken)
+}
 
 // gather puts what is at hand in the answers.
-func (c call) gather(ctx context.Context, lanes []wanted, limit int, mayProbe bool) (found findings) {
+func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 	f := c.fetches
 	f.batches = f.batches[:0]
 	for _, w := range lanes {
-		g, standing := c.peer.Claim(w.topic.name, w.lane, w.offset)
-		if standing == consumer.Lapsed || standing == consumer.Doubtful {
-			found.doubt = found.doubt || standing == consumer.Doubtful
+		claim := c.claim(w)
+		if claim.Standing == groups.Lapsed {
 			continue
 		}
-		events, err := c.eventsFor(ctx, w, g)
-		if g == nil && !w.stale {
-			served, doubt, refusal := c.withoutEpoch(w, events)
-			events, found.doubt, err = served, found.doubt || doubt, cmp.Or(err, refusal)
+		events, err := c.eventsFor(w, claim)
+		if len(events) > 0 {
+			err = c.catalog.accepted()
 		}
 		if err != nil {
-			w.answer.ErrorCode, found.failure = c.code(ofTopics, err), true
-		}
-		if len(events) == 0 || w.stale {
+			w.answer.ErrorCode, failure = c.code(ofTopics, err), true
 			continue
 		}
-		raiseEnd(w.answer, w.offset+uint64(len(events)))
-		start := len(f.batches)
-		if start > 0 && start >= limit {
+		if claim.Source == nil && w.offset > w.end && len(events) == 0 {
 			continue
 		}
-		var stamps []tallylog.Header
-		if g != nil {
-			if events = events[:g.Ration(w.offset, len(events), mayProbe)]; len(events) == 0 {
-				found.probe = true
-				continue
-			}
-			stamps = []tallylog.Header{g.Stamp}
-		}
+		// A program compares events with the end to see whether it has read all, so it gets none with no end.
 		var count int
-		f.batches, count = records.Append(f.batches, events, stamps, min(w.limit, limit-start))
-		if err := c.catalog.accepted(); err != nil {
-			w.answer.ErrorCode, found.failure = c.code(ofTopics, err), true
-			continue
+		w.reach(w.offset + uint64(len(events)))
+		if start := len(f.batches); len(events) > 0 && !w.stale && (start == 0 || start < limit) {
+			f.batches, count = records.Append(f.batches, events, min(w.limit, limit-start))
+			w.answer.RecordBatches, served = f.batches[start:], true
+			c.metrics.served.Add(float64(count))
 		}
-		if g != nil {
-			g.Serve(w.offset, w.offset+uint64(count))
-		} else if !c.peer.ServeOutside(w.topic.name, w.lane, w.offset, w.offset+uint64(count)) {
-			found.doubt = true
-			continue
-		}
-		w.answer.RecordBatches, found.events = f.batches[start:], true
-		c.metrics.served.Add(float64(count))
+		claim.Send(count)
 	}
-	return found
+	return served, failure
 }
 
-// eventsFor returns a lane's events at hand. They come from the worker of a grant, if there
-// is one and it still has them, and otherwise from a reader.
-func (c call) eventsFor(ctx context.Context, w wanted, g *consumer.Grant) ([]tallylog.Record, error) {
-	if g != nil {
-		if ok, err := g.Seek(c.peer, w.offset, uint64(w.answer.HighWatermark)); !ok {
-			return nil, err
+// eventsFor returns a lane's events at hand. They come from a consumer's worker if one has them, and otherwise from a reader.
+func (c call) eventsFor(w wanted, claim consumer.Claim) ([]tallylog.Record, error) {
+	if l := claim.Source; l != nil {
+		events, err := l.Peek(w.offset)
+		if l.Lost() || errors.Is(err, tallylog.ErrInvalid) { // or another fetch has just moved it
+			c.fetches.wake()
+			return nil, nil
 		}
-		raiseEnd(w.answer, w.offset) // it was served up to there
-		if events, ok := g.Peek(w.offset); ok {
-			return events, nil
-		}
+		return events, err
 	}
-	// A consumer that has gone back must not wait for readers' turns, or it would lose its lane.
-	if g == nil && !c.fetches.hasRoom(w) {
+	switch {
+	case c.onlyWorks && claim.Passed != nil:
+		claim.Passed.Rewind()
+		return nil, nil
+	case c.onlyWorks:
+		return nil, errNoReader
+	case !claim.Uncommitted && !c.fetches.hasRoom(w):
+		// A consumer that has gone back must not wait for readers' turns, or it would lose its lane.
 		return nil, nil
 	}
-	return c.fetches.read(ctx, w)
+	return c.fetches.read(w)
 }

@@ -12,17 +12,18 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -31,19 +32,12 @@ const (
 	maxRequestMemory = 512 << 20
 	// maxDecoding bounds the requests that are being decoded, which takes many times their size.
 	maxDecoding = 16
-	// maxNameBytes leaves room for the rest of a producer's name.
-	maxNameBytes = 48
-	acceptPause  = 100 * time.Millisecond
+	acceptPause = 100 * time.Millisecond
 )
 
 // Config is what a gateway needs.
 type Config struct {
 	Clients *pool.Pool
-	// Name sets the gateway apart from the member's others. One that starts with the name
-	// of an earlier one reuses that one's producer names.
-	Name string
-	// State is a lasting folder, for what it must know after a restart.
-	State string
 	// AfterRecovery is the id of the last recovery that the operator has dealt with, or is empty.
 	// While the cluster's last is any other, all producing, fetching and joining is refused.
 	AfterRecovery string
@@ -63,27 +57,21 @@ type Config struct {
 type Gateway struct {
 	Config
 	advertised address
-	lock       *disk.Dir // on its state
+	onlyWorks  bool // its certificate has the role worker, and not reader
 	catalog    *catalog
 	appender   *appender.Appender
 	consumers  *consumer.Registry
 	metrics    metrics
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
+	accepted   atomic.Uint64 // connections
 
 	connections, requestMemory, heldMemory, producing, decoding *semaphore.Weighted
 	warnings                                                    *rate.Limiter
 }
 
-// New checks a configuration. It does not need the cluster to be up. It returns ctx's error if
-// that ends while an earlier process of the gateway is still stopping.
-func New(ctx context.Context, config Config) (*Gateway, error) {
-	if err := identity.CheckName("gateway", config.Name); err != nil {
-		return nil, err
-	}
-	if len(config.Name) > maxNameBytes {
-		return nil, fmt.Errorf("a gateway's name has at most %d characters", maxNameBytes)
-	}
+// New checks a configuration. It does not need the cluster to be up.
+func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		Config: config, consumers: consumer.NewRegistry(config.Clients),
 		lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
@@ -93,15 +81,14 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	}
 	g.catalog = newCatalog(config)
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
-	g.metrics = newMetrics(g.consumers.Count)
+	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
+	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)
+	g.metrics = newMetrics(func() int { return len(g.consumers.All()) })
 	if config.Advertise != "" {
 		var err error
 		if g.advertised, err = parseAddress(config.Advertise); err != nil {
 			return nil, fmt.Errorf("the address to advertise: %w", err)
 		}
-	}
-	if err := g.recall(ctx); err != nil {
-		return nil, err
 	}
 	return g, nil
 }
@@ -127,7 +114,6 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	upkeep.Go(g.appender.Close)
 	g.consumers.Close()
 	upkeep.Wait()
-	_ = g.lock.Close() // the process is about to let go of it anyway
 }
 
 func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {

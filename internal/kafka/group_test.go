@@ -1,26 +1,28 @@
 package kafka_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // classic is a cooperative consumer that does only what a test says.
 type classic struct {
 	*wire
-	group, id string
-	lanes     []int32
+	group, id  string
+	generation int32
+	lanes      []int32
 }
 
 func joinRequest(group, id, topic string, owned []int32) *kmsg.JoinGroupRequest {
@@ -37,10 +39,10 @@ func joinRequest(group, id, topic string, owned []int32) *kmsg.JoinGroupRequest 
 func (c *classic) rejoin() {
 	joined := ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(c.group, c.id, topic, c.lanes))
 	wantCode(c, joined.ErrorCode, nil)
-	synced := ask[*kmsg.SyncGroupResponse](c.wire, &kmsg.SyncGroupRequest{Version: 3, Group: c.group, MemberID: joined.MemberID})
+	synced := ask[*kmsg.SyncGroupResponse](c.wire, &kmsg.SyncGroupRequest{Version: 3, Group: c.group, MemberID: joined.MemberID, Generation: joined.Generation})
 	var assignment kmsg.ConsumerMemberAssignment
 	must(0, assignment.ReadFrom(synced.MemberAssignment))(c)
-	c.id, c.lanes = joined.MemberID, nil
+	c.id, c.generation, c.lanes = joined.MemberID, joined.Generation, nil
 	for _, t := range assignment.Topics {
 		c.lanes = t.Partitions
 	}
@@ -58,7 +60,7 @@ func (r *rig) joinBriefly(clientID string) *classic {
 	request.SessionTimeoutMillis = 1000
 	joined := ask[*kmsg.JoinGroupResponse](w, request)
 	wantCode(r, joined.ErrorCode, nil)
-	return &classic{wire: w, group: group, id: joined.MemberID}
+	return &classic{wire: w, group: group, id: joined.MemberID, generation: joined.Generation}
 }
 
 func (c *classic) awaitLanes() {
@@ -69,67 +71,14 @@ func (c *classic) awaitLanes() {
 }
 
 func (c *classic) heartbeat() int16 {
-	return ask[*kmsg.HeartbeatResponse](c.wire, &kmsg.HeartbeatRequest{Version: 3, Group: c.group, MemberID: c.id}).ErrorCode
+	return ask[*kmsg.HeartbeatResponse](c.wire, &kmsg.HeartbeatRequest{Version: 3, Group: c.group, MemberID: c.id, Generation: c.generation}).ErrorCode
 }
 
 func (c *classic) commit(offset int64) int16 {
-	request := &kmsg.OffsetCommitRequest{Version: 9, Group: c.group, MemberID: c.id, Topics: []kmsg.OffsetCommitRequestTopic{
+	request := &kmsg.OffsetCommitRequest{Version: 9, Group: c.group, MemberID: c.id, Generation: c.generation, Topics: []kmsg.OffsetCommitRequestTopic{
 		{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}},
 	}}
 	return ask[*kmsg.OffsetCommitResponse](c.wire, request).Topics[0].Partitions[0].ErrorCode
-}
-
-// one fetches a single event of lane 0.
-func (w *wire) one(offset int64) *kgo.Record {
-	w.Helper()
-	records, code := w.fetch(offset, 1, patience)
-	wantCode(w, code, nil)
-	return w.only(offset, records)
-}
-
-func (w *wire) only(offset int64, records []*kgo.Record) *kgo.Record {
-	if w.Helper(); len(records) != 1 || records[0].Offset != offset {
-		w.Fatalf("asked for the event at %d, and got %v", offset, records)
-	}
-	return records[0]
-}
-
-// second is one for a connection on probation, whose first fetch must get nothing however long it waits.
-// Consumers with its client id then send the heartbeats that it also waits for. Time in which the
-// gateway stood still does not count, and only a new fetch ends a probation, so it may need several.
-func (w *wire) second(offset int64, alike ...*classic) *kgo.Record {
-	w.Helper()
-	records, code := w.fetch(offset, 1, 7*time.Second)
-	if wantCode(w, code, nil); len(records) > 0 {
-		w.Fatal("it was served during its probation")
-	}
-	eventually(w, "its probation ends", func() bool {
-		for _, c := range alike {
-			wantCode(w, c.heartbeat(), nil)
-		}
-		records, code = w.fetch(offset, 1, fetchWait)
-		wantCode(w, code, nil)
-		return len(records) > 0
-	})
-	return w.only(offset, records)
-}
-
-// insistUntilEpoch asks for an offset that must not be served, until that has cost the lane its epoch. The
-// gateway does not look at a fetch while it has no lease, so a single one may change nothing.
-func (r *rig) insistUntilEpoch(c *classic, offset int64, epoch uint64) {
-	r.Helper()
-	eventually(r, "the lane has a new epoch", func() bool {
-		if records, code := c.fetch(offset, 1, 100*time.Millisecond); len(records) > 0 || code != 0 {
-			r.Fatalf("it went on at offset %d, with %d records and the error %d", offset, len(records), code)
-		}
-		return r.group().Lanes[0].Epoch == epoch
-	})
-}
-
-func wantEpoch(t testing.TB, r *kgo.Record, want ...string) {
-	if t.Helper(); !slices.Equal(header(r, epochHeader), want) {
-		t.Errorf("offset %d has epoch %q, want %q", r.Offset, header(r, epochHeader), want)
-	}
 }
 
 func (r *rig) wantCommitted(want uint64) {
@@ -138,187 +87,304 @@ func (r *rig) wantCommitted(want uint64) {
 	}
 }
 
-func TestCommitNeverPassesWhatWasServed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	r.fill(0, make([]tallylog.Event, 10)...)
-	c := r.join("c", group)
-	wantCode(t, c.commit(1), kerr.PolicyViolation)
-	wantEpoch(t, c.one(0), "1")
-	wantEpoch(t, c.one(1), "1")
-
-	wantEpoch(t, r.dial("someone else").second(2))
-	for _, offset := range []int64{3, 6, 10, 1 << 40, -1} {
-		wantCode(t, c.commit(offset), kerr.PolicyViolation)
-	}
-	r.wantCommitted(0)
-
-	wantCode(t, c.commit(2), nil)
-	r.wantCommitted(2)
-	wantEpoch(t, c.one(0), "1")
-	wantCode(t, c.commit(1), nil)
-	r.wantCommitted(2)
-	outsider := classic{wire: c.wire, group: group}
-	wantCode(t, outsider.commit(2), kerr.UnknownMemberID)
-}
-
-func TestProducerCannotForgeTheGatewaysHeaders(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	r.fill(0, tallylog.Event{Headers: []tallylog.Header{{Name: epochHeader, Value: []byte("99")}, {Name: "tallylog-member", Value: []byte("bank-3")}}})
-	got := r.join("c", group).one(0)
-	if wantEpoch(t, got, "1"); !slices.Equal(header(got, "tallylog-member"), []string{"bank-1"}) {
-		t.Errorf("the headers are %q", got.Headers)
-	}
-}
-
-func TestLostLaneServesNothingUntilTheConsumerLetsGo(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	r.fill(0, make([]tallylog.Event, 3)...)
-	c := r.join("c", group)
-	c.one(0)
-	must(r.cluster.TakeLane(t.Context(), group, 0))(t)
-	eventually(t, "it is asked to rejoin", func() bool { return c.heartbeat() == kerr.RebalanceInProgress.Code })
-	if records, code := c.fetch(1, 1<<20, 100*time.Millisecond); len(records) > 0 || code != 0 {
-		t.Errorf("got %d events and error %d from a lost lane", len(records), code)
-	}
-	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+// startAgain lets go of its lanes when it is asked to, and checks that it goes without them for an assignment.
+func (c *classic) startAgain() {
+	c.Helper()
+	wantCode(c, c.heartbeat(), kerr.RebalanceInProgress)
+	c.lanes = nil
 	if c.rejoin(); len(c.lanes) > 0 {
-		t.Fatal("it kept the lane, and so its position, into a new epoch")
+		c.Fatal("it kept the lane, and so its position")
 	}
 	c.awaitLanes()
-	wantEpoch(t, c.one(0), fmt.Sprint(r.group().Lanes[0].Epoch))
-	r.wantCommitted(0)
+}
+
+// newer is a consumer under KIP-848.
+type newer struct{ *classic }
+
+// beat reports the lanes of the last assignment as owned, and takes the next.
+func (c newer) beat() int16 {
+	request := &kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: c.group, MemberID: c.id, MemberEpoch: c.generation, SubscribedTopicNames: []string{topic}}
+	answer := ask[*kmsg.ConsumerGroupHeartbeatResponse](c.wire, request)
+	if answer.ErrorCode == 0 {
+		c.generation = answer.MemberEpoch
+	}
+	if answer.Assignment != nil {
+		c.lanes = nil
+		for _, t := range answer.Assignment.Topics {
+			c.lanes = t.Partitions
+		}
+	}
+	return answer.ErrorCode
+}
+
+func (c newer) await(lanes int) {
+	eventually(c, fmt.Sprint("it has ", lanes, " lanes"), func() bool { return c.beat() == 0 && len(c.lanes) == lanes })
+}
+
+func (r *rig) allowSkips() {
+	r.propose(tallylog.UpdateGroup(group, func(g *tallylog.GroupConfig) { g.AllowSkips = true }))
+	r.dial("tool").listGroups() // so that the gateway has heard
+}
+
+func (w *wire) listGroups() int16 {
+	return ask[*kmsg.ListGroupsResponse](w, &kmsg.ListGroupsRequest{Version: 3}).ErrorCode
+}
+
+func (r *rig) rejected() map[uint64]bool {
+	rejected := map[uint64]bool{}
+	for e, err := range r.client.Rejected(r.Context(), tallylog.HistoryFilter{Group: group}) {
+		rejected[must(e, err)(r).Offset] = true
+	}
+	return rejected
 }
 
 func TestLaneMovesOnlyOnceItsOwnerHasLetGo(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 2, Readers: []string{"*"}}}, Groups: []tallylog.GroupConfig{
-		{Name: group, Topic: topic, Members: []string{"*"}, HandoffDeadline: tallylog.Duration{Duration: time.Hour}},
-	}})
-	old := r.join("old", group)
-	wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("new"), joinRequest(group, "", topic, nil)).ErrorCode, nil)
-	eventually(t, "it is asked to rejoin", func() bool { return old.heartbeat() == kerr.RebalanceInProgress.Code })
-	old.rejoin()
-	if lanes := r.group().Lanes; len(old.lanes) != 1 || lanes[0].Owner != lanes[1].Owner {
-		t.Fatalf("it was told %v, and the lanes are %+v", old.lanes, lanes)
-	}
-	old.rejoin()
-	eventually(t, "the lane moves", func() bool { return r.group().Lanes[1-old.lanes[0]].Epoch == 2 })
-	wantCode(t, old.heartbeat(), nil)
-	if kept := r.group().Lanes[old.lanes[0]]; kept.Epoch != 1 {
-		t.Errorf("the other lane is %+v", kept)
-	}
-}
-
-func TestTwoGroupsMayShareAClientID(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "audit", Topic: topic, Members: []string{"*"}}}})
-	const events = 40
-	r.fill(0, slices.Repeat([]tallylog.Event{{Value: make([]byte, 100<<10)}}, events)...)
-	for _, c := range []*classic{r.join("same", "audit"), r.join("same", group)} {
-		for offset := range int64(events) {
-			if got := header(c.one(offset), "tallylog-epoch."+c.group); len(got) != 1 {
-				t.Fatalf("%s got offset %d with epoch %q", c.group, offset, got)
-			}
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 2, Readers: []string{"*"}}}, Groups: []tallylog.GroupConfig{
+			{Name: group, Topic: topic, Members: []string{"*"}, HandoffDeadline: tallylog.Duration{Duration: time.Hour}},
+		}})
+		old := r.join("old", group)
+		wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("new"), joinRequest(group, "", topic, nil)).ErrorCode, nil)
+		eventually(t, "it is asked to rejoin", func() bool { return old.heartbeat() == kerr.RebalanceInProgress.Code })
+		old.rejoin()
+		if lanes := r.group().Lanes; len(old.lanes) != 1 || lanes[0].Owner != lanes[1].Owner {
+			t.Fatalf("it was told %v, and the lanes are %+v", old.lanes, lanes)
 		}
-		r.wantCommitted(0)
-		wantCode(t, c.commit(events), nil)
-	}
-	r.wantCommitted(events)
+		old.rejoin()
+		eventually(t, "the lane moves", func() bool { return r.group().Lanes[1-old.lanes[0]].Epoch == 2 })
+		wantCode(t, old.heartbeat(), nil)
+		if kept := r.group().Lanes[old.lanes[0]]; kept.Epoch != 1 {
+			t.Errorf("the other lane is %+v", kept)
+		}
+	})
 }
 
 func TestJoinThatCannotWorkIsRefused(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Groups: []tallylog.GroupConfig{{Name: "theirs", Topic: topic, Members: []string{"bank-1"}}}})
-	for request, want := range map[*kmsg.JoinGroupRequest]error{
-		joinRequest("none", "", topic, nil):     kerr.InvalidGroupID,
-		joinRequest("theirs", "", topic, nil):   kerr.GroupAuthorizationFailed,
-		joinRequest(group, "", "other", nil):    kerr.InconsistentGroupProtocol,
-		joinRequest(group, "gone", topic, nil):  kerr.UnknownMemberID,
-		{Group: group, SessionTimeoutMillis: 1}: kerr.InvalidSessionTimeout,
-	} {
-		wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("c"), request).ErrorCode, want)
-	}
-	if workers := r.group().Workers; len(workers) > 0 {
-		t.Errorf("the group has %v", workers)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Groups: []tallylog.GroupConfig{{Name: "theirs", Topic: topic, Members: []string{"bank-1"}}}})
+		for request, want := range map[*kmsg.JoinGroupRequest]error{
+			joinRequest("none", "", topic, nil):     kerr.InvalidGroupID,
+			joinRequest("theirs", "", topic, nil):   kerr.GroupAuthorizationFailed,
+			joinRequest(group, "", "other", nil):    kerr.InconsistentGroupProtocol,
+			joinRequest(group, "gone", topic, nil):  kerr.UnknownMemberID,
+			{Group: group, SessionTimeoutMillis: 1}: kerr.InvalidSessionTimeout,
+		} {
+			wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("c"), request).ErrorCode, want)
+		}
+		if workers := r.group().Workers; len(workers) > 0 {
+			t.Errorf("the group has %v", workers)
+		}
+	})
 }
 
 func TestLookingForAnUnknownGroupGetsTheReason(t *testing.T) {
-	t.Parallel()
-	w := newRig(t, tallytest.Config{}).dial("c")
-	answer := ask[*kmsg.FindCoordinatorResponse](w, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "none"})
-	if wantCode(t, answer.ErrorCode, kerr.InvalidGroupID); !strings.Contains(*answer.ErrorMessage, "tallylog group create") {
-		t.Errorf("the message is %q", *answer.ErrorMessage)
-	}
-}
-
-func TestKIP848ConsumerThatCommitsALostLaneIsToldThatItIsStale(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	r.fill(0, tallylog.Event{})
-	c := &classic{wire: r.dial("c"), group: group, id: "id"}
-	beat := &kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: group, MemberID: c.id, SubscribedTopicNames: []string{topic}}
-	told := func(lanes int) func() bool {
-		return func() bool {
-			answer := ask[*kmsg.ConsumerGroupHeartbeatResponse](c.wire, beat)
-			beat.MemberEpoch = answer.MemberEpoch
-			return answer.Assignment != nil && len(answer.Assignment.Topics) == lanes
+	madeup.Test(t, func(t *testing.T) {
+		w := newRig(t, tallytest.Config{}).dial("c")
+		answer := ask[*kmsg.FindCoordinatorResponse](w, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "none"})
+		if wantCode(t, answer.ErrorCode, kerr.InvalidGroupID); !strings.Contains(*answer.ErrorMessage, "tallylog group create") {
+			t.Errorf("the message is %q", *answer.ErrorMessage)
 		}
-	}
-	eventually(t, "it has the lane", told(1))
-	c.one(0)
-	must(r.cluster.TakeLane(t.Context(), group, 0))(t)
-	eventually(t, "it has lost the lane", told(0))
-	wantCode(t, c.commit(1), kerr.StaleMemberEpoch)
+	})
 }
 
 func TestSilentConsumerIsExpired(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	frozen := r.joinBriefly("frozen")
-	r.join("next", group)
-	wantCode(t, frozen.heartbeat(), kerr.UnknownMemberID)
-	wantCode(t, frozen.commit(0), kerr.UnknownMemberID)
-}
-
-func TestOutageGivesNoOffsetAndAcceptsNoCommit(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1}, func(r *rig) { r.config.Timeout = 3 * time.Second })
-	r.fill(0, make([]tallylog.Event, 2)...)
-	// The short timeout is for the outage, but a slow cluster can pass it before.
-	c := &classic{wire: r.dial("c"), group: group}
-	eventually(t, "it has joined", func() bool {
-		joined := ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, "", topic, nil))
-		c.id = joined.MemberID
-		return joined.ErrorCode != kerr.CoordinatorLoadInProgress.Code
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		frozen := r.joinBriefly("frozen")
+		r.join("next", group)
+		wantCode(t, frozen.heartbeat(), kerr.UnknownMemberID)
+		wantCode(t, frozen.commit(0), kerr.UnknownMemberID)
 	})
-	c.awaitLanes()
-	wantCode(t, c.verdict(0), nil)
-	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
-	tool, offsets := r.dial("tool"), &kmsg.OffsetFetchResponse{Version: 7}
-	tool.send(&kmsg.OffsetFetchRequest{Version: 7, Group: group, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic, Partitions: []int32{0}}}})
-	wantCode(t, c.commit(1), kerr.CoordinatorLoadInProgress)
-	tool.receive(offsets)
-	wantCode(t, offsets.ErrorCode, kerr.CoordinatorLoadInProgress)
-	wantCode(t, offsets.Topics[0].Partitions[0].ErrorCode, kerr.CoordinatorLoadInProgress)
-	if records, _ := c.fetch(1, 1, 50*time.Millisecond); len(records) > 0 {
-		t.Error("an event was served without a lease")
-	}
 }
 
 func TestStoppedGatewayHandsItsLanesOver(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	r.join("c", group)
-	r.stop()
-	var last tallylog.LaneMove
-	for move, err := range r.client.Moves(t.Context(), tallylog.HistoryFilter{Group: group}) {
-		last = must(move, err)(t)
-	}
-	if last.Cause != tallylog.CauseLeave {
-		t.Errorf("the last move is %+v", last)
-	}
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.join("c", group)
+		r.stop()
+		var last tallylog.LaneMove
+		for move, err := range r.client.Moves(t.Context(), tallylog.HistoryFilter{Group: group}) {
+			last = must(move, err)(t)
+		}
+		if last.Cause != tallylog.CauseLeave {
+			t.Errorf("the last move is %+v", last)
+		}
+	})
+}
+
+func TestGroupThatMayBeNewIsNotCalledUnknownInAnOutage(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{}, quietly, func(r *rig) { r.config.Timeout = 3 * time.Second })
+		w := r.dial("c")
+		eventually(t, "the gateway knows the topics", func() bool {
+			return ask[*kmsg.ListGroupsResponse](w, &kmsg.ListGroupsRequest{Version: 3}).ErrorCode == 0
+		})
+		r.duringOutage(func() {
+			wantCode(t, ask[*kmsg.JoinGroupResponse](w, joinRequest("new", "", topic, nil)).ErrorCode, kerr.CoordinatorLoadInProgress)
+		})
+	})
+}
+
+// sarama's heartbeats wait for the connection behind its questions, one for each new lane's start and end.
+func TestConsumerThatAsksAboutItsNewLanesDoesNotExpire(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		const timeout = 4 * time.Second
+		w, request := r.dial("c"), joinRequest(group, "", topic, nil)
+		request.SessionTimeoutMillis = int32(timeout.Milliseconds())
+		generation := w.joinForALane(request)
+		for began := time.Now(); time.Since(began) < timeout+time.Second; time.Sleep(50 * time.Millisecond) {
+			ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{
+				{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: -2}}},
+			}})
+		}
+		wantCode(t, ask[*kmsg.HeartbeatResponse](w, &kmsg.HeartbeatRequest{Version: 3, Group: group, MemberID: request.MemberID, Generation: generation}).ErrorCode, nil)
+	})
+}
+
+// joinForALane leaves the member's id in the request.
+func (w *wire) joinForALane(request *kmsg.JoinGroupRequest) (generation int32) {
+	eventually(w, "it has a lane", func() bool {
+		joined := ask[*kmsg.JoinGroupResponse](w, request)
+		request.MemberID, generation = joined.MemberID, joined.Generation
+		synced := ask[*kmsg.SyncGroupResponse](w, &kmsg.SyncGroupRequest{Version: 3, Group: group, MemberID: request.MemberID, Generation: generation})
+		var assignment kmsg.ConsumerMemberAssignment
+		return assignment.ReadFrom(synced.MemberAssignment) == nil && len(assignment.Topics) > 0
+	})
+	return generation
+}
+
+func TestAConsumerDoesNotFollowItsGroupsNameToAnotherTopic(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, tallylog.Event{Value: []byte("payment")})
+		c := r.join("a", group)
+		c.one(0)
+
+		all := []string{"*"}
+		r.propose(tallylog.DeleteGroup(group),
+			tallylog.CreateTopic(tallylog.TopicConfig{Name: "other", Lanes: 1, Readers: all, Writers: all}))
+		r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: group, Topic: "other", Members: all}, nil))
+
+		eventually(t, "the consumer is stopped", func() bool { return errors.Is(kerr.ErrorForCode(c.heartbeat()), kerr.UnknownMemberID) })
+		wantCode(t, c.commit(1), kerr.UnknownMemberID)
+		if joined := ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, "", topic, nil)); joined.ErrorCode == 0 {
+			t.Error("it joined again, though it subscribes to the old topic")
+		}
+		if info := r.group(); info.Lanes[0].Committed != 0 {
+			t.Errorf("the new group is %+v", info)
+		}
+	})
+}
+
+func TestLaneThatAConsumerStallsGoesToAnotherMemberFromItsCommit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		all, second := []string{"*"}, tallylog.Duration{Duration: time.Second}
+		r := newRig(t, tallytest.Config{
+			Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: all, Readers: all}},
+			Groups: []tallylog.GroupConfig{{Name: group, Topic: topic, Members: all, StallAge: second, HandoffDeadline: second}},
+		}, quietly)
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("c", group)
+		c.one(0)
+		wantCode(t, c.commit(1), nil)
+		c.one(1)
+
+		first := make(chan uint64, 1)
+		w := must(r.client.NewWorker(tallylog.WorkerConfig{Group: group}, func(_ context.Context, b tallylog.Batch) error {
+			select {
+			case first <- b.Events[0].Offset:
+			default:
+			}
+			return nil
+		}))(t)
+		var running sync.WaitGroup
+		running.Go(func() { _ = w.Run(t.Context()) }) // if it fails, it gets no event
+		t.Cleanup(running.Wait)
+
+		eventually(t, "it is asked for the lane", func() bool { return c.heartbeat() == kerr.RebalanceInProgress.Code })
+		eventually(t, "the other member has it", func() bool { return len(first) > 0 })
+		if offset := <-first; offset != 1 {
+			t.Errorf("the next owner began at offset %d", offset)
+		}
+		wantCode(t, c.commit(2), kerr.RebalanceInProgress)
+	})
+}
+
+func TestLostLaneServesNothingUntilTheConsumerLetsGo(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("c", group)
+		c.one(0)
+		must(r.cluster.TakeLane(t.Context(), group, 0))(t)
+		eventually(t, "it is asked to rejoin", func() bool { return c.heartbeat() == kerr.RebalanceInProgress.Code })
+		if records, code := c.fetch(1, 1<<20, 100*time.Millisecond); len(records) > 0 || code != 0 {
+			t.Errorf("got %d events and error %d from a lost lane", len(records), code)
+		}
+		wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+		if c.rejoin(); len(c.lanes) > 0 {
+			t.Fatal("it kept the lane, and so its position, into a new epoch")
+		}
+		c.awaitLanes()
+		c.one(0)
+		r.wantCommitted(0)
+	})
+}
+
+func TestKilledConsumersLanesMoveAfterOneMissedHeartbeat(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		killed := r.join("same", group)
+		must(0, killed.Close())(t)
+		began := time.Now()
+		if r.join("same", group); time.Since(began) > 10*time.Second {
+			t.Errorf("the lane moved after %v", time.Since(began))
+		}
+	})
+}
+
+func TestConsumerThatNeverJoinsAgainIsExpired(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		stuck := r.joinBriefly("stuck")
+		eventually(t, "its heartbeats no longer keep it", func() bool { return stuck.heartbeat() == kerr.UnknownMemberID.Code })
+	})
+}
+
+// Its fetches would count for no consumer, so it could never commit.
+func TestMemberIDIsUnknownFromAnotherCaller(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		c := r.join("c", group)
+		c.wire = r.dial("other")
+		wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
+		wantCode(t, c.commit(0), kerr.UnknownMemberID)
+	})
+}
+
+// librdkafka hangs up on a heartbeat that takes longer than their interval, which would end its join.
+func TestKIP848ConsumerIsAnsweredWhileItsJoinGoesOn(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "theirs", Topic: topic, Members: []string{"bank-1"}}}}, quietly)
+		c := newer{&classic{wire: r.dial("c"), group: group, id: "m"}}
+		wantCode(t, c.listGroups(), nil)
+		r.duringOutage(func() {
+			for range 3 {
+				began := time.Now()
+				if wantCode(t, c.beat(), nil); time.Since(began) > 50*time.Millisecond {
+					t.Errorf("a heartbeat took %v", time.Since(began))
+				}
+			}
+		})
+		eventually(t, "it joins without asking again", func() bool { return r.group().Lanes[0].Epoch > 0 })
+		c.await(1)
+
+		for name, want := range map[string]error{"none": kerr.InvalidGroupID, "theirs": kerr.GroupAuthorizationFailed} {
+			var code int16
+			c.group, c.generation = name, 0
+			eventually(t, "it is refused", func() bool { code = c.beat(); return code != 0 })
+			wantCode(t, code, want)
+		}
+	})
 }

@@ -17,7 +17,6 @@ import (
 	kafkago "github.com/segmentio/kafka-go"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -143,13 +142,12 @@ func TestKafkaGoIsToldTrueOffsetsThroughKills(t *testing.T) {
 
 // kafka-go has no idempotent producer, so franz-go stands in for one.
 func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
-	known.Race(t)
 	skipIfShort(t)
 	churn(t, family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		const often = 200 * time.Millisecond
 		alive, die := context.WithCancel(j.Context())
 		reader := j.kafkaGoReader(kafkago.ReaderConfig{
-			Dialer:            &kafkago.Dialer{DialFunc: mortal{alive}.dialContext},
+			Dialer:            &kafkago.Dialer{DialFunc: mortal{j.rig, alive}.dialContext},
 			HeartbeatInterval: often, CommitInterval: often, JoinGroupBackoff: often, MaxWait: time.Second,
 		})
 		reading, stop := context.WithCancel(alive)

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -146,34 +145,33 @@ func TestFranzStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
 
 // The packaged unit restarts the gateway after 5 s.
 func TestSaramaSetAsDocumentedOutlastsARestartOfFiveSeconds(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		r, config := newRig(t, tallytest.Config{}), saramaIdempotent()
-		config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, r
-		config.Producer.Return.Successes = true
-		producer := must(sarama.NewSyncProducer([]string{r.address}, config))(t)
-		defer func() { _ = producer.Close() }()
-		failures := make(chan error, 100)
-		go func() {
-			defer close(failures)
-			for range cap(failures) {
-				if _, _, err := producer.SendMessage(&sarama.ProducerMessage{Topic: topic, Key: sarama.StringEncoder("acct-1")}); err != nil {
-					failures <- err
-				}
-				time.Sleep(50 * time.Millisecond)
+	t.Parallel()
+	r, config := newRig(t, tallytest.Config{}), saramaIdempotent()
+	config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, r
+	config.Producer.Return.Successes = true
+	producer := must(sarama.NewSyncProducer([]string{r.address}, config))(t)
+	defer func() { _ = producer.Close() }()
+	failures := make(chan error, 100)
+	go func() {
+		defer close(failures)
+		for range cap(failures) {
+			if _, _, err := producer.SendMessage(&sarama.ProducerMessage{Topic: topic, Key: sarama.StringEncoder("acct-1")}); err != nil {
+				failures <- err
 			}
-		}()
-		time.Sleep(time.Second)
-		r.stop()
-		time.Sleep(5 * time.Second)
-		r.start()
-		failed := 0
-		for err := range failures {
-			if failed++; failed == 1 {
-				t.Log(err)
-			}
+			time.Sleep(50 * time.Millisecond)
 		}
-		if failed > 0 {
-			t.Errorf("%d of %d sends failed", failed, cap(failures))
+	}()
+	time.Sleep(time.Second)
+	r.stop()
+	time.Sleep(5 * time.Second)
+	r.start()
+	failed := 0
+	for err := range failures {
+		if failed++; failed == 1 {
+			t.Log(err)
 		}
-	})
+	}
+	if failed > 0 {
+		t.Errorf("%d of %d sends failed", failed, cap(failures))
+	}
 }

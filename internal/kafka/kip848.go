@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
 // Under KIP-848 the server sets these. A client learns of a move at its next heartbeat.
@@ -20,22 +21,24 @@ const (
 func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatRequest, r *kmsg.ConsumerGroupHeartbeatResponse) error {
 	if q.MemberEpoch < 0 {
 		r.MemberID, r.MemberEpoch = &q.MemberID, q.MemberEpoch
-		c.abandonJoin()
 		return c.leave(q.Group, q.MemberID)
 	}
 	member, err := c.heartbeater(ctx, q)
 	if err != nil {
 		return err
 	}
-	member.Beat(c.peer)
+	defer c.attend(member)()
 	t, err := c.catalog.lane(ctx, member.Topic, 0)
 	if err != nil {
 		return err
 	}
-	lanes, generation := member.Reconcile(t.ownedIn(q.Topics))
-	r.MemberID, r.MemberEpoch, r.HeartbeatIntervalMillis = &member.ID, generation, int32(heartbeatInterval.Milliseconds())
+	var lanes []int32
+	member.Do(func(state *groups.Consumer, now time.Time) {
+		lanes, r.MemberEpoch = state.Reconcile(now, q.MemberEpoch, t.ownedIn(q.Topics))
+	})
+	r.MemberID, r.HeartbeatIntervalMillis = &member.ID, int32(heartbeatInterval.Milliseconds())
 	// A client that missed the last answer still has an older epoch, and so gets it again.
-	if q.MemberEpoch != generation {
+	if q.MemberEpoch != r.MemberEpoch {
 		r.Assignment = &kmsg.ConsumerGroupHeartbeatResponseAssignment{}
 		if len(lanes) > 0 {
 			r.Assignment.Topics = []kmsg.ConsumerGroupHeartbeatResponseAssignmentTopic{{TopicID: t.id, Partitions: lanes}}
@@ -53,20 +56,12 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 	case len(q.MemberID) > maxMemberID:
 		return nil, fmt.Errorf("a member id has at most %d bytes: %w", maxMemberID, kerr.InvalidRequest)
 	case q.MemberEpoch == 0:
-		// Java turns this error into a CommitFailedException, and keeps its other lanes.
-		spec := consumer.Spec{Group: q.Group, ID: q.MemberID, Timeout: sessionTimeout, Lost: kerr.StaleMemberEpoch}
-		if c.library() == ofLibrdkafka {
-			// It would retry the other for 45 s, and hand over no lane meanwhile.
-			spec.Lost = kerr.RebalanceInProgress
-			return c.joinSlowly(spec, q.SubscribedTopicNames)
-		}
-		return c.join(ctx, spec, q.SubscribedTopicNames)
+		// It is answered before its worker is let in, since librdkafka hangs up on a heartbeat that takes longer than their
+		// interval. Under this protocol, UNKNOWN_MEMBER_ID fails just the commit, and librdkafka would retry STALE_MEMBER_EPOCH.
+		timeouts := groups.Timeouts{Session: sessionTimeout, Rebalance: millis(q.RebalanceTimeoutMillis)}
+		return c.join(ctx, consumer.Spec{Key: c.key(q.Group, q.MemberID), Timeouts: timeouts, Lost: kerr.UnknownMemberID}, q.SubscribedTopicNames)
 	}
-	member, err := c.find(q.Group, q.MemberID)
-	if err == nil && len(q.SubscribedTopicNames) > 0 {
-		err = checkSubscription(member.Spec, q.SubscribedTopicNames)
-	}
-	return member, err
+	return c.find(q.Group, q.MemberID, q.SubscribedTopicNames...)
 }
 
 // ownedIn returns the topic's lanes that a client reports, or nil if it reports no change.

@@ -1,6 +1,7 @@
 package kafka_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -304,4 +305,82 @@ func admits(t *testing.T, listener net.Listener, client tls.Certificate) bool {
 	defer func() { _ = accepted.Close() }()
 	_, err := accepted.Read(make([]byte, 1))
 	return err == nil
+}
+
+func TestConnectionsThatShowNoCertificateDoNotKeepClientsOut(t *testing.T) {
+	files, own := selfSigned(t)
+	r := newRig(t, tallytest.Config{}, quietly, func(r *rig) { r.tls = files })
+	ping := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		client := r.franz(kgo.DialTLSConfig(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{own}}))
+		defer client.Close()
+		return client.Ping(ctx)
+	}
+	must(0, ping())(t)
+
+	for range 4100 {
+		silent := must(net.Dial("tcp", r.address))(t)
+		t.Cleanup(func() { _ = silent.Close() })
+	}
+	time.Sleep(time.Second)
+	if err := ping(); err != nil {
+		t.Errorf("a client with a good certificate cannot get in: %v", err)
+	}
+}
+
+func TestHandshakeIsBoundedAndWhatFollowsIsNot(t *testing.T) {
+	t.Parallel()
+	files, own := selfSigned(t)
+	r := newRig(t, tallytest.Config{}, quietly, func(r *rig) { r.tls = files })
+	showing := func(copies int) *kgo.Client {
+		padded := own
+		padded.Certificate = slices.Repeat(own.Certificate, copies)
+		return r.franz(kgo.ProducerBatchCompression(kgo.NoCompression()),
+			kgo.DialTLSConfig(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{padded}}))
+	}
+	if showing(500).Ping(t.Context()) == nil {
+		t.Error("a client with a chain of 500 certificates got in")
+	}
+	must(0, showing(10).ProduceSync(t.Context(), kgo.SliceRecord(make([]byte, 100<<10))).FirstErr())(t)
+}
+
+func TestNewFranzProducerLosesNoRecordToGatewaysThatEndBeforeTheirFirstAnswer(t *testing.T) {
+	files, own := selfSigned(t)
+	for name, secure := range map[string]bool{"killed": false, "stopped, with TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var options []kgo.Opt
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) {
+				if secure {
+					r.tls, options = files, []kgo.Opt{kgo.DialTLSConfig(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{own}})}
+				}
+			})
+			outcome := make(chan error, 1)
+			r.duringOutage(func() {
+				r.crash() // so that it knows no topic
+				r.franz(options...).Produce(t.Context(), kgo.StringRecord("first"), func(_ *kgo.Record, err error) { outcome <- err })
+				for range 3 {
+					eventually(t, "the client waits for the topic", func() bool { return len(outcome) > 0 || r.metric("requests_total Metadata") > 0 })
+					if !secure {
+						r.answers.closeAll()
+					}
+					r.stop()
+					r.start()
+				}
+			})
+			must(0, <-outcome)(t)
+			r.wantStored("first")
+		})
+	}
+}
+
+// After a reset, franz-go would try for ever, and never say that TLS may be missing.
+func TestMistakenClientsConnectionEndsInOrder(t *testing.T) {
+	t.Parallel()
+	w := newRig(t, tallytest.Config{}, quietly).dial("c")
+	must(io.WriteString(w, "GET / HTTP/1.1\r\n\r\n"))(t)
+	if _, err := w.frame(); !errors.Is(err, io.EOF) {
+		t.Errorf("the connection ended with %v", err)
+	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
 // In ListOffsets, these stand in for a time.
@@ -27,18 +29,9 @@ type offsetAnswers []*kmsg.ListOffsetsResponseTopicPartition
 func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) error {
 	const maxTimes = 512
 	oldest := time.Now()
-	c.peer.Browse()
 	if len(q.Topics) == 1 && len(q.Topics[0].Partitions) == 1 {
-		p := q.Topics[0].Partitions[0]
-		opens := c.peer.Opens(q.Topics[0].Topic, int(p.Partition))
-		if opens {
-			c.peer.Heard() // its heartbeats may be waiting behind hundreds of these
-		}
-		shared := c.walk.oldest(question{c.catalog.known(q.Topics[0].Topic), p.Partition, p.Timestamp}, opens)
-		// Another thread may have appended meanwhile.
-		if p.Timestamp != latest || opens {
-			oldest = shared
-		}
+		defer c.walk.step()()
+		oldest = c.oldestFor(q.Topics[0].Topic, q.Topics[0].Partitions[0])
 	}
 	wanted := map[topicTime]offsetAnswers{}
 	for _, asked := range q.Topics {
@@ -69,6 +62,25 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 		}
 	}
 	return nil
+}
+
+// oldestFor returns how old the answer to a question about one lane may be. sarama asks two for each new lane, and
+// would lose them all if each took a block. Its heartbeats wait behind those, on the same connection.
+func (c call) oldestFor(topic string, p kmsg.ListOffsetsRequestTopicPartition) time.Time {
+	oldest := time.Now()
+	if p.Timestamp == earliest && c.walk.underWay() {
+		oldest = oldest.Add(-walkPause) // retention can overtake any answer
+	}
+	if c.member == nil || c.member.Topic != topic {
+		return oldest
+	}
+	c.member.Do(func(state *groups.Consumer, now time.Time) {
+		if granted, ok := state.Opening(p.Partition); ok {
+			state.Heard(now, c.number)
+			oldest = now.Add(-min(now.Sub(granted), endsMaxAge))
+		}
+	})
+	return oldest
 }
 
 func (c call) findOffsets(ctx context.Context, at topicTime, oldest time.Time, answers offsetAnswers) error {

@@ -63,7 +63,6 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	return func(ctx context.Context) kmsg.Response {
 		defer cancel()
 		c.spacing.end((<-done).Sub(began))
-		c.walk.end()
 		return c.conclude(ctx, q, runs)
 	}, nil
 }

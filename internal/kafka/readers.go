@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -12,28 +11,31 @@ import (
 // streamIdle is how long a lane stays open once a connection has stopped reading it.
 const streamIdle = 5 * time.Second
 
-// fetches is what one connection keeps between fetches.
+// fetches is what one connection keeps between fetches. It belongs to the goroutine that answers them.
 type fetches struct {
 	clients *pool.Pool
 	room    *backlogRoom
-	wake    func()
-	began   map[*topic]time.Time // of the first fetch
-	// due is when a fetch came whose ends have yet to. Until they do, the cluster may be in an outage, so no fetch waits past its time.
-	due map[*topic]time.Time
-
-	// mu is held during a fetch, and by idle, which tidies after a client that has stopped fetching.
-	mu      sync.Mutex
+	// woken gets a value when a waiting fetch should look again.
+	woken chan struct{}
+	// idle fires when the client has stopped fetching.
 	idle    *time.Timer
+	ends    map[*topic]*ends
 	readers map[*topic]*reader
 	tickets map[*topic]*ticket
 	behind  map[*topic]int64 // how many lanes of the present fetch are
 	batches []byte           // scratch space
 }
 
-// reader serves the lanes that no consumer's worker does.
+// reader serves the lanes that no consumer's worker does. Its opening outlasts any one fetch.
 type reader struct {
-	*tallylog.Reader
-	streams map[int]*stream
+	close    func()
+	streams  map[int]*stream
+	lastUsed time.Time
+
+	opened chan struct{}
+	// These are set once that is closed.
+	source *tallylog.Reader
+	err    error
 }
 
 type stream struct {
@@ -42,55 +44,33 @@ type stream struct {
 	lastUsed time.Time
 }
 
-func newFetches(clients *pool.Pool, room *backlogRoom, wake func()) *fetches {
-	f := &fetches{
-		clients: clients, room: room, wake: wake, began: map[*topic]time.Time{}, due: map[*topic]time.Time{},
-		readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
+func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
+	return &fetches{
+		clients: clients, room: room, woken: make(chan struct{}, 1), idle: time.NewTimer(streamIdle),
+		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
 	}
-	f.idle = time.AfterFunc(streamIdle, f.close)
-	return f
 }
 
-// ranges gives ends that the cluster was asked for after the fetch came, so that a client that reads to the end gets all that
-// was acknowledged before it began. Any fetch may be such a beginning, unless it is a consumer's for lanes that it held
-// already, which gets recent ends.
-// If the cluster does not answer in time, it returns the last that it had, as stale.
-func (f *fetches) ranges(ctx context.Context, t *topic, held bool, patience time.Duration) (_ []tallylog.LaneRange, stale bool, err error) {
-	came := time.Now()
-	if f.began[t].IsZero() {
-		f.began[t] = came
+// wake may be called from any goroutine.
+func (f *fetches) wake() {
+	select {
+	case f.woken <- struct{}{}:
+	default:
 	}
-	if !held && f.due[t].IsZero() {
-		f.due[t] = came
+}
+
+func (f *fetches) endsOf(t *topic) *ends {
+	if f.ends[t] == nil {
+		f.ends[t] = &ends{topic: t, epochs: map[int]uint64{}}
 	}
-	t.ranges.latest(time.Now().Add(-rangesRenewal))
-	if _, err := t.ranges.since(ctx, f.began[t]); err != nil {
-		return nil, false, err
-	}
-	waiting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	ranges, err := t.ranges.since(waiting, f.due[t])
-	if err == nil {
-		if delete(f.due, t); held {
-			ranges, err = t.ranges.recent(waiting, rangesMaxAge)
-		} else {
-			// The cluster has answered, so it is only slow. A client that waits for less would otherwise never be served.
-			ranges, err = t.ranges.since(ctx, came)
-		}
-	}
-	if err != nil && ofTopics.of(err) == ofTopics.trouble {
-		return ranges, true, nil
-	}
-	return ranges, false, err
+	return f.ends[t]
 }
 
 // begin starts a fetch, and returns the function that ends it.
 func (f *fetches) begin(lanes []wanted) (end func()) {
-	f.idle.Stop()
-	f.mu.Lock()
 	clear(f.behind)
 	for _, w := range lanes {
-		if w.behind {
+		if w.offset < w.end {
 			f.behind[w.topic] = min(f.behind[w.topic]+1, readerLanes)
 		}
 	}
@@ -107,14 +87,13 @@ func (f *fetches) begin(lanes []wanted) (end func()) {
 	began := time.Now()
 	return func() {
 		f.tidy(began)
-		f.mu.Unlock()
 		f.idle.Reset(streamIdle)
 	}
 }
 
 // hasRoom reports whether a lane may be read now. If not, the fetch is woken in its turn.
 func (f *fetches) hasRoom(w wanted) bool {
-	if !w.behind {
+	if w.offset >= w.end {
 		return true
 	}
 	if f.tickets[w.topic] == nil {
@@ -125,23 +104,41 @@ func (f *fetches) hasRoom(w wanted) bool {
 	return f.tickets[w.topic].admitted()
 }
 
-// read returns a lane's events at hand, and starts to fetch them if need be.
-func (f *fetches) read(ctx context.Context, w wanted) ([]tallylog.Record, error) {
-	r := f.readers[w.topic]
-	if r == nil {
-		opened, err := f.clients.Next().OpenReader(ctx, w.topic.name, f.wake)
-		if err != nil {
-			return nil, err
+func (f *fetches) openReader(t *topic) *reader {
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &reader{close: cancel, streams: map[int]*stream{}, opened: make(chan struct{})}
+	go func() {
+		if r.source, r.err = f.clients.Next().OpenReader(ctx, t.name, f.wake); r.err == nil {
+			context.AfterFunc(ctx, r.source.Close)
 		}
-		r = &reader{opened, map[int]*stream{}}
-		f.readers[w.topic] = r
+		close(r.opened)
+		f.wake()
+	}()
+	return r
+}
+
+// read returns a lane's events at hand, and starts to fetch them if need be. It does not wait.
+func (f *fetches) read(w wanted) ([]tallylog.Record, error) {
+	if f.readers[w.topic] == nil {
+		f.readers[w.topic] = f.openReader(w.topic)
+	}
+	r := f.readers[w.topic]
+	r.lastUsed = time.Now()
+	select {
+	case <-r.opened:
+	default:
+		return nil, nil
+	}
+	if r.err != nil {
+		r.lastUsed = time.Time{} // the fetch's other lanes get the error too, and then it is tidied away
+		return nil, r.err
 	}
 	s := r.streams[w.lane]
 	if s == nil || w.offset < s.Start() || w.offset > s.next {
-		if w.offset > uint64(w.answer.HighWatermark) {
+		if w.offset > w.end {
 			return nil, nil // until the lane is known to have got that far
 		}
-		opened, err := r.Open(w.lane, w.offset)
+		opened, err := r.source.Open(w.lane, w.offset)
 		if err != nil {
 			return nil, err
 		}
@@ -149,7 +146,7 @@ func (f *fetches) read(ctx context.Context, w wanted) ([]tallylog.Record, error)
 		r.streams[w.lane] = s
 	}
 	events, err := s.Peek(w.offset)
-	s.next, s.lastUsed = w.offset+uint64(len(events)), time.Now()
+	s.next, s.lastUsed = w.offset+uint64(len(events)), r.lastUsed
 	if err != nil {
 		delete(r.streams, w.lane)
 	}
@@ -165,11 +162,11 @@ func (f *fetches) tidy(began time.Time) {
 	for t, r := range f.readers {
 		for lane, s := range r.streams {
 			if s.lastUsed.Before(oldest) {
-				r.Drop(lane)
+				r.source.Drop(lane)
 				delete(r.streams, lane)
 			}
 		}
-		if len(r.streams) == 0 {
+		if r.lastUsed.Before(oldest) {
 			f.closeReader(t)
 		}
 	}
@@ -177,15 +174,13 @@ func (f *fetches) tidy(began time.Time) {
 
 func (f *fetches) closeReader(t *topic) {
 	if r := f.readers[t]; r != nil {
-		r.Close()
+		r.close()
 		delete(f.readers, t)
 	}
 }
 
 // close lets go of all events and room. A later fetch starts afresh.
 func (f *fetches) close() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	for t := range f.readers {
 		f.closeReader(t)
 	}

@@ -92,7 +92,7 @@ func TestRunningClientsAreRefusedAfterARecoveryUntilTheOperatorAcceptsIt(t *test
 		log := new(logged)
 		r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
 		member := func() *kgo.Client {
-			return r.franz(kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond))
+			return r.franz(kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.HeartbeatInterval(100*time.Millisecond), kgo.DisableAutoCommit())
 		}
 		backup, producer := r.backUp(), r.dial("p")
 		wantOffset(t, producer.insist(produceRequest(7, 0, 0, "old-0")), 0)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
 // translation gives Kafka's errors for one family of requests. Trouble with the cluster
@@ -36,7 +35,7 @@ func (t translation) of(err error) *kerr.Error {
 		return t.denied
 	case errors.Is(err, tallylog.ErrNotFound) && !errors.Is(err, client.ErrSessionIdled):
 		return t.notFound
-	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrSkip), errors.Is(err, consumer.ErrAlike):
+	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost):
 		return unreadable
 	}
 	return t.trouble
@@ -49,7 +48,7 @@ func (c call) code(t translation, err error) int16 {
 	}
 	kafka := t.of(err)
 	c.metrics.refusals.WithLabelValues(kafka.Message).Inc()
-	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && !errors.Is(err, errJoining) && c.link.Err() == nil {
+	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && c.link.Err() == nil {
 		c.warn("refused a request", "client", c.caller.ClientID, "from", c.origin, "as", kafka.Message, "error", err)
 	}
 	return kafka.Code

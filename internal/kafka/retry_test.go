@@ -55,15 +55,6 @@ func together(first *kmsg.ProduceRequest, others ...*kmsg.ProduceRequest) *kmsg.
 	return first
 }
 
-// beside starts another gateway of the same member.
-func (r *rig) beside() *rig {
-	other := *r
-	other.address, other.config.State = "127.0.0.1:9093", r.TempDir()
-	other.start()
-	r.Cleanup(func() { other.stop() })
-	return &other
-}
-
 func (r *rig) wantLane(want ...string) {
 	r.Helper()
 	var got []string
@@ -430,7 +421,7 @@ func TestRecordsWhoseAnswersWereLostAreNotStoredAgainInANewEpoch(t *testing.T) {
 	for name, between := range map[string]func(*rig) *rig{
 		"the connection is lost":  func(r *rig) *rig { return r },
 		"the gateway restarts":    func(r *rig) *rig { r.crash(); return r },
-		"another one takes over":  (*rig).beside,
+		"another one takes over":  func(r *rig) *rig { return r.beside() },
 		"others fill the lane up": func(r *rig) *rig { r.fill(0, make([]tallylog.Event, 3000)...); return r },
 	} {
 		madeup.Run(t, name, func(t *testing.T) {

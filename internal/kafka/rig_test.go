@@ -1,13 +1,16 @@
 package kafka_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,12 +22,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
+	"github.com/tallyway/tallylog/internal/tool/member"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -45,8 +51,13 @@ type rig struct {
 	address string
 	config  kafka.Config
 	tls     kafka.TLSFiles
-	gateway *kafka.Gateway
-	answers *mutable // of the running gateway, if it has no TLS
+	member  int // whose gateway it is
+	// roles, if set, are all that the gateway's certificate has.
+	roles identity.Roles
+	// distance is added to each round trip to a broker.
+	distance time.Duration
+	gateway  *kafka.Gateway
+	answers  *mutable // of the running gateway, if it has no TLS
 	// stop ends the gateway in good order.
 	stop func()
 }
@@ -57,7 +68,7 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 		r.address = devnet.Loopback(devnettest.Ports(t), 1)[0].Address
 	}
 	r.client = r.cluster.Client(1)
-	r.config = kafka.Config{Name: "test", State: t.TempDir(), Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	r.config = kafka.Config{Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	for _, option := range options {
 		option(r)
 	}
@@ -66,9 +77,51 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 	return r
 }
 
+// connect returns one of the gateway's clients.
+func (r *rig) connect() (*tallylog.Client, error) {
+	profile := r.cluster.Profile(r.member)
+	if r.roles != 0 {
+		folder, name := must(member.Open(filepath.Dir(profile)))(r), strings.ToLower(rand.Text())
+		must(folder.Issue(identity.Peer{Name: name, Roles: r.roles}, time.Hour, config.ProfileFile{IdentityFile: folder.Identity(name)}))(r)
+		profile = folder.Path(name + ".toml")
+	}
+	return tallylog.Dial(context.Background(), profile, tallylog.WithLogger(slog.New(slog.DiscardHandler)),
+		tallylog.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := r.DialContext(ctx, network, address)
+			if err == nil && r.distance > 0 {
+				conn = newDistant(conn, r.distance)
+			}
+			return conn, err
+		}))
+}
+
+// distant delays all that is written to it.
+type distant struct {
+	net.Conn
+	delay time.Duration
+	last  chan struct{} // is closed once the last write has been passed on
+}
+
+func newDistant(conn net.Conn, delay time.Duration) *distant {
+	d := &distant{conn, delay, make(chan struct{})}
+	close(d.last)
+	return d
+}
+
+func (d *distant) Write(b []byte) (int, error) {
+	b, earlier, passed := bytes.Clone(b), d.last, make(chan struct{})
+	d.last = passed
+	time.AfterFunc(d.delay, func() {
+		defer close(passed)
+		<-earlier
+		_, _ = d.Conn.Write(b) // if it fails, so does a read
+	})
+	return len(b), nil
+}
+
 func (r *rig) start() {
-	r.config.Clients = must(pool.Dial(func() (*tallylog.Client, error) { return r.cluster.Client(0), nil }))(r)
-	gateway := must(kafka.New(context.Background(), r.config))(r)
+	r.config.Clients = must(pool.Dial(r.connect))(r)
+	gateway := must(kafka.New(r.config))(r)
 	var listener net.Listener
 	if r.gateway = gateway; r.tls == (kafka.TLSFiles{}) {
 		r.answers = &mutable{Listener: must(r.Listen("tcp", r.address))(r)}
@@ -143,6 +196,20 @@ type mutableSocket struct {
 }
 
 func (c mutableSocket) Write(b []byte) (int, error) { return c.listener.write(c.TCPConn, b) }
+
+// beside starts a second gateway, on the same cluster.
+func (r *rig) beside(options ...func(*rig)) *rig {
+	other := *r
+	if other.address = "127.0.0.1:9093"; r.Sockets == (transport.SystemSockets{}) {
+		other.address = devnet.Loopback(devnettest.Ports(r.TB), 1)[0].Address
+	}
+	for _, option := range options {
+		option(&other)
+	}
+	other.start()
+	r.Cleanup(func() { other.stop() })
+	return &other
+}
 
 // crash gives the gateway no chance to tell the cluster anything, and starts another.
 func (r *rig) crash() {

@@ -108,7 +108,7 @@ func (h saramaHandler) ConsumeClaim(session sarama.ConsumerGroupSession, claim s
 
 func (r *rig) saramaConsume(config *sarama.Config, handle saramaHandler) (leave, kill func()) {
 	alive, die := context.WithCancel(r.Context())
-	config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, mortal{alive}
+	config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, mortal{r, alive}
 	consumer := must(sarama.NewConsumerGroup([]string{r.address}, group, config))(r)
 	consuming, stop := context.WithCancel(alive)
 	var running sync.WaitGroup

@@ -43,7 +43,7 @@ func (c *conn) linger() {
 	if half, ok := c.tcp().(interface{ CloseWrite() error }); ok && c.orderly.Load() && half.CloseWrite() == nil {
 		select {
 		case <-c.link.Done():
-		case <-time.After(lingerFor - time.Since(c.walk.answered)):
+		case <-time.After(lingerFor - time.Since(c.answered)):
 		}
 	}
 }

@@ -62,8 +62,7 @@ func TestServeReturnsOnlyOnceItsPortIsFree(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{})
 	config := r.config
-	config.Name = "second"
-	gateway := must(kafka.New(t.Context(), config))(t)
+	gateway := must(kafka.New(config))(t)
 	listener := slowToClose{must(kafka.Listen("127.0.0.1:0", kafka.TLSFiles{}))(t), make(chan struct{})}
 	stopped, stop := context.WithCancel(t.Context())
 	stop()

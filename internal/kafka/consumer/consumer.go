@@ -2,135 +2,225 @@ package consumer
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
 const (
-	// usualBeat is the time between a client's heartbeats, until its own is known.
-	usualBeat = 3 * time.Second
-	// redialGrace is how late a heartbeat may be after the connection closed.
-	redialGrace = time.Second
+	leaveTimeout = 5 * time.Second
+	passedReason = "a Kafka consumer sought past it; it may have handled it before"
+	// crawlCommits is how many commits of a single event, amid a backlog, earn a warning.
+	crawlCommits = 100
 )
 
 // Consumer is one member of a Kafka group.
 type Consumer struct {
 	Spec
-	registry *Registry
-	bell     bell
-	joined   time.Time
-	carried  carried
+	registry   *Registry
+	bell       bell
+	stopWorker func()
 
-	// Links read these. All but trial are set under mu.
-	left  atomic.Bool
-	link  atomic.Pointer[Link] // that it was last heard on
-	letGo atomic.Int32         // how often it has let go of lanes, or been told to
-	trial atomic.Int32         // how often the wrong link was ruled out
-	// joining is set until it is sent the assignment that it has asked for. Some clients fetch their old lanes until then.
-	joining atomic.Bool
-	// confirmed is when it last got an assignment, or sent a heartbeat while it had one.
-	confirmed atomic.Pointer[time.Time]
-
-	mu     sync.Mutex
-	holder *tallylog.Holder // set before any caller has the consumer
-	// grants has every lane that the client may think is its own.
-	grants map[int]*Grant
-	// dropped has those that it has let go of since its last assignment, or whose disputed epoch has yet to end.
-	dropped map[int]*Grant
-	// assigned is the last assignment that it was sent, and owned the last that it reported.
-	assigned, owned []int32
-	generation      int32
-	hushed          time.Time // until then it is given no new lane
-
-	// singles counts commits of one event that left others waiting, since the last of more.
-	singles atomic.Int64
-
-	expiry   *time.Timer
-	unwatch  func() bool
-	heard    time.Time
-	lastBeat time.Time
-	beat     time.Duration
-
-	parted parting // set once, before left
+	mu      sync.Mutex
+	state   *groups.Consumer
+	holder  *tallylog.Holder           // nil until the cluster has let it in
+	refusal error                      // why it has not
+	held    map[int]*tallylog.HeldLane // as the state last heard
+	expiry  *time.Timer
+	waiting int // requests, behind which its heartbeats may be queued
+	singles int // commits of one event that left others waiting, since the last of more
+	left    bool
 }
 
-func (c *Consumer) start(holder *tallylog.Holder) {
+// work runs the worker until ctx ends.
+func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
+	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
+	holder, err := client.Hold(ctx, tallylog.HolderConfig{Group: c.Group, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
+	if errors.Is(err, tallylog.ErrLimit) {
+		err = fmt.Errorf("%w: %w", err, kerr.GroupMaxSizeReached)
+	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.holder, c.grants, c.dropped, c.generation = holder, map[int]*Grant{}, map[int]*Grant{}, 1
-	c.expiry = time.AfterFunc(c.Timeout, c.Leave)
-	c.releaseUnclaimed()
+	c.holder, c.refusal = holder, err
+	c.mu.Unlock()
+	if c.follow(); err == nil {
+		<-ctx.Done()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+		defer cancel()
+		_ = holder.Close(ctx) // if that fails, the group takes the lanes
+	}
 }
 
-// Heard notes a sign of life. If the link closes, a killed client's lanes
-// move after one missed heartbeat, and not the whole timeout.
-func (c *Consumer) Heard(link *Link) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.left.Load() {
-		return
-	}
-	c.heard = time.Now()
-	c.expiry.Reset(c.Timeout)
-	link.carry(c)
-	if c.link.Swap(link) == link && link.isOpen() {
-		return
-	}
-	if c.unwatch != nil {
-		c.unwatch()
-	}
-	c.unwatch = context.AfterFunc(link.open, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.link.Load() == link && !c.left.Load() {
-			c.expiry.Reset(min(c.Timeout, c.beat+redialGrace))
+// follow tells the state what the worker now holds.
+func (c *Consumer) follow() {
+	defer c.bell.ring()
+	c.Do(func(state *groups.Consumer, _ time.Time) {
+		if c.holder == nil {
+			return
 		}
+		c.held = c.holder.Lanes()
+		lanes := make([]groups.Held, 0, len(c.held))
+		for number, l := range c.held {
+			lanes = append(lanes, groups.Held{Lane: int32(number), Epoch: l.Epoch, Committed: l.Committed(), Wanted: l.Wanted()})
+		}
+		state.Hold(lanes)
 	})
 }
 
-// Beat is Heard for a heartbeat.
-func (c *Consumer) Beat(link *Link) {
-	c.Heard(link)
+// Do gives the state an event, and acts on what follows from it.
+func (c *Consumer) Do(event func(state *groups.Consumer, now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.lastBeat.IsZero() {
-		// One early beat must not make the client look quicker than it is.
-		c.beat = max(time.Since(c.lastBeat), c.beat/2)
+	event(c.state, time.Now())
+	for _, number := range c.state.Releases() {
+		c.held[int(number)].Release()
 	}
-	if c.lastBeat = time.Now(); !c.joining.Load() {
-		c.confirmed.Store(new(c.lastBeat))
+	if !c.left {
+		c.expiry.Reset(time.Until(c.state.Deadline()))
 	}
 }
 
-// overdue reports whether the client has lanes, and may have passed its poll interval. Its last poll began before its last fetch.
-func (c *Consumer) overdue() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	lately := func(t time.Time) bool { return time.Since(t) < c.PollInterval/2 }
-	for _, g := range c.grants {
-		if holder := g.holder.Load(); holder != nil && lately(*holder.asked.Load()) {
-			return false
-		}
+// Attend keeps the consumer alive during a request that came on a connection, until the function that it returns is called.
+func (c *Consumer) Attend(connection uint64) (done func()) {
+	count := func(change int) {
+		c.Do(func(state *groups.Consumer, now time.Time) {
+			c.waiting += change
+			state.Heard(now, connection)
+		})
 	}
-	return c.PollInterval > 0 && len(c.grants) > 0 && !lately(c.joined)
+	count(1)
+	return func() { count(-1) }
+}
+
+func (c *Consumer) expire() {
+	c.mu.Lock()
+	over := c.waiting == 0 && time.Until(c.state.Deadline()) <= 0
+	c.mu.Unlock()
+	if over {
+		c.Leave()
+	}
 }
 
 // Leave ends the consumer. Its lanes move on from their committed offsets.
 func (c *Consumer) Leave() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.left.Load() {
-		return
-	}
-	c.parted = c.part()
-	c.left.Store(true)
+	c.left = true
 	c.expiry.Stop()
-	if c.unwatch != nil {
-		c.unwatch()
-	}
-	c.keepOnly(nil)
+	c.mu.Unlock()
 	c.registry.remove(c)
+	c.stopWorker()
+	c.bell.ring()
+}
+
+// failure says why the consumer has no worker, unless that is still joining.
+func (c *Consumer) failure() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.left || c.holder != nil && c.holder.Err() != nil {
+		return kerr.UnknownMemberID // joining again will tell the client why
+	}
+	return c.refusal
+}
+
+func (c *Consumer) await(ctx context.Context, holds func() bool) error {
+	return c.bell.await(ctx, func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.left || holds()
+	})
+}
+
+// AwaitWorker returns nil once the cluster has let the worker in.
+func (c *Consumer) AwaitWorker(ctx context.Context) error {
+	if err := c.await(ctx, func() bool { return c.holder != nil || c.refusal != nil }); err != nil {
+		return err
+	}
+	return c.failure()
+}
+
+// AwaitFirstLanes gives the group until ctx ends to grant a newcomer something, which
+// saves a classic client from waiting a whole heartbeat for it.
+func (c *Consumer) AwaitFirstLanes(ctx context.Context) { _ = c.await(ctx, c.state.Started) }
+
+// Committed returns the group's offsets for some lanes, if the consumer owns them all.
+func (c *Consumer) Committed(lanes []int32) (offsets map[int32]uint64, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offsets = map[int32]uint64{}
+	for _, number := range lanes {
+		l := c.held[int(number)]
+		if l == nil || !l.Leased() {
+			return nil, false
+		}
+		offsets[number] = l.Committed()
+	}
+	return offsets, len(lanes) > 0
+}
+
+// Commit is one that the worker has begun to make.
+type Commit struct {
+	groups.Order
+	consumer *Consumer
+	lane     *tallylog.HeldLane
+	rejected []tallylog.Gap
+}
+
+// Commit starts to commit a lane's offset.
+func (c *Consumer) Commit(generation, number int32, offset uint64, allowSkips bool) (*Commit, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	order, err := c.state.Commit(time.Now(), generation, number, offset, allowSkips)
+	switch {
+	case errors.Is(err, groups.ErrNotOwner), errors.Is(err, groups.ErrSentBack):
+		return nil, fmt.Errorf("%w: %w", err, c.Lost)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", err, kerr.PolicyViolation)
+	}
+	commit := &Commit{Order: order, consumer: c, lane: c.held[int(number)]}
+	for _, span := range order.Rejected {
+		commit.rejected = append(commit.rejected, tallylog.Gap(span))
+	}
+	if next := commit.lane.Committed() + 1; offset > next {
+		c.singles = 0
+	} else if offset == next && c.state.Follows(number, next+1) {
+		c.singles++
+	}
+	commit.over()
+	return commit, nil
+}
+
+// over pushes the commit on, and reports whether its outcome is known.
+func (c *Commit) over() bool {
+	if c.lane.Committed() >= c.Offset || c.lane.Lost() {
+		return true
+	}
+	// If the client was served from elsewhere, the worker's own stream has to catch up.
+	_, _ = c.lane.Peek(c.Offset)
+	c.lane.CommitPast(c.Offset, c.rejected, passedReason)
+	return false
+}
+
+// Wait returns nil once the group has accepted the offset, or a higher one.
+func (c *Commit) Wait(ctx context.Context) error {
+	if err := c.consumer.bell.await(ctx, c.over); err != nil || c.lane.Committed() >= c.Offset {
+		return err
+	}
+	return fmt.Errorf("%w: %w", groups.ErrNotOwner, c.consumer.Lost)
+}
+
+// Crawls reports whether the client has lately committed a backlog one event at a time, and starts to count anew.
+func (c *Consumer) Crawls() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	crawls := c.singles >= crawlCommits
+	if crawls {
+		c.singles = 0
+	}
+	return crawls
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -22,8 +21,6 @@ const (
 	MemberHeader = reserved + "member"
 	// ErrorHeader says why an event cannot be opened. Its record has no key or value.
 	ErrorHeader = reserved + "error"
-	// EpochHeader is followed by a group's name, and has the lane's epoch in that group, in decimal.
-	EpochHeader = reserved + "epoch."
 	// AlteredHeader says how many of the producer's headers were renamed or left out, if any were unfit for Kafka.
 	AlteredHeader = reserved + "altered"
 
@@ -31,14 +28,9 @@ const (
 	maxHeaders = 1024
 )
 
-// Stamp returns the header that tells a group's consumer its lane's epoch.
-func Stamp(group string, epoch uint64) tallylog.Header {
-	return tallylog.Header{Name: EpochHeader + group, Value: strconv.AppendUint(nil, epoch, 10)}
-}
-
-// Append encodes a batch of the first events, each with the stamps as further headers.
+// Append encodes a batch of the first events.
 // It takes as many as fit in limit bytes, but at least one, and returns their number.
-func Append(b []byte, events []tallylog.Record, stamps []tallylog.Header, limit int) (_ []byte, count int) {
+func Append(b []byte, events []tallylog.Record, limit int) (_ []byte, count int) {
 	start := len(b)
 	b = append(b, make([]byte, headBytes)...)
 	base := events[0].Timestamp.UnixMilli()
@@ -50,7 +42,7 @@ func Append(b []byte, events []tallylog.Record, stamps []tallylog.Header, limit 
 	for ; count < len(events); count++ {
 		e, before := &events[count], len(b)
 		millis := e.Timestamp.UnixMilli()
-		if b = appendRecord(b, e, int32(count), millis-base, stamps); count > 0 && len(b)-start > limit {
+		if b = appendRecord(b, e, int32(count), millis-base); count > 0 && len(b)-start > limit {
 			b = b[:before]
 			break
 		}
@@ -88,13 +80,12 @@ func appendFit(headers, own []tallylog.Header) []tallylog.Header {
 	return headers
 }
 
-func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64, stamps []tallylog.Header) []byte {
+func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64) []byte {
 	var room [8]tallylog.Header
 	headers := appendFit(room[:0], e.Headers)
 	if e.Err != nil {
 		headers = append(headers, tallylog.Header{Name: ErrorHeader, Value: []byte(e.Err.Error())})
 	}
-	headers = append(headers, stamps...)
 	count := int32(len(headers) + 1)
 
 	size := 1 + kbin.VarlongLen(millis) + kbin.VarintLen(index) + fieldSize(e.Key) + fieldSize(e.Value) +

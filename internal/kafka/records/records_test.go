@@ -33,7 +33,7 @@ func body(events ...tallylog.Record) []byte {
 	for i := range events {
 		events[i].Timestamp = time.UnixMilli(0)
 	}
-	raw, _ := Append(nil, events, nil, 1<<30)
+	raw, _ := Append(nil, events, 1<<30)
 	return raw[headBytes:]
 }
 
@@ -164,7 +164,7 @@ func FuzzDecode(f *testing.F) {
 			e.Headers = slices.DeleteFunc(e.Headers, func(h tallylog.Header) bool { return strings.HasPrefix(h.Name, reserved) })
 			e.Headers = append(e.Headers, tallylog.Header{Name: MemberHeader, Value: []byte("m")})
 		}
-		raw, _ := Append(nil, stored, nil, 1<<30)
+		raw, _ := Append(nil, stored, 1<<30)
 		if served, err := (&Decoder{Budget: 1 << 20}).Decode(raw); err != nil || !reflect.DeepEqual(served, sent) {
 			t.Errorf("sent %+v, and was served %+v (%v)", sent, served, err)
 		}

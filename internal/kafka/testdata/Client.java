@@ -31,8 +31,7 @@ public class Client {
             consumer.subscribe(List.of(args[1]));
             while (!ended.isDone()) {
                 for (var r : consumer.poll(Duration.ofMillis(100))) {
-                    print(r.key(), r.value(), r.partition(), r.offset(), String.format("\"Epoch\":\"%s\",\"Member\":\"%s\"",
-                        text(r.headers().lastHeader("tallylog-epoch." + args[3])), text(r.headers().lastHeader("tallylog-member"))));
+                    print(r.key(), r.value(), r.partition(), r.offset(), String.format("\"Member\":\"%s\"", text(r.headers().lastHeader("tallylog-member"))));
                 }
             }
         }

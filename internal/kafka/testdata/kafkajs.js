@@ -49,7 +49,7 @@ async function consume(restarts = 0) {
   await consumer.run({
     eachMessage: async ({ partition, message }) => print({
       Key: String(message.key), Value: String(message.value), Lane: partition, Offset: Number(message.offset),
-      Epoch: String(message.headers['tallylog-epoch.' + groupId] ?? ''), Member: String(message.headers['tallylog-member']),
+      Member: String(message.headers['tallylog-member']),
     }),
   })
 }

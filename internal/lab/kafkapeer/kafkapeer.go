@@ -8,7 +8,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -23,12 +25,12 @@ import (
 // dueHeader has an event's timestamp in nanoseconds, since Kafka's own is too coarse to time it by.
 const dueHeader = "due"
 
-// Peer is the address of a gateway.
-type Peer string
+// Peer has the address of a gateway, and a profile of its member.
+type Peer struct{ Gateway, Profile string }
 
 // Open implements load.Peer.
 func (p Peer) Open(_, window int) (load.Session, error) {
-	client, err := kgo.NewClient(kgo.SeedBrokers(string(p)), kgo.ProducerLinger(0), kgo.ProducerBatchCompression(kgo.NoCompression()))
+	client, err := kgo.NewClient(kgo.SeedBrokers(p.Gateway), kgo.ProducerLinger(0), kgo.ProducerBatchCompression(kgo.NoCompression()))
 	return &session{client, make(chan *send, window+2)}, err
 }
 
@@ -82,9 +84,42 @@ func (s *session) Outcome(ctx context.Context, positions []tallylog.Position) ([
 
 func (s *session) Close() { s.client.Close() }
 
+// epochs has those of a consumer's lanes, which the checker needs and Kafka's protocol does not give.
+type epochs struct {
+	cluster *tallylog.Client
+	worker  scenario.Worker
+	byLane  sync.Map
+	failure atomic.Pointer[error]
+}
+
+// learn runs before new lanes are fetched. One that is no longer the worker's has no epoch.
+func (e *epochs) learn(ctx context.Context, _ *kgo.Client, assigned map[string][]int32) {
+	info, err := e.cluster.DescribeGroup(ctx, e.worker.Group.Name)
+	if err != nil {
+		if ctx.Err() == nil {
+			e.failure.Store(&err)
+		}
+		return
+	}
+	for _, number := range assigned[devnet.Topic] {
+		l := info.Lanes[number]
+		if slices.ContainsFunc(info.Workers, func(w tallylog.GroupWorker) bool { return w.ID == l.Owner && w.Name == e.worker.Worker }) {
+			e.byLane.Store(number, l.Epoch)
+		} else {
+			e.byLane.Delete(number)
+		}
+	}
+}
+
 // Work implements load.Peer.
 func (p Peer) Work(ctx context.Context, w scenario.Worker, handle tallylog.Handler) error {
-	client, err := kgo.NewClient(kgo.SeedBrokers(string(p)), kgo.ClientID(w.Worker),
+	cluster, err := tallylog.Dial(ctx, p.Profile)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = cluster.Close() }()
+	epochs := &epochs{cluster: cluster, worker: w}
+	client, err := kgo.NewClient(kgo.SeedBrokers(p.Gateway), kgo.ClientID(w.Worker), kgo.OnPartitionsAssigned(epochs.learn),
 		kgo.ConsumerGroup(w.Group.Name), kgo.ConsumeTopics(devnet.Topic), kgo.ServerSideBalancer(),
 		kgo.AutoCommitInterval(200*time.Millisecond), kgo.FetchMaxWait(100*time.Millisecond))
 	if err != nil {
@@ -92,15 +127,18 @@ func (p Peer) Work(ctx context.Context, w scenario.Worker, handle tallylog.Handl
 	}
 	defer client.Close()
 	var batch tallylog.Batch
-	for epochHeader := records.EpochHeader + w.Group.Name; err == nil; {
+	for err == nil {
 		fetches := client.PollFetches(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
-		err = fetches.Err()
+		if err = fetches.Err(); epochs.failure.Load() != nil {
+			err = *epochs.failure.Load()
+		}
 		fetches.EachPartition(func(lane kgo.FetchTopicPartition) {
-			fill(&batch, lane.Records, epochHeader)
-			if len(batch.Events) > 0 {
+			if epoch, ok := epochs.byLane.Load(lane.Partition); ok && len(lane.Records) > 0 {
+				batch.Fence = tallylog.Fence{Lane: int(lane.Partition), Epoch: epoch.(uint64), Offset: uint64(lane.Records[0].Offset)}
+				fill(&batch, lane.Records)
 				err = errors.Join(err, handle(ctx, batch))
 			}
 		})
@@ -108,25 +146,19 @@ func (p Peer) Work(ctx context.Context, w scenario.Worker, handle tallylog.Handl
 	return err
 }
 
-// fill makes a batch of one lane's records, less any that were served outside the group.
-func fill(b *tallylog.Batch, fetched []*kgo.Record, epochHeader string) {
+// fill makes a batch of one lane's records.
+func fill(b *tallylog.Batch, fetched []*kgo.Record) {
 	b.Events = b.Events[:0]
 	for _, r := range fetched {
-		e, inGroup := tallylog.Record{Lane: int(r.Partition), Offset: uint64(r.Offset), Key: r.Key, Value: r.Value}, false
+		e := tallylog.Record{Lane: int(r.Partition), Offset: uint64(r.Offset), Key: r.Key, Value: r.Value}
 		for _, h := range r.Headers {
 			switch h.Key {
 			case dueHeader:
 				e.Timestamp = time.Unix(0, int64(binary.BigEndian.Uint64(h.Value)))
 			case records.MemberHeader:
 				e.Member = string(h.Value)
-			case epochHeader:
-				b.Epoch, _ = strconv.ParseUint(string(h.Value), 10, 64)
-				inGroup = true
 			}
 		}
-		if inGroup {
-			b.Events = append(b.Events, e)
-			b.Lane, b.Offset = e.Lane, b.Events[0].Offset
-		}
+		b.Events = append(b.Events, e)
 	}
 }

@@ -20,7 +20,7 @@ func (h *Host) runGateway(ctx context.Context, p Process) error {
 		return err
 	}
 	defer clients.Close()
-	gateway, err := kafka.New(ctx, kafka.Config{Clients: clients, Name: p.Name(), State: string(h.dir), Timeout: 30 * time.Second, Log: slog.Default()})
+	gateway, err := kafka.New(kafka.Config{Clients: clients, Timeout: 30 * time.Second, Log: slog.Default()})
 	if err != nil {
 		return err
 	}
@@ -34,9 +34,9 @@ func (h *Host) runGateway(ctx context.Context, p Process) error {
 }
 
 // peer returns what the load uses in place of the Go client, if anything.
-func (p *Plan) peer() load.Peer {
-	if p.Gateway == "" {
+func (h *Host) peer() load.Peer {
+	if h.Gateway == "" {
 		return nil
 	}
-	return kafkapeer.Peer(p.Gateway)
+	return kafkapeer.Peer{Gateway: h.Gateway, Profile: h.dir.MemberProfile(0)}
 }

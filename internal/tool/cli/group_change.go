@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,9 +109,24 @@ func (a *app) groupUpdate() *cobra.Command {
 }
 
 func (a *app) groupDelete() *cobra.Command {
-	return a.proposing(&cobra.Command{
+	var force bool
+	cmd := &cobra.Command{
 		Use: "delete GROUP", Short: "Propose to forget a group, so that retention no longer waits for it",
 		Example: "  tallylog group delete replay",
 		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
-	}, offline(func(args []string) tallylog.Change { return tallylog.DeleteGroup(args[0]) }))
+	}
+	// It removes a group whose workers will not stop (gain not measured). It is off, since Kafka consumers go on
+	// unawares in any new group of that name. See journal/decisions/kafka-callers.md.
+	cmd.Flags().BoolVar(&force, "force", false, "propose it even if the group has workers")
+	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
+		if force {
+			return tallylog.DeleteGroup(args[0]), nil
+		}
+		info, err := c.DescribeGroup(ctx, args[0])
+		if err == nil && len(info.Workers) > 0 {
+			err = fmt.Errorf("%w: group %q has workers, such as one of %s. Stop them first, since Kafka consumers would go on in any new group of that name, or pass --force",
+				tallylog.ErrRefused, args[0], info.Workers[0].Member)
+		}
+		return tallylog.DeleteGroup(args[0]), err
+	})
 }

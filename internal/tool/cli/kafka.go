@@ -1,19 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
-	"fmt"
 	"net"
-	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
@@ -50,15 +43,12 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 			}
 			defer func() { _ = listener.Close() }()
 			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
-			config.State = cmp.Or(config.State, os.Getenv("TALLYLOG_STATE"), stateFolder(a.profilePath()))
 			return a.serveKafka(ctx, config, listener, metrics)
 		}),
 	}
 	requiredFlag(cmd, &address, "listen", "the `HOST:PORT` to listen at")
 	flags := cmd.Flags()
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
-	flags.StringVar(&config.Name, "name", "", "a `NAME` that is the same at each start, and no other gateway's (default: from the host name and address)")
-	flags.StringVar(&config.State, "state", "", "a lasting `FOLDER` for what it must know after a restart (default: $TALLYLOG_STATE, or the profile's)")
 	flags.StringVar(&config.AfterRecovery, "after-recovery", "", "the `ID` of the last recovery whose losses the Kafka programs have been checked for, as the gateway logs it")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
@@ -71,27 +61,9 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	return cmd
 }
 
-// stateFolder is the profile's or, if that cannot be written, the one in which the user's clients keep changes of keys.
-func stateFolder(profile string) string {
-	folder := filepath.Dir(profile)
-	if spare, err := os.UserConfigDir(); err == nil && unix.Access(folder, unix.W_OK) != nil {
-		return filepath.Join(spare, "tallylog")
-	}
-	return folder
-}
-
 func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener, metrics string) error {
-	if config.Name == "" {
-		host, err := os.Hostname()
-		if err != nil {
-			return fmt.Errorf("pass --name: %w", err)
-		}
-		config.Name = fmt.Sprintf("%.6x", sha256.Sum256([]byte(host+" "+listener.Addr().String())))
-	}
-	gateway, err := kafka.New(ctx, config)
-	if errors.Is(err, context.Canceled) {
-		return nil // it was asked to stop
-	} else if err != nil {
+	gateway, err := kafka.New(config)
+	if err != nil {
 		return badInput(err)
 	}
 	address := listener.Addr().String()
@@ -102,7 +74,7 @@ func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.
 	defer stopMonitor()
 	// Operators send this after renewing a certificate, which is taken up without it.
 	signal.Ignore(syscall.SIGHUP)
-	if err := a.ready(address, fmt.Sprintf("Kafka clients can dial %s (gateway %s)", address, config.Name)); err != nil {
+	if err := a.ready(address, "Kafka clients can dial "+address); err != nil {
 		return err
 	}
 	gateway.Serve(ctx, listener)

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,12 +27,13 @@ func TestNoFetchWaitsForEndsLongerThanItAsksTo(t *testing.T) {
 					}
 					return make([]tallylog.LaneRange, 1), ctx.Err()
 				}
-				f := newFetches(nil, nil, nil)
+				f := &ends{topic: lanes, heldSince: time.Now()}
 				var stale, wasStale bool
 				for time.Since(up) < 2*timeout {
 					began := time.Now()
 					var err error
-					if _, stale, err = f.ranges(t.Context(), lanes, held, wait); err != nil || time.Since(began) > wait {
+					f.ask(began, held)
+					if _, stale, err = f.get(t.Context(), began, wait, held); err != nil || time.Since(began) > wait {
 						t.Errorf("a fetch %v into the outage took %v, with the error %v", began.Sub(down), time.Since(began), err)
 					}
 					wasStale = wasStale || stale
@@ -44,4 +46,43 @@ func TestNoFetchWaitsForEndsLongerThanItAsksTo(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cluster takes longer than the client waits, and a record is acknowledged between any two fetches.
+func TestAFetchWithAShortWaitIsServedAndNeverGivenAnEarlierEnd(t *testing.T) {
+	fetchWithAShortWait(t, time.Millisecond)
+}
+
+// Each of a fetch's other topics takes its time too, so that an answer is old by the next fetch.
+func TestAFetchOfManyTopicsWithAShortWaitIsServed(t *testing.T) {
+	fetchWithAShortWait(t, 3*endsMaxAge)
+}
+
+func fetchWithAShortWait(t *testing.T, between time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var end atomic.Uint64
+		slow := new(topic)
+		slow.ranges.timeout = time.Minute
+		slow.ranges.ask = func(context.Context) ([]tallylog.LaneRange, error) {
+			answer := []tallylog.LaneRange{{End: end.Load()}}
+			time.Sleep(200 * time.Millisecond)
+			return answer, nil
+		}
+		f, served := &ends{topic: slow}, 0
+		for range 24 {
+			time.Sleep(between)
+			acknowledged := end.Add(1)
+			ranges, stale, err := f.get(t.Context(), time.Now(), 70*time.Millisecond, false)
+			if err != nil || !stale && ranges[0].End != acknowledged {
+				t.Errorf("it got %v and %v after %d records were acknowledged", ranges, err, acknowledged)
+			}
+			if !stale {
+				served++
+			}
+		}
+		if served < 3 {
+			t.Errorf("%d fetches were served", served)
+		}
+		time.Sleep(time.Second) // for the last question
+	})
 }

@@ -1,0 +1,444 @@
+package kafka_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestCommitNeverPassesWhatWasSentToItsCaller(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 10)...)
+		c := r.join("c", group)
+		c.one(0)
+		c.one(1)
+		r.dial("someone else").one(2)
+		wantCode(t, c.commit(3), kerr.RebalanceInProgress)
+		c.startAgain()
+		for _, offset := range []int64{3, 6, 10, 1 << 40, -1} {
+			wantCode(t, c.commit(offset), kerr.PolicyViolation)
+		}
+		r.wantCommitted(0)
+
+		wantCode(t, c.commit(2), nil)
+		r.wantCommitted(2)
+		outsider := classic{wire: c.wire, group: group}
+		wantCode(t, outsider.commit(2), kerr.UnknownMemberID)
+	})
+}
+
+func TestCommitBelowTheGroupsOffsetIsCountedAndIsRefusedToATool(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		log := new(logged)
+		r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		c := r.join("c", group)
+		c.one(0)
+		c.one(1)
+		wantCode(t, c.commit(2), nil)
+		c.one(0)
+		wantCode(t, c.commit(1), nil)
+		if !log.has("moved nothing") {
+			t.Error("the log does not say that the commit moved nothing")
+		}
+		wantCode(t, ask[*kmsg.LeaveGroupResponse](c.wire, &kmsg.LeaveGroupRequest{Group: group, MemberID: c.id}).ErrorCode, nil)
+
+		tool := r.join("tool", group)
+		wantCode(t, tool.commit(0), kerr.PolicyViolation)
+		wantCode(t, tool.commit(2), nil)
+		if r.wantCommitted(2); r.metric("rewinds_total") != 2 || !log.has("never moves back") {
+			t.Errorf("%v rewinds were counted, or the refusal was not logged", r.metric("rewinds_total"))
+		}
+	})
+}
+
+func TestCommitFromBeforeALanesGrantIsRefused(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, tallylog.Event{})
+		c := r.join("c", group)
+		c.one(0)
+		late := *c
+		must(r.cluster.TakeLane(t.Context(), group, 0))(t)
+		eventually(t, "it is asked to rejoin", func() bool { return c.heartbeat() == kerr.RebalanceInProgress.Code })
+		c.lanes = nil
+		c.awaitLanes()
+		wantCode(t, late.commit(1), kerr.RebalanceInProgress)
+		r.wantCommitted(0)
+		wantCode(t, c.commit(1), nil) // from an answer that it had kept
+	})
+}
+
+// librdkafka would retry STALE_MEMBER_EPOCH for its whole session, and Java's client does not expect REBALANCE_IN_PROGRESS.
+func TestKIP848ConsumerIsNotToldToRetryACommitOfALaneThatItHasLost(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, tallylog.Event{})
+		c := newer{&classic{wire: r.dial("c"), group: group, id: "id"}}
+		c.await(1)
+		c.one(0)
+		must(r.cluster.TakeLane(t.Context(), group, 0))(t)
+		c.await(0)
+		wantCode(t, c.commit(1), kerr.UnknownMemberID)
+		wantCode(t, c.beat(), nil)
+	})
+}
+
+func TestTwoGroupsMayShareAClientID(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "audit", Topic: topic, Members: []string{"*"}}}})
+		const events = 40
+		r.fill(0, slices.Repeat([]tallylog.Event{{Value: make([]byte, 100<<10)}}, events)...)
+		for _, c := range []*classic{r.join("same", "audit"), r.join("same", group)} {
+			for offset := range int64(events) {
+				c.one(offset)
+			}
+			r.wantCommitted(0)
+			wantCode(t, c.commit(events), nil)
+		}
+		r.wantCommitted(events)
+	})
+}
+
+func TestReadersWithAConsumersClientIDAreServedAtOnceAndCostItNothing(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 5)...)
+		read := func(offsets ...int64) {
+			t.Helper()
+			reader := r.dial("same")
+			for _, offset := range offsets {
+				records, _ := reader.fetch(offset, 1, fetchWait)
+				reader.only(offset, records)
+			}
+		}
+		read(0, 1)
+		paused := &classic{wire: r.dial("same"), group: group, id: "of an earlier gateway"}
+		wantCode(t, paused.heartbeat(), kerr.UnknownMemberID)
+		c := r.join("same", group)
+		for offset := range int64(4) {
+			read(4, 0, 1, 2)
+			c.one(offset)
+			wantCode(t, c.commit(offset+1), nil)
+			wantCode(t, c.heartbeat(), nil)
+		}
+		if epoch := r.group().Lanes[0].Epoch; epoch != 1 {
+			t.Errorf("the lane is in epoch %d", epoch)
+		}
+		must(0, c.Close())(t) // without a word, as a static member does
+		read(4)
+		time.Sleep(time.Minute)
+		read(4)
+		r.crash()
+		read(4)
+	})
+}
+
+// kafka-go takes an empty answer that comes early for a broken connection, and dials again. It can
+// begin below the group's offset, if its program commits a record of the last generation just then.
+func TestConsumerThatHasGoneBackIsServedByTheFirstFetchOfANewConnection(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("same", group)
+		r.joinBriefly("same")
+		c.one(0)
+		wantCode(t, c.commit(1), nil)
+		w := r.dial("same")
+		for _, end := range []int64{-2, -1, -2, -1} {
+			w.listOffset(0, end)
+		}
+		records, _ := w.fetch(0, 1, fetchWait)
+		w.only(0, records)
+	})
+}
+
+func TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("c", group)
+		r.dial("c").one(0)
+		wantCode(t, ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, c.id, topic, nil)).ErrorCode, nil)
+		r.dial("c").one(1) // as aiokafka does before its SyncGroup
+		c.lanes = nil
+		c.rejoin()
+		c.one(2)
+		if wantCode(t, c.commit(3), nil); len(r.rejected()) > 0 {
+			t.Errorf("%v are rejected", r.rejected())
+		}
+	})
+}
+
+// kafka-python hands out an answer from before it joined again, and goes on from its end. Any
+// client reads on until it hears of a restart.
+func TestConsumerThatKeptItsPositionThroughARestartIsSentBack(t *testing.T) {
+	for name, skips := range map[string]bool{"by default": false, "where it could skip": true} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			if r.fill(0, make([]tallylog.Event, 3)...); skips {
+				r.allowSkips()
+			}
+			r.join("c", group).one(0)
+			r.crash()
+			r.dial("c").one(1)
+			c := r.join("c", group)
+			c.one(2)
+			wantCode(t, c.commit(3), kerr.RebalanceInProgress)
+			wantCode(t, c.commit(3), kerr.RebalanceInProgress) // it was on its way
+			r.wantCommitted(0)
+			c.startAgain()
+			c.one(0)
+			c.one(1)
+			if wantCode(t, c.commit(3), nil); len(r.rejected()) > 0 {
+				t.Errorf("%v are rejected", r.rejected())
+			}
+		})
+	}
+}
+
+// skipTo seeks in lane 0 and commits there, and does so again if it is sent back.
+func (c *classic) skipTo(offset int64) (code int16) {
+	for range 2 {
+		_, code = c.fetch(offset, 1, 0)
+		wantCode(c, code, nil)
+		if code = c.commit(offset); code != kerr.RebalanceInProgress.Code {
+			break
+		}
+		c.startAgain()
+	}
+	return code
+}
+
+func TestSkippingNeedsTheGroupsLeave(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 100)...)
+		c := r.join("c", group)
+		wantCode(t, c.skipTo(100), kerr.PolicyViolation) // as kcat -G -o end does
+		r.wantCommitted(0)
+
+		// If it meant no seek, it would otherwise never commit again.
+		time.Sleep(15 * time.Second)
+		wantCode(t, c.commit(100), kerr.PolicyViolation)
+		c.startAgain()
+
+		r.allowSkips()
+		wantCode(t, c.skipTo(101), kerr.PolicyViolation) // the lane has no such end
+		wantCode(t, c.skipTo(100), nil)
+		r.wantCommitted(100)
+	})
+}
+
+func TestOneFetchAtTheLanesEndIsASeek(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.allowSkips()
+		c := r.join("c", group)
+		r.fill(0, tallylog.Event{})
+		wantCode(t, c.skipTo(c.listOffset(0, -1).Offset), nil)
+	})
+}
+
+func TestEventsThatASeekPassesAreListedAsRejected(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.allowSkips()
+		r.fill(0, make([]tallylog.Event, 600)...)
+		c := r.join("c", group)
+		c.one(1)
+		wantCode(t, c.commit(2), kerr.RebalanceInProgress)
+		c.startAgain()
+		wantCode(t, c.commit(2), nil)
+		c.one(500) // more than one commit can reject
+		c.one(3)
+		wantCode(t, c.commit(501), kerr.RebalanceInProgress)
+		c.startAgain()
+		wantCode(t, c.commit(502), kerr.PolicyViolation)
+		wantCode(t, c.commit(501), nil)
+		wantCode(t, c.skipTo(600), nil)
+		r.wantCommitted(600)
+
+		rejected := r.rejected()
+		for offset := range uint64(600) {
+			if served := offset == 1 || offset == 3 || offset == 500; served == rejected[offset] {
+				t.Errorf("offset %d: served is %v, and so is rejected", offset, served)
+			}
+		}
+	})
+}
+
+func TestSeekTooFarToListIsAnError(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.allowSkips()
+		r.fill(0, make([]tallylog.Event, 20_000)...)
+		c := r.join("c", group)
+		wantCode(t, c.skipTo(19_999), kerr.PolicyViolation)
+		c.one(0)
+		r.wantCommitted(0)
+	})
+}
+
+// Its worker's streams are all that it can serve from.
+func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.roles = identity.Worker })
+		r.fill(0, make([]tallylog.Event, 4)...)
+		outdated := func(offset int64) {
+			t.Helper()
+			if records, code := r.dial("c").fetch(offset, 1, fetchWait); len(records) > 0 || !kerr.IsRetriable(kerr.ErrorForCode(code)) {
+				t.Errorf("a fetch from %d got %d records and %v", offset, len(records), kerr.ErrorForCode(code))
+			}
+		}
+		outdated(2)
+		c := r.join("c", group)
+		outdated(2)
+		for _, offset := range []int64{0, 1, 2, 3, 0, 1} {
+			c.one(offset)
+		}
+		wantCode(t, c.commit(1), nil)
+		c.one(2)
+		c.one(1)
+		wantCode(t, c.commit(4), nil)
+	})
+}
+
+// Some programs commit and give lanes up only between polls. The group has its default stall age of 5 s, and handoff deadline of 10.
+func TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline(t *testing.T) {
+	for poll, want := range map[time.Duration]struct{ keepsLane, commits bool }{
+		4800 * time.Millisecond: {true, true},
+		9800 * time.Millisecond: {false, true},
+		time.Minute:             {false, false},
+	} {
+		madeup.Run(t, poll.String(), func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			c := r.join("slow", group)
+			r.standBy()
+			kept := true
+			for offset := int64(0); kept && offset < 5; offset++ {
+				r.fill(0, tallylog.Event{})
+				c.one(offset)
+				time.Sleep(poll)
+				if code := c.commit(offset + 1); (code == 0) != want.commits {
+					t.Errorf("commit %d got %v", offset+1, kerr.ErrorForCode(code))
+				}
+				kept = c.heartbeat() == 0
+			}
+			if want.keepsLane && !kept {
+				t.Error("it was asked for the lane")
+			}
+			eventually(t, "all is committed", func() bool { l := r.group().Lanes[0]; return l.Committed == l.End })
+		})
+	}
+}
+
+// standBy has another member's worker wait for lanes.
+func (r *rig) standBy() {
+	w := must(r.client.NewWorker(tallylog.WorkerConfig{Group: group}, func(context.Context, tallylog.Batch) error { return nil }))(r)
+	var running sync.WaitGroup
+	running.Go(func() { _ = w.Run(r.Context()) }) // if it fails, it commits nothing
+	r.Cleanup(running.Wait)
+}
+
+func TestOutageGivesNoOffsetAndAcceptsNoCommit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, func(r *rig) { r.config.Timeout = 3 * time.Second })
+		r.fill(0, make([]tallylog.Event, 2)...)
+		// The short timeout is for the outage, but a slow cluster can pass it before.
+		c := &classic{wire: r.dial("c"), group: group}
+		eventually(t, "it has joined", func() bool {
+			joined := ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(group, "", topic, nil))
+			c.id = joined.MemberID
+			return joined.ErrorCode != kerr.CoordinatorLoadInProgress.Code
+		})
+		c.awaitLanes()
+		wantCode(t, c.verdict(0), nil)
+		must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
+		tool, offsets := r.dial("tool"), &kmsg.OffsetFetchResponse{Version: 7}
+		tool.send(&kmsg.OffsetFetchRequest{Version: 7, Group: group, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic, Partitions: []int32{0}}}})
+		wantCode(t, c.commit(1), kerr.CoordinatorLoadInProgress)
+		tool.receive(offsets)
+		wantCode(t, offsets.ErrorCode, kerr.CoordinatorLoadInProgress)
+		wantCode(t, offsets.Topics[0].Partitions[0].ErrorCode, kerr.CoordinatorLoadInProgress)
+		if records, _ := c.fetch(1, 1, 50*time.Millisecond); len(records) > 0 {
+			t.Error("an event was served without a lease")
+		}
+	})
+}
+
+// With a block for each, a consumer with many lanes would stall them however fast it was.
+func TestLanesOfOneCommitDoNotWaitForEachOther(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const lanes = 16
+		r := newRig(t, tallytest.Config{Lanes: lanes})
+		for lane := range lanes {
+			r.fill(lane, tallylog.Event{})
+		}
+		c := r.join("c", group)
+		eventually(t, "it has every lane", func() bool {
+			c.rejoin()
+			return len(c.lanes) == lanes
+		})
+		commit := kmsg.OffsetCommitRequestTopic{Topic: topic}
+		for lane := range int32(lanes) {
+			fetch := &kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: int32(fetchWait.Milliseconds()), Topics: []kmsg.FetchRequestTopic{
+				{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{Partition: lane, PartitionMaxBytes: 1}}},
+			}}
+			eventually(t, "it is served", func() bool {
+				return len(ask[*kmsg.FetchResponse](c.wire, fetch).Topics[0].Partitions[0].RecordBatches) > 0
+			})
+			commit.Partitions = append(commit.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: lane, Offset: 1})
+		}
+		ask[*kmsg.OffsetCommitResponse](c.wire, &kmsg.OffsetCommitRequest{Version: 9, Group: group, MemberID: c.id, Generation: c.generation, Topics: []kmsg.OffsetCommitRequestTopic{commit}})
+		commits, blocks := 0, map[uint64]bool{}
+		for entry, err := range r.cluster.Client(0).Ledger(t.Context(), tallylog.HistoryFilter{Group: group}) {
+			blocks[must(entry, err)(t).Height] = true
+			commits++
+		}
+		if commits != lanes || len(blocks) == lanes {
+			t.Errorf("the commit of %d lanes has %d entries in the ledger, in %d blocks", lanes, commits, len(blocks))
+		}
+	})
+}
+
+// The gateway's member became a reader after the first event was sent.
+func TestAConsumerIsNotLedPastAnEventThatOthersCanOpen(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{
+			Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}}},
+			Groups: []tallylog.GroupConfig{{Name: group, Topic: topic, Members: []string{"bank-1"}}},
+		})
+		r.fill(0, tallylog.Event{Value: []byte("for bank-1")})
+		both := []string{"bank-0", "bank-1"}
+		r.propose(
+			tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.Readers = both }),
+			tallylog.UpdateGroup(group, func(c *tallylog.GroupConfig) { c.Members = both }))
+		r.fill(0, tallylog.Event{Value: []byte("for both")})
+		r.crash()
+
+		c := r.join("c", group)
+		if records, code := c.fetch(0, 1<<20, patience); len(records) > 0 || !kerr.IsRetriable(kerr.ErrorForCode(code)) {
+			t.Fatalf("the fetch gave %v, %v", records, kerr.ErrorForCode(code))
+		}
+		wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+		c.startAgain()
+		wantCode(t, c.commit(1), kerr.PolicyViolation)
+		r.wantCommitted(0)
+		if got := r.dial("outsider").one(1); string(got.Value) != "for both" {
+			t.Errorf("a later offset gave %q", got.Value)
+		}
+	})
+}

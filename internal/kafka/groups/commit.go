@@ -1,0 +1,117 @@
+package groups
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// maxPassed bounds the events that a commit may pass unsent, since each goes into the ledger.
+	maxPassed = 16384
+	// sendBackPause leaves a client that insists on a commit the time to fetch what that passes.
+	sendBackPause = 10 * time.Second
+)
+
+// These are the refusals of a commit.
+var (
+	ErrNotOwner = errors.New("the lane is not this consumer's")
+	ErrSentBack = errors.New("the commit passes events that were not sent, so the lane starts again from its committed offset")
+	ErrSkip     = errors.New("the commit would skip events that were not sent")
+	ErrRewind   = errors.New("a group's offset never moves back")
+)
+
+// Standing is how one consumer would have a fetch of its caller's served. The greatest among them decides.
+type Standing int
+
+const (
+	// Outside means as to any reader.
+	Outside Standing = iota
+	// Lapsed means not at all, since its client may have lost the lane and does not know yet.
+	Lapsed
+	// Owner means that what is sent counts for it.
+	Owner
+)
+
+// trail is what a consumer's caller has had of a lane. It lasts for the consumer's life, since
+// some clients go on from an answer that they had kept while the lane was another's.
+type trail struct {
+	sent    spans // all that is committed counts as sent
+	fetched bool
+	reached uint64 // the highest offset at which the caller is known to have been
+	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.
+	refusedAt  *uint64
+	sentBackAt time.Time
+}
+
+// Standing takes whether the worker holds the lane with a lease.
+func (c *Consumer) Standing(number int32, leased bool) Standing {
+	switch l := c.lanes[number]; {
+	case l == nil || l.Epoch == 0 && !l.claimed:
+		return Outside
+	case !leased || l.claimed && !l.granted():
+		return Lapsed
+	}
+	return Owner
+}
+
+// Follows reports whether an owner's caller has been sent all below an offset. A fetch from further on
+// must not move the worker's stream, since the consumer may still need what lies between.
+func (c *Consumer) Follows(number int32, offset uint64) bool {
+	return offset <= c.lane(number).sent.firstMissing()
+}
+
+// Sent takes the events [from, to) that an owner's caller is being sent. They may be none, if the lane reaches that far.
+func (c *Consumer) Sent(number int32, from, to uint64) {
+	l := c.lane(number)
+	l.sent.add(from, to)
+	l.opened, l.fetched, l.reached = true, true, max(l.reached, to)
+}
+
+// Order is a commit for the worker to make.
+type Order struct {
+	Epoch, Offset uint64
+	// Rejected is to be listed with it.
+	Rejected []Span
+	// Behind says that the group's offset is higher already, so that nothing moves.
+	Behind bool
+}
+
+// Commit judges a client's commit of a lane.
+func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64, allowSkips bool) (Order, error) {
+	l := c.lanes[number]
+	if l == nil || !l.granted() || generation < l.since {
+		return Order{}, ErrNotOwner
+	}
+	order, missing := Order{Epoch: l.Epoch, Offset: offset, Behind: offset < l.Committed}, l.sent.firstMissing()
+	switch {
+	case order.Behind && !l.fetched:
+		// Only a tool does that. A consumer's commits may come out of order, and it may seek back.
+		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, number, l.Committed)
+	case offset <= missing:
+		return order, nil
+	case l.refusedAt == nil || *l.refusedAt < l.Committed:
+		// The client may have kept its position from before it was granted the lane. If it seeks, it will again.
+		l.refusedAt = &missing
+		l.sendBack(now)
+		return Order{}, ErrSentBack
+	}
+	order.Rejected = l.sent.missingBelow(offset)
+	var why string
+	switch {
+	case offset > l.reached:
+		why = "the consumer has not fetched that far"
+	case !allowSkips:
+		why = "only a group with allow_skips lets a consumer seek past them"
+	case size(order.Rejected) > maxPassed:
+		why = fmt.Sprintf("at most %d can be listed as rejected", maxPassed)
+	default:
+		return order, nil
+	}
+	if now.Sub(l.sentBackAt) > sendBackPause {
+		l.sendBack(now)
+	}
+	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, number, why)
+}
+
+func (l *lane) sendBack(now time.Time) { l.grantedIn, l.withheld, l.sentBackAt = 0, true, now }

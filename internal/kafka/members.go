@@ -1,0 +1,87 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
+)
+
+// This is what the two protocols of groups share.
+
+func millis(n int32) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func (c call) key(group, id string) consumer.Key {
+	return consumer.Key{Caller: c.caller, Group: group, ID: id}
+}
+
+// join adds a consumer. It waits for the cluster only if the last configuration known would refuse it.
+func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*consumer.Consumer, error) {
+	if err := c.catalog.follow(ctx); err != nil {
+		return nil, err
+	}
+	t, err := c.catalog.info.peek().topicOf(spec.Group)
+	if err != nil || !slices.Equal(topics, []string{t.name}) {
+		if t, err = c.catalog.topicOf(ctx, spec.Group); err != nil {
+			return nil, err
+		}
+	}
+	spec.Topic = t.name
+	if err := checkSubscription(spec, topics); err != nil {
+		return nil, err
+	}
+	return c.consumers.Join(spec)
+}
+
+// find returns the consumer that a request says it is from. The request may say what that subscribes to.
+func (c call) find(group, id string, topics ...string) (*consumer.Consumer, error) {
+	if c.catalog.accepted() != nil {
+		c.consumers.LeaveAll() // joining again will tell each client why
+	}
+	member, err := c.consumers.Find(c.key(group, id))
+	if err == nil && len(topics) > 0 {
+		err = checkSubscription(member.Spec, topics)
+	}
+	return member, err
+}
+
+func checkSubscription(spec consumer.Spec, topics []string) error {
+	if !slices.Equal(topics, []string{spec.Topic}) {
+		return fmt.Errorf("consumers of group %q must subscribe to topic %q and no other: %w", spec.Group, spec.Topic, kerr.InconsistentGroupProtocol)
+	}
+	return nil
+}
+
+// attend keeps a consumer alive during one of its requests, until the function that it returns is called.
+func (c *conn) attend(member *consumer.Consumer) (done func()) {
+	c.member = member
+	return member.Attend(c.number)
+}
+
+// tellOfHangUp is for the end of a connection, which may have carried several consumers' requests.
+func (c *conn) tellOfHangUp() {
+	if c.member == nil {
+		return
+	}
+	for _, member := range c.consumers.All() {
+		member.Do(func(state *groups.Consumer, now time.Time) { state.HungUp(now, c.number) })
+	}
+}
+
+func (c call) leave(group, id string) error {
+	member, err := c.find(group, id)
+	if err == nil {
+		member.Leave()
+	}
+	return err
+}
+
+// only drops the numbers that are not of the topic's lanes.
+func (t *topic) only(lanes []int32) []int32 {
+	return slices.DeleteFunc(lanes, func(lane int32) bool { return lane < 0 || int(lane) >= t.lanes })
+}
