@@ -16,6 +16,9 @@ func (u unsynced) Open(name string, _ Mode) (File, error) {
 
 func (unsynced) SyncDir() error { return nil }
 
+// Inodes shows no limit, or each broker would make over a hundred spare files.
+func (unsynced) Inodes() (free, total int64, err error) { return 0, 0, nil }
+
 func neverSynced(f File, err error) (File, error) {
 	if err != nil {
 		return nil, err

@@ -84,7 +84,9 @@ func (s *server) perish() {
 
 func (s *server) backUp() {
 	if c := s.of.character; c != sound && c != doomed && !s.run.calm {
-		s.backups = append(s.backups, s.Disk.Snapshot())
+		if c != lying { // a liar is never rolled back, and in a long run its backups took half of the time
+			s.backups = append(s.backups, s.Disk.Snapshot())
+		}
 		s.run.After(between(s.run.rand, 200*time.Millisecond, 2*time.Second), s.backUp)
 	}
 }
