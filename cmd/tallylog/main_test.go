@@ -34,7 +34,7 @@ const patience = time.Minute
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger, "old-broker": oldBroker, "old-relay": oldRelay, "old-producer": oldProducer, "kafka-client": kafkaClient})
+	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger, "old-broker": oldBroker, "old-relay": oldRelay, "old-producer": oldProducer, "kafka-client": kafkaClient, "kafka-load": kafkaLoad})
 }
 
 // rejecter works in the settlement group until SIGTERM, and rejects each event that has

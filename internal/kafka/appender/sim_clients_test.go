@@ -72,25 +72,39 @@ type kafkaClient struct {
 	id         int64
 	epoch      int16
 	made       int
+	madeBefore int // it took its id
+	life       int // how many more times it makes records under its id, if it persists
 	partitions [simLanes]kafkaPartition
 	conn       *connection
 	sentAt     []time.Duration // of the requests that have no answer
 }
 
 func (s *sim) newClient(n int) *kafkaClient {
-	c := &kafkaClient{sim: s, name: fmt.Sprint("client-", n), habit: habit(n) % habits, id: appender.NewProducerID(s.Rand().Uint64())}
-	if n == int(habits) { // an earlier release has served it, and its sequences are about to wrap
-		for i := range c.partitions {
-			c.partitions[i].sequence = batch.Sequences - 20
-		}
-	}
+	c := &kafkaClient{sim: s, name: fmt.Sprint("client-", n), habit: habit(n) % habits}
+	c.restart()
 	return c
 }
 
+// restart takes an id that the cluster does not know. One that an earlier release gave out may be at any sequence.
+func (c *kafkaClient) restart() {
+	c.id, c.epoch, c.madeBefore, c.life = appender.NewProducerID(c.Rand().Uint64()), 0, c.made, 1+c.Rand().IntN(100)
+	for i := range c.partitions {
+		c.partitions[i].sequence = int32(c.Rand().IntN(2)) * (batch.Sequences - 10)
+	}
+}
+
 func (c *kafkaClient) tick() {
-	if c.producing && c.Rand().IntN(2) == 0 {
+	if c.life == 0 && c.settled() {
+		c.restart()
+	}
+	if c.producing && c.life > 0 && c.Rand().IntN(2) == 0 {
+		if c.habit == persists {
+			c.life--
+		}
 		for range 1 + c.Rand().IntN(3) {
-			r := &record{client: c, number: c.made, lane: c.Rand().Uint32N(simLanes), born: c.Elapsed()}
+			// It comes to each further lane while others have batches in flight.
+			lanes := min(simLanes, 1+uint32(c.made-c.madeBefore)/20)
+			r := &record{client: c, number: c.made, lane: c.Rand().Uint32N(lanes), born: c.Elapsed()}
 			c.made, c.records[string(r.fields().Value)] = c.made+1, r
 			c.partitions[r.lane].unbatched = append(c.partitions[r.lane].unbatched, r)
 		}
@@ -231,7 +245,7 @@ func (c *kafkaClient) answered(b *kafkaBatch, run *appender.Run) {
 		c.fail(b.records, run.Err)
 		b.done = true
 		if c.renumber(); c.habit == reuses { // its program replaces it
-			c.id, c.epoch = appender.NewProducerID(c.Rand().Uint64()), 0
+			c.restart()
 			c.failUnbatched(run.Err)
 		}
 	}

@@ -68,7 +68,7 @@ func (c *connection) request(runs []*appender.Run, answered func()) {
 			c.answer()
 		}
 		for _, r := range runs {
-			if c.writerOf(r.ProducerID).Claim(r, false); c.producing && c.Rand().IntN(100) == 0 {
+			if c.writerOf(r.ProducerID).Claim(r, false); c.producing && c.Rand().IntN(30) == 0 {
 				r.Err = kerr.CorruptMessage
 			}
 		}
@@ -93,6 +93,9 @@ func (c *connection) answer() {
 }
 
 func (c *connection) hangUp() {
+	if c.Rand().IntN(2) == 0 { // the gateway is slow to notice
+		c.up = max(c.up, c.Elapsed()) + requestWait
+	}
 	c.toGateway(func() {
 		for _, q := range c.unanswered {
 			c.session.Abandon(&q.Request, context.Canceled)
@@ -140,7 +143,11 @@ func (s *sim) fault() {
 	case 8, 9: // its requests arrive after it has gone to another gateway
 		if c.conn != nil {
 			c.conn.up = max(c.conn.up, s.Elapsed()+lasts)
-			s.After(50*time.Millisecond, c.hangUp)
+			s.After(50*time.Millisecond, func() {
+				if c.hangUp(); c.habit == renumbers {
+					c.renumber()
+				}
+			})
 		}
 	default:
 		c.hangUp()
