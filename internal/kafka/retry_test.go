@@ -524,3 +524,11 @@ func TestLosingTheRightToOneTopicFailsNoOtherBatchOfItsConnection(t *testing.T) 
 		r.wantLane("x", "x")
 	})
 }
+
+func TestANumberedRecordIsProvedLikeAnyOther(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2})
+		wantOffset(t, r.dial("p").append(together(inEpoch(0, 0, 0, "a", "b"), inEpoch(0, 1, 0, "c"))), 0)
+		must(r.client.Verify(must(r.client.Prove(t.Context(), topic, 0, 1))(t)))(t)
+	})
+}

@@ -7,7 +7,10 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 func (s *sender) addRun(writer batch.WriterID, first uint32, e lane.Fields) producer.Ticket {
@@ -46,6 +49,22 @@ func TestRunsThatAreTurnedBackLeaveTheSessionWorking(t *testing.T) {
 	}
 	s.wantOffset(other, 1)
 	s.wantOffset(plain, 2)
+}
+
+// Brokers of the last release could not parse it.
+func TestNoRunIsOrderedBeforeTheVote(t *testing.T) {
+	for name, stores := range map[string][]int{"without stores": {0}, "with stores": {1}} {
+		t.Run(name, func(t *testing.T) {
+			c := startPrivate(t, identitytest.Stores(stores...), func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
+			s := open(t, c, 0, "")
+			early := s.addRun(1, 0, s.event(1)[0])
+			if c.RunFor(2 * time.Second); final(early) {
+				t.Fatal("the batch has an outcome")
+			}
+			s.change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })
+			s.wantOffset(early, 0)
+		})
+	}
 }
 
 func TestAProducerThatEncryptsSendsNoPrivateRunInTheClear(t *testing.T) {

@@ -204,10 +204,10 @@ func (l *Line) leave(r *Run) {
 func (l *Line) noteOwed(r *Run) {
 	owed, _ := l.owed.Get(r.partition())
 	owed = slices.DeleteFunc(owed, func(n records.Numbering) bool {
-		return n == r.Numbering || n.ProducerEpoch < r.ProducerEpoch || r.Err == nil && n.Precedes(r.Numbering)
+		return n == r.Numbering || r.Err == nil && (n.ProducerEpoch < r.ProducerEpoch || n.Precedes(r.Numbering))
 	})
-	if r.Err != nil && retried(r.Err) && len(owed) < maxOwedRuns {
-		owed = append(owed, r.Numbering)
+	if r.Err != nil && retried(r.Err) {
+		owed = append(owed[max(len(owed)+1-maxOwedRuns, 0):], r.Numbering)
 	}
 	if len(owed) == 0 {
 		l.owed.Remove(r.partition())

@@ -1,0 +1,110 @@
+package appender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/kafka/records"
+)
+
+var testWriter = NewWriter(&identity.Cluster{}, NewProducerID(7))
+
+func claimed(epoch int16, partition, sequence int32, events ...lane.Fields) *Run {
+	r := &Run{Numbering: records.Numbering{ProducerID: testWriter.producer, ProducerEpoch: epoch, Sequence: sequence}, Partition: partition, Events: events}
+	testWriter.Claim(r, true)
+	return r
+}
+
+// take gives the line a request with one run of one event.
+func take(l *Line, epoch int16, partition, sequence int32) *Run {
+	r := claimed(epoch, partition, sequence, lane.Fields{})
+	l.Take(&Request{Runs: []*Run{r}, Done: func() {}})
+	return r
+}
+
+func wantSent(t *testing.T, l *Line, want ...*Run) {
+	t.Helper()
+	var sent []*Run
+	l.Flow(func(r *Run) bool {
+		sent = append(sent, r)
+		return true
+	})
+	if !slices.Equal(sent, want) {
+		t.Fatalf("%d runs were sent, and they are not the %d that should be", len(sent), len(want))
+	}
+}
+
+func TestAnOutageQueuesNoCopyOfWhatIsInFlight(t *testing.T) {
+	l := NewLine()
+	first, second := take(l, 0, 0, 0), take(l, 0, 0, 1)
+	wantSent(t, l, first, second)
+	l.Abandon(first.request, context.DeadlineExceeded)
+	for epoch := range int16(3) {
+		retry := take(l, epoch, 0, 0)
+		wantSent(t, l)
+		l.Abandon(retry.request, context.DeadlineExceeded)
+	}
+	last, elsewhere := take(l, 3, 0, 0), take(l, 3, 1, 0)
+	wantSent(t, l, elsewhere)
+	l.Land(first, Landing{TurnedBack: true})
+	wantSent(t, l)
+	l.Land(second, Landing{TurnedBack: true})
+	wantSent(t, l, last)
+}
+
+func TestRunsThatAreTurnedBackGoAgainInOrderOnceAllAreBack(t *testing.T) {
+	l := NewLine()
+	first, second := take(l, 0, 0, 5), take(l, 0, 0, 6)
+	wantSent(t, l, first, second)
+	l.Land(first, Landing{TurnedBack: true})
+	third := take(l, 0, 0, 7)
+	wantSent(t, l)
+	l.Land(second, Landing{TurnedBack: true})
+	wantSent(t, l, first, second, third)
+	if first.replaces != batch.NoEntry || second.replaces != 0 {
+		t.Error("only the first may start the entry, or the second could overtake it")
+	}
+}
+
+func TestOnlyARunThatNeedsRoomIsRefusedForWantOfIt(t *testing.T) {
+	l := NewLine()
+	known, fresh := take(l, 0, 0, 1), take(l, 0, 1, 0)
+	wantSent(t, l, known, fresh)
+	l.Land(known, Landing{TurnedBack: true, NoRoom: true, Entry: batch.Entry{}.With(batch.KeptRun{Events: 1})})
+	l.Land(fresh, Landing{TurnedBack: true, NoRoom: true})
+	if wantSent(t, l, known); !errors.Is(fresh.Err, kerr.NotEnoughReplicas) {
+		t.Errorf("the new partition's run got %v", fresh.Err)
+	}
+}
+
+func TestANoteTellsWhereEachFieldStands(t *testing.T) {
+	a, none := []byte("a"), []byte{}
+	seen := map[half]int{}
+	for i, events := range [][]lane.Fields{
+		{{}}, {{Key: none}}, {{Value: none}}, {{Key: a}}, {{Value: a}}, {{}, {}}, {{Key: a}, {}}, {{}, {Key: a}},
+		{{Headers: []lane.Header{{Name: "a"}}}}, {{Headers: []lane.Header{{Value: a}}}}, {{Headers: []lane.Header{{Name: "a", Value: none}}}},
+		{{Headers: []lane.Header{{Name: "a"}}}, {}}, {{}, {Headers: []lane.Header{{Name: "a"}}}},
+	} {
+		digest := half(claimed(0, 0, 0, events...).note[:])
+		if other, ok := seen[digest]; ok {
+			t.Errorf("runs %d and %d have one digest", other, i)
+		}
+		seen[digest] = i
+	}
+}
+
+// Gateways of two releases must agree, or one would store the other's retries again or refuse them.
+func TestAWriterAndItsNotesNeverChange(t *testing.T) {
+	r := claimed(1, 2, 3, lane.Fields{Lane: lane.ID{Topic: 1, Number: 2}, Timestamp: 4, Key: []byte("k"), Value: []byte("v"), Headers: []lane.Header{{Name: "h"}}})
+	if got := fmt.Sprintf("%x %x", testWriter.id, r.note); got != "940f848ee272ea7c 20b7fbc9ad8142b3" {
+		t.Errorf("the writer and note are %s", got)
+	}
+}
