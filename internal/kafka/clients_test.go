@@ -332,3 +332,30 @@ func TestKcatFromTheEndSkipsNothingForItsGroup(t *testing.T) {
 	})
 	r.wantCommitted(0)
 }
+
+func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T) {
+	kafkaJSStoresOnce(t, "report", "8")
+}
+
+// It dates each retry anew.
+func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
+	kafkaJSStoresOnce(t, "report", "8", "undated")
+}
+
+func kafkaJSStoresOnce(t *testing.T, args ...string) {
+	throughKills(t, promise{once: true, noErrors: true}, func(r *rig, payments <-chan payment, report report) {
+		reported := make(chan struct{}, 1)
+		p := reporting(r, r.kafkaJS(args...), func(p payment, lane int32, offset int64, err error) {
+			report(p, lane, offset, err)
+			reported <- struct{}{}
+		})
+		for payment := range payments {
+			_ = json.NewEncoder(p.input).Encode(payment) // finish reports a client that died
+			select {
+			case <-reported:
+			case <-r.Context().Done():
+			}
+		}
+		p.finish(r)
+	})
+}

@@ -4,6 +4,8 @@ The gateway keeps no offsets or sequences on disk, and serves unmodified clients
 
 ## Storing a Kafka producer's retry once, across a gateway restart
 
+**Replaced** by [numbered runs](kafka-runs.md), but for the limit on a batch and the answers to gaps and to `acks=0`.
+
 A Kafka producer numbers its records for each partition, and after a lost answer sends the same batch again. A gateway that has just started must
 know whether its predecessor stored that batch. Tallylog's own answer is the cursor, but a cursor has 256 bytes and 512 lanes' sequences need 2 KiB.
 

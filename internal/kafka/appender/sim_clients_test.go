@@ -116,7 +116,8 @@ func (c *kafkaClient) tick() {
 	if c.conn == nil {
 		c.conn = c.dial(c)
 	}
-	for len(c.sentAt) < batch.KeptRuns && c.send() {
+	for more := true; more && len(c.sentAt) < batch.KeptRuns; {
+		more = c.send()
 	}
 }
 

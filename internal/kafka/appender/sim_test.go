@@ -207,7 +207,7 @@ func TestGatewaysKeepEveryPromiseThroughFaults(t *testing.T) {
 
 func TestASeedOfTheGatewaysSimulationRepeatsExactly(t *testing.T) {
 	t.Parallel()
-	if simulate(t, 1, plant{}).Trace() != simulate(t, 1, plant{}).Trace() {
+	if first, again := simulate(t, 1, plant{}), simulate(t, 1, plant{}); first.Trace() != again.Trace() {
 		t.Error("two runs of one seed differ")
 	}
 }

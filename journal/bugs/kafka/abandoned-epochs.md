@@ -1,5 +1,7 @@
 # A Kafka producer's records were stored once for each epoch
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. A run goes only if it continues what is in flight, and a new epoch's first is compared with the entry.
+
 **How it showed.** In an outage that outlasted `message.timeout.ms`, an idempotent librdkafka producer's acknowledged records were stored up to eight times. A batch of an old epoch could land behind a newer one. A retry through a second gateway that was already running was stored twice.
 
 **The cause.** Each time that its oldest records expire, librdkafka hangs up, starts a new epoch, and sends the others again with new sequences. The gateway took each epoch for a producer of its own, and went on with the batches of closed connections. It listed the other gateways' producer names only once, at its first batch.

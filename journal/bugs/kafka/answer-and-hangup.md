@@ -1,5 +1,7 @@
 # A Kafka record was stored twice when its client hung up as the answer was written
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. The gateway no longer needs to know whether an answer arrived.
+
 **How it showed.** `tallylab audit --with kcat --from 7 --rate 400 --duration 3s` found one of an idempotent librdkafka producer's records at two offsets, with no restart of the gateway near it. It was sent a second after an outage of 15 s. Half a second later librdkafka hung up on three requests, because older records had expired, and sent it again in a new epoch.
 
 **The cause.** The gateway forgot a batch's hashes once it had written the answer. At the end of a long outage answers and hang-ups come together, so the client may never read it. That this happened in the audit's run is from reading, and the test shows that it stores a copy.

@@ -1,5 +1,7 @@
 # The gateway took a record with another timestamp for a retry
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. A retry is known by its sequences and contents, whatever its dates. KafkaJS's equal record after a failed send is lost, as it is in Kafka, and the manual's table of clients says so.
+
 **How it showed.** A KafkaJS standing order sent `rent 900` with its due date as the timestamp. February's was stored, but its send failed. March's got February's sequence, was acknowledged with February's offset, and was never stored. So was a record with the header `id=7`, in place of the same record followed by one with the key `id` and the value `7`.
 
 **The cause.** The comparison left out timestamps, since KafkaJS dates each retry anew. Its digest also did not mark where a record ends.

@@ -1,5 +1,7 @@
 # Where the gateway's look for a new epoch's copies fell short
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. Nothing looks in the lane. A client that leaves over five batches unanswered can have them stored again, as in Kafka.
+
 [The look in the lane](../clients/endless-refusals.md) took a record for new in several cases where it had not ruled out a copy. The tests give written batches to the appender, and are in `renumbered_limits_test.go` and `failed_send_test.go` of `internal/kafka/appender`. A client that came back from another gateway has [its own file](two-gateways.md).
 
 | How it showed | The cause | The fix |

@@ -1,5 +1,7 @@
 # Producers that follow the manual were refused for good
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. There are no names to run out of, and an unknown producer goes on from its sequence.
+
 Both causes were fixes that ruled out a copy by refusing more. The rule for what cannot be had both ways is this. A payment that is stored twice is worse than a clear refusal. But a sure refusal of programs that follow the manual is worse than a copy that takes a program which breaks Kafka's own protocol.
 
 ## An old producer in a lane that it had not used

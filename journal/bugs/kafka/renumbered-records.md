@@ -1,5 +1,7 @@
 # A Kafka record whose answer was lost was stored again in a new epoch
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. A new epoch's first batch is refused if it has the last record of one of the five that the cluster keeps.
+
 **How it showed.** The gateway's answers were dropped until some of a librdkafka producer's records had expired, and the gateway was then restarted. The other records of the unanswered batch were stored twice, in 3 runs of 3. Written requests showed the same with no restart, if only the connection was lost.
 
 **The cause.** [The fix for abandoned epochs](abandoned-epochs.md) knew only the records that this process had not yet answered. It took an answer that was written for one that had arrived.

@@ -1,5 +1,7 @@
 # The gateway acknowledged a KafkaJS record that it never stored
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. The cluster keeps a digest of each of the last five batches, so any gateway refuses other records under their sequences.
+
 **How it showed.** One send had a good record for one lane and an oversized one for another. The gateway stored the first, and KafkaJS failed the whole send. The next payment of that lane was then acknowledged, and was not in the log. The same happened after an outage that outlasted the client's retries.
 
 **The cause.** After a failure KafkaJS gives the send's sequences to its next records. The gateway took those for a retry in two cases. It compared only keys and values, so it missed a payment whose id was in a header. And where it could not read the lane, it went by the sequences unless the batch had a later date.

@@ -1,5 +1,7 @@
 # sarama before 1.48 puts its own records out of order
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. Such a sarama is refused idempotence where it can be recognised.
+
 **How it showed.** An idempotent `AsyncProducer` of 1.46.3 once had a record stored out of order, and once had two records acknowledged with one offset.
 
 To trace that, producers each sent 1,500 numbered records to a lane, on real processes. A proxy noted every batch, and cut the connection at 15 in 100 of them.

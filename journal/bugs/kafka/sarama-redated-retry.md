@@ -1,5 +1,7 @@
 # One lost answer fails the sends of sarama 1.45 and 1.46
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. Dates no longer count, and such a sarama is refused idempotence where it can be recognised.
+
 **How it showed.** After a broken connection these versions had sends fail with `UNKNOWN_SERVER_ERROR`, though the third release served them. After a failed send, 1.46 also had records stored twice, as it did at that release.
 
 **Cause.** They date each record anew as they build the retry's batch, unless the program has set `ProducerMessage.Timestamp`. [The rule that keeps KafkaJS's equal records apart](dated-retry.md) refuses that under a stored sequence. In a new epoch, the other date made the retry look like a new record.

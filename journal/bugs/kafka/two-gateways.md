@@ -1,5 +1,7 @@
 # Two of a member's gateways both stored a Kafka producer's batch
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. Execution decides, so gateways need not fence each other.
+
 **How it showed.** There were four ways to a copy, and one to a false refusal.
 
 - Two gateways got a producer's first batch at once. Each listed the names, found none, and opened one of its own.

@@ -1,5 +1,7 @@
 # A stored retry was refused after five later sessions
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. A producer's entries belong to no session.
+
 **How it showed.** A gateway was killed six times with its answers lost, while a franz-go producer added records in other lanes. The first record was stored once, but failed with `UNKNOWN_SERVER_ERROR`. The log asked for the role `reader`, which the gateway had.
 
 **The cause.** A retry is found by counting the events of its producer's sessions. The cursor listed five, which 57 lanes share, so the record's session had dropped out.

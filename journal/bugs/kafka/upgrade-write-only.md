@@ -1,5 +1,7 @@
 # The upgrade of a gateway that may not read failed its producers' records
 
+**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. No gateway reads a lane for its producers. An upgrade needs the old gateway's orderly stop.
+
 This bug is open.
 
 **How it showed.** The third release's gateway got SIGTERM under 100 records a second from each producer, and this build's took its place. franz-go failed 432 records, of which 386 were stored, librdkafka 669 and sarama 5.
