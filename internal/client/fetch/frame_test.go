@@ -33,7 +33,8 @@ func (r *rig) frameOf(t *track) (*wire.FeedDown, []byte) {
 	var body []byte
 	for _, e := range whole.Entries {
 		body = append(body, e.Event...)
-		part.Origins, part.Cost = delivery.AppendOrigin(part.Origins, e.Origin), part.Cost+delivery.Cost(e.Event)
+		delivery.AddOrigin(part, e.Origin)
+		part.Cost += delivery.Cost(e.Event)
 	}
 	down := &wire.FeedDown{Parts: []*wire.FeedPart{part}}
 	delivery.SignHeads(r.keys.Notary(t.source.id), 0, identitytest.TopicID, down)
@@ -52,6 +53,8 @@ func TestNothingIsReleasedWithoutALastSoundCopy(t *testing.T) {
 		"sound":          nil,
 		"other bytes":    func(_ *rig, _ *wire.FeedDown, body []byte) { body[len(body)-1] ^= 1 },
 		"another origin": func(_ *rig, d *wire.FeedDown, _ []byte) { d.Parts[0].Origins[0] ^= 1 },
+		"another height": func(_ *rig, d *wire.FeedDown, _ []byte) { d.Parts[0].Heights[0] ^= 2 },
+		"no heights":     func(_ *rig, d *wire.FeedDown, _ []byte) { d.Parts[0].Heights = nil },
 		"bad signature":  func(_ *rig, d *wire.FeedDown, _ []byte) { d.Root.Signature[0] ^= 1 },
 		"wrong domain":   func(_ *rig, d *wire.FeedDown, _ []byte) { d.OnDemand = false },
 		"no bytes":       func(_ *rig, d *wire.FeedDown, _ []byte) { d.Parts[0].Origins = nil },

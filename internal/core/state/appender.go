@@ -65,8 +65,8 @@ func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint
 	return offsets
 }
 
-// runs returns the block's runs and the leaves of their heads.
-func (a *appender) runs(spread Spread, v *LaneView, now int64) ([]lane.Run, []proof.Change) {
+// runs returns the block's runs and the leaves of their heads, given the block's part of their origins.
+func (a *appender) runs(spread Spread, v *LaneView, block lane.Origin) ([]lane.Run, []proof.Change) {
 	runs := a.layOut(v)
 	a.sources = slices.Grow(a.sources[:0], a.events)[:a.events]
 	for i, b := range a.accepted {
@@ -78,7 +78,7 @@ func (a *appender) runs(spread Spread, v *LaneView, now int64) ([]lane.Run, []pr
 		}
 	}
 	leaves := make([]proof.Change, len(runs))
-	spread(len(a.pieces), func(i int) { a.hash(runs, leaves, a.pieces[i], now) })
+	spread(len(a.pieces), func(i int) { a.hash(runs, leaves, a.pieces[i], block) })
 	return runs, leaves
 }
 
@@ -92,7 +92,7 @@ func (a *appender) end(runs []lane.Run) {
 }
 
 // hash gives one piece's runs their entries and leaves. It changes nothing else.
-func (a *appender) hash(runs []lane.Run, leaves []proof.Change, p piece, now int64) {
+func (a *appender) hash(runs []lane.Run, leaves []proof.Change, p piece, block lane.Origin) {
 	runs, leaves = runs[p.run:p.endRun], leaves[p.run:]
 	sources, first := a.sources[p.event:p.endEvent], uint32(p.event)
 	entries := make([]lane.Entry, len(sources))
@@ -101,7 +101,7 @@ func (a *appender) hash(runs []lane.Run, leaves []proof.Change, p piece, now int
 		item, e := &b.Events[s.event], &entries[i]
 		// Chain holds the event's leaf until the lane's turn comes below.
 		e.Event, e.Digest, e.Chain, e.Bundle, e.At, e.Size = item.Event, item.Digest, item.Leaf, b.bundle, item.At, item.Size
-		e.Origin = lane.Origin{Member: b.member, Producer: b.Session, Time: now}
+		e.Origin = lane.Origin{Member: b.member, Producer: b.Session, Time: block.Time, Height: block.Height}
 	}
 	for i := range runs {
 		run := &runs[i]

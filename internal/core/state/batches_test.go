@@ -47,7 +47,7 @@ func TestBatchesInterleaveInBlockOrder(t *testing.T) {
 	if got, _ := outcome.Lanes.Head(laneID(3)); got != head {
 		t.Errorf("head is %v, and the events give %v", got, head)
 	}
-	if got := outcome.Runs[1].Entries[2].Origin; got != (lane.Origin{Member: 2, Producer: b.Session, Time: outcome.Time}) {
+	if got := outcome.Runs[1].Entries[2].Origin; got != (lane.Origin{Member: 2, Producer: b.Session, Time: outcome.Time, Height: outcome.Height}) {
 		t.Errorf("origin is %v", got)
 	}
 }

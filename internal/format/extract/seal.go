@@ -21,8 +21,24 @@ var le = binary.LittleEndian
 type Appended struct {
 	*batch.Batch
 	Member wire.MemberID
+	Block
+}
+
+// Block is the block that ordered a batch.
+type Block struct {
 	Height uint64
 	Time   int64
+	// HeightHashed is set if the running hashes of the block's events cover Height.
+	HeightHashed bool
+}
+
+// Origin returns that of an event in the block.
+func (b Block) Origin(member wire.MemberID, producer wire.SessionID) lane.Origin {
+	origin := lane.Origin{Member: member, Producer: producer, Time: b.Time}
+	if b.HeightHashed {
+		origin.Height = b.Height
+	}
+	return origin
 }
 
 // Link names an extract. Its hash is zero before a topic's first.

@@ -65,9 +65,11 @@ func TestTheChainCoversOffsetOriginAndEvent(t *testing.T) {
 		lane.Head{}.Next(lane.Origin{Member: 1}, &leaf).Chain:    true,
 		lane.Head{}.Next(lane.Origin{Producer: 1}, &leaf).Chain:  true,
 		lane.Head{}.Next(lane.Origin{Time: 1}, &leaf).Chain:      true,
+		lane.Head{}.Next(lane.Origin{Height: 1}, &leaf).Chain:    true,
+		lane.Head{}.Next(lane.Origin{Height: 2}, &leaf).Chain:    true,
 	}
-	if len(chains) != 7 {
-		t.Errorf("7 different inputs gave %d chains", len(chains))
+	if len(chains) != 9 {
+		t.Errorf("9 different inputs gave %d chains", len(chains))
 	}
 }
 

@@ -47,6 +47,7 @@ const (
 	KindEra
 	KindHeader
 	KindPlan
+	KindChainAtHeight
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

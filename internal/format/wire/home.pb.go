@@ -90,6 +90,7 @@ type HomeBlock struct {
 	Rows          *EventRows             `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	Elsewhere     []uint64               `protobuf:"varint,4,rep,packed,name=elsewhere,proto3" json:"elsewhere,omitempty"` // workers that it wants, and that a later home has, in order
 	Gathered      *LaneList              `protobuf:"bytes,5,opt,name=gathered,proto3" json:"gathered,omitempty"`           // the lanes that get rows, if those have changed
+	Height        uint64                 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`              // that the rows' running hashes cover, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *HomeBlock) GetGathered() *LaneList {
 		return x.Gathered
 	}
 	return nil
+}
+
+func (x *HomeBlock) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type LaneList struct {
@@ -812,8 +820,9 @@ type EventRows struct {
 	Producer []uint64               `protobuf:"varint,6,rep,packed,name=producer,proto3" json:"producer,omitempty"`
 	Local    [][]byte               `protobuf:"bytes,7,rep,name=local,proto3" json:"local,omitempty"` // the bytes that the voter has itself, as far as the last such event
 	// A HomeBlock leaves these out.
-	Time          []int64 `protobuf:"varint,8,rep,packed,name=time,proto3" json:"time,omitempty"`
-	Chains        []byte  `protobuf:"bytes,9,opt,name=chains,proto3" json:"chains,omitempty"`
+	Time          []int64  `protobuf:"varint,8,rep,packed,name=time,proto3" json:"time,omitempty"`
+	Chains        []byte   `protobuf:"bytes,9,opt,name=chains,proto3" json:"chains,omitempty"`
+	Height        []uint64 `protobuf:"varint,10,rep,packed,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +916,13 @@ func (x *EventRows) GetTime() []int64 {
 func (x *EventRows) GetChains() []byte {
 	if x != nil {
 		return x.Chains
+	}
+	return nil
+}
+
+func (x *EventRows) GetHeight() []uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return nil
 }
@@ -1021,13 +1037,14 @@ const file_home_proto_rawDesc = "" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\xc5\x01\n" +
+	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\xdd\x01\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x03 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x1c\n" +
 	"\telsewhere\x18\x04 \x03(\x04R\telsewhere\x12.\n" +
-	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\" \n" +
+	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\x12\x16\n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\" \n" +
 	"\bLaneList\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"\x90\x01\n" +
 	"\aHomeRun\x12\x14\n" +
@@ -1078,7 +1095,7 @@ const file_home_proto_rawDesc = "" +
 	"\n" +
 	"RowsAnswer\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\fR\x06before\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\rR\x04rows\"\xf0\x01\n" +
+	"\x04rows\x18\x02 \x01(\rR\x04rows\"\x88\x02\n" +
 	"\tEventRows\x12-\n" +
 	"\abundles\x18\x01 \x03(\v2\x13.tallylog.RowBundleR\abundles\x12\x16\n" +
 	"\x06bundle\x18\x02 \x03(\rR\x06bundle\x12\x0e\n" +
@@ -1088,7 +1105,9 @@ const file_home_proto_rawDesc = "" +
 	"\bproducer\x18\x06 \x03(\x04R\bproducer\x12\x14\n" +
 	"\x05local\x18\a \x03(\fR\x05local\x12\x12\n" +
 	"\x04time\x18\b \x03(\x03R\x04time\x12\x16\n" +
-	"\x06chains\x18\t \x01(\fR\x06chains\"\xc1\x01\n" +
+	"\x06chains\x18\t \x01(\fR\x06chains\x12\x16\n" +
+	"\x06height\x18\n" +
+	" \x03(\x04R\x06height\"\xc1\x01\n" +
 	"\tRowBundle\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

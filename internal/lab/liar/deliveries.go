@@ -110,10 +110,10 @@ func falsify(told func(), edit func([]lane.Entry) bool) deceit {
 
 // cutEntries takes a part's events from the start of a body that this broker made.
 func cutEntries(part *wire.FeedPart, body []byte) (entries []lane.Entry, rest []byte) {
-	for origin := range slices.Chunk(part.Origins, delivery.OriginSize) {
+	for i := range len(part.Origins) / delivery.OriginSize {
 		var event lane.Event
 		event, body, _ = lane.CutEvent(body)
-		entries = append(entries, lane.Entry{Event: event, Origin: delivery.Origin(origin)})
+		entries = append(entries, lane.Entry{Event: event, Origin: delivery.OriginIn(part, i)})
 	}
 	return entries, body
 }
@@ -126,10 +126,10 @@ func (s *source) rewrite(part *wire.FeedPart, entries []lane.Entry, body []byte)
 		before = proof.Hash(part.Before)
 	}
 	head := lane.Head{End: part.End - uint64(len(entries)), Chain: before}
-	part.Origins = nil
+	part.Origins, part.Heights = nil, nil
 	for _, e := range entries {
 		head = head.Next(e.Origin, new(lane.Leaf(new(e.Event.Digest()))))
-		part.Origins = delivery.AppendOrigin(part.Origins, e.Origin)
+		delivery.AddOrigin(part, e.Origin)
 		body = append(body, e.Event...)
 	}
 	part.Before, part.Chain, s.forks[id] = before[:], head.Chain[:], head.Chain

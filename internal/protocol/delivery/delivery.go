@@ -35,8 +35,9 @@ const (
 	// MaxTick is the longest that a source lets events wait, to send them together.
 	MaxTick = 200 * time.Millisecond
 
-	// OriginSize is the length of an encoded lane.Origin.
+	// OriginSize is the length of an encoded lane.Origin, but for its height.
 	OriginSize = 20
+	heightSize = 8
 )
 
 // Channel carries wire.FeedUp and wire.FeedDown.
@@ -59,18 +60,40 @@ func Cost(e lane.Event) uint64 { return CostOfSize(len(e)) }
 // CostOfSize is the Cost of an event with so many bytes.
 func CostOfSize(size int) uint64 { return uint64(size) + bookkeeping }
 
-// AppendOrigin encodes an origin at the end of b.
+// AddOrigin adds the origin of its next event to a part.
+func AddOrigin(part *wire.FeedPart, o lane.Origin) {
+	part.Origins, part.Heights = AppendOrigin(part.Origins, o), AppendHeight(part.Heights, o)
+}
+
+// OriginIn returns the origin of one of a part's events.
+func OriginIn(part *wire.FeedPart, i int) lane.Origin {
+	return Origin(part.Origins[i*OriginSize:], part.Heights, len(part.Origins)/OriginSize-i)
+}
+
+// AppendHeight adds an origin's height to a list, which starts with the first that has one.
+func AppendHeight(heights []byte, o lane.Origin) []byte {
+	if o.Height == 0 && len(heights) == 0 {
+		return nil
+	}
+	return le.AppendUint64(heights, o.Height)
+}
+
+// AppendOrigin encodes the rest of an origin at the end of b.
 func AppendOrigin(b []byte, o lane.Origin) []byte {
 	b = le.AppendUint32(b, uint32(o.Member))
 	b = le.AppendUint64(b, uint64(o.Producer))
 	return le.AppendUint64(b, uint64(o.Time))
 }
 
-// Origin decodes the first OriginSize bytes of b.
-func Origin(b []byte) lane.Origin {
-	return lane.Origin{
+// Origin decodes the first OriginSize bytes of b, given the list of heights and how many events are left, with this one.
+func Origin(b, heights []byte, left int) lane.Origin {
+	o := lane.Origin{
 		Member:   wire.MemberID(le.Uint32(b)),
 		Producer: wire.SessionID(le.Uint64(b[4:])),
 		Time:     int64(le.Uint64(b[12:])),
 	}
+	if at := len(heights) - left*heightSize; at >= 0 {
+		o.Height = le.Uint64(heights[at:])
+	}
+	return o
 }

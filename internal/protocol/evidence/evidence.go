@@ -162,8 +162,8 @@ func verifyHead(c *identity.Cluster, broker uint32, e *wire.FalseHead) error {
 			return statement{}, err
 		}
 		head := lane.Head{End: e.Offset, Chain: chain}
-		for link := range slices.Chunk(claim.Links, linkSize) {
-			head = head.Next(delivery.Origin(link), (*proof.Hash)(link[delivery.OriginSize:]))
+		for links := claim.Links; len(links) > 0; links = links[linkSize:] {
+			head = head.Next(delivery.Origin(links, claim.Heights, len(links)/linkSize), (*proof.Hash)(links[delivery.OriginSize:]))
 		}
 		_, err = root.Head(id, head.End, head.Chain[:], claim.Path)
 		return statement{claim.Root.Broker, string(claim.Chain)}, err

@@ -64,7 +64,7 @@ func CutExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error
 	x := NewExtractor(s.Seals[0], s)
 	x.draft.cut = true
 	return x.rebuild(s, body, func(b extract.Appended) {
-		origin, needed := lane.Origin{Member: b.Member, Producer: b.Session, Time: b.Time}, x.draft.Table.Len() > 0
+		origin, needed := b.Origin(b.Member, b.Session), x.draft.Table.Len() > 0
 		for i := range b.Events {
 			item := &b.Events[i]
 			if item.Event == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -91,8 +92,9 @@ func (d *Draft) SoFar() *Draft {
 func (d *Draft) Add(b Block) {
 	d.Height, d.Time, d.seals, d.floors, d.Unfinished = b.Height, b.Time, b.Seals, b.Floors, b.Unfinished
 	firstBundle := uint32(d.Table.Len())
+	block := extract.Block{Height: b.Height, Time: b.Time, HeightHashed: lane.HeightOf(b.Runs) > 0}
 	for _, bundle := range b.Bundles {
-		d.Table = d.Table.with(Bundle{bundle.Ref, b.Height, b.Time, uint32(bundle.Size())})
+		d.Table = d.Table.with(Bundle{bundle.Ref, block, uint32(bundle.Size())})
 	}
 	for i := range b.Runs {
 		d.lane(b.Runs[i].Lane).add(&b.Runs[i], firstBundle)

@@ -55,7 +55,7 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 func (x *Extractor) AddBatch(b extract.Appended) {
 	extract.AddBatch(x.got, b)
 	d, start := x.draft, len(x.batches)
-	origin := lane.Origin{Member: b.Member, Producer: b.Session, Time: b.Time}
+	origin := b.Origin(b.Member, b.Session)
 	x.batches = le.AppendUint32(x.batches, uint32(b.Member))
 	x.batches = b.AppendPruned(x.batches, wire.TopicID(x.want.Topic), func(item *batch.Item, at int) {
 		if x.broken = x.broken || item.Lane.Number >= x.want.Lanes; !x.broken {
@@ -66,7 +66,7 @@ func (x *Extractor) AddBatch(b extract.Appended) {
 			l.end = head
 		}
 	})
-	d.Table = d.Table.with(Bundle{batch.Ref{Hash: b.Hash}, b.Height, b.Time, uint32(len(x.batches) - start)})
+	d.Table = d.Table.with(Bundle{batch.Ref{Hash: b.Hash}, b.Block, uint32(len(x.batches) - start)})
 }
 
 // AddRecords takes the next records, and keeps those of the topic.
@@ -172,7 +172,7 @@ func ParseBatch(entry Bundle, stored []byte) (extract.Appended, error) {
 			b.Events[i].At += memberSize
 		}
 	}
-	return extract.Appended{Batch: b, Member: wire.MemberID(le.Uint32(stored)), Height: entry.Height, Time: entry.Time}, nil
+	return extract.Appended{Batch: b, Member: wire.MemberID(le.Uint32(stored)), Block: entry.Block}, nil
 }
 
 // RowsOf returns where the rows of all a topic's lanes are in the body.

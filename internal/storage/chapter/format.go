@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -15,7 +16,8 @@ import (
 // A chapter is a wire.ChapterSummary and a body. Numbers are little-endian.
 //
 //	for each bundle, in order:
-//	    u64 stream, u64 number, hash [32], u64 height, i64 block time, u32 size
+//	    u64 stream, u64 number, hash [32], u64 height, i64 block time,
+//	    31 bits of size, 1 that says its events' running hashes cover the height
 //	for each group record, in order:
 //	    u32 length, wire.GroupRecord
 //	for each lane in the summary's order, a row for each event:
@@ -31,7 +33,8 @@ const (
 	// PieceSize is the unit in which a body is hashed, and sent to peers.
 	PieceSize = 1 << 20
 
-	bundleSize = RefSize + 20
+	bundleSize      = RefSize + 20
+	heightHashedBit = 1 << 31
 )
 
 var le = binary.LittleEndian
@@ -49,9 +52,8 @@ func RefAt(b []byte) batch.Ref {
 // Bundle is one ordered bundle.
 type Bundle struct {
 	batch.Ref
-	Height uint64
-	Time   int64
-	Size   uint32
+	extract.Block
+	Size uint32
 }
 
 // Table is a chapter's encoded bundles.
@@ -59,6 +61,9 @@ type Table []byte
 
 func (t Table) with(b Bundle) Table {
 	t = le.AppendUint64(le.AppendUint64(AppendRef(t, b.Ref), b.Height), uint64(b.Time))
+	if b.HeightHashed {
+		b.Size |= heightHashedBit
+	}
 	return le.AppendUint32(t, b.Size)
 }
 
@@ -68,7 +73,9 @@ func (t Table) Len() int { return len(t) / bundleSize }
 // At returns one bundle.
 func (t Table) At(i int) Bundle {
 	b := t[i*bundleSize:][:bundleSize]
-	return Bundle{RefAt(b), le.Uint64(b[RefSize:]), int64(le.Uint64(b[RefSize+8:])), le.Uint32(b[RefSize+16:])}
+	size := le.Uint32(b[RefSize+16:])
+	block := extract.Block{Height: le.Uint64(b[RefSize:]), Time: int64(le.Uint64(b[RefSize+8:])), HeightHashed: size&heightHashedBit != 0}
+	return Bundle{RefAt(b), block, size &^ heightHashedBit}
 }
 
 // Refs returns those of all the bundles.

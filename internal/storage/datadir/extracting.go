@@ -249,7 +249,7 @@ func (b *building) add(bundle *batch.Bundle, entry chapter.Bundle, members map[u
 			continue
 		}
 		if member, ok := members[one.Events[first].At]; ok {
-			b.extractor.AddBatch(extract.Appended{Batch: one, Member: member, Height: entry.Height, Time: entry.Time})
+			b.extractor.AddBatch(extract.Appended{Batch: one, Member: member, Block: entry.Block})
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) []payloads.Row {
 			return rows[:i]
 		}
 		r.Ref, r.Size, r.Index, r.Chapter, r.At, r.Length = b.Ref, b.Size, row.Bundle, c, row.At, row.Size
-		r.Origin, r.Chain = lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}, row.Chain
+		r.Origin, r.Chain = b.Origin(row.Member, row.Producer), row.Chain
 	}
 	return rows
 }

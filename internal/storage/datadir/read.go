@@ -233,7 +233,7 @@ func (h *History) SourceOf(id lane.ID, offset uint64) (Source, error) {
 	if err != nil {
 		return Source{}, err
 	}
-	s := Source{Height: ordered.Height, Origin: lane.Origin{Member: row.Member, Producer: row.Producer, Time: ordered.Time}, at: row.At}
+	s := Source{Height: ordered.Height, Origin: ordered.Origin(row.Member, row.Producer), at: row.At}
 	bundle, err := p.parseBundle(h.bundles, int(row.Bundle))
 	if IsAbsent(err) && !p.isExtract() {
 		s.Elsewhere = p.name(int(row.Bundle)).Whole()

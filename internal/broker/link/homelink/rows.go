@@ -38,7 +38,7 @@ func (e *RowEncoder) Name(n payloads.Name) uint32 {
 	return uint32(len(e.Bundles) - 1)
 }
 
-// Add takes the index of the row's bundle in place of its name. It leaves out the time and the running hash.
+// Add takes the index of the row's bundle in place of its name. It leaves out the time, the height and the running hash.
 func (e *RowEncoder) Add(index uint32, row *payloads.Row) {
 	if row.Local != nil {
 		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
@@ -66,8 +66,8 @@ func decodeName(b *wire.RowBundle) payloads.Name {
 	return n
 }
 
-// DecodeRows takes the time of rows that have none.
-func DecodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
+// DecodeRows takes the time and height of rows that have none.
+func DecodeRows(m *wire.EventRows, time int64, height uint64) ([]payloads.Row, error) {
 	n, old := len(m.GetAt()), len(m.GetTime())
 	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || len(m.GetChains()) != old*proof.Size {
 		return nil, ErrMalformed
@@ -84,10 +84,13 @@ func DecodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
 		}
 		rows[i] = payloads.Row{
 			Part:   payloads.Part{Name: decodeName(m.Bundles[m.Bundle[i]]), At: m.At[i], Length: m.Length[i]},
-			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: time},
+			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: time, Height: height},
 		}
 		if i < old {
 			rows[i].Origin.Time, rows[i].Chain = m.Time[i], proof.Hash(m.Chains[i*proof.Size:])
+		}
+		if i < len(m.Height) { // a voter of the fourth release sends none
+			rows[i].Origin.Height = m.Height[i]
 		}
 		if i < len(m.Local) && len(m.Local[i]) > 0 {
 			rows[i].Local = m.Local[i]

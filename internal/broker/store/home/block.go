@@ -67,7 +67,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if m.Complete {
 		return b, nil // the feed sees the jump, and no lane is owed anything
 	}
-	rows, err := homelink.DecodeRows(m.Rows, changes.Time)
+	rows, err := homelink.DecodeRows(m.Rows, changes.Time, m.Height)
 	if err != nil {
 		return nil, err
 	}

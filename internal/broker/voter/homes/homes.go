@@ -129,7 +129,7 @@ func (v *Homes) blockFor(h *served) *wire.HomeBlock {
 	e := v.latest
 	runs, events := runsOf(e.Runs, h.lanes)
 	rows, named := homelink.NewRowEncoder(min(events, homelink.MaxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
-	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs))}
+	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs)), Height: lane.HeightOf(e.Runs)}
 	for i, run := range runs {
 		local := 0
 		for j := range run.Entries {

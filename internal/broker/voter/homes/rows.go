@@ -52,6 +52,7 @@ func replyOf(reads []homelink.Read) *wire.RowsReply {
 			}
 			rows.Add(index, row)
 			rows.Time, rows.Chains = append(rows.Time, row.Origin.Time), append(rows.Chains, row.Chain[:]...)
+			rows.Height = append(rows.Height, row.Origin.Height)
 		}
 	}
 	return reply

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
@@ -76,7 +77,7 @@ func (c *Copy) claim(offset uint64) *wire.HeadClaim {
 	claim.Chain = slices.Clone(c.chainAt(offset)[:])
 	verified := c.lane.verified.End
 	for _, e := range c.entries[offset-verified : m.head.End-verified] {
-		claim.Links = evidence.AppendLink(claim.Links, e.Origin, &e.digest)
+		claim.Links, claim.Heights = evidence.AppendLink(claim.Links, e.Origin, &e.digest), delivery.AppendHeight(claim.Heights, e.Origin)
 	}
 	return claim
 }
