@@ -15,7 +15,7 @@ import (
 
 func (s *sender) addRun(writer batch.WriterID, first uint32, e lane.Fields) producer.Ticket {
 	s.t.Helper()
-	ticket, room, err := s.AddRuns(&batch.Trailer{Writer: writer, Runs: []batch.Run{{Lane: e.Lane, Events: 1, First: first}}}, []lane.Fields{e})
+	ticket, room, err := s.AddRuns(&batch.Trailer{Writer: writer, Runs: []batch.Run{{Lane: e.Lane, Events: 1, First: first, Replaces: batch.NoEntry}}}, []lane.Fields{e})
 	if err != nil || room != nil {
 		s.t.Fatalf("the run was not taken: %v", err)
 	}

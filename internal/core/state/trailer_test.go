@@ -39,7 +39,13 @@ func numbered(p *statetest.Producer, epoch uint16, runs ...batch.Run) *batch.Bat
 	return p.Next(events...)
 }
 
-func run(number, first uint32) batch.Run { return batch.Run{Lane: laneID(number), First: first} }
+// run says that it is the first if it starts at 0.
+func run(number, first uint32) batch.Run {
+	if first == 0 {
+		return batch.Run{Lane: laneID(number), Replaces: batch.NoEntry}
+	}
+	return batch.Run{Lane: laneID(number), First: first}
+}
 
 func wantTurnedBack(t *testing.T, result *wire.BatchResult, want ...[]batch.KeptRun) {
 	t.Helper()
@@ -78,6 +84,7 @@ func TestARunReplacesOnlyTheEntryThatItNames(t *testing.T) {
 		t.Helper()
 		wantStatuses(t, l.Send(numbered(p, epoch, batch.Run{Lane: laneID(0), First: first, Replaces: replaces})), want)
 	}
+	send(0, 0, 0, refused)
 	send(0, batch.Sequences-1, 0, refused)
 	send(0, batch.Sequences-1, batch.NoEntry, appended)
 	send(0, batch.Sequences-1, batch.NoEntry, refused)

@@ -30,7 +30,7 @@ func (tb *table) pass(d time.Duration) {
 func (tb *table) send(member wire.MemberID, id batch.WriterID, first uint32, lanes int) *wire.BatchResult {
 	t := &batch.Trailer{Writer: id}
 	for number := range uint32(lanes) {
-		t.Runs = append(t.Runs, batch.Run{Lane: lane.ID{Topic: 1, Number: number}, First: first, Events: 1})
+		t.Runs = append(t.Runs, batch.Run{Lane: lane.ID{Topic: 1, Number: number}, First: first, Events: 1, Replaces: batch.NoEntry})
 	}
 	own, result := tb.admit(tb.env, member, &batch.Batch{Terms: batch.Terms{Trailer: t}})
 	if result == nil {

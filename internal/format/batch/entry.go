@@ -18,9 +18,9 @@ func StampOf(epoch uint16, next uint32) Stamp { return 1<<48 | Stamp(epoch)<<32 
 func Next(first, events uint32) uint32 { return (first + events) % Sequences }
 
 // InOrder reports whether a run of that epoch may be appended where the writer's entry has this stamp.
-// A first run must start at 0 unless it says otherwise, or it could overtake one that was turned back.
+// A first run must say that it is, even at sequence 0, or it could overtake one that was turned back.
 func (r *Run) InOrder(epoch uint16, entry Stamp) bool {
-	return entry == StampOf(epoch, r.First) || entry == NoEntry && r.First == 0 || entry == r.Replaces
+	return entry == StampOf(epoch, r.First) || entry == r.Replaces
 }
 
 // KeptRuns is how many an entry has at most. A Kafka producer has as many unanswered.

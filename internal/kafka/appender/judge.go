@@ -51,7 +51,7 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 	case behind:
 		return verdict{err: errBehindRetry}
 	case len(kept) == 0:
-		// As in Kafka, a producer that has been forgotten goes on from wherever it is.
+		// As in Kafka, a producer that is not known goes on from wherever it is.
 	case epoch < kept[len(kept)-1].Epoch:
 		return verdict{err: errOldEpoch}
 	case epoch == kept[len(kept)-1].Epoch || own.First > 0:

@@ -120,6 +120,10 @@ func (l *Line) Take(q *Request) {
 func (l *Line) Flow(send func(*Run) (taken bool)) {
 	for _, r := range l.waiting {
 		if !r.answered && l.mayGo(r) {
+			// This spares a new producer the round trip that would show it to have no entry.
+			if r.Numbered() && r.Sequence == 0 && r.replaces == 0 && l.heads(r) && !l.behindOwed(r) {
+				r.replaces = batch.NoEntry
+			}
 			if r.inFlight = send(r); !r.inFlight {
 				break
 			}
@@ -142,6 +146,13 @@ func (l *Line) mayGo(r *Run) bool {
 	return at == 0 || queue[at-1].next == r.Numbering
 }
 
+func (l *Line) heads(r *Run) bool { return l.queues[r.partition()][0] == r }
+
+func (l *Line) behindOwed(r *Run) bool {
+	owed, _ := l.owed.Peek(r.partition())
+	return slices.ContainsFunc(owed, func(n records.Numbering) bool { return n.Precedes(r.Numbering) })
+}
+
 // Land takes the outcome of a run that was sent.
 func (l *Line) Land(r *Run, at Landing) {
 	r.inFlight = false
@@ -154,9 +165,8 @@ func (l *Line) Land(r *Run, at Landing) {
 		return
 	}
 	// Behind another that is to go again, the entry is not the one that it will meet.
-	if r.replaces = 0; l.queues[r.partition()][0] == r {
-		owed, _ := l.owed.Peek(r.partition())
-		v := r.judge(at, slices.ContainsFunc(owed, func(n records.Numbering) bool { return n.Precedes(r.Numbering) }))
+	if r.replaces = 0; l.heads(r) {
+		v := r.judge(at, l.behindOwed(r))
 		if r.replaces = v.replaces; !v.again {
 			l.answer(r, v.offset, v.err)
 			return

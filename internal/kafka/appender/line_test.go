@@ -74,6 +74,22 @@ func TestRunsThatAreTurnedBackGoAgainInOrderOnceAllAreBack(t *testing.T) {
 	}
 }
 
+// An unknown producer's sequences may be just wrapping, so 0 is no sure sign of a first run.
+func TestARunAtZeroStartsNoEntryAheadOfAnEarlierOne(t *testing.T) {
+	l := NewLine()
+	earlier, zero, fresh := take(l, 0, 0, batch.Sequences-1), take(l, 0, 0, 0), take(l, 0, 1, 0)
+	if wantSent(t, l, earlier, zero, fresh); zero.replaces != 0 || fresh.replaces != batch.NoEntry {
+		t.Fatal("only a run at 0 that follows nothing may say that it is the first")
+	}
+	l.Abandon(earlier.request, context.DeadlineExceeded)
+	l.Land(earlier, Landing{TurnedBack: true})
+	l.Land(zero, Landing{TurnedBack: true})
+	again := take(l, 0, 0, 0)
+	if wantSent(t, l, again); !errors.Is(zero.Err, kerr.NotEnoughReplicas) || again.replaces != 0 {
+		t.Errorf("behind a run that must be retried it got %v, and then replaces %x", zero.Err, again.replaces)
+	}
+}
+
 func TestOnlyARunThatNeedsRoomIsRefusedForWantOfIt(t *testing.T) {
 	l := NewLine()
 	known, fresh := take(l, 0, 0, 1), take(l, 0, 1, 0)
