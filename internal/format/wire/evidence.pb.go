@@ -326,6 +326,7 @@ type HeadClaim struct {
 	Path          *Path                  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	Root          *Signed                `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	OnDemand      bool                   `protobuf:"varint,5,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
+	Heights       []byte                 `protobuf:"bytes,6,opt,name=heights,proto3" json:"heights,omitempty"` // a u64 for each of the last links that has one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +396,13 @@ func (x *HeadClaim) GetOnDemand() bool {
 	return false
 }
 
+func (x *HeadClaim) GetHeights() []byte {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
 var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
@@ -418,13 +426,14 @@ const file_evidence_proto_rawDesc = "" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12-\n" +
 	"\aaccused\x18\x04 \x01(\v2\x13.tallylog.HeadClaimR\aaccused\x121\n" +
-	"\twitnesses\x18\x05 \x03(\v2\x13.tallylog.HeadClaimR\twitnesses\"\x9e\x01\n" +
+	"\twitnesses\x18\x05 \x03(\v2\x13.tallylog.HeadClaimR\twitnesses\"\xb8\x01\n" +
 	"\tHeadClaim\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\fR\x05chain\x12\x14\n" +
 	"\x05links\x18\x02 \x01(\fR\x05links\x12\"\n" +
 	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\x12$\n" +
 	"\x04root\x18\x04 \x01(\v2\x10.tallylog.SignedR\x04root\x12\x1b\n" +
-	"\ton_demand\x18\x05 \x01(\bR\bonDemandB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\ton_demand\x18\x05 \x01(\bR\bonDemand\x12\x18\n" +
+	"\aheights\x18\x06 \x01(\fR\aheightsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_evidence_proto_rawDescOnce sync.Once
