@@ -2,11 +2,12 @@ package broker
 
 import (
 	"github.com/tallyway/tallylog/internal/broker/voter/resume"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
-// serveRecovery lets admins bring back a cluster that has lost more than f disks.
+// serveRecovery lets admins bring back a cluster that cannot go on in its era.
 func (b *Broker) serveRecovery(l loop.Loop) {
 	resume.Serve(resume.Config{
 		Loop: l, Network: b.cfg.Network, Trust: b.cfg.Trust, Notary: b.cfg.Notary,
@@ -14,9 +15,17 @@ func (b *Broker) serveRecovery(l loop.Loop) {
 	})
 }
 
-// bundles is an order.Bundles. The stores are started after agreement.
+// bundles is an order.Bundles. The intake is started after agreement.
 type bundles struct{ *Broker }
 
-func (b bundles) Find(l loop.Loop, refs []batch.Ref, done func(bool)) { b.stores.Find(l, refs, done) }
+func (b bundles) Survey(l loop.Loop, others []batch.Ref, done func(uint64, bool, bool)) {
+	b.intake.Survey(l, others, done)
+}
 
-func (b bundles) AllReached() bool { return b.stores.AllReached() }
+func (b bundles) Limit(l loop.Loop, height uint64, done func(uint64)) {
+	b.intake.Limit(l, height, done)
+}
+
+func (b bundles) Rewind(height uint64, streams control.Streams) { b.intake.Rewind(height, streams) }
+
+func (b bundles) Written(l loop.Loop, done func()) { b.intake.Written(l, done) }

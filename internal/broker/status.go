@@ -34,6 +34,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
 	status.MustRejoin, status.Marked = known.MustRejoin && !voting, b.store.Votes.MustRejoin()
+	status.Sealed, status.Awaited, status.Era, status.StuckAt = known.Sealed, known.Awaited, known.Era, b.intake.StuckAt()
 	if o := b.outlook.Load(); o != nil {
 		status.DiskFullIn = int64(o.fullIn(usage, b.cfg.Trust.Cluster().Config.GetSettings()))
 		for _, g := range o.latest.Groups {
@@ -63,6 +64,8 @@ func (b *Broker) unready(status *wire.BrokerStatus, health *order.Health, voting
 		return fmt.Sprintf("replaying its vote log, at height %d", status.Height)
 	case !b.HearsQuorum():
 		return fmt.Sprintf("waiting for peers: it hears %d, and needs %d", len(health.Links), cluster.Quorum()-1)
+	case health.Sealed:
+		return fmt.Sprintf("a recovery has ended its era, and it has yet to enter the next, at height %d", status.Height)
 	case voting || status.Executed < status.Target:
 		return fmt.Sprintf("catching up, at height %d of %d", status.Executed, status.Target)
 	case health.MustRejoin:

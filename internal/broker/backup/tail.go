@@ -20,13 +20,15 @@ type tail struct {
 	datadir.Manifest
 	base     control.Checkpoint
 	ordering *control.State
+	course   control.Course
 	proved   bool
 	later    []uint64 // the checkpoints that it proves
 }
 
 // newTail starts from a newer checkpoint, or else from the folder's, and the blocks that the folder has after that. It blocks.
 func (r *run) newTail(newer *datadir.Snapshot) (_ *tail, err error) {
-	t := &tail{ordering: control.New(r.Genesis)}
+	chain := r.Client.Trust.Chain()
+	t := &tail{ordering: control.New(r.Genesis), course: control.CourseOf(chain, chain.Cluster().Era())}
 	var encoded []byte
 	if newer != nil {
 		t.base, encoded = newer.Checkpoint, newer.State
@@ -52,7 +54,7 @@ func (r *run) newTail(newer *datadir.Snapshot) (_ *tail, err error) {
 // take adds the next block, if the votes of any of its copies hold. It blocks.
 func (t *tail) take(copies []*wire.Agreement) bool {
 	for _, w := range copies {
-		block, record, err := repair.OpenDecision(t.ordering, w)
+		block, record, err := repair.OpenDecision(t.ordering, t.course, w)
 		if err != nil {
 			continue
 		}

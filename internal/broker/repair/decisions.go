@@ -2,7 +2,6 @@ package repair
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
@@ -61,21 +60,17 @@ func witnessed(shown [][]*wire.Agreement, witnesses int) (copies [][]*wire.Agree
 	}
 }
 
-var errUndecided = errors.New("the votes do not decide the next block")
-
-// OpenDecision returns the block that follows a state, and its record with only the votes that count. It blocks.
-func OpenDecision(ordering *control.State, w *wire.Agreement) (*control.Block, *wire.Agreement, error) {
-	cluster := ordering.Cluster()
-	m, err := agree.Open(cluster, &wire.Agreement{Certificate: w.GetCertificate()}, nil)
+// OpenDecision returns the block that follows a state on a course, and its record with only what proves it. It blocks.
+func OpenDecision(ordering *control.State, course control.Course, w *wire.Agreement) (*control.Block, *wire.Agreement, error) {
+	block, err := ordering.OpenDecision(course, w)
 	if err != nil {
 		return nil, nil, err
 	}
-	block, err := control.OpenBlock(cluster, w.GetBlock(), nil)
-	if err != nil {
-		return nil, nil, err
+	record := &wire.Agreement{Block: block.Bytes}
+	if cut := course.After(ordering.Cluster().Era()); block.Opens() || block.CarriedBy != nil {
+		record.Carried = &wire.Carried{Era: cut.Serial, Height: block.Height, Opening: control.Full(ordering.Cluster(), cut, w).Opening}
+	} else if m, err := agree.Open(ordering.Cluster(), &wire.Agreement{Certificate: w.GetCertificate()}, nil); err == nil {
+		record.Certificate = m.Wire().GetCertificate()
 	}
-	if votes := m.Certificate; votes.Kind != agree.Accept || votes.Block != block.Hash || votes.Height != ordering.Height()+1 {
-		return nil, nil, errUndecided
-	}
-	return block, &wire.Agreement{Block: block.Bytes, Certificate: m.Wire().Certificate}, ordering.Check(block)
+	return block, record, nil
 }

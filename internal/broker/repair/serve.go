@@ -152,7 +152,7 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 		for _, o := range st.Offers() {
 			offer.Checkpoints = append(offer.Checkpoints, o.Wire())
 		}
-		r.head.Offer = s.cfg.Notary.Sign(DomainOffer, offer)
+		r.head.Offer = s.cfg.Notary.In(s.cfg.Trust.Cluster().Era()).Sign(DomainOffer, offer)
 		changes := s.cfg.MembersChanges()
 		if i := slices.IndexFunc(changes, func(c *wire.MembersChange) bool { return c.Version > m.Version }); i >= 0 {
 			r.head.Change = changes[i]

@@ -104,7 +104,7 @@ func (t *transfer) nextProven(need uint64) control.Offer {
 // askOffer first follows any changes of keys that the peer can prove.
 func (t *transfer) askOffer(from *peer, done func(*wire.Signed)) {
 	known := t.cfg.Trust.Cluster()
-	from.ask(&wire.RepairAsk{Kind: wire.RepairAsk_OFFER, Version: known.Version()}, func(a answer) {
+	from.ask(&wire.RepairAsk{Kind: wire.RepairAsk_OFFER, Version: known.Stage().Version}, func(a answer) {
 		if a.head.GetChange() == nil {
 			done(a.head.GetOffer())
 			return
@@ -114,10 +114,11 @@ func (t *transfer) askOffer(from *peer, done func(*wire.Signed)) {
 			recoveries = t.cfg.Recoveries()
 		}
 		next, err := recoveries.Follow(known, a.head.Change)
-		if err != nil || next == known {
-			done(nil)
+		if err != nil || next == known { // it may be of an earlier era
+			done(a.head.GetOffer())
 			return
 		}
+		_ = t.cfg.Trust.Follow(identity.Links(a.head.Change)...) // the chain may lack the changes before, which the broker's blocks bring
 		t.cfg.Trust.Set(next)
 		t.askOffer(from, done)
 	})

@@ -16,106 +16,51 @@ import (
 )
 
 // Gather asks every broker for its account, but for those in without, and gives each that much patience. Beside the plan,
-// done gets for each broker why it was not heard, or nil. Call it on the client's loop.
-//
-// The last block may be under the keys before the latest, so give the oldest configuration at hand as from.
-func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error), without ...wire.Seat) {
-	known := c.Trust.Cluster()
-	unheard := make([]error, known.Seats())
+// done gets for each broker why it was not heard, or nil. The plan passes the earlier ones. Call it on the client's loop.
+func Gather(c *client.Client, earlier []*wire.SignedRecovery, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error), without ...wire.Seat) {
+	known := c.Trust.Chain()
+	unheard := make([]error, known.Cluster().Seats())
 	for _, id := range without {
 		unheard[id] = errors.New("it was left out")
 	}
-	askAccounts(c, from, &wire.RecoveryAsk{}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
-		_, latest := recovery.FollowChanges(known, answers)
-		if c.Trust.Set(latest); latest != known {
-			Gather(c, from, patience, done, without...) // some brokers may be at other addresses
+	ask := func(wire.Seat) *wire.RecoveryAsk { return &wire.RecoveryAsk{Known: known.Cluster().Stage().Wire()} }
+	askAll(c, ask, patience, unheard, func(answers []*wire.RecoveryAnswer) {
+		for _, answer := range answers {
+			_ = c.Trust.Follow(answer.GetLinks()...) // a broken proof takes nothing from the others
+		}
+		if c.Trust.Chain() != known { // there may be more, and some brokers may be at other addresses
+			Gather(c, earlier, patience, done, without...)
 			return
 		}
-		challenge := make([]byte, int(known.Seats())*identity.NonceSize)
-		for id, account := range signedAccounts(known, answers, unheard) {
-			copy(challenge[id*identity.NonceSize:][:identity.NonceSize], account.GetNonce())
-		}
-		askAccounts(c, from, &wire.RecoveryAsk{Challenge: challenge}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
-			var heard []*wire.RecoveryAnswer
-			for id, account := range signedAccounts(known, answers, unheard) {
-				switch _, proven := recovery.FollowChanges(from, answers[id:id+1]); {
-				case unheard[id] != nil:
-				case !recovery.Meets(account, wire.Seat(id), challenge):
-					unheard[id] = errors.New("it restarted while it was being asked")
-				case account.GetMembersVersion() > proven.Version():
-					unheard[id] = errors.New("it claims a change of members, and gave no proof of it")
-				default:
-					heard = append(heard, answers[id])
-				}
+		var heard []*wire.Signed
+		for id, answer := range answers {
+			if unheard[id] == nil && int(answer.GetAccount().GetBroker()) != id {
+				unheard[id] = errors.New("it gave another broker's account")
 			}
-			plan, err := recovery.NewPlan(from, heard)
-			done(plan, unheard, err)
-		})
-	})
-}
-
-// Standing asks the brokers which of a cluster file's changes stand, as Filed.Standing tells, and takes Trust off the rest.
-func Standing(c *client.Client, filed recovery.Filed, patience time.Duration, done func(standing recovery.Filed, doubt error)) {
-	if len(filed.Changes) == 0 {
-		done(filed, nil)
-		return
-	}
-	askAll(c, &wire.RecoveryAsk{}, patience, make([]error, filed.Cluster.Seats()), func(answers []*wire.RecoveryAnswer) {
-		standing, doubt := filed.Standing(answers)
-		c.Trust.Replace(filed.Cluster, standing.Cluster)
-		done(standing, doubt)
-	})
-}
-
-// signedAccounts returns each broker's account, or nil. Where it adds a nil, it says why in unheard.
-func signedAccounts(keys *identity.Cluster, answers []*wire.RecoveryAnswer, unheard []error) []*wire.RecoveryAccount {
-	accounts := make([]*wire.RecoveryAccount, len(answers))
-	for id, answer := range answers {
-		account := new(wire.RecoveryAccount)
-		switch signed := answer.GetAccount(); {
-		case unheard[id] != nil:
-		case int(signed.GetBroker()) != id || keys.Open(recovery.DomainAccount, signed, account) != nil:
-			unheard[id] = errors.New("it did not sign this account with its current key")
-		default:
-			accounts[id] = account
+			if unheard[id] == nil {
+				_, _, unheard[id] = recovery.OpenAccount(known, answer.GetAccount())
+			}
+			if unheard[id] == nil {
+				heard = append(heard, answer.GetAccount())
+			}
 		}
-	}
-	return accounts
+		plan, err := recovery.NewPlan(known, heard, earlier...)
+		done(plan, unheard, err)
+	})
 }
 
 // Deliver hands a signed plan to every broker. It gives done, for each, why it did not take it, or nil.
 func Deliver(c *client.Client, plan *recovery.Plan, patience time.Duration, done func(refusals []error)) {
-	c.Trust.Set(plan.Cluster)
-	refusals := make([]error, plan.Cluster.Seats())
-	askAll(c, &wire.RecoveryAsk{Recovery: plan.Signed(c.Loop.Wall())}, patience, refusals, func([]*wire.RecoveryAnswer) { done(refusals) })
-}
-
-// askAccounts is askAll, and then fetches the proofs of changes that did not fit in the answers.
-func askAccounts(c *client.Client, from *identity.Cluster, ask *wire.RecoveryAsk, patience time.Duration, failures []error, done func([]*wire.RecoveryAnswer)) {
-	askAll(c, ask, patience, failures, func(answers []*wire.RecoveryAnswer) {
-		left := len(answers)
-		next := func() {
-			if left--; left == 0 {
-				done(answers)
-			}
-		}
-		for id, answer := range answers {
-			var account wire.RecoveryAccount
-			_, proven := recovery.FollowChanges(from, answers[id:id+1])
-			if wire.Decode(answer.GetAccount().GetBody(), &account) != nil || account.GetMembersVersion() <= proven.Version() {
-				next()
-				continue
-			}
-			c.ChainOf(wire.Seat(id), identity.NewChain(proven), func(rest *identity.Chain, _ error) {
-				answer.Changes = append(answer.Changes, rest.Changes()...) // Gather says if they are still too few
-				next()
-			})
-		}
-	})
+	_ = c.Trust.Follow(plan.Chain.Links()...) // it may know more, and brokers then refuse the plan
+	refusals, signed := make([]error, plan.Cluster.Seats()), plan.Signed(c.Loop.Wall())
+	ask := func(id wire.Seat) *wire.RecoveryAsk {
+		return &wire.RecoveryAsk{Plan: signed, Links: plan.Chain.Since(identity.StageOf(plan.Accounts[id].GetKnown()))}
+	}
+	askAll(c, ask, patience, refusals, func([]*wire.RecoveryAnswer) { done(refusals) })
 }
 
 // askAll asks the brokers that have not failed yet, and adds those that fail now.
-func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, failures []error, done func([]*wire.RecoveryAnswer)) {
+func askAll(c *client.Client, ask func(wire.Seat) *wire.RecoveryAsk, patience time.Duration, failures []error, done func([]*wire.RecoveryAnswer)) {
 	answers, left := make([]*wire.RecoveryAnswer, len(failures)), len(failures)
 	next := func() {
 		if left--; left == 0 {
@@ -127,7 +72,7 @@ func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, fai
 			next()
 			continue
 		}
-		askOne(c, id, ask, patience, func(answer *wire.RecoveryAnswer, err error) {
+		askOne(c, id, ask(id), patience, func(answer *wire.RecoveryAnswer, err error) {
 			if answers[id], failures[id] = answer, err; answer.GetRefusal() != "" {
 				failures[id] = fmt.Errorf("%.300s", answer.GetRefusal())
 			}

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// maxLead is more terms than an honest broker is ever ahead by, but for a recovery's. Later complaints are
+// maxLead is more terms than an honest broker is ever ahead by, but for an earlier release's recovery. Later complaints are
 // ignored, so that stolen keys can skip terms but cannot use them all up.
 const maxLead = 1 << 32
 
@@ -146,10 +146,10 @@ func (c *Core) proposeAgain() {
 func (c *Core) justified(p *Message) bool {
 	term := p.Vote.Term
 	if term == c.base {
-		return p.Block.Term == term
+		return p.Block.fits(term)
 	}
 	again := c.locks(p) && p.Certificate.Term < term
-	if !again && p.Block.Term != term {
+	if !again && !p.Block.fits(term) {
 		return false
 	}
 	honoured := 0
@@ -160,4 +160,9 @@ func (c *Core) justified(p *Message) bool {
 		}
 	}
 	return honoured >= c.cfg.Cluster().Quorum()
+}
+
+// locks reports whether a message proves a lock that counts at this height.
+func (c *Core) locks(m *Message) bool {
+	return m.certifies(Write, c.height) && m.Certificate.Instance == c.instance && m.Certificate.Term >= c.base
 }

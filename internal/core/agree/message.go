@@ -15,7 +15,11 @@ type Block struct {
 	Hash         proof.Hash
 	Bytes        []byte
 	Content      any // the caller's parsed form
+	// AnyTerm is set for one that all brokers would make alike, and that names no term.
+	AnyTerm bool
 }
+
+func (b *Block) fits(term uint64) bool { return b.AnyTerm || b.Term == term }
 
 // Message is a message between brokers or a record of the vote log, with every
 // signature checked but LeaderSignature. It is immutable. Its shapes are:
@@ -80,6 +84,9 @@ func signatures(votes []*Vote) []*wire.Signed {
 
 // Peek returns what a message says that it is about, and checks no signature.
 func Peek(w *wire.Agreement) (Claim, error) {
+	if c := w.GetCarried(); c != nil && w.GetVote() == nil {
+		return Claim{Instance: Instance{Era: c.GetEra()}, Kind: Accept, Height: c.GetHeight()}, nil
+	}
 	if w.GetVote() == nil && len(w.GetCertificate()) > 0 {
 		return ReadClaim(w.Certificate[0])
 	}

@@ -27,7 +27,7 @@ func (s *State) Confirmation(notary *identity.Notary) *wire.Signed {
 	if s.locked == nil {
 		return nil
 	}
-	return notary.Sign(DomainConfirmation, s.locked.approve())
+	return notary.In(s.cluster.Era()).Sign(DomainConfirmation, s.locked.approve())
 }
 
 func (p *proposal) approve() *wire.Approve { return identity.Confirmation(p.ID, p.rebased) }

@@ -17,7 +17,7 @@ func Follow(c *identity.Cluster, changes ...*wire.MembersChange) (*identity.Clus
 }
 
 // PageOfChanges returns as many of the first proofs as fit in so many bytes.
-func PageOfChanges(changes []*wire.MembersChange, room int) []*wire.MembersChange {
+func PageOfChanges[T proto.Message](changes []T, room int) []T {
 	for i, change := range changes {
 		if room -= proto.Size(change) + framing; room < 0 {
 			return changes[:i:i]

@@ -32,7 +32,7 @@ func (s *State) Instance() agree.Instance {
 	if s.cluster.Rules() < identity.FifthRules {
 		return agree.Instance{}
 	}
-	return agree.Instance{Roster: s.cluster.Roster().Hash(), Parent: s.last}
+	return agree.Instance{Era: s.cluster.Era().Serial, Roster: s.cluster.Roster().Hash(), Parent: s.last}
 }
 
 func hasHeader(b *wire.Block) bool { return len(b.GetParent()) > 0 }
@@ -45,6 +45,9 @@ func HashOf(encoded []byte) proof.Hash {
 }
 
 func hashOf(b *wire.Block, encoded []byte) proof.Hash {
+	if len(b.Opening) > 0 {
+		return proof.Sum(proof.KindEra, b.Opening)
+	}
 	if !hasHeader(b) {
 		return proof.Sum(proof.KindBlock, encoded)
 	}

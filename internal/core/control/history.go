@@ -15,10 +15,14 @@ const pageBytes = 128 << 10
 
 // enact puts the configuration of a carried proposal in force, and records that for ever.
 func (s *State) enact(p *proposal, next *identity.Cluster) {
+	s.change(next, p.info(), p.Body.GetPropose().GetNote())
+}
+
+func (s *State) change(next *identity.Cluster, proposal *wire.ProposalInfo, note string) {
 	if next.Rules() > identity.FirstRules {
 		before, after := s.cluster.Config, next.Config
 		s.history = append(s.history, &wire.AppliedChange{
-			Height: s.height, Time: s.time, Proposal: p.info(), Note: p.Body.GetPropose().GetNote(),
+			Height: s.height, Time: s.time, Proposal: proposal, Note: note,
 			Before: partsNotIn(before, after), After: partsNotIn(after, before), Beacon: s.beacon,
 		})
 	}

@@ -20,14 +20,11 @@ func (rs Recoveries) Confirms(term, height uint64) bool {
 	return next != nil && descends && height <= next.GetDecided()
 }
 
-// NoteOldDecision takes the decision in a recovery plan, which may be nil, in place of any before.
-func (p *Pool) NoteOldDecision(decision *wire.Agreement) {
-	p.oldDecision = wire.Encode(&wire.Agreement{Certificate: decision.GetCertificate()})
-}
-
 // noteHash takes in a block before it is applied.
 func (s *State) noteHash(b *Block) {
-	if s.cluster.Rules() >= identity.FourthRules {
+	if s.cluster.Rules() > identity.FourthRules {
+		s.lastBlocks = nil
+	} else if s.cluster.Rules() == identity.FourthRules {
 		hash := b.Hash // a copy, so as not to keep the block
 		s.lastBlocks = append(slices.Clip(s.lastBlocks[max(len(s.lastBlocks)+1-Redecided, 0):]), hash[:])
 	}

@@ -10,6 +10,12 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+// Under the third and fourth rules, a recovery stayed within the first era, and left a jump in terms. No broker
+// makes one now, but their blocks are replayed, and a member of an earlier release may lead one.
+
+// maxReinstated bounds the lost changes of keys that such a recovery's first block put in force again.
+const maxReinstated = 256
+
 // keptRecoveries is more than any client stays out of reach for.
 const keptRecoveries = 8
 
@@ -48,12 +54,12 @@ func (rs Recoveries) Outdate(r *Report) bool {
 
 // ofOtherHistory reports whether a request was signed for another history than this one.
 func (s *State) ofOtherHistory(r *identity.Request) bool {
-	return s.cluster.Rules() >= identity.FourthRules && r.Body.GetRecovery() != s.recoveries.Signed()
+	return r.Era != s.cluster.Era().ID || s.cluster.Rules() == identity.FourthRules && r.Body.GetRecovery() != s.recoveries.Signed()
 }
 
 // opensRecovery reports whether a next block of that term would be such a block.
 func (s *State) opensRecovery(term uint64) bool {
-	return s.cluster.Rules() >= identity.FourthRules && agree.Supersedes(term, s.term)
+	return s.cluster.Rules() == identity.FourthRules && agree.Supersedes(term, s.term)
 }
 
 // steadyAfterRecovery is past any report of a given-up history, and any kept request's expiry. Nobody
@@ -75,28 +81,10 @@ func (s *State) checkOpening(b *Block) error {
 	if s.opensRecovery(b.Term) && (len(b.Requests) > 0 || slices.ContainsFunc(b.Reports, s.fromLostBlocks)) {
 		return errors.New("the first block of a recovery has a request, or a report from a later block")
 	}
+	if len(b.reinstated) > 0 { // only the plan could show that they are the right ones
+		return errors.New("block reinstates changes of keys")
+	}
 	return s.checkOldDecision(b)
-}
-
-// opening returns a recovery's first block, or nil. Its reports are the brokers' own,
-// since those that others hand on may be of the history that was given up.
-func (p *Pool) opening(s *State, term uint64) *Block {
-	reports := slices.DeleteFunc(p.latest(s), s.fromLostBlocks)
-	for _, r := range slices.Clone(reports) {
-		fewer := without(reports, slices.Index(reports, r))
-		if !r.small() && s.worth(fewer) == s.worth(reports) {
-			reports = fewer
-		}
-	}
-	if _, ok := s.clockAfter(reports); !ok {
-		return nil
-	}
-	body := s.place().begin(s.height+1, term, s.cluster.Version())
-	body.Reinstated = p.dueAgain(s)
-	if s.decidedBy(p.oldDecision) > 0 {
-		body.OldDecision = p.oldDecision
-	}
-	return fillBlock(body, reports, nil)
 }
 
 // leaveOldTime ends a recovery's first block.
@@ -107,7 +95,7 @@ func (s *State) leaveOldTime() {
 
 // noteRecovery looks at a block before it is applied.
 func (s *State) noteRecovery(b *Block) {
-	if s.cluster.Rules() < identity.ThirdRules || !agree.Supersedes(b.Term, s.term) {
+	if rules := s.cluster.Rules(); rules < identity.ThirdRules || rules > identity.FourthRules || !agree.Supersedes(b.Term, s.term) {
 		return
 	}
 	recovery := &wire.Recovery{Height: b.Height, Term: b.Term, KeptUntil: s.time}
@@ -124,4 +112,23 @@ func (s *State) noteRecovery(b *Block) {
 	kept := s.recoveries[max(len(s.recoveries)+1-keptRecoveries, 0):]
 	s.recoveries = append(slices.Clip(kept), recovery)
 	s.streams.last = max(s.streams.last, wire.StreamID(s.recoveries.IDFloor()))
+}
+
+// reinstate follows noteRecovery, whose record then says that the changes were kept.
+func (s *State) reinstate(b *Block) {
+	for _, encoded := range b.reinstated {
+		change := new(wire.MembersChange)
+		_ = wire.Decode(encoded, change) // the block's voters checked it
+		next, err := Follow(s.cluster, change)
+		if err != nil {
+			panic("control: a decided block reinstates a change that does not fit: " + err.Error())
+		} else if next == s.cluster {
+			continue
+		}
+		p, _ := openProposal(s.cluster, change) // as Follow has
+		s.enact(p, next)
+		s.changes, s.locked = append(s.changes, change), nil
+		recovery := s.recoveries[len(s.recoveries)-1]
+		recovery.Version, recovery.Locked = next.Version(), false
+	}
 }

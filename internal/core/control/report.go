@@ -32,6 +32,7 @@ type Report struct {
 	Signed *wire.Signed
 	Body   *wire.Report
 	key    identity.PublicKey // that signed it
+	era    proof.Hash         // that the signature names
 	padded bool               // it has bytes that say nothing
 }
 
@@ -72,16 +73,16 @@ func SignReport(c *identity.Cluster, notary *identity.Notary, body *wire.Report)
 
 func newReport(c *identity.Cluster, signed *wire.Signed, body *wire.Report) *Report {
 	key, _ := c.BrokerKey(wire.Seat(signed.GetBroker()))
-	return &Report{Signed: signed, Body: body, key: key}
+	return &Report{Signed: signed, Body: body, key: key, era: c.Era().ID}
 }
 
 // Broker returns who made the report.
 func (r *Report) Broker() wire.Seat { return wire.Seat(r.Signed.GetBroker()) }
 
-// Current reports whether the key that signed the report is still its broker's.
+// Current reports whether the key that signed the report is still its broker's, and its era the cluster's.
 func (r *Report) Current(c *identity.Cluster) bool {
 	key, _ := c.BrokerKey(r.Broker())
-	return r.key == key
+	return r.key == key && r.era == c.Era().ID
 }
 
 func count(h *wire.Holding) int { return len(h.GetHashes()) / proof.Size }

@@ -34,7 +34,9 @@ func (s *State) voidReports(broker wire.Seat) {
 
 // HasRejoined reports whether a block after the first may have ordered a rejoin of that broker.
 // The first block ends all brokers' reports, and so does leaving the first rules, which keep no record of rejoins.
-func (s *State) HasRejoined(broker wire.Seat) bool { return s.reportsFrom[broker] > 1 }
+func (s *State) HasRejoined(broker wire.Seat) bool {
+	return s.reportsFrom[broker] > 1 || s.cluster.Era().Parent != nil
+}
 
 // checkReports says why the next block may not have these reports, if it may not.
 func (s *State) checkReports(reports []*Report) error {

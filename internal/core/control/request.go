@@ -77,10 +77,10 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 }
 
 // authentic reports whether a request that was opened under some version of the
-// cluster also comes from its member's CA in this one.
+// cluster also comes from its member's CA in this one, and names its era.
 func authentic(c *identity.Cluster, r *identity.Request) bool {
 	_, err := c.Authenticate(r.Peer.Member, r.Signed.GetCertificate())
-	return err == nil
+	return err == nil && r.Era == c.Era().ID
 }
 
 func requestSize(r *identity.Request) int {

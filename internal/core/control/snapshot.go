@@ -18,6 +18,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: slices.Clip(s.history),
 		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks, Parent: s.Instance().Parent.OrNil(),
+		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor,
 	}
 	for member, paidAt := range s.paidAt.All() {
 		snapshot.ChangesPaidAt[member] = *paidAt
@@ -46,12 +47,16 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	if snapshot.GetCluster() == nil {
 		return nil, errors.New("snapshot has no configuration")
 	}
-	cluster, err := genesis.Next(snapshot.GetCluster())
+	cluster, err := genesis.Opened(snapshot.GetOpening())
+	if err == nil {
+		cluster, err = cluster.Next(snapshot.GetCluster())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("snapshot's configuration: %w", err)
 	}
 	s := New(cluster)
 	s.height, s.term, s.recoveries = snapshot.GetHeight(), snapshot.GetTerm(), snapshot.GetRecoveries()
+	s.idFloor = snapshot.GetIdFloor()
 	s.last, _ = proof.ToHash(snapshot.GetParent())
 	s.restoreClock(snapshot)
 	copy(s.reportsFrom, snapshot.GetReportsFrom())

@@ -18,7 +18,7 @@ const pastVote = 3 * time.Second
 // unlisted returns a term that dates the end of the rules under which a recovery may have gone unlisted, or 0 if none can have.
 func (s *State) unlisted() uint64 {
 	switch {
-	case len(s.recoveries) == 0 && !agree.Supersedes(s.term, 0):
+	case s.cluster.Rules() >= identity.FifthRules && !s.OpensEra(), len(s.recoveries) == 0 && !agree.Supersedes(s.term, 0):
 		return 0
 	case len(s.recoveries) > 0 && s.recoveries[0].GetSteady() != 0:
 		return s.recoveries[0].GetUnlisted()

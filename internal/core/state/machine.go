@@ -50,6 +50,9 @@ func New(genesis *identity.Cluster) *Machine {
 // Height returns the height of the last executed block, or 0.
 func (m *Machine) Height() uint64 { return m.control.Height() }
 
+// Era returns that of the last executed block.
+func (m *Machine) Era() *identity.Era { return m.control.Cluster().Era() }
+
 // Streams returns the streams as of the last block executed.
 func (m *Machine) Streams() control.Streams { return m.control.Streams() }
 
@@ -71,20 +74,23 @@ func inTurn(n int, piece func(int)) {
 
 // ExecuteWith is Execute, with the hashing spread out. The outcome is the same.
 func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*batch.Bundle) *Outcome {
-	cluster, elapsed, recovery := m.control.Cluster(), m.control.Elapsed(), m.control.Recoveries().Term()
+	cluster, elapsed, floor := m.control.Cluster(), m.control.Elapsed(), m.control.IDFloor()
 	d := m.control.Apply(block)
 	if !slices.EqualFunc(d.Bundles, bundles, func(ref batch.Ref, b *batch.Bundle) bool { return ref == b.Ref }) {
 		panic("state: Execute was given other bundles than its block orders")
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
-	env.Room, env.IDFloor, env.Checkpoints = d.Disks.Room(cluster), d.Recoveries.IDFloor(), m.retention.checkpointsOf
+	env.Room, env.IDFloor, env.Checkpoints = d.Disks.Room(cluster), d.IDFloor, m.retention.checkpointsOf
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
-	if env.IDFloor != recovery && cluster.Rules() >= identity.FourthRules {
+	if env.IDFloor != floor && (cluster.Rules() >= identity.FourthRules || block.Opens()) {
 		m.producers.suspend()
 	}
 	out := &Outcome{
 		Height: d.Height, Time: d.Time, Steady: d.Steady,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Doubts: m.control.Doubts(), Versions: m.control.Versions(), Bundles: bundles,
+	}
+	if block.CarriedBy != nil { // its own era may have decided another, and no root may contradict that one's
+		out.Cluster, out.Recoveries, out.Doubts = d.Cluster.In(block.CarriedBy), nil, nil
 	}
 	m.heldBack = m.retention.holdBack(env, m.groups, d.Disks.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)

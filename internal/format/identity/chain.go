@@ -124,3 +124,9 @@ func (c *Cluster) Follow(link *wire.Link) (next *Cluster, err error) {
 	}
 	return next, err
 }
+
+// Wire returns the stage as it is sent.
+func (s Stage) Wire() *wire.ChainStage { return &wire.ChainStage{Serial: s.Serial, Version: s.Version} }
+
+// StageOf undoes Wire.
+func StageOf(w *wire.ChainStage) Stage { return Stage{w.GetSerial(), w.GetVersion()} }

@@ -343,6 +343,104 @@ func (x *EraRecord) GetUpgrade() bool {
 	return false
 }
 
+// ChainStage says how far a chain leads.
+type ChainStage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // 0 just after an era's certificate
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChainStage) Reset() {
+	*x = ChainStage{}
+	mi := &file_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainStage) ProtoMessage() {}
+
+func (x *ChainStage) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainStage.ProtoReflect.Descriptor instead.
+func (*ChainStage) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChainStage) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ChainStage) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Links is a chain as a broker keeps it.
+type Links struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Links         []*Link                `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Links) Reset() {
+	*x = Links{}
+	mi := &file_chain_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Links) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Links) ProtoMessage() {}
+
+func (x *Links) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Links.ProtoReflect.Descriptor instead.
+func (*Links) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Links) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 var File_chain_proto protoreflect.FileDescriptor
 
 const file_chain_proto_rawDesc = "" +
@@ -370,7 +468,13 @@ const file_chain_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06proven\x18\x03 \x01(\x04R\x06proven\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x18\n" +
-	"\aupgrade\x18\x05 \x01(\bR\aupgradeB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\aupgrade\x18\x05 \x01(\bR\aupgrade\">\n" +
+	"\n" +
+	"ChainStage\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"-\n" +
+	"\x05Links\x12$\n" +
+	"\x05links\x18\x01 \x03(\v2\x0e.tallylog.LinkR\x05linksB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_chain_proto_rawDescOnce sync.Once
@@ -384,27 +488,30 @@ func file_chain_proto_rawDescGZIP() []byte {
 	return file_chain_proto_rawDescData
 }
 
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_chain_proto_goTypes = []any{
 	(*Link)(nil),           // 0: tallylog.Link
 	(*EraCertificate)(nil), // 1: tallylog.EraCertificate
 	(*Opening)(nil),        // 2: tallylog.Opening
 	(*EraRecord)(nil),      // 3: tallylog.EraRecord
-	(*MembersChange)(nil),  // 4: tallylog.MembersChange
-	(*Signed)(nil),         // 5: tallylog.Signed
-	(*Member)(nil),         // 6: tallylog.Member
+	(*ChainStage)(nil),     // 4: tallylog.ChainStage
+	(*Links)(nil),          // 5: tallylog.Links
+	(*MembersChange)(nil),  // 6: tallylog.MembersChange
+	(*Signed)(nil),         // 7: tallylog.Signed
+	(*Member)(nil),         // 8: tallylog.Member
 }
 var file_chain_proto_depIdxs = []int32{
-	4, // 0: tallylog.Link.change:type_name -> tallylog.MembersChange
+	6, // 0: tallylog.Link.change:type_name -> tallylog.MembersChange
 	1, // 1: tallylog.Link.era:type_name -> tallylog.EraCertificate
-	5, // 2: tallylog.EraCertificate.accepts:type_name -> tallylog.Signed
-	6, // 3: tallylog.Opening.members:type_name -> tallylog.Member
+	7, // 2: tallylog.EraCertificate.accepts:type_name -> tallylog.Signed
+	8, // 3: tallylog.Opening.members:type_name -> tallylog.Member
 	3, // 4: tallylog.Opening.ancestors:type_name -> tallylog.EraRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 5: tallylog.Links.links:type_name -> tallylog.Link
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -425,7 +532,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -480,7 +480,11 @@ type BrokerStatus struct {
 	Late               []*LateGroup           `protobuf:"bytes,80,rep,name=late,proto3" json:"late,omitempty"`
 	Stores             []*StoreCondition      `protobuf:"bytes,100,rep,name=stores,proto3" json:"stores,omitempty"`
 	FormerCa           bool                   `protobuf:"varint,101,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"` // its certificate is from its member's former CA
-	Marked             bool                   `protobuf:"varint,102,opt,name=marked,proto3" json:"marked,omitempty"`                     // its disk has the must-rejoin mark, though a recovery plan may let it vote
+	Sealed             bool                   `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`                     // it will never vote in its era again
+	Awaited            []uint32               `protobuf:"varint,111,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`            // the brokers that hold up the recovery plan which it has taken
+	Era                uint64                 `protobuf:"varint,112,opt,name=era,proto3" json:"era,omitempty"`                           // the serial of the one that its height is of
+	StuckAt            uint64                 `protobuf:"varint,113,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`    // a decided block with a bundle that it has sought in vain at all its stores and peers
+	Marked             bool                   `protobuf:"varint,102,opt,name=marked,proto3" json:"marked,omitempty"`                     // its disk has the must-rejoin mark
 	Unlisted           uint64                 `protobuf:"varint,103,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                 // as in ClusterInfo
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
@@ -755,6 +759,34 @@ func (x *BrokerStatus) GetFormerCa() bool {
 		return x.FormerCa
 	}
 	return false
+}
+
+func (x *BrokerStatus) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *BrokerStatus) GetAwaited() []uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *BrokerStatus) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetStuckAt() uint64 {
+	if x != nil {
+		return x.StuckAt
+	}
+	return 0
 }
 
 func (x *BrokerStatus) GetMarked() bool {
@@ -1078,7 +1110,8 @@ const file_front_proto_rawDesc = "" +
 	"\x03era\x18\x1a \x01(\x04R\x03era\x12\"\n" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xe3\t\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xc2\n" +
+	"\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1120,6 +1153,10 @@ const file_front_proto_rawDesc = "" +
 	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x120\n" +
 	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1b\n" +
 	"\tformer_ca\x18e \x01(\bR\bformerCa\x12\x16\n" +
+	"\x06sealed\x18n \x01(\bR\x06sealed\x12\x18\n" +
+	"\aawaited\x18o \x03(\rR\aawaited\x12\x10\n" +
+	"\x03era\x18p \x01(\x04R\x03era\x12\x19\n" +
+	"\bstuck_at\x18q \x01(\x04R\astuckAt\x12\x16\n" +
 	"\x06marked\x18f \x01(\bR\x06marked\x12\x1a\n" +
 	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x1d\n" +
 	"\n" +

@@ -21,13 +21,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RecoveryAsk is an admin's one call on a connection of the recovery channel.
+// RecoveryAsk is an admin's one call on a connection of the recovery channel. Without a plan, it asks for an account.
 type RecoveryAsk struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// challenge asks for an account, which repeats it. It is every broker's nonce in turn, so
-	// that the account is later than the start of all those runs. An empty one is to learn them.
-	Challenge     []byte          `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Recovery      *SignedRecovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"` // asks the broker to act on it
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Plan          *SignedRecovery        `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"` // that lead the broker to the plan's keys
+	Known         *ChainStage            `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"` // to the admin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -62,16 +61,23 @@ func (*RecoveryAsk) Descriptor() ([]byte, []int) {
 	return file_recovery_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *RecoveryAsk) GetChallenge() []byte {
+func (x *RecoveryAsk) GetPlan() *SignedRecovery {
 	if x != nil {
-		return x.Challenge
+		return x.Plan
 	}
 	return nil
 }
 
-func (x *RecoveryAsk) GetRecovery() *SignedRecovery {
+func (x *RecoveryAsk) GetLinks() []*Link {
 	if x != nil {
-		return x.Recovery
+		return x.Links
+	}
+	return nil
+}
+
+func (x *RecoveryAsk) GetKnown() *ChainStage {
+	if x != nil {
+		return x.Known
 	}
 	return nil
 }
@@ -79,7 +85,7 @@ func (x *RecoveryAsk) GetRecovery() *SignedRecovery {
 type RecoveryAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       *Signed                `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Changes       []*MembersChange       `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"` // all that the broker knows
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"` // the first few past those that the admin knows
 	Refusal       string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -122,9 +128,9 @@ func (x *RecoveryAnswer) GetAccount() *Signed {
 	return nil
 }
 
-func (x *RecoveryAnswer) GetChanges() []*MembersChange {
+func (x *RecoveryAnswer) GetLinks() []*Link {
 	if x != nil {
-		return x.Changes
+		return x.Links
 	}
 	return nil
 }
@@ -136,30 +142,28 @@ func (x *RecoveryAnswer) GetRefusal() string {
 	return ""
 }
 
-// RecoveryAccount is what a broker of a stopped cluster knows. Its agreement messages prove themselves.
+// RecoveryAccount is what a broker of a stopped cluster says of itself. It promises nothing.
 type RecoveryAccount struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Challenge      []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Nonce          []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // of this run of the broker
-	Clock          int64                  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	Whole          bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"` // its vote log accounts for every vote that it has cast
-	Height         uint64                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
-	Executed       uint64                 `protobuf:"varint,6,opt,name=executed,proto3" json:"executed,omitempty"`
-	Decision       *Agreement             `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"` // of that height
-	Lock           *Agreement             `protobuf:"bytes,8,opt,name=lock,proto3" json:"lock,omitempty"`         // at the next height
-	Skip           *Agreement             `protobuf:"bytes,9,opt,name=skip,proto3" json:"skip,omitempty"`
-	Checkpoints    []*OfferedCheckpoint   `protobuf:"bytes,10,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	MissingBlocks  uint64                 `protobuf:"varint,11,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"`    // of kept history
-	Backing        []*Agreement           `protobuf:"bytes,12,rep,name=backing,proto3" json:"backing,omitempty"`                                      // decisions whose blocks hold reports of those checkpoints
-	MembersVersion uint64                 `protobuf:"varint,13,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"` // of the configuration that last changed keys or addresses, which the plan must prove
-	Awaited        []uint32               `protobuf:"varint,14,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                              // whole brokers of an earlier plan that have yet to show this one their locks
-	CanReinstate   bool                   `protobuf:"varint,15,opt,name=can_reinstate,json=canReinstate,proto3" json:"can_reinstate,omitempty"`       // the rules in force let a recovery's first block do so
-	// With can_reinstate, what the broker would check such changes against.
-	Recoveries    []*Recovery `protobuf:"bytes,16,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	Configuration *Cluster    `protobuf:"bytes,17,opt,name=configuration,proto3" json:"configuration,omitempty"` // at that height, without revocations
-	// The highest block of which a marked folder has a trace, and which it cannot execute for want of a bundle or an earlier block.
-	Withheld      uint64 `protobuf:"varint,18,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	Searching     bool   `protobuf:"varint,19,opt,name=searching,proto3" json:"searching,omitempty"` // it may yet find them, for example in a store that it cannot reach now
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`    // of this run of the broker
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // counts that run's accounts
+	Clock         int64                  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	Whole         bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`    // its vote log accounts for every vote that it has cast
+	Opening       []byte                 `protobuf:"bytes,5,opt,name=opening,proto3" json:"opening,omitempty"` // of the era of its last block
+	Height        uint64                 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
+	Term          uint64                 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`           // of that block, in the first era, where it tells which history that is
+	Undecided     uint64                 `protobuf:"varint,8,opt,name=undecided,proto3" json:"undecided,omitempty"` // how many blocks it has locked above
+	Executed      uint64                 `protobuf:"varint,9,opt,name=executed,proto3" json:"executed,omitempty"`
+	Executable    uint64                 `protobuf:"varint,10,opt,name=executable,proto3" json:"executable,omitempty"`                            // the last block, decided or locked, up to which it has every bundle
+	Searching     bool                   `protobuf:"varint,11,opt,name=searching,proto3" json:"searching,omitempty"`                              // it may yet find those of the next, for example in a store that it cannot reach now
+	Traces        uint64                 `protobuf:"varint,12,opt,name=traces,proto3" json:"traces,omitempty"`                                    // the highest block of which its folder has a part
+	MissingBlocks uint64                 `protobuf:"varint,13,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history
+	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,14,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Backing       [][]byte               `protobuf:"bytes,15,rep,name=backing,proto3" json:"backing,omitempty"`         // blocks that hold reports of those checkpoints
+	Sealed        bool                   `protobuf:"varint,16,opt,name=sealed,proto3" json:"sealed,omitempty"`          // it will never vote in its era again
+	Plan          *SignedRecovery        `protobuf:"bytes,17,opt,name=plan,proto3" json:"plan,omitempty"`               // the last that it took
+	Awaited       []uint32               `protobuf:"varint,18,rep,packed,name=awaited,proto3" json:"awaited,omitempty"` // the brokers that hold that plan up
+	Known         *ChainStage            `protobuf:"bytes,19,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,18 +198,18 @@ func (*RecoveryAccount) Descriptor() ([]byte, []int) {
 	return file_recovery_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RecoveryAccount) GetChallenge() []byte {
-	if x != nil {
-		return x.Challenge
-	}
-	return nil
-}
-
 func (x *RecoveryAccount) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
 	}
 	return nil
+}
+
+func (x *RecoveryAccount) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 func (x *RecoveryAccount) GetClock() int64 {
@@ -222,9 +226,30 @@ func (x *RecoveryAccount) GetWhole() bool {
 	return false
 }
 
+func (x *RecoveryAccount) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
 func (x *RecoveryAccount) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *RecoveryAccount) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecoveryAccount) GetUndecided() uint64 {
+	if x != nil {
+		return x.Undecided
 	}
 	return 0
 }
@@ -236,86 +261,9 @@ func (x *RecoveryAccount) GetExecuted() uint64 {
 	return 0
 }
 
-func (x *RecoveryAccount) GetDecision() *Agreement {
+func (x *RecoveryAccount) GetExecutable() uint64 {
 	if x != nil {
-		return x.Decision
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetLock() *Agreement {
-	if x != nil {
-		return x.Lock
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetSkip() *Agreement {
-	if x != nil {
-		return x.Skip
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetCheckpoints() []*OfferedCheckpoint {
-	if x != nil {
-		return x.Checkpoints
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetMissingBlocks() uint64 {
-	if x != nil {
-		return x.MissingBlocks
-	}
-	return 0
-}
-
-func (x *RecoveryAccount) GetBacking() []*Agreement {
-	if x != nil {
-		return x.Backing
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetMembersVersion() uint64 {
-	if x != nil {
-		return x.MembersVersion
-	}
-	return 0
-}
-
-func (x *RecoveryAccount) GetAwaited() []uint32 {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetCanReinstate() bool {
-	if x != nil {
-		return x.CanReinstate
-	}
-	return false
-}
-
-func (x *RecoveryAccount) GetRecoveries() []*Recovery {
-	if x != nil {
-		return x.Recoveries
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetConfiguration() *Cluster {
-	if x != nil {
-		return x.Configuration
-	}
-	return nil
-}
-
-func (x *RecoveryAccount) GetWithheld() uint64 {
-	if x != nil {
-		return x.Withheld
+		return x.Executable
 	}
 	return 0
 }
@@ -327,11 +275,68 @@ func (x *RecoveryAccount) GetSearching() bool {
 	return false
 }
 
-// RecoveryPlan is the answers that a statement follows from.
+func (x *RecoveryAccount) GetTraces() uint64 {
+	if x != nil {
+		return x.Traces
+	}
+	return 0
+}
+
+func (x *RecoveryAccount) GetMissingBlocks() uint64 {
+	if x != nil {
+		return x.MissingBlocks
+	}
+	return 0
+}
+
+func (x *RecoveryAccount) GetCheckpoints() []*OfferedCheckpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *RecoveryAccount) GetBacking() [][]byte {
+	if x != nil {
+		return x.Backing
+	}
+	return nil
+}
+
+func (x *RecoveryAccount) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *RecoveryAccount) GetPlan() *SignedRecovery {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *RecoveryAccount) GetAwaited() []uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *RecoveryAccount) GetKnown() *ChainStage {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+// RecoveryPlan is all that a statement follows from.
 type RecoveryPlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*RecoveryAnswer      `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	Reinstated    []*MembersChange       `protobuf:"bytes,2,rep,name=reinstated,proto3" json:"reinstated,omitempty"` // from the author's cluster file
+	Accounts      []*Signed              `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Earlier       []*SignedRecovery      `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"` // plans whose serials it must pass, though no broker knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,31 +371,41 @@ func (*RecoveryPlan) Descriptor() ([]byte, []int) {
 	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *RecoveryPlan) GetAnswers() []*RecoveryAnswer {
+func (x *RecoveryPlan) GetAccounts() []*Signed {
 	if x != nil {
-		return x.Answers
+		return x.Accounts
 	}
 	return nil
 }
 
-func (x *RecoveryPlan) GetReinstated() []*MembersChange {
+func (x *RecoveryPlan) GetLinks() []*Link {
 	if x != nil {
-		return x.Reinstated
+		return x.Links
 	}
 	return nil
 }
 
-// RecoveryStatement lets the runs of brokers that it names vote above a block.
+func (x *RecoveryPlan) GetEarlier() []*SignedRecovery {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// RecoveryStatement lets the runs of brokers that it names end one era and open the next.
 type RecoveryStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Decision      *Agreement             `protobuf:"bytes,2,opt,name=decision,proto3" json:"decision,omitempty"`       // of that height, since its only holder may withhold it from brokers
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`              // the first in which they may vote
-	Lock          *Agreement             `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`               // of a block that may have been decided at the next height
-	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
-	Nonces        [][]byte               `protobuf:"bytes,6,rep,name=nonces,proto3" json:"nonces,omitempty"`           // by broker; empty for one that was not heard
-	Whole         []bool                 `protobuf:"varint,7,rep,packed,name=whole,proto3" json:"whole,omitempty"`     // by broker: the marked ones vote only once these have shown their locks
-	Reinstated    []*MembersChange       `protobuf:"bytes,8,rep,name=reinstated,proto3" json:"reinstated,omitempty"`   // lost changes of CA, without which too few members could go on
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Parent        []byte                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`                // the opening of the era to end; empty for the first
+	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`               // every block up to here is kept
+	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`                   // as in an account
+	GiveUp        bool                   `protobuf:"varint,6,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // later blocks are kept only as far as some sealed broker can execute them
+	Running       bool                   `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`             // it is to free a sealed broker, so it holds even though the others go on
+	Runs          []*RecoveryRun         `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`
+	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,9,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
+	Members       []*Member              `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`        // the newest keys and addresses that can be proved
+	Keys          *ChainStage            `protobuf:"bytes,11,opt,name=keys,proto3" json:"keys,omitempty"`              // and how new those are
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,18 +440,32 @@ func (*RecoveryStatement) Descriptor() ([]byte, []int) {
 	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *RecoveryStatement) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *RecoveryStatement) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *RecoveryStatement) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
 func (x *RecoveryStatement) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
 	}
 	return 0
-}
-
-func (x *RecoveryStatement) GetDecision() *Agreement {
-	if x != nil {
-		return x.Decision
-	}
-	return nil
 }
 
 func (x *RecoveryStatement) GetTerm() uint64 {
@@ -446,9 +475,23 @@ func (x *RecoveryStatement) GetTerm() uint64 {
 	return 0
 }
 
-func (x *RecoveryStatement) GetLock() *Agreement {
+func (x *RecoveryStatement) GetGiveUp() bool {
 	if x != nil {
-		return x.Lock
+		return x.GiveUp
+	}
+	return false
+}
+
+func (x *RecoveryStatement) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *RecoveryStatement) GetRuns() []*RecoveryRun {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -460,25 +503,86 @@ func (x *RecoveryStatement) GetCheckpoints() []*OfferedCheckpoint {
 	return nil
 }
 
-func (x *RecoveryStatement) GetNonces() [][]byte {
+func (x *RecoveryStatement) GetMembers() []*Member {
 	if x != nil {
-		return x.Nonces
+		return x.Members
 	}
 	return nil
 }
 
-func (x *RecoveryStatement) GetWhole() []bool {
+func (x *RecoveryStatement) GetKeys() *ChainStage {
 	if x != nil {
-		return x.Whole
+		return x.Keys
 	}
 	return nil
 }
 
-func (x *RecoveryStatement) GetReinstated() []*MembersChange {
+type RecoveryRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // of its account
+	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"` // that it claims, or 0 if that is of an earlier era or history
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRun) Reset() {
+	*x = RecoveryRun{}
+	mi := &file_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRun) ProtoMessage() {}
+
+func (x *RecoveryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
-		return x.Reinstated
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRun.ProtoReflect.Descriptor instead.
+func (*RecoveryRun) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecoveryRun) GetBroker() uint32 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
+func (x *RecoveryRun) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
 	}
 	return nil
+}
+
+func (x *RecoveryRun) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RecoveryRun) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type RecoverySignature struct {
@@ -492,7 +596,7 @@ type RecoverySignature struct {
 
 func (x *RecoverySignature) Reset() {
 	*x = RecoverySignature{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +608,7 @@ func (x *RecoverySignature) String() string {
 func (*RecoverySignature) ProtoMessage() {}
 
 func (x *RecoverySignature) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +621,7 @@ func (x *RecoverySignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverySignature.ProtoReflect.Descriptor instead.
 func (*RecoverySignature) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoverySignature) GetMember() uint32 {
@@ -551,7 +655,7 @@ type SignedRecovery struct {
 
 func (x *SignedRecovery) Reset() {
 	*x = SignedRecovery{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +667,7 @@ func (x *SignedRecovery) String() string {
 func (*SignedRecovery) ProtoMessage() {}
 
 func (x *SignedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +680,7 @@ func (x *SignedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRecovery.ProtoReflect.Descriptor instead.
 func (*SignedRecovery) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignedRecovery) GetStatement() []byte {
@@ -593,57 +697,202 @@ func (x *SignedRecovery) GetSignatures() []*RecoverySignature {
 	return nil
 }
 
+// EraSeal is a broker's last word on an era. It is signed under the hash of the plan's statement.
+type EraSeal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`         // of its last decision
+	Executable    uint64                 `protobuf:"varint,2,opt,name=executable,proto3" json:"executable,omitempty"` // as in an account; it counts only if the plan gives up blocks
+	Locks         []*Agreement           `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`            // without their blocks
+	Opening       *Agreement             `protobuf:"bytes,4,opt,name=opening,proto3" json:"opening,omitempty"`        // the latest that it has locked under an earlier plan, with the opening for a block
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraSeal) Reset() {
+	*x = EraSeal{}
+	mi := &file_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraSeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraSeal) ProtoMessage() {}
+
+func (x *EraSeal) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraSeal.ProtoReflect.Descriptor instead.
+func (*EraSeal) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EraSeal) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *EraSeal) GetExecutable() uint64 {
+	if x != nil {
+		return x.Executable
+	}
+	return 0
+}
+
+func (x *EraSeal) GetLocks() []*Agreement {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *EraSeal) GetOpening() *Agreement {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+// Pledge is kept beside a vote log from the moment that its broker takes a plan.
+type Pledge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Plan          *SignedRecovery        `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Limit         *uint64                `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"` // set with the seal: no later block is executed until an era opens
+	Opening       *Agreement             `protobuf:"bytes,3,opt,name=opening,proto3" json:"opening,omitempty"`    // as in an EraSeal, but it may be this plan's
+	Carried       [][]byte               `protobuf:"bytes,4,rep,name=carried,proto3" json:"carried,omitempty"`    // the blocks that it carries
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pledge) Reset() {
+	*x = Pledge{}
+	mi := &file_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pledge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pledge) ProtoMessage() {}
+
+func (x *Pledge) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
+func (*Pledge) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Pledge) GetPlan() *SignedRecovery {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *Pledge) GetLimit() uint64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *Pledge) GetOpening() *Agreement {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+func (x *Pledge) GetCarried() [][]byte {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\btallylog\x1a\vagree.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\frepair.proto\x1a\rrequest.proto\x1a\fsigned.proto\"a\n" +
-	"\vRecoveryAsk\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x124\n" +
-	"\brecovery\x18\x02 \x01(\v2\x18.tallylog.SignedRecoveryR\brecovery\"\x89\x01\n" +
+	"\x0erecovery.proto\x12\btallylog\x1a\vagree.proto\x1a\vchain.proto\x1a\rcluster.proto\x1a\frepair.proto\x1a\fsigned.proto\"\x8d\x01\n" +
+	"\vRecoveryAsk\x12,\n" +
+	"\x04plan\x18\x01 \x01(\v2\x18.tallylog.SignedRecoveryR\x04plan\x12$\n" +
+	"\x05links\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05links\x12*\n" +
+	"\x05known\x18\x03 \x01(\v2\x14.tallylog.ChainStageR\x05known\"|\n" +
 	"\x0eRecoveryAnswer\x12*\n" +
-	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
-	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xcc\x05\n" +
-	"\x0fRecoveryAccount\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
+	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x12$\n" +
+	"\x05links\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05links\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xcd\x04\n" +
+	"\x0fRecoveryAccount\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12\x14\n" +
-	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x16\n" +
-	"\x06height\x18\x05 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bexecuted\x18\x06 \x01(\x04R\bexecuted\x12/\n" +
-	"\bdecision\x18\a \x01(\v2\x13.tallylog.AgreementR\bdecision\x12'\n" +
-	"\x04lock\x18\b \x01(\v2\x13.tallylog.AgreementR\x04lock\x12'\n" +
-	"\x04skip\x18\t \x01(\v2\x13.tallylog.AgreementR\x04skip\x12=\n" +
-	"\vcheckpoints\x18\n" +
-	" \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12%\n" +
-	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\x12-\n" +
-	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\x12'\n" +
-	"\x0fmembers_version\x18\r \x01(\x04R\x0emembersVersion\x12\x18\n" +
-	"\aawaited\x18\x0e \x03(\rR\aawaited\x12#\n" +
-	"\rcan_reinstate\x18\x0f \x01(\bR\fcanReinstate\x122\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x18\n" +
+	"\aopening\x18\x05 \x01(\fR\aopening\x12\x16\n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x1c\n" +
+	"\tundecided\x18\b \x01(\x04R\tundecided\x12\x1a\n" +
+	"\bexecuted\x18\t \x01(\x04R\bexecuted\x12\x1e\n" +
 	"\n" +
-	"recoveries\x18\x10 \x03(\v2\x12.tallylog.RecoveryR\n" +
-	"recoveries\x127\n" +
-	"\rconfiguration\x18\x11 \x01(\v2\x11.tallylog.ClusterR\rconfiguration\x12\x1a\n" +
-	"\bwithheld\x18\x12 \x01(\x04R\bwithheld\x12\x1c\n" +
-	"\tsearching\x18\x13 \x01(\bR\tsearching\"{\n" +
-	"\fRecoveryPlan\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\x127\n" +
-	"\n" +
-	"reinstated\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\n" +
-	"reinstated\"\xbf\x02\n" +
+	"executable\x18\n" +
+	" \x01(\x04R\n" +
+	"executable\x12\x1c\n" +
+	"\tsearching\x18\v \x01(\bR\tsearching\x12\x16\n" +
+	"\x06traces\x18\f \x01(\x04R\x06traces\x12%\n" +
+	"\x0emissing_blocks\x18\r \x01(\x04R\rmissingBlocks\x12=\n" +
+	"\vcheckpoints\x18\x0e \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x18\n" +
+	"\abacking\x18\x0f \x03(\fR\abacking\x12\x16\n" +
+	"\x06sealed\x18\x10 \x01(\bR\x06sealed\x12,\n" +
+	"\x04plan\x18\x11 \x01(\v2\x18.tallylog.SignedRecoveryR\x04plan\x12\x18\n" +
+	"\aawaited\x18\x12 \x03(\rR\aawaited\x12*\n" +
+	"\x05known\x18\x13 \x01(\v2\x14.tallylog.ChainStageR\x05known\"\x96\x01\n" +
+	"\fRecoveryPlan\x12,\n" +
+	"\baccounts\x18\x01 \x03(\v2\x10.tallylog.SignedR\baccounts\x12$\n" +
+	"\x05links\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05links\x122\n" +
+	"\aearlier\x18\x03 \x03(\v2\x18.tallylog.SignedRecoveryR\aearlier\"\xf6\x02\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
-	"\bdecision\x18\x02 \x01(\v2\x13.tallylog.AgreementR\bdecision\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
-	"\x04lock\x18\x04 \x01(\v2\x13.tallylog.AgreementR\x04lock\x12=\n" +
-	"\vcheckpoints\x18\x05 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x16\n" +
-	"\x06nonces\x18\x06 \x03(\fR\x06nonces\x12\x14\n" +
-	"\x05whole\x18\a \x03(\bR\x05whole\x127\n" +
-	"\n" +
-	"reinstated\x18\b \x03(\v2\x17.tallylog.MembersChangeR\n" +
-	"reinstated\"k\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\fR\x06parent\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x17\n" +
+	"\agive_up\x18\x06 \x01(\bR\x06giveUp\x12\x18\n" +
+	"\arunning\x18\a \x01(\bR\arunning\x12)\n" +
+	"\x04runs\x18\b \x03(\v2\x15.tallylog.RecoveryRunR\x04runs\x12=\n" +
+	"\vcheckpoints\x18\t \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12*\n" +
+	"\amembers\x18\n" +
+	" \x03(\v2\x10.tallylog.MemberR\amembers\x12(\n" +
+	"\x04keys\x18\v \x01(\v2\x14.tallylog.ChainStageR\x04keys\"k\n" +
+	"\vRecoveryRun\x12\x16\n" +
+	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"k\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
@@ -652,7 +901,20 @@ const file_recovery_proto_rawDesc = "" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12;\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1b.tallylog.RecoverySignatureR\n" +
-	"signaturesB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"signatures\"\x9b\x01\n" +
+	"\aEraSeal\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1e\n" +
+	"\n" +
+	"executable\x18\x02 \x01(\x04R\n" +
+	"executable\x12)\n" +
+	"\x05locks\x18\x03 \x03(\v2\x13.tallylog.AgreementR\x05locks\x12-\n" +
+	"\aopening\x18\x04 \x01(\v2\x13.tallylog.AgreementR\aopening\"\xa4\x01\n" +
+	"\x06Pledge\x12,\n" +
+	"\x04plan\x18\x01 \x01(\v2\x18.tallylog.SignedRecoveryR\x04plan\x12\x19\n" +
+	"\x05limit\x18\x02 \x01(\x04H\x00R\x05limit\x88\x01\x01\x12-\n" +
+	"\aopening\x18\x03 \x01(\v2\x13.tallylog.AgreementR\aopening\x12\x18\n" +
+	"\acarried\x18\x04 \x03(\fR\acarriedB\b\n" +
+	"\x06_limitB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -666,45 +928,51 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_recovery_proto_goTypes = []any{
 	(*RecoveryAsk)(nil),       // 0: tallylog.RecoveryAsk
 	(*RecoveryAnswer)(nil),    // 1: tallylog.RecoveryAnswer
 	(*RecoveryAccount)(nil),   // 2: tallylog.RecoveryAccount
 	(*RecoveryPlan)(nil),      // 3: tallylog.RecoveryPlan
 	(*RecoveryStatement)(nil), // 4: tallylog.RecoveryStatement
-	(*RecoverySignature)(nil), // 5: tallylog.RecoverySignature
-	(*SignedRecovery)(nil),    // 6: tallylog.SignedRecovery
-	(*Signed)(nil),            // 7: tallylog.Signed
-	(*MembersChange)(nil),     // 8: tallylog.MembersChange
-	(*Agreement)(nil),         // 9: tallylog.Agreement
-	(*OfferedCheckpoint)(nil), // 10: tallylog.OfferedCheckpoint
-	(*Recovery)(nil),          // 11: tallylog.Recovery
-	(*Cluster)(nil),           // 12: tallylog.Cluster
+	(*RecoveryRun)(nil),       // 5: tallylog.RecoveryRun
+	(*RecoverySignature)(nil), // 6: tallylog.RecoverySignature
+	(*SignedRecovery)(nil),    // 7: tallylog.SignedRecovery
+	(*EraSeal)(nil),           // 8: tallylog.EraSeal
+	(*Pledge)(nil),            // 9: tallylog.Pledge
+	(*Link)(nil),              // 10: tallylog.Link
+	(*ChainStage)(nil),        // 11: tallylog.ChainStage
+	(*Signed)(nil),            // 12: tallylog.Signed
+	(*OfferedCheckpoint)(nil), // 13: tallylog.OfferedCheckpoint
+	(*Member)(nil),            // 14: tallylog.Member
+	(*Agreement)(nil),         // 15: tallylog.Agreement
 }
 var file_recovery_proto_depIdxs = []int32{
-	6,  // 0: tallylog.RecoveryAsk.recovery:type_name -> tallylog.SignedRecovery
-	7,  // 1: tallylog.RecoveryAnswer.account:type_name -> tallylog.Signed
-	8,  // 2: tallylog.RecoveryAnswer.changes:type_name -> tallylog.MembersChange
-	9,  // 3: tallylog.RecoveryAccount.decision:type_name -> tallylog.Agreement
-	9,  // 4: tallylog.RecoveryAccount.lock:type_name -> tallylog.Agreement
-	9,  // 5: tallylog.RecoveryAccount.skip:type_name -> tallylog.Agreement
-	10, // 6: tallylog.RecoveryAccount.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	9,  // 7: tallylog.RecoveryAccount.backing:type_name -> tallylog.Agreement
-	11, // 8: tallylog.RecoveryAccount.recoveries:type_name -> tallylog.Recovery
-	12, // 9: tallylog.RecoveryAccount.configuration:type_name -> tallylog.Cluster
-	1,  // 10: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
-	8,  // 11: tallylog.RecoveryPlan.reinstated:type_name -> tallylog.MembersChange
-	9,  // 12: tallylog.RecoveryStatement.decision:type_name -> tallylog.Agreement
-	9,  // 13: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
-	10, // 14: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	8,  // 15: tallylog.RecoveryStatement.reinstated:type_name -> tallylog.MembersChange
-	5,  // 16: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 0: tallylog.RecoveryAsk.plan:type_name -> tallylog.SignedRecovery
+	10, // 1: tallylog.RecoveryAsk.links:type_name -> tallylog.Link
+	11, // 2: tallylog.RecoveryAsk.known:type_name -> tallylog.ChainStage
+	12, // 3: tallylog.RecoveryAnswer.account:type_name -> tallylog.Signed
+	10, // 4: tallylog.RecoveryAnswer.links:type_name -> tallylog.Link
+	13, // 5: tallylog.RecoveryAccount.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	7,  // 6: tallylog.RecoveryAccount.plan:type_name -> tallylog.SignedRecovery
+	11, // 7: tallylog.RecoveryAccount.known:type_name -> tallylog.ChainStage
+	12, // 8: tallylog.RecoveryPlan.accounts:type_name -> tallylog.Signed
+	10, // 9: tallylog.RecoveryPlan.links:type_name -> tallylog.Link
+	7,  // 10: tallylog.RecoveryPlan.earlier:type_name -> tallylog.SignedRecovery
+	5,  // 11: tallylog.RecoveryStatement.runs:type_name -> tallylog.RecoveryRun
+	13, // 12: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	14, // 13: tallylog.RecoveryStatement.members:type_name -> tallylog.Member
+	11, // 14: tallylog.RecoveryStatement.keys:type_name -> tallylog.ChainStage
+	6,  // 15: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
+	15, // 16: tallylog.EraSeal.locks:type_name -> tallylog.Agreement
+	15, // 17: tallylog.EraSeal.opening:type_name -> tallylog.Agreement
+	7,  // 18: tallylog.Pledge.plan:type_name -> tallylog.SignedRecovery
+	15, // 19: tallylog.Pledge.opening:type_name -> tallylog.Agreement
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -713,18 +981,18 @@ func file_recovery_proto_init() {
 		return
 	}
 	file_agree_proto_init()
+	file_chain_proto_init()
 	file_cluster_proto_init()
-	file_group_proto_init()
 	file_repair_proto_init()
-	file_request_proto_init()
 	file_signed_proto_init()
+	file_recovery_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

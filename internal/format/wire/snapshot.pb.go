@@ -232,6 +232,8 @@ type ControlSnapshot struct {
 	Disks           []*DiskReport          `protobuf:"bytes,71,rep,name=disks,proto3" json:"disks,omitempty"`                                            // from the fourth rules, of those brokers that have reported lately, in order
 	LastBlocks      [][]byte               `protobuf:"bytes,72,rep,name=last_blocks,json=lastBlocks,proto3" json:"last_blocks,omitempty"`                // from the fourth rules, the hashes of the last two, oldest first
 	Parent          []byte                 `protobuf:"bytes,80,opt,name=parent,proto3" json:"parent,omitempty"`                                          // from the fifth rules, the hash of the last block
+	Opening         []byte                 `protobuf:"bytes,81,opt,name=opening,proto3" json:"opening,omitempty"`                                        // of the era, unless it is the first
+	IdFloor         uint64                 `protobuf:"varint,82,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`                        // in such an era
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -418,6 +420,20 @@ func (x *ControlSnapshot) GetParent() []byte {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *ControlSnapshot) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetIdFloor() uint64 {
+	if x != nil {
+		return x.IdFloor
+	}
+	return 0
 }
 
 // DiskReport is what a broker's latest report in any block says of its disk.
@@ -1592,7 +1608,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\x80\a\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xb5\a\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1620,7 +1636,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05disks\x18G \x03(\v2\x14.tallylog.DiskReportR\x05disks\x12\x1f\n" +
 	"\vlast_blocks\x18H \x03(\fR\n" +
 	"lastBlocks\x12\x16\n" +
-	"\x06parent\x18P \x01(\fR\x06parent\"v\n" +
+	"\x06parent\x18P \x01(\fR\x06parent\x12\x18\n" +
+	"\aopening\x18Q \x01(\fR\aopening\x12\x19\n" +
+	"\bid_floor\x18R \x01(\x04R\aidFloor\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +

@@ -18,7 +18,7 @@ const (
 	// RelayWindow bounds the bytes that a relay has sent and that are not yet executed.
 	RelayWindow = 32 << 20
 
-	// A statement and an account each hold two full blocks.
+	// An account holds up to a full block, and both hold links of the chain.
 	maxRecoveryAsk    = 2*control.MaxBlockBytes + 1<<20
 	maxRecoveryAnswer = 2*control.MaxBlockBytes + 4<<20
 )
@@ -79,7 +79,7 @@ var Query = transport.Channel{
 
 // Recovery carries one wire.RecoveryAsk up and one wire.RecoveryAnswer down.
 var Recovery = transport.Channel{
-	Name: "tallylog/recovery/1", Callers: identity.Admin, Server: identity.Broker, Conns: 2,
+	Name: "tallylog/recovery/2", Callers: identity.Admin, Server: identity.Broker, Conns: 2,
 	Up:   transport.Limits{Head: maxRecoveryAsk, Queue: 2 * maxRecoveryAsk},
 	Down: transport.Limits{Head: maxRecoveryAnswer, Queue: 2 * maxRecoveryAnswer},
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -39,8 +38,10 @@ func (b Backers) AddReports(keys *identity.Cluster, encodedBlock []byte) {
 		_ = wire.Decode(signed.GetBody(), &r) // Open refuses it too
 		hash, _ := proof.ToHash(r.GetCheckpointHash())
 		backers, broker := b[control.Checkpoint{Height: r.GetCheckpoint(), Hash: hash}], wire.Seat(signed.GetBroker())
-		if backers != nil && !backers[broker] && keys.Open(control.DomainReport, signed, &r) == nil {
-			backers[broker] = true
+		for then := range keys.Eras() {
+			if backers != nil && !backers[broker] && then.Open(control.DomainReport, signed, &r) == nil {
+				backers[broker] = true
+			}
 		}
 	}
 }
@@ -50,34 +51,32 @@ func (b Backers) AddReports(keys *identity.Cluster, encodedBlock []byte) {
 //
 // One would not do, since its only holder may withhold it. Nobody has signed for a size
 // either, so each that is offered stands, and brokers try the smallest first.
-func (p *Plan) chooseCheckpoints(backed []control.Offer) {
-	slices.SortStableFunc(backed, func(a, b control.Offer) int {
+func (p *Plan) chooseCheckpoints() {
+	backers := Backers{}
+	var offers []control.Offer
+	for _, id := range p.heard() {
+		for _, o := range OffersOf(first(MaxOffered, p.Accounts[id].GetCheckpoints())) {
+			if backers.Add(o.Checkpoint, id); !slices.Contains(offers, o) {
+				offers = append(offers, o)
+			}
+		}
+	}
+	for _, id := range p.brokers(p.isCurrent) {
+		for _, block := range first(MaxOffered, p.Accounts[id].GetBacking()) {
+			backers.AddReports(p.Cluster.In(p.parent), block)
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b control.Offer) int {
 		return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(b.Height, a.Height))
 	})
-	for _, o := range backed {
-		if o.Height <= p.Statement.GetHeight() && o.Size <= control.MaxCheckpointBytes {
+	for _, o := range offers {
+		if len(backers[o.Checkpoint]) >= p.Cluster.Witnesses() && o.Height <= p.Statement.GetHeight() && o.Size <= control.MaxCheckpointBytes {
 			p.Statement.Checkpoints = append(p.Statement.Checkpoints, o.Wire())
 		}
 	}
 }
 
-// backedOffers returns the offered checkpoints that f+1 brokers have signed for.
-func (p *Plan) backedOffers(blocks []*agree.Message) []control.Offer {
-	backers := Backers{}
-	var offers []control.Offer
-	for id, a := range p.Accounts {
-		for _, o := range OffersOf(first(MaxOffered, a.GetCheckpoints())) {
-			backers.Add(o.Checkpoint, wire.Seat(id))
-			if !slices.Contains(offers, o) {
-				offers = append(offers, o)
-			}
-		}
-	}
-	for _, m := range blocks {
-		backers.AddReports(p.kept, m.Block.Bytes)
-	}
-	return slices.DeleteFunc(offers, func(o control.Offer) bool { return len(backers[o.Checkpoint]) < p.Cluster.Witnesses() })
-}
+func first[T any](n int, all []T) []T { return all[:min(n, len(all))] }
 
 // OffersOf leaves out offers that are malformed.
 func OffersOf(offered []*wire.OfferedCheckpoint) (offers []control.Offer) {

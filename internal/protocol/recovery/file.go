@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/pemtext"
@@ -16,6 +17,7 @@ import (
 const (
 	planBlock      = "TALLYLOG RECOVERY PLAN"
 	signatureBlock = "TALLYLOG RECOVERY SIGNATURE"
+	recordBlock    = "TALLYLOG RECOVERY RECORD"
 	clusterHeader  = "Cluster"
 )
 
@@ -28,13 +30,54 @@ func (p *Plan) File() []byte {
 	return file
 }
 
-// ParseFile reads what File returned, and believes nothing in it but signatures.
-func ParseFile(known *identity.Cluster, file []byte) (*Plan, error) {
-	source, signatures, err := decodeFile(known, file)
+// ParseFile reads what File returned, and believes nothing in it but signatures. It refuses
+// a plan with older keys than those of the reader's own chain, so that no recovery brings any back.
+func ParseFile(known *identity.Chain, file []byte) (*Plan, error) {
+	source, signatures, err := decodeFile(known.Cluster(), file)
 	if err != nil {
 		return nil, err
 	}
-	return planFrom(known, source, signatures)
+	clusters := known.Clusters()
+	chain, err := identity.NewChain(clusters[len(clusters)-1]).Follow(source.GetLinks()...)
+	if err != nil {
+		return nil, fmt.Errorf("its proofs of keys do not hold: %w", err)
+	}
+	own, err := known.Follow(source.GetLinks()...)
+	if err != nil || own.Cluster().Stage() != chain.Cluster().Stage() ||
+		!slices.EqualFunc(own.Cluster().Contacts(), chain.Cluster().Contacts(), identity.SameContact) {
+		return nil, errors.New("this cluster file has a change of keys or addresses, or a recovery, that the plan lacks: make a new plan with this file")
+	}
+	p, err := NewPlan(chain, source.GetAccounts(), source.GetEarlier()...)
+	if err == nil {
+		p.signatures = signatures
+	}
+	return p, err
+}
+
+// Record encodes what an admin keeps of the last plan that it has signed.
+func Record(plan *wire.SignedRecovery) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: recordBlock, Bytes: wire.Encode(plan)})
+}
+
+// ParseRecord undoes Record. Records may be joined end to end, and it then joins the signatures of the highest plan.
+func ParseRecord(file []byte) (*wire.SignedRecovery, error) {
+	text, err := pemtext.Tidy(file)
+	var highest *wire.SignedRecovery
+	for block, rest := pem.Decode(text); block != nil && err == nil; block, rest = pem.Decode(rest) {
+		plan := new(wire.SignedRecovery)
+		switch {
+		case block.Type != recordBlock || wire.Decode(block.Bytes, plan) != nil:
+			err = errors.New("it holds something else")
+		case SerialOf(plan) > SerialOf(highest):
+			highest = plan
+		case highest != nil && bytes.Equal(plan.GetStatement(), highest.GetStatement()):
+			highest.Signatures = append(highest.Signatures, plan.GetSignatures()...)
+		}
+	}
+	if err != nil || highest == nil {
+		return nil, errors.Join(errors.New("it is not a whole record of a signed recovery plan"), err)
+	}
+	return highest, nil
 }
 
 func decodeFile(known *identity.Cluster, file []byte) (*wire.RecoveryPlan, []*wire.RecoverySignature, error) {
@@ -65,16 +108,4 @@ func decodeFile(known *identity.Cluster, file []byte) (*wire.RecoveryPlan, []*wi
 		return nil, nil, fmt.Errorf("it is for cluster %.64s, not for %s", of, known.ID)
 	}
 	return &source, signatures, nil
-}
-
-func planFrom(known *identity.Cluster, source *wire.RecoveryPlan, signatures []*wire.RecoverySignature) (*Plan, error) {
-	p, err := NewPlan(known, source.GetAnswers())
-	if err == nil && len(source.GetReinstated()) > 0 {
-		err = p.reinstate(source.GetReinstated())
-	}
-	if err != nil {
-		return nil, err
-	}
-	p.signatures = signatures
-	return p, nil
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +17,7 @@ import (
 )
 
 func (a *app) recover() *cobra.Command {
-	cmd := parent("recover", "Bring back a cluster in which more than f brokers must rejoin",
+	cmd := parent("recover", "Bring back a cluster in which more than f brokers must rejoin, or which has lost a block's events",
 		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverExport())
 	cmd.Long = cmd.Short + `.
 
@@ -30,14 +29,26 @@ that can run must be running, and must not restart from the first step to the la
 
 func (a *app) recoverPlan() *cobra.Command {
 	var out string
-	var without []string
+	var how operator.Planning
+	var after string
 	cmd := &cobra.Command{
 		Use:     "plan --out FILE",
-		Short:   "Ask every broker what it can prove, and say what may be lost; changes nothing",
+		Short:   "Ask every broker what it holds, and say what may be lost; changes nothing",
 		Example: "  tallylog recover plan --out recovery.plan",
 		Args:    arguments(0),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
-			file, unheard, err := operator.PlanRecovery(ctx, c, without...)
+			if after != "" {
+				record, err := os.ReadFile(after)
+				if err != nil {
+					return badInput(err)
+				}
+				signed, err := recovery.ParseRecord(record)
+				if err != nil {
+					return badInputf("%s: %w", after, err)
+				}
+				how.After = append(how.After, signed)
+			}
+			file, unheard, err := operator.PlanRecovery(ctx, c, how)
 			noteUnheard("was not heard", unheard)
 			if err != nil {
 				return err
@@ -53,7 +64,8 @@ func (a *app) recoverPlan() *cobra.Command {
 		}),
 	}
 	requiredFlag(cmd, &out, "out", "the `FILE` to write the plan to")
-	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out the brokers of these `MEMBERS`, and give up what only they hold")
+	cmd.Flags().StringSliceVar(&how.Without, "without", nil, "leave out the brokers of these `MEMBERS`, and give up what only they hold")
+	cmd.Flags().StringVar(&after, "after", "", "a `FILE` with other admins' records of an earlier plan, if recover sign asks for that")
 	return cmd
 }
 
@@ -74,13 +86,8 @@ can only have left brokers out. Copies that were signed side by side can be join
 				return err
 			}
 			if !dryRun {
-				for _, admin := range append(profile.Approvers, profile.Identity) {
-					// The profile's other admins may be enough.
-					if err := plan.Sign(admin.Credential, time.Now()); errors.Is(err, recovery.ErrLostCA) && admin.Credential != profile.Credential {
-						continue
-					} else if err != nil {
-						return fmt.Errorf("cannot sign: %w", err)
-					}
+				if err := operator.SignRecovery(profile, plan); err != nil {
+					return fmt.Errorf("cannot sign: %w", err)
 				}
 				if err := os.WriteFile(args[0], plan.File(), 0o644); err != nil {
 					return err
@@ -106,16 +113,15 @@ func (a *app) recoverApply() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			unheard, err := operator.ApplyRecovery(ctx, c, plan.File())
+			era, unheard, err := operator.ApplyRecovery(ctx, c, plan)
 			noteUnheard("did not take the plan", unheard)
 			if errors.Is(err, tallylog.ErrUnknown) {
-				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If the cluster stays stopped, make a new plan, which says whom the marked brokers wait for", err)
+				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If the cluster stays stopped, make a new plan, with --without for any broker that holds this one up", err)
 			} else if err != nil {
 				return err
 			}
-			height := plan.Statement.GetHeight()
-			return a.print(map[string]any{"height": height, "not_taken": unheard}, func(t *table) {
-				t.row(fmt.Sprintf("The cluster is running again, above block %d.", height))
+			return a.print(map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard}, func(t *table) {
+				t.row(fmt.Sprintf("The cluster is running again, above block %d.", era.Last))
 			})
 		}),
 	}
@@ -133,8 +139,7 @@ func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
 	if err != nil {
 		return nil, nil, badInput(err)
 	}
-	filed := profile.Filed()
-	plan, err := recovery.Filed{Cluster: filed.Cluster, Changes: filed.Chain.Changes()}.ReadPlan(file)
+	plan, err := recovery.ParseFile(profile.Chain, file)
 	if err != nil {
 		return nil, nil, badInputf("%s: %w", path, err)
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
 // DefaultValidity is how long a certificate lasts unless its issuer says otherwise.
@@ -99,19 +98,6 @@ func checkAlone(path string) error {
 		return fmt.Errorf("%s holds more than a certificate, and renewing would discard the rest: put the certificate in a file of its own", path)
 	}
 	return err
-}
-
-// keepFormer copies a certificate that one of another CA is about to replace. A recovery
-// may go back to any earlier CA after that one's key is destroyed, so each has copies of its own.
-func (f *Folder) keepFormer(path string, peer identity.Peer) error {
-	if ca, err := identity.KeyOfCA(f.authority.Certificate); err != nil || ca == peer.Issuer {
-		return err
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	return config.Replace(path+recovery.FormerSuffix(peer.Issuer), text, config.Public)
 }
 
 // Certificates reads those in the folder, in order of file name. It gives only

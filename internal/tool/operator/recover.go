@@ -5,10 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/client/survey"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -20,18 +25,29 @@ import (
 // Unheard says, by member, why brokers did not answer or refused.
 type Unheard map[string]string
 
-// PlanRecovery is for a cluster in which too few brokers vote to let the others rejoin. It asks every
-// broker what it can prove, and returns the file for admins to sign with tallylog recover sign.
-// It changes nothing, and needs the role admin.
-//
-// The brokers of the members named in without are left out, so that nobody waits for them. What only they hold is given up.
-func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...string) (file []byte, unheard Unheard, err error) {
+// Planning says how to make a plan.
+type Planning struct {
+	// Without names the members whose brokers are left out, so that nobody waits for them. What only they hold is given up.
+	Without []string
+	// After is other admins' records of plans that they signed, which this one must pass.
+	After []*wire.SignedRecovery
+}
+
+// recordSuffix ends the name of the file, beside an admin's certificate, that has the last plan which it signed.
+const recordSuffix = ".recovery"
+
+// searchPatience is how long brokers get to find the bundles of their last blocks.
+const searchPatience, searchPause = 6 * time.Second, time.Second
+
+// PlanRecovery is for a cluster that cannot go on in its era. It asks every broker for its account, and returns
+// the file for admins to sign with tallylog recover sign. It changes nothing, and needs the role admin.
+func PlanRecovery(ctx context.Context, client *tallylog.Client, how Planning) (file []byte, unheard Unheard, err error) {
 	c := blocking.Of(client)
 	if err := mayRecover(c); err != nil {
 		return nil, nil, err
 	}
 	var leftOut []wire.Seat
-	for _, name := range without {
+	for _, name := range how.Without {
 		id, known := c.Profile.Cluster.MemberNamed(name)
 		seat, votes := c.Profile.Cluster.SeatOf(id)
 		if !known || !votes {
@@ -39,92 +55,141 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 		}
 		leftOut = append(leftOut, seat)
 	}
+	earlier := slices.Clone(how.After)
+	for _, admin := range admins(c.Profile) {
+		signed, err := readRecord(admin)
+		if err != nil {
+			return nil, nil, err
+		}
+		earlier = append(earlier, signed...)
+	}
+	plan, unheard, err := gather(ctx, c, earlier, leftOut)
+	for began := time.Now(); err == nil && len(plan.Searching()) > 0 && time.Since(began) < min(searchPatience, blocking.TimeLeft(ctx)); {
+		time.Sleep(searchPause)
+		plan, unheard, err = gather(ctx, c, earlier, leftOut)
+	}
+	switch {
+	case err != nil:
+		return nil, unheard, err
+	case !plan.Needed():
+		return nil, unheard, errors.New("no broker that answered must rejoin or has lost a block's events, so there is nothing to recover from")
+	case len(plan.Searching()) > 0:
+		return nil, unheard, fmt.Errorf("%w: these have later blocks, and are still looking for their events: %s. Start all their stores, on empty folders if those are lost, "+
+			"and plan again in a moment. To give those blocks up, plan with --without", tallylog.ErrRefused, strings.Join(plan.Names(plan.Searching()), ", "))
+	}
+	return plan.File(), unheard, nil
+}
+
+func gather(ctx context.Context, c *blocking.Conn, earlier []*wire.SignedRecovery, leftOut []wire.Seat) (*recovery.Plan, Unheard, error) {
 	type gathered struct {
 		plan    *recovery.Plan
 		unheard []error
-		filed   recovery.Filed
-		doubt   error
 	}
 	g, err := blocking.Await(ctx, c, func(done func(gathered, error)) func() {
-		survey.Standing(c.Core, fromFile(c), brokerPatience(ctx)/2, func(filed recovery.Filed, doubt error) {
-			survey.Gather(c.Core, filed.Cluster, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) {
-				done(gathered{plan, unheard, filed, doubt}, recovery.Doubting(err, doubt))
-			}, leftOut...)
-		})
+		survey.Gather(c.Core, earlier, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) { done(gathered{plan, unheard}, err) }, leftOut...)
 		return nil
 	})
-	switch unheard = byMember(c, g.unheard); {
-	case err != nil:
-		return nil, unheard, err
-	case !g.plan.Needed():
-		return nil, unheard, errors.New("no broker that answered must rejoin, so there is nothing to recover from")
+	return g.plan, byMember(c, g.unheard), err
+}
+
+func admins(profile *config.Profile) []config.Identity {
+	return append(slices.Clone(profile.Approvers), profile.Identity)
+}
+
+// readRecord returns the last plan that an admin signed, if it has signed any.
+func readRecord(admin config.Identity) ([]*wire.SignedRecovery, error) {
+	path := admin.CertificatePath + recordSuffix
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || admin.CertificatePath == "" {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if err := g.plan.CheckSearches(); err != nil {
-		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	signed, err := recovery.ParseRecord(file)
+	if err != nil {
+		return nil, fmt.Errorf("%w %s: %w", tallylog.ErrInvalid, path, err)
 	}
-	if err := g.plan.MendKeys(g.filed.Changes); err != nil {
-		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, recovery.Doubting(err, g.doubt))
+	return []*wire.SignedRecovery{signed}, nil
+}
+
+// SignRecovery adds the signatures of a profile's admins to a plan, and records it beside their certificates.
+func SignRecovery(profile *config.Profile, plan *recovery.Plan) error {
+	now := time.Now()
+	for _, admin := range admins(profile) {
+		signed, err := readRecord(admin)
+		if err == nil {
+			err = plan.Sign(admin.Credential, now, signed...)
+		}
+		if errors.Is(err, recovery.ErrOvertaken) {
+			return fmt.Errorf("%w: give %s to the plan's author, who must plan again with --after", err, admin.CertificatePath+recordSuffix)
+		} else if err != nil {
+			return err
+		}
 	}
-	return g.plan.File(), unheard, nil
+	for _, admin := range admins(profile) {
+		if admin.CertificatePath == "" {
+			return errors.New("an admin's certificate must be in a file, beside which its plans are recorded")
+		}
+		if err := config.Replace(admin.CertificatePath+recordSuffix, recovery.Record(plan.Signed(now)), config.Public); err != nil {
+			return fmt.Errorf("recording the plan beside the admin's certificate: %w", err)
+		}
+	}
+	return nil
 }
 
 // ApplyRecovery hands a signed plan to every broker, and waits until the cluster executes requests again
-// and would outlive a restart.
-func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (Unheard, error) {
+// and would outlive a restart. It returns the era that the cluster is then in.
+func ApplyRecovery(ctx context.Context, client *tallylog.Client, plan *recovery.Plan) (*identity.Era, Unheard, error) {
 	c := blocking.Of(client)
-	filed := fromFile(c)
-	plan, err := filed.ReadPlan(file)
-	if err != nil {
-		return nil, fmt.Errorf("%w plan: %w", tallylog.ErrInvalid, err)
-	}
 	if err := mayRecover(c); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	now := time.Now()
-	if err := cmp.Or(plan.CheckKeys(), recovery.Authorised(plan.Cluster, plan.Signed(now), now)); err != nil {
-		return nil, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	if err := recovery.Authorised(plan.Cluster, plan.Signed(now), now); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
 	}
 	refusals, err := blocking.Await(ctx, c, func(done func([]error, error)) func() {
-		c.Core.Trust.Replace(filed.Cluster, plan.Cluster) // which is earlier if the file has a given-up change
 		survey.Deliver(c.Core, plan, brokerPatience(ctx), func(refusals []error) { done(refusals, nil) })
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	unheard := byMember(c, refusals)
-	if len(unheard) == len(refusals) {
-		return unheard, fmt.Errorf("%w: no broker took the plan", tallylog.ErrRefused)
+	if len(unheard) == len(c.Cluster().Roster().Held()) {
+		return nil, unheard, fmt.Errorf("%w: no broker took the plan", tallylog.ErrRefused)
+	}
+	if err := awaitEra(ctx, c, plan.Statement.GetSerial()); err != nil {
+		return nil, unheard, err
 	}
 	if _, err := c.Describe(ctx); err != nil {
-		return unheard, fmt.Errorf("%w: %d brokers took the plan, and the cluster does not answer yet", tallylog.ErrUnknown, len(refusals)-len(unheard))
+		return nil, unheard, fmt.Errorf("%w: the brokers have opened the new era, and the cluster does not answer yet", tallylog.ErrUnknown)
 	}
-	return unheard, awaitRejoins(ctx, c)
+	return c.Cluster().Era(), unheard, nil
 }
 
-// awaitRejoins waits until n-f brokers vote with unmarked disks. Until then they
-// vote by leave of the plan, which they forget when they stop.
-func awaitRejoins(ctx context.Context, c *blocking.Conn) error {
+// awaitEra waits until a quorum of brokers vote in a plan's era with unmarked disks, so that a restart needs no new plan.
+func awaitEra(ctx context.Context, c *blocking.Conn, serial uint64) error {
 	const pollEvery = 50 * time.Millisecond
+	var awaited []string
 	for {
 		statuses, err := c.Statuses(ctx)
-		rejoined := quorum.Count(statuses, func(s *wire.BrokerStatus) bool { return s.GetState() == wire.BrokerStatus_VOTING && !s.GetMarked() })
-		if rejoined >= c.Cluster().Quorum() {
+		entered := quorum.Count(statuses, func(s *wire.BrokerStatus) bool {
+			return s.GetEra() >= serial && s.GetState() == wire.BrokerStatus_VOTING && !s.GetMarked()
+		})
+		if entered >= c.Cluster().Quorum() {
 			return nil
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return fmt.Errorf("%w: the cluster answers, but fewer than %d brokers say that they have rejoined, so restart none yet: %w", tallylog.ErrUnknown, c.Cluster().Quorum(), err)
+		if slices.ContainsFunc(statuses, (*wire.BrokerStatus).GetSealed) {
+			awaited = health.Awaited(c.Cluster(), statuses)
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil && len(awaited) > 0 {
+			return fmt.Errorf("%w: the brokers that took the plan wait for those of %s", tallylog.ErrUnknown, strings.Join(awaited, ", "))
+		} else if err != nil {
+			return fmt.Errorf("%w: only %d brokers vote in the new era so far, so restart none yet", tallylog.ErrUnknown, entered)
 		}
 		time.Sleep(pollEvery)
 	}
-}
-
-// fromFile goes back to the keys of the cluster file itself. No disk may have the later changes
-// that clients kept, and brokers show those that they do have.
-func fromFile(c *blocking.Conn) recovery.Filed {
-	filed := c.Profile.Filed()
-	c.Core.Trust.Replace(c.Profile.Cluster, filed.Cluster)
-	return recovery.Filed{Cluster: filed.Cluster, Changes: filed.Chain.Changes()}
 }
 
 func mayRecover(c *blocking.Conn) error {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -53,15 +54,17 @@ type backlog struct {
 	queue    []*want // not yet started, oldest first
 	late     *lateness
 	ready    uint64 // the height of the last block handed on
+	limit    uint64 // no later one may be
 	fetching int
 	ahead    int
 	alarm    *loop.Alarm // calls fetch
 	filled   time.Time   // when a wanted bundle last came
+	gained   time.Time   // when one came for the first block that lacks any
 	progress time.Time   // when a wanted bundle last came, or none was wanted
 }
 
 func newBacklog(cfg *Config, p *puller, w *writer) *backlog {
-	bl := &backlog{cfg: cfg, puller: p, writer: w, late: newLateness(cfg), wanted: map[batch.Ref]*want{}, progress: cfg.Loop.Now()}
+	bl := &backlog{cfg: cfg, puller: p, writer: w, late: newLateness(cfg), wanted: map[batch.Ref]*want{}, progress: cfg.Loop.Now(), limit: math.MaxUint64}
 	bl.alarm = loop.NewAlarm(cfg.Loop, bl.fetch)
 	return bl
 }
@@ -124,6 +127,9 @@ func (bl *backlog) found(at payloads.ID, ref batch.Ref) {
 
 func (bl *backlog) fill(b *batch.Bundle) {
 	w := bl.wanted[b.Ref]
+	if w.block == bl.firstLacking() {
+		bl.gained = bl.cfg.Loop.Now()
+	}
 	bl.forget(w)
 	w.block.bundles[w.index] = b
 	w.block.missing--
@@ -156,7 +162,7 @@ func (bl *backlog) release(bundles []*batch.Bundle) {
 }
 
 func (bl *backlog) advance() {
-	for len(bl.blocks) > 0 && bl.blocks[0].missing == 0 {
+	for len(bl.blocks) > 0 && bl.blocks[0].missing == 0 && bl.blocks[0].block.Height <= bl.limit {
 		first := bl.pop()
 		bl.cfg.Loop.Measures().Observe(measure.PayloadWait, measure.Cohort{Since: first.decided, Events: batch.EventCount(first.bundles)}, bl.cfg.Loop.Now())
 		bl.ready = first.block.Height
@@ -232,9 +238,31 @@ func (bl *backlog) skipTo(height uint64) {
 	for len(bl.blocks) > 0 && bl.blocks[0].block.Height <= height {
 		bl.release(bl.pop().bundles)
 	}
+	bl.forgetWants(func(wanting uint64) bool { return wanting <= height })
+}
+
+func (bl *backlog) dropAbove(height uint64) {
+	bl.blocks = slices.DeleteFunc(bl.blocks, func(wb *waitingBlock) bool {
+		if wb.block.Height > height {
+			bl.release(wb.bundles)
+		}
+		return wb.block.Height > height
+	})
+	bl.forgetWants(func(wanting uint64) bool { return wanting > height })
+}
+
+func (bl *backlog) firstLacking() *waitingBlock {
+	if i := slices.IndexFunc(bl.blocks, func(wb *waitingBlock) bool { return wb.missing > 0 }); i >= 0 {
+		return bl.blocks[i]
+	}
+	return nil
+}
+
+// forgetWants follows the dropping of the blocks at some heights.
+func (bl *backlog) forgetWants(dropped func(height uint64) bool) {
 	var covered []*want
 	for _, w := range bl.wanted {
-		if w.block.block.Height <= height {
+		if dropped(w.block.block.Height) {
 			covered = append(covered, w)
 		}
 	}
@@ -243,6 +271,7 @@ func (bl *backlog) skipTo(height uint64) {
 		bl.forget(w)
 	}
 	bl.progress = bl.cfg.Loop.Now()
+	bl.gained = bl.progress
 	bl.advance()
 }
 
@@ -254,7 +283,7 @@ func (bl *backlog) trailing() bool {
 
 func (bl *backlog) tick() {
 	now := bl.cfg.Loop.Now()
-	if len(bl.blocks) == 0 {
+	if len(bl.blocks) == 0 || bl.blocks[0].block.Height > bl.limit {
 		bl.progress = now
 	} else if now.Sub(bl.progress) > stuckAfter || len(bl.blocks) > maxWaiting {
 		bl.progress = now

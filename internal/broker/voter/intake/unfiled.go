@@ -81,6 +81,17 @@ func (u *unfiled) filed(height uint64) {
 	u.bundles = slices.Delete(u.bundles, 0, n)
 }
 
+// dropAbove forgets the blocks that a recovery has given up.
+func (u *unfiled) dropAbove(height uint64) {
+	u.bundles = slices.DeleteFunc(u.bundles, func(w *whereabouts) bool {
+		if w.height > height {
+			delete(u.byRef, w.ref)
+		}
+		return w.height > height
+	})
+	u.keptTo = min(u.keptTo, height)
+}
+
 // refill pulls what the blocks up to a height lack, if there is room, and returns how many lack any.
 func (u *unfiled) refill(height uint64) (blocks uint64) {
 	if !u.writer.stores.any() {

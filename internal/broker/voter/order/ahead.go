@@ -22,7 +22,7 @@ type lookahead struct {
 func (a *lookahead) follow(block *control.Block, term uint64) {
 	switch {
 	case a.state == nil:
-	case block.Term != term || a.state.Height() == block.Height && a.parent != block.Hash:
+	case block.Term != term || block.Opens() || a.state.Height() == block.Height && a.parent != block.Hash:
 		a.state = nil
 	case a.state.Height() < block.Height:
 		a.state.Apply(block)
@@ -61,7 +61,7 @@ func (o *Order) validAfter(parent, b *agree.Block) bool {
 func (o *Order) overlap() bool {
 	parent := o.core.Parent()
 	switch {
-	case parent == nil || o.state.Cluster().Rules() < identity.ThirdRules:
+	case parent == nil || parent.AnyTerm || o.state.Cluster().Rules() < identity.ThirdRules:
 		return false
 	case o.core.Leader() != o.self:
 		return o.followAhead()

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
@@ -44,13 +45,13 @@ type catchUp struct {
 
 func (c *catchUp) forget() { c.recent, c.bytes, c.nextAsk = nil, 0, 0 }
 
-func (c *catchUp) keep(decision *agree.Message) {
-	c.recent, c.bytes = append(c.recent, decision.Wire()), c.bytes+len(decision.Block.Bytes)
+func (c *catchUp) keep(decision *wire.Agreement, height uint64) {
+	c.recent, c.bytes = append(c.recent, decision), c.bytes+len(decision.Block)
 	for len(c.recent) > recentBlocks || c.bytes > recentBytes {
 		c.bytes -= len(c.recent[0].Block)
 		c.recent[0], c.recent = nil, c.recent[1:]
 	}
-	c.first = decision.Block.Height + 1 - uint64(len(c.recent))
+	c.first = height + 1 - uint64(len(c.recent))
 }
 
 // peersHeight returns a height that an honest, connected peer is deciding or has passed.
@@ -95,7 +96,7 @@ func (o *Order) tendCatchUp() {
 		o.fetch()
 	}
 	height := o.height()
-	cannotHelp := quorum.Count(o.peers, func(p *peer) bool { return p.gone == height || p.checkpoint > height+checkpointLead })
+	cannotHelp := quorum.Count(o.peers, func(p *peer) bool { return p.gone == o.firstWanted() || p.checkpoint > height+checkpointLead })
 	if (cannotHelp >= o.state.Cluster().Witnesses() || o.awaitsCheckpoint()) && now >= c.nextCall {
 		c.nextCall = now + behindPeriod
 		o.cfg.Behind(height)
@@ -116,9 +117,9 @@ func (o *Order) fetch() {
 			continue
 		}
 		p.link.asked.Store(true)
-		p.link.askedFor = o.height()
+		p.link.askedFor = o.firstWanted()
 		c.nextAsk = now + tickPeriod + o.quorumDelay((*delays).typical)
-		o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Fetch{Fetch: &wire.OrderFetch{Height: o.height()}}})
+		o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Fetch{Fetch: &wire.OrderFetch{Height: p.link.askedFor}}})
 		return
 	}
 }
@@ -129,25 +130,28 @@ func (o *Order) takeDecision(d opened) {
 		d.message = &agree.Message{Certificate: s, Block: m.Block}
 	}
 	o.step(d)
-	o.concede(d)
 }
 
 // takeDecisions reports whether an answer led to a new height.
-func (o *Order) takeDecisions(l *link, decisions []opened, gone bool) bool {
+func (o *Order) takeDecisions(l *link, decisions []opened, w *wire.OrderDecisions) bool {
 	l.asked.Store(false)
 	before := o.height()
 	for _, d := range decisions {
 		o.takeDecision(d)
 	}
-	if gone {
-		l.peer.gone = l.askedFor
-	}
-	if o.height() == l.askedFor {
-		l.peer.restUntil = o.clock.now() + behindPeriod
+	for _, record := range w.GetDecisions() {
+		o.takeCarried(record)
 	}
 	o.settle()
+	if w.GetGone() {
+		l.peer.gone = l.askedFor
+	}
+	fruitless := o.firstWanted() == l.askedFor
+	if fruitless {
+		l.peer.restUntil = o.clock.now() + behindPeriod
+	}
 	o.catchUp.nextAsk = 0
-	if o.height() == l.askedFor || o.trails(1) {
+	if fruitless || o.trails(1) {
 		o.fetch()
 	}
 	return o.height() > before
@@ -209,5 +213,24 @@ func (a *answer) read(votes *datadir.Votes, from uint64, misplaced func(e entry,
 		if e.height == next && e.isDecision() && len(e.record.Block) > 0 && a.add(e.record) {
 			return
 		}
+	}
+}
+
+// readDecision gives done the decision of a past height, or nil if the vote log lacks it.
+func (o *Order) readDecision(height uint64, done func(*wire.Agreement)) {
+	var a answer
+	o.log.afterSync(func() {
+		misplaced := o.misplaced()
+		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, height, misplaced) }, func() { done(append(a.decisions, nil)[0]) })
+	})
+}
+
+// misplaced returns a test, for any goroutine, of whether a reader that wants some height next must pass over a
+// record. Blocks that were given up stay in the log, and those that fill a gap lie after those above it.
+func (o *Order) misplaced() func(e entry, next uint64) bool {
+	course, first, gapTop := o.eras.course, slices.Clone(o.history), o.gapTop
+	return func(e entry, next uint64) bool {
+		inFirst := e.record.Carried == nil && e.claim.Instance == agree.Instance{}
+		return !course.Keeps(e.claim) || e.height <= gapTop && (e.height > next || inFirst && first.gaveUp(e.height, e.claim.Term))
 	}
 }

@@ -120,7 +120,7 @@ func (o *Order) meetLog(p *peer, name []byte) {
 
 // mayHaveRejoined is true in f+1 honest brokers once a log of that broker has come to vote by a rejoin, without enrolment.
 func (o *Order) mayHaveRejoined(id wire.Seat) bool {
-	lock, _ := o.core.Proofs()
+	lock := o.core.Lock()
 	return o.state.HasRejoined(id) || lock != nil && slices.ContainsFunc(controlBlock(lock.Block).Requests, func(r *identity.Request) bool {
 		return r.Peer.Member == o.state.Cluster().MemberAt(id) && r.Body.GetRejoin() != nil
 	})

@@ -18,6 +18,11 @@ type Health struct {
 	Target uint64
 	// MustRejoin says that it cannot vote until n-f others order its return.
 	MustRejoin bool
+	// Sealed says that it will never vote in its era again, and Awaited which brokers hold up the next.
+	Sealed  bool
+	Awaited []uint32
+	// Era is the serial of its own.
+	Era uint64
 	// Unenrolled is set while it waits for peers to enrol its new log.
 	Unenrolled *Unenrolled
 }
@@ -55,6 +60,7 @@ func (o *Order) publishHealth() {
 		o.milestones = milestones{m.newer, o.height(), now}
 	}
 	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
+	h.Sealed, h.Awaited, h.Era = o.sealed(), o.awaited(), o.era().Serial
 	for _, p := range o.peers {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{

@@ -45,13 +45,14 @@ type peer struct {
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
 	voting     bool
-	full       bool        // by its last report
-	wasIdle    bool        // it has said in this run that it does not vote
-	answered   bool        // it has said hello in this run
-	newest     *agree.Vote // its own, perhaps unchecked
-	ahead      *agree.Vote // the newest that it cast ahead, which may be older
-	seams      []seam      // that this broker has yet to come to
-	early      []opened    // for later heights
+	full       bool           // by its last report
+	wasIdle    bool           // it has said in this run that it does not vote
+	answered   bool           // it has said hello in this run
+	newest     *agree.Vote    // its own, perhaps unchecked
+	ahead      *agree.Vote    // the newest that it cast ahead, which may be older
+	shown      []*wire.Signed // votes of this broker, by its hello, of an era that this one has yet to come to
+	seams      []seam         // that this broker has yet to come to
+	early      []opened       // for later heights
 
 	enrolled, refused bool // how it has answered this broker's new log
 

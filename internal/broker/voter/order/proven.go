@@ -10,7 +10,7 @@ import (
 type proven struct {
 	mu         sync.Mutex
 	checkpoint control.Checkpoint // the highest that f+1 reports in one block name
-	recovered  uint64             // the height of the last seam
+	recovered  uint64             // the height of the last recovery's first block
 }
 
 func (o *Order) noteProven(block *control.Block) {
@@ -21,9 +21,17 @@ func (o *Order) noteProven(block *control.Block) {
 	if height > p.checkpoint.Height {
 		p.checkpoint = control.Checkpoint{Height: height, Hash: hash}
 	}
-	if len(o.seams) > 0 {
+	if era := o.era().LastRecovery(); era.Parent != nil {
+		p.recovered = era.Last + 1
+	} else if len(o.seams) > 0 {
 		p.recovered = o.seams[len(o.seams)-1].Height
 	}
+}
+
+func (p *proven) forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.checkpoint = control.Checkpoint{}
 }
 
 // ProvenSinceLoss returns a checkpoint at or past a height that the decided blocks prove, if a recovery

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
@@ -31,10 +32,9 @@ type rejoin struct {
 	lost    bool          // the log may lack votes that were sent
 	marking bool          // a write of the must-rejoin mark is under way
 
-	enrolment    enrolment
-	first        firstRun
-	resumption   *Resumption // that waits for this broker to catch up
-	storingSeams bool        // a write of them is under way
+	traces    uint64 // the highest block that the folder has above a gap
+	enrolment enrolment
+	first     firstRun
 }
 
 func (o *Order) beginRejoin() {
@@ -45,15 +45,13 @@ func (o *Order) beginRejoin() {
 	}
 }
 
-// hasRejoined is false for a marked broker that votes by leave of a recovery plan.
-func (o *Order) hasRejoined() bool { return o.voting && !o.rejoin.lost }
-
 func (o *Order) tendRejoin() {
-	o.tendResumption()
+	o.tendSitting()
+	o.tendCanary()
 	o.tendVoiding()
 	o.tendEnrolment()
 	switch {
-	case o.hasRejoined():
+	case o.voting || o.sealed():
 	case o.mayTrustLog():
 		o.startVoting("the others cannot decide without it, and its vote log is intact")
 		o.beginVoiding()
@@ -67,15 +65,16 @@ func (o *Order) hearsQuorum() bool {
 	return quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum()
 }
 
-// askToRejoin dates its request by the others' reports, since its own blocks may be old.
 func (o *Order) askToRejoin(nonce []byte) {
-	now := o.pool.Steady(o.state)
-	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), &wire.Request{
-		Nonce: nonce, Expires: now + int64(control.Lifetime), Recovery: o.state.Recoveries().Signed(),
-		Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
-	})
+	o.request(&wire.Request{Nonce: nonce, Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}}})
+}
+
+// request dates one by the others' reports, since the broker's own blocks may be old.
+func (o *Order) request(body *wire.Request) {
+	body.Expires, body.Recovery = o.pool.Steady(o.state)+int64(control.Lifetime), o.state.Recoveries().Signed()
+	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), body)
 	if err != nil {
-		o.cfg.Log.Error("cannot sign a request to rejoin", "error", err)
+		o.cfg.Log.Error("cannot sign a request", "error", err)
 		return
 	}
 	o.submit(request)
@@ -84,25 +83,27 @@ func (o *Order) askToRejoin(nonce []byte) {
 func (o *Order) noteRejoins(decided *control.Decided) {
 	for _, r := range decided.Rejoined {
 		o.noteVoided(r)
-		if o.hasRejoined() || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
+		if o.voting || o.sealed() || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
 			continue
 		}
 		if decided.Height == 1 && !o.isWhole() { // it leaves no trace by which peers could refuse another log of this broker
 			continue
 		}
-		if !o.voting {
-			o.startVoting("its rejoin was ordered")
-		}
-		// The log is whole again once it shows that all its lost heights are decided.
-		o.rejoin.lost, o.rejoin.first.doubted = false, false
-		o.log.afterSync(o.storeMark)
-		o.log.afterDecision(decided.Height, o.endEnrolment)
+		o.startVoting("its rejoin was ordered")
+		o.noteWhole()
 	}
+}
+
+// noteWhole clears the mark, once the log shows that no lost vote can matter.
+func (o *Order) noteWhole() {
+	o.rejoin.lost, o.rejoin.first.doubted = false, false
+	o.log.afterSync(o.storeMark)
+	o.log.afterDecision(o.state.Height(), o.endEnrolment)
 }
 
 // isWhole reports whether the log is known to have every vote that was sent.
 func (o *Order) isWhole() bool {
-	return !o.rejoin.lost && !o.rejoin.enrolment.pending && o.height() >= o.rejoin.past.reached
+	return !o.rejoin.lost && !o.rejoin.enrolment.pending && o.rejoin.past.era <= o.era().Serial && o.height() >= o.rejoin.past.reached
 }
 
 func (o *Order) mayTrustLog() bool {
@@ -140,26 +141,34 @@ func (o *Order) startVoting(why string) {
 }
 
 // takeHello takes a peer's answer to the question that every start asks.
-func (o *Order) takeHello(p *peer, own []*agree.Vote) {
+func (o *Order) takeHello(p *peer, own ...*wire.Signed) {
 	if !p.answered {
 		p.answered = true
 		o.catchUp.moved = o.clock.now() // it cannot have had the request to rejoin yet
 		o.rejoin.next = 0
 	}
-	for _, v := range own {
-		if o.hasForgotten(v.Claim) {
+	p.shown = own
+	o.checkShown(p)
+}
+
+// checkShown keeps the votes of a later era, which can be checked only there.
+func (o *Order) checkShown(p *peer) {
+	p.shown = slices.DeleteFunc(p.shown, func(signed *wire.Signed) bool {
+		if v, err := agree.OpenVote(o.state.Cluster(), signed); err == nil && v.Voter() == o.self && o.hasForgotten(v.Claim) {
 			o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, v.Height))
 		}
-	}
+		claim, err := agree.ReadClaim(signed)
+		return err != nil || claim.Era <= o.era().Serial
+	})
 }
 
 // hasForgotten reports whether a vote of this broker is in no log of its. The peer that
 // holds it may come back only after the broker has begun to vote.
 func (o *Order) hasForgotten(vote agree.Claim) bool {
-	if agree.Supersedes(o.core.Stage().Term, vote.Term) { // the new history may have yet to reach its height
+	if vote.Instance == (agree.Instance{}) && agree.Supersedes(o.core.Stage().Term, vote.Term) { // the new history may have yet to reach its height
 		return false
 	}
-	return o.rejoin.past.lacks(vote) && (!o.voting || vote.Height >= o.height() && vote.Compare(o.log.newest) > 0)
+	return o.rejoin.past.lacks(vote) && vote.Compare(o.log.newest) > 0 && (!o.voting || vote.Height >= o.height())
 }
 
 func (o *Order) distrustLog(why string) {
@@ -213,5 +222,8 @@ func (p *peer) noteVote(v *agree.Vote, ahead bool) {
 
 // isLater puts every vote since a recovery after those before it, whatever their heights.
 func isLater(vote, other agree.Claim) bool {
+	if vote.Instance != (agree.Instance{}) || other.Instance != (agree.Instance{}) {
+		return vote.Compare(other) > 0
+	}
 	return agree.Supersedes(vote.Term, other.Term) || !agree.Supersedes(other.Term, vote.Term) && vote.Compare(other) > 0
 }

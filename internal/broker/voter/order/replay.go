@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ const replayWidth = 64
 
 // past is what the vote log says of the broker's earlier runs.
 type past struct {
+	era uint64 // the serial of the latest that it has come to
 	// reached is the first height not known to be decided. Blocks below it may be
 	// missing, if a checkpoint was installed and then lost in a crash.
 	reached  uint64
@@ -26,15 +28,19 @@ type past struct {
 	ahead    *entry            // a WRITE at the height above
 	restored bool              // the core has been given that
 	shown    []*wire.Signed    // the votes of the last certificate
-	gap      gap
 }
 
 // lacks reports whether the broker once cast a vote that its log does not account for.
 func (p *past) lacks(vote agree.Claim) bool {
-	return vote.Height >= p.reached && vote.Compare(p.newest) > 0 && (p.ahead == nil || vote != p.ahead.claim)
+	return vote.Era > p.era || vote.Era == p.era && vote.Height >= p.reached && vote.Compare(p.newest) > 0 && (p.ahead == nil || vote != p.ahead.claim)
 }
 
 func (p *past) add(e entry) {
+	if e.claim.Era < p.era {
+		return
+	} else if e.claim.Era > p.era {
+		*p = past{era: e.claim.Era}
+	}
 	height := max(e.height, e.claim.Height)
 	switch {
 	case e.isDecision():
@@ -61,7 +67,7 @@ func (p *past) add(e entry) {
 // reach forgets the votes below a height.
 func (p *past) reach(height uint64) {
 	if ahead := p.ahead; height > p.reached {
-		if *p = (past{reached: height, shown: p.shown}); ahead != nil {
+		if *p = (past{era: p.era, reached: height, shown: p.shown}); ahead != nil {
 			p.add(*ahead)
 		}
 	}
@@ -78,49 +84,71 @@ func (p *past) recordsFor(height uint64) (records []*wire.Agreement) {
 	return records
 }
 
-// readLog returns the decided blocks that follow on from a height, and the rest of what the
-// log knows. term is that of the block below. It blocks.
-func readLog(votes *datadir.Votes, from, term uint64) (blocks [][]byte, _ *past, _ error) {
-	p, hole := &past{reached: from}, gap{since: from}
+// logged is what a vote log holds of a course, from a state on.
+type logged struct {
+	decisions []*wire.Agreement // that follow on from it
+	strays    []*wire.Agreement // above a gap
+	gapTop    uint64
+	past      *past
+}
+
+// readLog blocks.
+func readLog(votes *datadir.Votes, course control.Course, era, from, term uint64) (*logged, error) {
+	l := &logged{past: &past{era: era, reached: from}}
 	for e, err := range scan(votes, from) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if e.height > from+uint64(len(blocks)) && !e.record.Ahead || agree.Supersedes(term, e.claim.Term) {
-			hole.top = max(hole.top, e.height)
+		// It lay above a gap, and a recovery within the first era has given it up.
+		superseded := e.record.Carried == nil && e.claim.Instance == agree.Instance{} && agree.Supersedes(term, e.claim.Term)
+		next, kept := from+uint64(len(l.decisions)), course.Keeps(e.claim)
+		if kept && e.height > next && !e.record.Ahead || superseded {
+			l.gapTop = max(l.gapTop, e.height)
 		}
-		if agree.Supersedes(term, e.claim.Term) { // it lay above a gap, and a recovery has given it up
+		if superseded || !kept {
 			continue
 		}
-		p.add(e)
-		if e.isDecision() && e.height == from+uint64(len(blocks)) && len(e.record.Block) > 0 {
-			blocks = append(blocks, e.record.Block)
+		l.past.add(e)
+		switch {
+		case !e.isDecision() || len(e.record.Block) == 0:
+		case e.height == next:
+			l.decisions = append(l.decisions, e.record)
+		case e.height > next:
+			l.strays = append(l.strays, e.record)
 		}
 	}
-	p.gap = hole
-	return blocks, p, nil
+	return l, nil
+}
+
+// openLogged opens a block of the broker's own log, under any configuration.
+func openLogged(c *identity.Cluster, w *wire.Agreement, cache *control.Cache) (*control.Block, error) {
+	block, err := control.OpenBlock(c, w.GetBlock(), cache)
+	if err != nil || w.GetCarried() == nil || block.Opens() {
+		return block, err
+	}
+	opened, err := c.Opened(w.GetCarried().GetOpening())
+	if err == nil {
+		block.CarriedBy = opened.Era()
+	}
+	return block, err
 }
 
 // replay applies the blocks in the vote log, and then calls done.
 func (o *Order) replay(done func()) {
 	var (
-		blocks [][]byte
+		log    *logged
 		aside  []byte
-		before *past
 		seams  []seam
 		stands enrolment
 		err    error
 	)
-	from, term, name := o.height(), o.state.Term(), loop.Random(o.cfg.Loop, identity.NonceSize)
+	course, era, from, term, name := o.eras.course, o.era().Serial, o.height(), o.state.Term(), loop.Random(o.cfg.Loop, identity.NonceSize)
 	o.cfg.Loop.Go(func() {
 		if seams, err = readSeams(o.cfg.Votes); err == nil {
-			blocks, before, err = readLog(o.cfg.Votes, from, term)
+			log, err = readLog(o.cfg.Votes, course, era, from, term)
 		}
 		if err == nil {
-			stands, err = o.loadEnrolment(before, name)
-		}
-		if err == nil {
-			before, err = o.closeGap(from+uint64(len(blocks)), before)
+			stands, err = o.loadEnrolment(log.past, name)
 		}
 		if err == nil {
 			aside, err = o.cfg.Votes.Aside()
@@ -130,27 +158,51 @@ func (o *Order) replay(done func()) {
 			o.cfg.Fatal(fmt.Errorf("reading the vote log: %w", err))
 			return
 		}
-		o.seams, o.rejoin.enrolment = seams, stands
-		o.applyAll(blocks, func() {
-			o.withhold(slices.Concat(Unpack(aside), Unpack(o.cfg.Proof)))
-			o.resume(before)
+		o.seams, o.rejoin.enrolment, o.gapTop = seams, stands, log.gapTop
+		o.applyLimit()
+		o.applyAll(log.decisions, func() {
+			o.resume(log.past)
+			o.takeStrays(slices.Concat(Unpack(o.cfg.Proof), Unpack(aside), log.strays))
 			done()
 			o.settle()
 		})
 	})
 }
 
+// takeStrays takes, as if from a peer, the decisions that a copy of a running broker's folder has outside its log's unbroken run.
+func (o *Order) takeStrays(records []*wire.Agreement) {
+	if !o.cfg.Votes.MustRejoin() {
+		return
+	}
+	claim := func(w *wire.Agreement) agree.Claim {
+		c, _ := agree.Peek(w) // one that has none has no height
+		return c
+	}
+	slices.SortStableFunc(records, func(a, b *wire.Agreement) int {
+		return cmp.Or(cmp.Compare(claim(a).Height, claim(b).Height), cmp.Compare(claim(b).Term, claim(a).Term))
+	})
+	for _, w := range records {
+		if c := claim(w); c.Height > o.height() {
+			o.rejoin.traces = c.Height
+		} else if c.Height < o.height() {
+			continue
+		} else if m, err := o.open(o.state.Cluster(), w); err == nil {
+			o.step(m)
+		}
+	}
+}
+
 // applyAll checks the signatures of many blocks side by side, which is most of a
 // restart's time, and applies each as soon as it can, so that execution starts too.
-func (o *Order) applyAll(encoded [][]byte, done func()) {
-	if len(encoded) == 0 {
+func (o *Order) applyAll(decisions []*wire.Agreement, done func()) {
+	if len(decisions) == 0 {
 		done()
 		return
 	}
-	n, cluster := min(len(encoded), replayWidth), o.state.Cluster()
+	n, cluster := min(len(decisions), replayWidth), o.state.Cluster()
 	blocks, errs, left := make([]*control.Block, n), make([]error, n), n
 	for i := range n {
-		o.cfg.Loop.Go(func() { blocks[i], errs[i] = control.OpenBlock(cluster, encoded[i], &o.cache) }, func() {
+		o.cfg.Loop.Go(func() { blocks[i], errs[i] = openLogged(cluster, decisions[i], &o.cache) }, func() {
 			if left--; left > 0 {
 				return
 			}
@@ -164,9 +216,48 @@ func (o *Order) applyAll(encoded [][]byte, done func()) {
 					o.history.follow(o.state)
 				}
 			}
-			o.applyAll(encoded[n:], done)
+			o.applyAll(decisions[n:], done)
 		})
 	}
+}
+
+// stateAt gives done a state of its own for a decided height, which execution must not have passed.
+func (o *Order) stateAt(height uint64, done func(*control.State, error)) {
+	if height == o.state.Height() {
+		state := o.state.Clone()
+		o.cfg.Loop.Post(func() { done(state, nil) })
+		return
+	}
+	var state *control.State
+	var err error
+	course := o.eras.course
+	o.log.afterSync(func() {
+		o.cfg.Loop.Go(func() { state, err = o.replayTo(course, height) }, func() { done(state, err) })
+	})
+	o.log.flush()
+}
+
+// replayTo blocks.
+func (o *Order) replayTo(course control.Course, height uint64) (*control.State, error) {
+	state, err := o.cfg.Checkpoint()
+	if err != nil {
+		return nil, err
+	}
+	log, err := readLog(o.cfg.Votes, course, state.Cluster().Era().Serial, state.Height()+1, state.Term())
+	if err != nil {
+		return nil, err
+	}
+	if state.Height() > height || state.Height()+uint64(len(log.decisions)) < height {
+		return nil, fmt.Errorf("the checkpoint at height %d and the vote log do not lead to block %d", state.Height(), height)
+	}
+	for _, w := range log.decisions[:height-state.Height()] {
+		block, err := openLogged(state.Cluster(), w, &o.cache)
+		if err != nil {
+			return nil, err
+		}
+		state.Apply(block)
+	}
+	return state, nil
 }
 
 func (o *Order) resume(before *past) {
@@ -177,13 +268,12 @@ func (o *Order) resume(before *past) {
 	}
 	o.rejoin.past = before
 	o.beginFirstRun(before)
-	o.core.Jump(o.state.Height(), o.state.Term())
-	o.enterHeight()
+	o.enterEra()
 }
 
 // restoreVotes gives the core its votes back when it reaches their height.
 func (o *Order) restoreVotes() {
-	if o.rejoin.past == nil {
+	if o.rejoin.past == nil || o.rejoin.past.era != o.era().Serial {
 		return
 	}
 	for _, record := range o.rejoin.past.recordsFor(o.height()) {

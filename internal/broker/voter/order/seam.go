@@ -2,7 +2,6 @@ package order
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
@@ -22,10 +20,7 @@ const (
 	maxVoteBytes = 256
 )
 
-// ErrGivenUp stops a broker that was not heard for a recovery, and had decided later blocks.
-var ErrGivenUp = errors.New("the data folder holds blocks that the cluster gave up in a recovery")
-
-// A seam is the ACCEPTs of a block that was decided a recovery later than the block before it.
+// A seam is the ACCEPTs of a block that was decided an earlier release's recovery later than the block before it.
 // The recovery may have given up another block of that height, which proves itself just as well.
 // So brokers show their seams to all peers, and one that missed the recovery takes the later block.
 type seam struct {
@@ -52,7 +47,7 @@ func addSeam(seams []seam, s seam) []seam { return append(seams[max(len(seams)-m
 
 // noteSeam looks at a decision before it is applied.
 func (o *Order) noteSeam(decision *agree.Message) {
-	if agree.Supersedes(decision.Certificate.Term, o.state.Term()) {
+	if o.state.Cluster().Rules() < identity.FifthRules && agree.Supersedes(decision.Certificate.Term, o.state.Term()) {
 		s := seam{decision.Certificate.Claim, decision.Wire().Certificate}
 		o.seams = addSeam(o.seams, s)
 		o.sendSeams(agree.Everyone, s)
@@ -60,28 +55,13 @@ func (o *Order) noteSeam(decision *agree.Message) {
 	}
 }
 
-// storeSeams brings the disk into line with o.seams, one write at a time. A peer may be away for longer than the vote log lasts.
+// storeSeams is for a peer that is away for longer than the vote log lasts.
 func (o *Order) storeSeams() {
-	if o.rejoin.storingSeams {
-		return
-	}
-	o.rejoin.storingSeams = true
-	stored, last := new(wire.OrderDecisions), o.seams[len(o.seams)-1].Claim
+	stored := new(wire.OrderDecisions)
 	for _, s := range o.seams {
 		stored.Decisions = append(stored.Decisions, &wire.Agreement{Certificate: s.certificate})
 	}
-	var err error
-	o.cfg.Loop.Go(func() { err = o.cfg.Votes.SetSeams(wire.Encode(stored)) }, func() {
-		o.rejoin.storingSeams = false
-		switch {
-		case disk.IsFull(err):
-			o.cfg.Loop.After(fullRetry, o.storeSeams)
-		case err != nil:
-			o.cfg.Fatal(fmt.Errorf("storing the votes for the first block after a recovery: %w", err))
-		case o.seams[len(o.seams)-1].Claim != last:
-			o.storeSeams()
-		}
-	})
+	o.seamsFile.keep(wire.Encode(stored), func() {})
 }
 
 // readSeams blocks.
@@ -133,7 +113,7 @@ func (l *link) checkSeam(certificate []*wire.Signed, cluster *identity.Cluster, 
 func (o *Order) followSeams() {
 	for _, p := range o.peers {
 		p.seams = slices.DeleteFunc(p.seams, func(s seam) bool {
-			if s.Height <= o.height() && agree.Supersedes(s.Term, o.state.Term()) {
+			if s.Height <= o.height() && o.state.Cluster().Rules() < identity.FifthRules && agree.Supersedes(s.Term, o.state.Term()) {
 				o.followSeam(s)
 			}
 			return s.Height <= o.height()
@@ -166,9 +146,4 @@ func (o *Order) followSeam(s seam) {
 			o.stopAsGivenUp(s.Height)
 		}
 	})
-}
-
-func (o *Order) stopAsGivenUp(from uint64) {
-	o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
-		"and start the broker on an empty one", ErrGivenUp, from))
 }

@@ -18,10 +18,10 @@ const maxPacked = 2 * control.MaxBlockBytes
 func Certified(votes *datadir.Votes, from uint64) iter.Seq2[*wire.Agreement, error] {
 	return func(yield func(*wire.Agreement, error) bool) {
 		for e, err := range scan(votes, from) {
-			if err == nil && (len(e.record.Block) == 0 || len(e.record.Certificate) == 0) {
+			if err == nil && !isCertified(e.record) {
 				continue
 			}
-			if !yield(&wire.Agreement{Block: e.record.Block, Certificate: e.record.Certificate}, err) {
+			if !yield(&wire.Agreement{Block: e.record.Block, Certificate: e.record.Certificate, Carried: e.record.Carried}, err) {
 				return
 			}
 		}
@@ -53,7 +53,11 @@ func Pack(votes *datadir.Votes, from, to uint64) (packed []byte, written bool) {
 func Unpack(packed []byte) []*wire.Agreement {
 	var all wire.OrderDecisions
 	_ = wire.Decode(packed, &all) // each record proves itself
-	return slices.DeleteFunc(all.Decisions, func(w *wire.Agreement) bool { return len(w.Block) == 0 || len(w.Certificate) == 0 })
+	return slices.DeleteFunc(all.Decisions, func(w *wire.Agreement) bool { return !isCertified(w) })
+}
+
+func isCertified(w *wire.Agreement) bool {
+	return len(w.Block) > 0 && (len(w.Certificate) > 0 || w.Carried != nil)
 }
 
 // DateOf returns the middle of the calendars in the block of a vote log's record, or 0 if it has none.

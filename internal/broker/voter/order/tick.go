@@ -48,7 +48,6 @@ func (o *Order) tick() {
 	}
 	o.wake()
 	o.clock.tick(tickPeriod)
-	o.tendWithheld()
 	o.tendRejoin()
 	o.tendWatch()
 	o.tendCatchUp()
@@ -72,7 +71,7 @@ func (o *Order) tick() {
 
 // idleFor returns how long it is until time alone calls for a block, or 0 if the broker waits for anything else.
 func (o *Order) idleFor() time.Duration {
-	if o.ticker.worked || !o.hasRejoined() || o.isBehind() || o.core.HasProposal() || o.core.Complained() ||
+	if o.ticker.worked || !o.voting || o.canary.nonce != nil || o.canary.ordered > 0 || o.isBehind() || o.core.HasProposal() || o.core.Complained() ||
 		o.watch.due != nil || o.pool.Due(o.state) != nil {
 		return 0
 	}

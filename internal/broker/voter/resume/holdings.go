@@ -51,7 +51,7 @@ func (hs *holdings) addTo(account *wire.RecoveryAccount, keys *identity.Cluster)
 		}
 		account.Checkpoints = append(account.Checkpoints, h.offer.Wire())
 		if size := len(h.decision.GetBlock()); 0 < size && size <= room {
-			account.Backing, room = append(account.Backing, h.decision), room-size
+			account.Backing, room = append(account.Backing, h.decision.GetBlock()), room-size
 		}
 	}
 	hs.known = kept

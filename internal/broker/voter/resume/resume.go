@@ -2,6 +2,7 @@
 package resume
 
 import (
+	"cmp"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -48,14 +49,14 @@ func Serve(cfg Config) {
 		return transport.Handler{
 			Closed: func(error) { meter.Remove(conn) },
 			Receive: transport.Decoding(func(ask *wire.RecoveryAsk, _ []byte) (func(), error) {
-				if asked || len(ask.GetChallenge()) > int(cfg.Trust.Cluster().Seats())*identity.NonceSize {
-					return nil, errors.New("a second call, or too long a challenge")
+				if asked {
+					return nil, errors.New("a second call")
 				}
 				asked = true
-				if ask.GetRecovery() == nil {
-					cfg.account(conn, held, ask.GetChallenge())
+				if ask.GetPlan() == nil {
+					cfg.account(conn, held, identity.StageOf(ask.GetKnown()))
 				} else {
-					cfg.resume(conn, ask.GetRecovery())
+					cfg.takePlan(conn, ask)
 				}
 				return nil, nil
 			}),
@@ -63,40 +64,40 @@ func Serve(cfg Config) {
 	})
 }
 
-func (cfg *Config) account(conn transport.Conn, held *holdings, challenge []byte) {
-	cfg.Order.Account(func(account *wire.RecoveryAccount, changes []*wire.MembersChange) {
+func (cfg *Config) account(conn transport.Conn, held *holdings, known identity.Stage) {
+	cfg.Order.Account(func(account *wire.RecoveryAccount) {
 		if account == nil {
 			reply(conn, errors.New("it is still replaying its vote log"))
 			return
 		}
 		cfg.Loop.Post(func() {
-			status := cfg.Status()
-			account.Challenge, account.Clock, account.Executed, account.MissingBlocks = challenge, status.Clock, status.Executed, status.MissingBlocks
-			if top := cfg.Store.TopChapter(); !account.Whole && top > account.Height { // its blocks may be gone altogether
-				account.Withheld = max(account.Withheld, top)
+			status, chain := cfg.Status(), cfg.Trust.Chain()
+			account.Clock, account.Executed, account.MissingBlocks = status.Clock, status.Executed, status.MissingBlocks
+			account.Known = chain.Cluster().Stage().Wire()
+			if !account.Whole { // its blocks may be gone altogether
+				account.Traces = max(account.Traces, cfg.Store.TopChapter())
 			}
 			cfg.Loop.Go(func() { held.addTo(account, cfg.Trust.Cluster()) }, func() {
-				answer := &wire.RecoveryAnswer{Account: cfg.Notary.Sign(recovery.DomainAccount, account)}
-				// The account names the last change, so the caller knows to ask for any that do not fit.
-				answer.Changes = control.PageOfChanges(changes, channel.Recovery.Down.Head-proto.Size(answer))
+				answer := &wire.RecoveryAnswer{Account: cfg.Notary.In(recovery.Eraless(chain.Cluster()).Era()).Sign(recovery.DomainAccount, account)}
+				answer.Links = control.PageOfChanges(chain.Since(known), channel.Recovery.Down.Head-proto.Size(answer))
 				transport.Send(conn, answer)
 			})
 		})
 	})
 }
 
-func (cfg *Config) resume(conn transport.Conn, signed *wire.SignedRecovery) {
+func (cfg *Config) takePlan(conn transport.Conn, ask *wire.RecoveryAsk) {
 	now, statement := cfg.Loop.Wall(), new(wire.RecoveryStatement)
-	authorised := func(c *identity.Cluster) error { return recovery.Authorised(c, signed, now) }
-	err := authorised(cfg.Trust.Cluster())
+	authorised := func(c *identity.Cluster) error { return recovery.Authorised(c, ask.GetPlan(), now) }
+	err := cfg.Trust.Follow(ask.GetLinks()...)
 	if err == nil {
-		err = wire.Decode(signed.GetStatement(), statement)
+		err = cmp.Or(authorised(cfg.Trust.Cluster()), wire.Decode(ask.GetPlan().GetStatement(), statement))
 	}
 	if err != nil {
 		reply(conn, err)
 		return
 	}
-	cfg.Order.Resume(order.Resumption{RecoveryStatement: statement, Authorised: authorised}, func(err error) {
+	cfg.Order.TakePlan(ask.GetPlan(), authorised, func(err error) {
 		if err == nil {
 			cfg.Proven(recovery.OffersOf(statement.GetCheckpoints()))
 		}

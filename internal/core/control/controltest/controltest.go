@@ -60,7 +60,7 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 	if body.Expires == 0 {
 		body.Expires = c.Steady() + int64(control.Lifetime)
 	}
-	r, err := author.SignRequest(c.Keys.Cluster, body)
+	r, err := author.SignRequest(c.State.Cluster(), body)
 	if err != nil {
 		panic(err)
 	}
@@ -73,9 +73,10 @@ func (c *Chain) Report(broker wire.Seat, held ...batch.Ref) *control.Report {
 	if c.State.Cluster().Rules() > identity.FirstRules || c.installed > 0 { // or else as the release with those rules made it
 		body.Height, body.Steady = c.State.Height(), c.Steady()
 	}
+	era := c.State.Cluster().Era()
 	body.NewestRules = c.installed
 	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
-	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
+	return control.SignReport(c.Keys.Cluster.In(era), c.Keys.Notary(broker).In(era), body)
 }
 
 // Reports returns such a report from each of the first 2f+1 brokers.
@@ -99,6 +100,17 @@ func (c *Chain) Decide(held []batch.Ref, requests ...*identity.Request) *control
 		panic(err)
 	}
 	return c.State.Apply(block)
+}
+
+// Opening returns the block by which a recovery that keeps every block so far opens an era.
+func (c *Chain) Opening(serial uint64) *control.Block {
+	opening := identitytest.Opening(c.State.Cluster(), serial, c.State.Height(), c.State.Height())
+	opening.Time = c.Now
+	block, err := c.State.OpenNext(control.OpeningBlock(c.State.Height()+1, wire.Encode(opening)))
+	if err != nil {
+		panic(err)
+	}
+	return block
 }
 
 // OpenStream returns a request for a stream whose key is the relay's own.
