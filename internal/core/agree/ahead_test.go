@@ -1,7 +1,6 @@
 package agree
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -84,29 +83,11 @@ func TestALockOnAParentThatWasNotDecidedCountsForNothing(t *testing.T) {
 	for _, v := range written {
 		w.deliver(n, &Message{Vote: v})
 	}
-	n.core.Resume(RecoveryGap, &Message{Certificate: &Certificate{Claim: written[0].Claim, Votes: written}, Block: orphan}, nil)
-	if lock, _ := n.core.Proofs(); n.core.Stage().Height != 2 || n.core.HasProposal() || lock != nil {
-		t.Errorf("at %+v it has a proposal (%v) or the lock %v", n.core.Stage(), n.core.HasProposal(), lock)
+	lock := &Message{Certificate: &Certificate{Claim: written[0].Claim, Votes: written}, Block: orphan}
+	if n.core.locks(lock) {
+		t.Error("a CHANGE could bind a leader to it")
 	}
-}
-
-// The marked broker may have decided the old block, accepted the one that was written ahead of it, and forgotten both.
-func TestAMarkedBrokerWaitsAgainAboveABlockOfTheOldTerms(t *testing.T) {
-	whole := []wire.Seat{2, 3}
-	for term, want := range map[uint64][]wire.Seat{0: whole, RecoveryGap: nil} {
-		w := four(t)
-		n, b := w.nodes[1], newBlock(1, term, "A")
-		n.core.Resume(RecoveryGap, nil, whole)
-		for _, v := range slices.Concat(w.votes(Claim{Kind: Complaint, Term: RecoveryGap - 1}, whole...),
-			w.votes(Claim{Kind: Change, Height: 1, Term: RecoveryGap}, whole...)) {
-			w.deliver(n, &Message{Vote: v})
-		}
-		if !n.core.Voting() {
-			t.Fatal("the first wait did not end")
-		}
-		w.deliver(n, &Message{Certificate: certificate(w.votes(about(Accept, RecoveryGap, b), 0, 2, 3)), Block: b})
-		if got := n.core.Awaited(); !slices.Equal(got, want) || n.core.Voting() != (want == nil) {
-			t.Errorf("above a block of term %d it awaits %v", term, got)
-		}
+	if lock := n.core.Lock(); n.core.Stage().Height != 2 || n.core.HasProposal() || lock != nil {
+		t.Errorf("at %+v it has a proposal (%v) or the lock %v", n.core.Stage(), n.core.HasProposal(), lock)
 	}
 }

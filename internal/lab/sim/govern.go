@@ -23,7 +23,7 @@ func reconfigure(r *run, _ time.Duration) string {
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.Seat
 	struck := some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8}))
-	if r.exported.Cluster().Rules() != identity.FirstRules && r.rand.IntN(4) > 0 {
+	if r.rand.IntN(4) > 0 {
 		struck = []*brokerNode{pick(r.rand, r.brokers)}
 	}
 	for _, b := range struck {
@@ -90,11 +90,11 @@ func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {
 
 // export plays the member who hands out new cluster files.
 func (r *run) export() {
-	admin, known := r.admins[0], identity.NewChain(r.exported.Cluster())
+	admin, known := r.admins[0], r.exported.Chain()
 	admin.Export(known, requestDeadline, func(chain *identity.Chain, err error) {
 		if err == nil && chain != known {
 			r.checkRekeyed(chain.Cluster())
-			r.exported.Set(chain.Cluster())
+			_ = r.exported.Follow(chain.Links()...) // Export has checked them
 			r.result.Fired["export"]++
 		}
 		admin.Loop.After(between(r.rand, 0, exportEvery), r.export)
@@ -104,9 +104,8 @@ func (r *run) export() {
 // readConfig follows the rest of the configuration. New keys come only by export.
 func (r *run) readConfig() {
 	admin := r.admins[0]
-	admin.Describe(requestDeadline, func(info *wire.ClusterInfo, err error) {
-		known := r.exported.Cluster()
-		if next, stale := known.Next(info.GetCluster()); err == nil && stale == nil && rekeyed(known, next) == 0 {
+	admin.Describe(requestDeadline, func(_ *wire.ClusterInfo, err error) {
+		if next := admin.Trust.Cluster(); err == nil && next.Era().ID == r.exported.Cluster().Era().ID && rekeyed(r.exported.Cluster(), next) == 0 {
 			r.exported.Set(next)
 		}
 		admin.Loop.After(between(r.rand, 0, exportEvery), r.readConfig)
@@ -116,7 +115,7 @@ func (r *run) readConfig() {
 // checkRekeyed fails the run if a change of keys alone has left no quorum.
 func (r *run) checkRekeyed(next *identity.Cluster) {
 	exported := r.exported.Cluster()
-	if waiting := rekeyed(exported, next); exported.Rules() != identity.FirstRules && next.Version() > exported.Version() && waiting > next.Faulty() {
+	if waiting := rekeyed(exported, next); next.Version() > exported.Version() && waiting > next.Faulty() {
 		r.violate(Progress, "%d brokers wait for a cluster file at once", waiting)
 	}
 }
@@ -143,7 +142,8 @@ func (b *brokerNode) operate() {
 		}
 		for _, s := range b.servers() {
 			s.kill()
-			s.cluster, s.credential = cluster, b.credential
+			s.takeFile()
+			s.credential = b.credential
 		}
 		b.Address = member.Address
 		r.result.Fired["new-broker-key"]++

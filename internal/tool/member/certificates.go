@@ -84,9 +84,6 @@ func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, erro
 	if f.FromFormerCA(peer) && !f.changingCA() {
 		return identity.Peer{}, fmt.Errorf("%s is from a retired CA: issue a new certificate", path)
 	}
-	if err := f.keepFormer(path, peer); err != nil {
-		return identity.Peer{}, err
-	}
 	return f.certify(path, peer, validity)
 }
 

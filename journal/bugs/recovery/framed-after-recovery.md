@@ -65,3 +65,7 @@ At first roots named no recovery that came under version 2 or 3, even after the 
 A recovery under version 2 is in no list that sources or running clients have, and the Kafka gateway would take its stand-in for one that it has yet to hear of. So false roots still prove no lie after one, until there is another. The liar is not believed. `TestAFalseRootProvesALieAfterARecoveryUnderTheSecondRules` is marked as a known bug.
 
 **Found by** the models that reviewed the third release, and by the model that was fixing old disks and recovery.
+
+## Closed by eras
+
+Signatures name their era, so honest roots of two histories no longer contradict each other, and true evidence outlasts a recovery. Nothing that was signed in a first era which an earlier release recovered proves anything, whatever its date, and the upgrade opens an era in which roots prove lies again. The three marked tests pass unmarked, and `TestEvidenceOutlastsRecoveriesUnlessItsEraHadSeveralHistories` and `TestAProofStandsOnlyIfItsBlocksWereKept` replace the others above. See [the signed chain](../../decisions/signed-chain.md).

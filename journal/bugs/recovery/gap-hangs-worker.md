@@ -13,3 +13,7 @@
 **What is open.** A worker that was frozen at the time of the gap has its last place there, and still waits with no error, in 2 of 2 runs. It cannot tell a gap that will never be filled from one that is being filled. No fix was tried, and there is no marked test. A new worker goes on at once.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+A place at or below a cut's `proven` height needs no comparison, so a gap there holds nobody up. A place above it that gets no answer in 10 s counts as lost, and the worker says so. The test is `TestAWorkerWhoseLastEventsLieInAGapNeverWaitsForGood`, which replaces the one above. See [the signed chain](../../decisions/signed-chain.md).

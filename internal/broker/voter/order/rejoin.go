@@ -49,7 +49,6 @@ func (o *Order) tendRejoin() {
 	o.tendSitting()
 	o.tendCanary()
 	o.tendVoiding()
-	o.tendEnrolment()
 	switch {
 	case o.voting || o.sealed():
 	case o.mayTrustLog():
