@@ -149,8 +149,8 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 		s.watch()
 		return
 	}
-	for _, liar := range r.plan.gang() {
-		if len(plan.Awaiting(liar)) > 0 && plan.Accounts[liar] != nil {
+	for _, b := range r.brokers {
+		if liar := b.id; b.character == lying && plan.Accounts[liar] != nil && len(plan.Awaiting(liar)) > 0 {
 			r.result.Fired["recovery-without"]++
 			s.without = append(s.without, liar)
 			survey.Gather(s.admin, s.records, 4*rescueEvery, s.planned, s.without...)

@@ -46,7 +46,7 @@ func (p *plan) drawStores(r *rand.Rand) {
 func (b *brokerNode) addStore(address string) {
 	s := &storeNode{}
 	s.server = b.run.newServer(b, address, b.credential, s.start)
-	if s.cluster = b.cluster; b.run.plan.topics != nil {
+	if s.cluster, s.chain = b.cluster, b.chain; b.run.plan.topics != nil {
 		s.Disk.SetCapacity(smallDisk)
 	}
 	b.stores = append(b.stores, s)

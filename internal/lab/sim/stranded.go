@@ -31,7 +31,7 @@ func (r *run) strand() {
 	b := pick(r.rand, fit)
 	r.log.Warn("stranding a bundle", "where", b.Address)
 	r.result.Fired["stranded-bundle"]++
-	earlier := r.witness.recovered // under the second rules, later streams have ids below its term too
+	earlier := r.witness.recovered
 	holder, ref := b.takeStray()
 	if r.failed() {
 		return

@@ -82,10 +82,7 @@ func (b *brokerNode) exposeToTheft(config *broker.Config) {
 func (w *witness) checkTerm(voter wire.Seat, term uint64) {
 	// A broker that has lost its disk goes by old keys again, and may join the thief for one change of leader.
 	forgets := slices.ContainsFunc(w.run.plan.characters, func(c character) bool { return c != sound && c != doomed && c != lying })
-	// One honest broker that has taken a plan, and f liars or thieves, lead the rest to any term up to the plan's.
-	misled := term < w.takenTerm && slices.ContainsFunc(w.run.brokers, func(b *brokerNode) bool { return b.character == lying || b.stolen != nil })
-	recovered := slices.ContainsFunc(w.plannedTerms, func(first uint64) bool { return first <= term && term < first+farTerms })
-	if term >= farTerms && !recovered && !misled && !forgets {
+	if term >= farTerms && !forgets {
 		w.run.violate(TermsInTurn, "broker %d votes in term %d, after term %d", voter, term, w.term)
 	}
 }
