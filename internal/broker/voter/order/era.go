@@ -197,8 +197,7 @@ func (o *Order) takeCarried(w *wire.Agreement) {
 	}
 	o.eras.full = control.Full(o.state.Cluster(), cut, w)
 	if claim, _ := agree.Peek(w); claim.Height > cut.Proven && claim.Height <= cut.Last && !cut.Upgrade {
-		// No block is of that era, so this checks no signature.
-		block, err := control.OpenBlock(o.state.Cluster().In(cut), w.GetBlock(), nil)
+		block, err := control.ParseBlock(o.state.Cluster(), w.GetBlock())
 		if err == nil && control.Carries(o.eras.full, block.Height, block.Hash) {
 			o.eras.bodies[block.Hash] = block.Bytes
 		}
