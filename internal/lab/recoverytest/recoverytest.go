@@ -56,19 +56,17 @@ func (b *Backup) Recover() {
 	defer func() { _ = admin.Close() }()
 	var file []byte
 	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
-		planned, unheard, err := operator.PlanRecovery(b.Context(), admin)
+		planned, unheard, err := operator.PlanRecovery(b.Context(), admin, operator.Planning{})
 		if file = planned; err == nil && len(unheard) == 0 {
 			break
 		} else if time.Now().After(deadline) {
 			b.Fatalf("no plan: %v, %v", err, unheard)
 		}
 	}
-	plan, err := recovery.ParseFile(b.profile.Cluster, file)
+	plan, err := recovery.ParseFile(b.profile.Chain, file)
 	b.must(err)
-	for _, signer := range append(b.profile.Approvers, b.profile.Identity) {
-		b.must(plan.Sign(signer.Credential, time.Now()))
-	}
-	_, err = operator.ApplyRecovery(b.Context(), admin, plan.File())
+	b.must(operator.SignRecovery(b.profile, plan))
+	_, _, err = operator.ApplyRecovery(b.Context(), admin, plan)
 	b.must(err)
 }
 

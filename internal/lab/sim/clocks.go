@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/core/agree"
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
 )
@@ -45,20 +43,6 @@ func stepClocks(r *run, lasts time.Duration) string {
 type stopwatches struct {
 	highest int64
 	least   time.Duration // that it has been, less real time
-	jumped  uint64        // the term of the last recovery that it jumped for
-}
-
-// jumps reports whether a reading is just where the first block of a later plan puts steady time.
-func (s *stopwatches) jumps(reading int64, plannedTerms []uint64) bool {
-	for _, term := range plannedTerms {
-		dated := 2 * int64(term/agree.RecoveryGap) * int64(time.Second)
-		least := int64(control.MaxLifetime + 2*time.Second) // of any jump
-		if term > s.jumped && reading >= dated && reading <= max(dated, s.highest+least)+int64(maxGain) {
-			s.jumped = term
-			return true
-		}
-	}
-	return false
 }
 
 func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
@@ -68,9 +52,6 @@ func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
 		return
 	}
 	first := s.highest == 0
-	if time.Duration(report.Steady)-r.Elapsed()-s.least > maxGain && report.Steady > s.highest {
-		first = first || s.jumps(report.Steady, w.plannedTerms)
-	}
 	s.highest = max(s.highest, report.Steady)
 	ahead := time.Duration(s.highest) - r.Elapsed()
 	if first || ahead < s.least {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
@@ -84,38 +85,76 @@ type rescuer struct {
 	run       *run
 	admin     *client.Client
 	survivors []*brokerNode
-	without   []wire.Seat // liars that an earlier plan waited for in vain
+	without   []wire.Seat // liars that held up an earlier plan
 	signed    []*recovery.Plan
+	records   []*wire.SignedRecovery // the last of those, as each signer keeps it
+	stalled   int                    // plans since the last block, each of which gets longer
 }
 
 func (s *rescuer) watch() {
 	r := s.run
-	height := r.witness.height
-	s.admin.Loop.After(rescueEvery, func() {
-		s.admin.Trust.Set(r.exported.Cluster())
+	height, executed := r.witness.height, s.executed()
+	s.admin.Loop.After(rescueEvery*time.Duration(1+min(s.stalled, 4)), func() {
+		_ = s.admin.Trust.Follow(r.exported.Chain().Links()...) // it may know more
 		switch {
-		case r.witness.abstaining != 0: // blocks are only slow, and a plan each second would void every round
+		case r.witness.abstaining != 0: // blocks are only slow
 			s.watch()
-		case r.witness.height == height:
-			survey.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned, s.without...)
+		case r.witness.height == height || s.executed() == executed || s.anySealed():
+			survey.Gather(s.admin, s.records, 4*rescueEvery, s.planned, s.without...)
 		case len(s.signed) > 0 && !r.calm:
+			s.stalled = 0
 			s.deliver(pick(r.rand, s.signed)) // anyone who has seen a plan can replay it
 		default:
+			s.stalled = 0
 			s.watch()
 		}
 	})
 }
 
+func (s *rescuer) statuses() (all []*wire.BrokerStatus) {
+	for _, b := range s.run.brokers {
+		if b.alive() && b.broker != nil && b.character.honest() {
+			all = append(all, b.broker.Status())
+		}
+	}
+	return all
+}
+
+func (s *rescuer) executed() (highest uint64) {
+	for _, status := range s.statuses() {
+		highest = max(highest, status.GetExecuted())
+	}
+	return highest
+}
+
+// anySealed reports whether a broker waits for a plan that the others did not take.
+func (s *rescuer) anySealed() bool {
+	return slices.ContainsFunc(s.run.brokers, func(b *brokerNode) bool {
+		return b.alive() && b.broker != nil && b.broker.Status().GetSealed() && s.run.witness.recovered < recovery.SerialOf(b.pledged())
+	})
+}
+
+func (b *brokerNode) pledged() *wire.SignedRecovery {
+	var pledge wire.Pledge
+	if folder, err := b.open(mountCopy(b.Disk.Snapshot())); err == nil {
+		encoded, _ := folder.Votes.Pledge() // it then has none
+		_ = wire.Decode(encoded, &pledge)
+	}
+	return pledge.GetPlan()
+}
+
 func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r := s.run
-	if err != nil || !plan.Needed() || !s.hasSurvivors(plan) {
+	if err != nil || !plan.Needed() || len(plan.Searching()) > 0 || !s.hasSurvivors(plan) {
 		s.watch()
 		return
 	}
-	for _, liar := range r.plan.liars() {
-		if len(plan.Awaiting(liar)) > 0 && !slices.Contains(s.without, liar) {
+	for _, b := range r.brokers {
+		if liar := b.id; b.character == lying && plan.Accounts[liar] != nil && len(plan.Awaiting(liar)) > 0 {
 			r.result.Fired["recovery-without"]++
 			s.without = append(s.without, liar)
+			survey.Gather(s.admin, s.records, 4*rescueEvery, s.planned, s.without...)
+			return
 		}
 	}
 	// The worst case is that the signers' clocks are as far ahead as the brokers'.
@@ -124,15 +163,16 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 		now = plan.Made()
 	}
 	for _, member := range r.voters()[:r.keys.Cluster.Quorum()] {
-		if err := plan.Sign(r.keys.Credential(member, identity.Admin), now); err != nil {
+		if err := plan.Sign(r.keys.Credential(member, identity.Admin), now, s.records...); err != nil {
 			r.violate(StaysUp, "signing a recovery plan: %v", err)
 		}
 	}
 	s.handOutClusterFile()
 	r.result.Fired["recovery-plan"]++
-	r.log.Warn("recovering", "height", plan.Statement.GetHeight(), "marked", plan.Marked(), "unheard", plan.Unheard(), "locked", plan.Statement.GetLock() != nil)
-	s.signed = append(s.signed, plan)
-	r.witness.plannedTerms = append(r.witness.plannedTerms, plan.Statement.GetTerm())
+	r.log.Warn("recovering", "height", plan.Statement.GetHeight(), "marked", plan.Marked(), "unheard", plan.Unheard(), "gives_up", plan.Statement.GetGiveUp())
+	s.signed, s.records, s.stalled = append(s.signed, plan), []*wire.SignedRecovery{plan.Signed(now)}, s.stalled+1
+	name := proof.Sum(proof.KindPlan, wire.Encode(plan.Statement))
+	r.witness.planned(name[:], plan.Statement.GetSerial())
 	r.showLateVotes()
 	s.admin.Loop.After(between(r.rand, r.plan.latency.Min, 4*r.plan.latency.Max), func() { s.deliver(plan) })
 }
@@ -164,7 +204,7 @@ func (s *rescuer) handOutClusterFile() {
 	for _, b := range s.run.brokers {
 		known := func(survivor *brokerNode) bool { return b.cluster.Member(survivor.member).Address == survivor.Address }
 		if current := s.run.exported.Cluster(); len(s.survivors) > 0 && !slices.ContainsFunc(s.survivors, known) && b.notary.InForce(current) {
-			b.cluster = current
+			b.takeFile()
 			b.kill()
 		}
 	}

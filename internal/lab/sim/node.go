@@ -21,6 +21,7 @@ type node struct {
 	credential *identity.Credential
 	program    func(*simhost.Process, *identity.Trust)
 	cluster    *identity.Cluster // as its cluster file has it
+	chain      *identity.Chain   // that leads there
 	trust      *identity.Trust
 	process    *simhost.Process
 	gone       bool // for good
@@ -31,7 +32,7 @@ type node struct {
 }
 
 func (r *run) newNode(address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *node {
-	n := &node{Machine: r.Machine(address), run: r, credential: credential, program: program, cluster: r.keys.Cluster}
+	n := &node{Machine: r.Machine(address), run: r, credential: credential, program: program, cluster: r.keys.Cluster, chain: identity.NewChain(r.keys.Cluster)}
 	r.After(time.Duration(r.rand.Int64N(int64(superviseEvery))), n.supervise)
 	return n
 }
@@ -51,10 +52,14 @@ func (n *node) start() {
 	if n.process != nil {
 		n.restarted = n.run.Elapsed()
 	}
-	n.trust = identity.NewTrust(n.cluster)
+	n.trust = identity.TrustChain(n.chain)
+	n.trust.Set(n.cluster)
 	n.process, n.leave = n.Start(n.trust, n.credential), nil
 	n.program(n.process, n.trust)
 }
+
+// takeFile gives it the newest cluster file, from its next start on.
+func (n *node) takeFile() { n.cluster, n.chain = n.run.exported.Cluster(), n.run.exported.Chain() }
 
 func (n *node) kill() {
 	if n.alive() {
