@@ -20,7 +20,7 @@ const askFor = 10 * time.Second
 
 func (r reach) hashed() bool { return r.Chain != proof.Hash{} }
 
-// doubted lists the lanes whose positions are not known to be kept. A position only bounds its events' heights, so even a lost one is compared.
+// doubted lists the lanes whose positions are not known to be kept. A position may only bound its events' heights, so even a lost one is compared.
 func (h *History) doubted(c *client.Client) (lanes []*wire.LaneRange) {
 	for _, number := range slices.Sorted(maps.Keys(h.lanes)) {
 		if r := h.lanes[number]; c.Judge(r.at) != identity.Kept {

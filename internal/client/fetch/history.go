@@ -64,9 +64,11 @@ func (h *History) noteVerified(c *cursor) {
 	if r.hashed() && c.end() <= r.End {
 		return
 	}
-	r = reach{c.verifier.Verified(), identity.Position{Era: h.seen.Era}}
-	for _, t := range c.tracks { // one of them is honest, and has executed the events
-		r.at.Height = max(r.at.Height, t.source.height)
+	r = reach{c.verifier.Verified(), identity.Position{Era: h.seen.Era, Height: c.ready[len(c.ready)-1].Origin.Height}}
+	if r.at.Height == 0 { // no hash covers the height of an event from before the fifth rules
+		for _, t := range c.tracks { // but one of these is honest, and has executed it
+			r.at.Height = max(r.at.Height, t.source.height)
+		}
 	}
 	h.lanes[c.number] = r
 }

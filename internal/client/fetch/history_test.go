@@ -191,7 +191,10 @@ func TestASourceThatOverstatesItsHeightStopsNoConsumerAtARecoveryThatLostNothing
 	r.brokers[c.sourceIDs()[0]].understated = 1 << 40
 	r.flow(time.Second, 0)
 	r.world.RunFor(2 * time.Second)
+	r.brokers[0].lacks = func(uint32, int) bool { return true } // so no comparison could clear it
 	r.recover(r.height(), r.height())
+	r.idle(askFor + 2*time.Second)
+	r.brokers[0].lacks = nil
 	c.wantOutcome("an overstated height", 2*time.Second, nil)
 }
 

@@ -64,7 +64,7 @@ func TestNoRecoveryIsForgotten(t *testing.T) {
 // Neither a date, a height nor an id can show which of that era's histories a proof is of.
 func TestNoProofStandsFromAFirstEraThatAnEarlierReleaseRecovered(t *testing.T) {
 	first := identitytest.New(4, 1)
-	_, upgraded := first.Recover(5, 0, 100)
+	upgraded := first.Mixed(5, 100)
 	_, traceless := first.Recover(5, 100, 100)
 	named := proofAt(first, 1, 1)
 	named.Event.Answer.Recovery = 3

@@ -82,11 +82,11 @@ func roots(e *wire.Evidence) (all []*wire.Signed) {
 }
 
 // Stands refuses roots of a first era that earlier releases recovered, since it has several blocks at a height.
-// The reader knows that from doubts, or from a cut of that era which proves none of its blocks.
+// The reader knows that from doubts, or from the cut of that era.
 func Stands(e *wire.Evidence, known *identity.Cluster, doubts control.Recoveries) error {
 	mixed := len(doubts) > 0
 	for era := known.Era(); era.Parent != nil; era = era.Parent {
-		mixed = mixed || era.Parent.Parent == nil && era.Proven == 0
+		mixed = mixed || era.Mixed
 	}
 	if mixed && len(e.GetOpening()) == 0 && len(roots(e)) > 0 {
 		return errMixedEra

@@ -116,6 +116,9 @@ func restoreIfBackup(folder disk.FS, as Label) error {
 		return err
 	}
 	votes, err := votelog.Open(folder, kept) // which marks it, since it has no log
+	if err == nil && len(m.Chain) > 0 {
+		err = votes.SetChain(wire.Encode(&wire.Links{Links: m.Chain}))
+	}
 	for i := 0; i < len(m.Decisions) && err == nil; {
 		var records []VoteRecord
 		for size := 0; i < len(m.Decisions) && size < restoreStep; i++ {

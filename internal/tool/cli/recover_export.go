@@ -57,7 +57,7 @@ for a private topic: that takes the --profile of one of its readers.`,
 				}
 				views = append(views, view)
 			}
-			history, err := salvage.Open(known.Genesis, known.Cluster, known.ClusterFile.Doubts(), views, args[0])
+			history, err := salvage.Open(known.Chain, known.ClusterFile.Doubts(), views, args[0])
 			if err != nil {
 				return err
 			}

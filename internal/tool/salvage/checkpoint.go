@@ -1,8 +1,6 @@
 package salvage
 
 import (
-	"slices"
-
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -35,24 +33,25 @@ func (h *History) heldCheckpoints() (all []*held) {
 
 // survey reads what the folders tell of recoveries, and returns the checkpoints that f+1 folders hold
 // or f+1 brokers have signed for. The two do not add up, since a signer can give its folder another's label.
-func (h *History) survey(known *identity.Cluster, all []*held) (backed []*held) {
-	signers := recovery.Backers{}
+func (h *History) survey(filed *identity.Chain, doubts control.Recoveries, all []*held) (backed []*held) {
+	known, signers := h.followChains(filed, all), recovery.Backers{}
 	for _, c := range all {
-		known = latestKeys(known, c.ordering)
 		signers.Expect(c.Checkpoint)
+		h.noteCheckpoint(c, false)
 	}
+	keysOf := func(f *datadir.View) *identity.Cluster { return known.In(h.claims[f].era) }
 	for _, f := range h.folders {
 		for _, seam := range order.Seams(f.Votes) {
-			h.noteDecision(f, known, seam)
+			h.noteDecision(f, seam)
 		}
 		for record, err := range order.Certified(f.Votes, 1) {
 			if err == nil { // else replay tells of it, if it matters
-				signers.AddReports(known, record.GetBlock())
-				h.noteDecision(f, known, record)
+				signers.AddReports(keysOf(f), record.GetBlock())
+				h.noteDecision(f, record)
 			}
 		}
 		for _, record := range outsideLog(f) {
-			signers.AddReports(known, record.GetBlock())
+			signers.AddReports(keysOf(f), record.GetBlock())
 		}
 	}
 	for _, c := range all {
@@ -62,15 +61,20 @@ func (h *History) survey(known *identity.Cluster, all []*held) (backed []*held) 
 			backed = append(backed, c)
 		}
 	}
-	h.noteDisputes(all)
+	if len(h.folders) > 1 {
+		h.floor = doubts.Listed().Term()
+		for _, c := range h.claims {
+			h.floor = max(h.floor, c.term)
+		}
+	}
 	return backed
 }
 
 // provenCheckpoint returns the highest backed checkpoint that no recovery can have given up, or nil.
 func (h *History) provenCheckpoint(backed []*held) (best *datadir.Snapshot) {
 	for _, c := range backed {
-		// One of an old term at the very height of a recovery's first block may be of either history.
-		stands := h.guides(c.folder, 0) && h.ruling(c.Height, c.ordering.Term()) == nil && !h.disowns(c.ordering)
+		at := identity.Position{Era: c.ordering.Cluster().Era(), Height: c.Height}
+		stands := leadsTo(h.course.End(), at) && !h.disputed(at, c.ordering.Term())
 		if stands && (best == nil || c.Height > best.Height) {
 			if snapshot, err := c.folder.ReadCheckpoint(c.Height); err == nil && snapshot.Checkpoint == c.Checkpoint {
 				best = snapshot
@@ -83,35 +87,17 @@ func (h *History) provenCheckpoint(backed []*held) (best *datadir.Snapshot) {
 // witnessesOf returns the folders whose chapters, unless forged, are of the history that leads to a state.
 func witnessesOf(base *control.State, all []*held) (witnesses []*datadir.View) {
 	for _, c := range all {
-		term := c.ordering.Term()
-		if c.Checkpoint == c.folder.Latest() && !c.folder.Label.IsBackup() && !agree.Supersedes(max(term, base.Term()), min(term, base.Term())) {
+		term, sameEra := c.ordering.Term(), c.ordering.Cluster().Era().ID == base.Cluster().Era().ID
+		if c.Checkpoint == c.folder.Latest() && !c.folder.Label.IsBackup() && sameEra && !agree.Supersedes(max(term, base.Term()), min(term, base.Term())) {
 			witnesses = append(witnesses, c.folder)
 		}
 	}
 	return witnesses
 }
 
-// doubtCheckpoint says why a folder's latest checkpoint was of no use, unless the export has passed it.
-func (h *History) doubtCheckpoint(f *datadir.View, all []*held) {
-	height := f.Latest().Height
-	if i := slices.IndexFunc(all, func(c *held) bool { return c.folder == f && c.Height == height }); i >= 0 {
-		if c := h.ruling(height-1, all[i].ordering.Term()); c != nil {
-			h.doubtCut(f, c)
-			return
-		} else if height > h.Height && h.disowns(all[i].ordering) {
-			h.doubtDisowned()
-			return
-		}
-	}
-	if height > h.Height {
+// doubtFolder says why a folder's latest blocks or checkpoint were of no use, unless the export has passed them.
+func (h *History) doubtFolder(f *datadir.View) {
+	if height := f.Latest().Height; !h.doubtRecoveries(f) && height > h.Height {
 		h.doubt("the folder of %s has a checkpoint of block %d that nothing proves: give the folders of more brokers", h.nameOf(f), height)
 	}
-}
-
-// latestKeys follows the changes of keys in a checkpoint. They prove themselves, even if it is not proved.
-func latestKeys(known *identity.Cluster, ordering *control.State) *identity.Cluster {
-	if next, err := control.Follow(known, ordering.MembersChanges()...); err == nil {
-		return next
-	}
-	return known
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/votelog"
 )
@@ -174,7 +173,7 @@ func twoDamaged(t *testing.T, marked bool) *stopped {
 }
 
 func TestFoldersWithGapsInTheirVotesAreRecoveredWithNoMark(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	s := twoDamaged(t, false)
 	s.expectRecovery(len(s.values))
 }
@@ -189,14 +188,14 @@ func TestAPlanNamesTheBlocksAboveAGapInALogWithNoMark(t *testing.T) {
 	t.Parallel()
 	s := damaged(t)
 	s.loseDisksFrom(1)
-	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{0}) || highest < uint64(len(s.values)) {
+	if ids, highest := s.plan().Traces(); !slices.Equal(ids, []wire.Seat{0}) || highest < uint64(len(s.values)) {
 		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
 	}
 }
 
 // The votes that the recovery gave up stay in the log, and the export takes them for the folder's latest.
 func TestAFolderThatWasRecoveredWithAGapAndNoMarkIsExportedWithNoDoubt(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	s := damaged(t)
 	s.loseDisksFrom(1)
 	s.expectRecovery(1)

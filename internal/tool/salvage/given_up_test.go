@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -114,8 +112,8 @@ func TestNoMixOfFoldersExportsAGivenUpEvent(t *testing.T) {
 				}
 				s.expectTruth("no chapters", old[0], old[1], s.without(s.disk(2), "chapter"))
 				s.expectTruth("no votes", old[0], old[1], s.without(s.disk(2), "votes"))
-				if kept > 1 && rules >= identity.ThirdRules {
-					s.expectTruth("only checkpoints tell", old[0], old[1], s.without(s.disk(2), "votes", "recoveries"))
+				if kept > 1 {
+					s.expectTruth("only checkpoints tell", old[0], old[1], s.without(s.disk(2), "votes", "chain"))
 				}
 			})
 		}
@@ -133,16 +131,11 @@ func TestTheClusterFileTellsOfARecoveryUnderTheThirdRules(t *testing.T) {
 func expectTheClusterFileTells(t *testing.T, rules identity.Rules) {
 	t.Parallel()
 	s, old := forked(t, rules, 14, 7)
-	view, err := datadir.OpenView(s.disk(0).Mount())
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, snapshot, _ := view.LatestCheckpoint()
-	ordering, err := state.ControlOf(s.Keys.Cluster, snapshot)
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.filed = config.ClusterFile{}.After(ordering.Recoveries()).Doubts()
+	s.restartAll()
+	core, _ := s.Client(0, identity.Reader)
+	core.Export(identity.NewChain(s.Keys.Cluster), 5*time.Second, func(chain *identity.Chain, _ error) { s.chain = chain })
+	s.RunFor(5 * time.Second)
+	s.stop()
 	s.expectAll(s.disk(0), s.disk(1))
 	s.expectTruth("old folders", old[0], old[1])
 	if values, doubts := s.export(old[0]); len(values) != 21 || len(doubts) != 1 || !strings.Contains(doubts[0], "gave up") {

@@ -14,7 +14,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/votelog"
@@ -83,8 +82,8 @@ func (s *stopped) restore(backups ...*backup) {
 func (s *stopped) expectRecovery(least int) {
 	s.t.Helper()
 	plan := s.plan()
-	if err := plan.CheckSearches(); err != nil || len(plan.Executed()) == 0 {
-		s.t.Fatalf("brokers %v have executed block %d, and the plan says: %v", plan.Executed(), plan.Statement.GetHeight(), err)
+	if len(plan.Searching()) > 0 || len(plan.Holders()) == 0 {
+		s.t.Fatalf("brokers %v have executed block %d, and %v are searching", plan.Holders(), plan.Statement.GetHeight(), plan.Searching())
 	}
 	s.apply(plan)
 	s.Await("every broker votes", 20*time.Second, s.AllVoting)
@@ -150,7 +149,6 @@ func TestBlocksThatOneBackupLacksTheBundlesOfAreKeptIfAnotherHasThose(t *testing
 }
 
 func TestMarkedBrokersWhoseStoresAreDownGiveNothingUp(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
 	add := s.produce("a", firstLane)
@@ -163,8 +161,8 @@ func TestMarkedBrokersWhoseStoresAreDownGiveNothingUp(t *testing.T) {
 		s.Restart(wire.Seat(id))
 	}
 	s.RunFor(10 * time.Second)
-	if err := s.plan().CheckSearches(); err == nil || !strings.Contains(err.Error(), "stores") {
-		t.Fatalf("with the stores down, the plan says: %v", err)
+	if plan := s.plan(); plan.Statement.GetGiveUp() {
+		t.Fatal("with the stores down, the plan gives up blocks")
 	}
 	for id := range wire.MemberID(len(s.Nodes)) {
 		s.RestartStore(wire.Seat(id), 0)
@@ -195,7 +193,7 @@ func TestInspectAndThePlanTellOfABackupWithNoCheckpoint(t *testing.T) {
 		t.Errorf("the problems are %q", problems)
 	}
 	s.restore(nil, nil, nil, b)
-	if ids, highest := s.plan().Withheld(); !slices.Equal(ids, []wire.Seat{3}) || highest < 60 {
+	if ids, highest := s.plan().Traces(); !slices.Equal(ids, []wire.Seat{3}) || highest < 60 {
 		t.Errorf("the plan says that it gives up blocks to %d of brokers %v", highest, ids)
 	}
 }
@@ -292,8 +290,8 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	s.Restart(0)
 	plan := s.plan()
-	if ids, _ := plan.Withheld(); len(plan.Accounts) != len(s.Nodes) || plan.Accounts[0] == nil || len(ids) > 0 {
-		t.Fatalf("the plan gives up blocks of brokers %v, or has not heard all. Of searches it says: %v", ids, plan.CheckSearches())
+	if ids, _ := plan.Traces(); len(plan.Accounts) != len(s.Nodes) || plan.Accounts[0] == nil || len(ids) > 0 {
+		t.Fatalf("the plan gives up blocks of brokers %v, or has not heard all. Of searches it says: %v", ids, plan.Searching())
 	}
 	s.apply(plan)
 	s.Await("every broker votes", 20*time.Second, s.AllVoting)

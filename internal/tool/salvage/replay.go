@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -28,16 +29,12 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 			s.Store.VoterAt(h.Height) // it may have filed the next block in a chapter that no broker's folder has
 		}
 		height := h.Height + 1
-		block := provenBlock(ordering, records[height], agree.Accept)
+		block := h.decidedBlock(ordering, records[height])
 		if block == nil {
 			h.doubtAbove(ordering, records[height], highest)
 			return
 		}
 		decided := ordering.Apply(block)
-		if h.disowns(ordering) {
-			h.doubtDisowned()
-			return
-		}
 		bundles := make([]*batch.Bundle, len(decided.Bundles))
 		for i, ref := range decided.Bundles {
 			if bundles[i] = h.bundle(ref); bundles[i] == nil {
@@ -61,7 +58,7 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 func (h *History) doubtAbove(ordering *control.State, next []stored, highest uint64) {
 	if highest > h.Height {
 		h.doubt("no folder proves block %d, so any events of blocks %d to %d are left out", h.Height+1, h.Height+1, highest)
-	} else if locked := provenBlock(ordering, next, agree.Write); locked != nil && slices.ContainsFunc(ordering.Apply(locked).Bundles, h.mayHaveEvents) {
+	} else if locked := lockedBlock(ordering, next); locked != nil && slices.ContainsFunc(ordering.Apply(locked).Bundles, h.mayHaveEvents) {
 		h.doubt("block %d may have been decided, and no folder proves it, so its events are left out", h.Height+1)
 	}
 }
@@ -75,11 +72,7 @@ func (h *History) mayHaveEvents(ref batch.Ref) bool {
 // storedBlocks returns the records above the checkpoint by height, and the highest that claims to be a decision.
 func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 	records = map[uint64][]stored{}
-	for _, c := range h.cuts {
-		if c.doubt == "" && !agree.Supersedes(h.latest, c.term) {
-			highest = max(highest, c.height)
-		}
-	}
+	highest = h.course.End().Last
 	for _, f := range h.folders {
 		for record, err := range h.certified(f, h.Height+1) {
 			if err != nil {
@@ -87,18 +80,10 @@ func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 				break
 			}
 			claim, err := agree.Peek(record)
-			if err != nil {
+			if err != nil || !h.course.Keeps(claim) || claim.Era == 0 && agree.Supersedes(h.floor, claim.Term) {
 				continue
 			}
-			if !h.keeps(claim) {
-				if claim.Kind == agree.Accept {
-					h.doubtCut(f, h.ruling(claim.Height, claim.Term))
-				}
-				continue
-			}
-			if h.guides(f, claim.Term) {
-				records[claim.Height] = append(records[claim.Height], stored{claim, record})
-			}
+			records[claim.Height] = append(records[claim.Height], stored{claim, record})
 			if claim.Kind == agree.Accept {
 				highest = max(highest, claim.Height)
 			}
@@ -108,11 +93,10 @@ func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 }
 
 // certified yields the records outside a folder's vote log, and then those in it from a height on.
-// Those outside may be left from before a recovery that the folder has been through.
 func (h *History) certified(f *datadir.View, from uint64) iter.Seq2[*wire.Agreement, error] {
 	return func(yield func(*wire.Agreement, error) bool) {
 		for _, record := range outsideLog(f) {
-			if claim, err := agree.Peek(record); err == nil && claim.Height >= from && h.keeps(claim) && !yield(record, nil) {
+			if claim, err := agree.Peek(record); err == nil && claim.Height >= from && !yield(record, nil) {
 				return
 			}
 		}
@@ -134,20 +118,27 @@ func outsideLog(f *datadir.View) []*wire.Agreement {
 	return records
 }
 
-// provenBlock returns the next block if a quorum cast that kind of vote for it. The latest term
-// wins, since a folder may still hold blocks that a recovery gave up.
-func provenBlock(ordering *control.State, records []stored, kind wire.Vote_Kind) *control.Block {
+// decidedBlock returns the next block of the course, if some record proves it. The latest term wins,
+// since a folder of the first era may still hold blocks that an earlier release's recovery gave up.
+func (h *History) decidedBlock(ordering *control.State, records []stored) *control.Block {
 	slices.SortStableFunc(records, func(a, b stored) int { return cmp.Compare(b.Term, a.Term) })
 	for _, r := range records {
-		if r.Kind != kind {
-			continue
+		block, err := ordering.OpenDecision(h.course, r.record)
+		if err == nil && !h.disputed(identity.Position{Era: ordering.Cluster().Era(), Height: block.Height}, h.floor) {
+			return block
 		}
+	}
+	return nil
+}
+
+// lockedBlock returns a next block that has a quorum's WRITEs, or nil.
+func lockedBlock(ordering *control.State, records []stored) *control.Block {
+	for _, r := range records {
 		m, err := agree.Open(ordering.Cluster(), &wire.Agreement{Certificate: r.record.GetCertificate()}, nil)
-		if err != nil || m.Certificate.Claim != r.Claim {
+		if r.Kind != agree.Write || err != nil || m.Certificate.Claim != r.Claim {
 			continue
 		}
-		block, err := control.OpenBlock(ordering.Cluster(), r.record.GetBlock(), nil)
-		if err == nil && block.Hash == r.Block && ordering.Check(block) == nil {
+		if block, err := ordering.OpenNext(r.record.GetBlock()); err == nil && block.Hash == r.Block {
 			return block
 		}
 	}

@@ -41,21 +41,17 @@ type History struct {
 	witnesses []*datadir.View // folders whose word counts for the events before a gap
 }
 
-// Open proves as much of one topic's history as it can. The folders must be of distinct brokers
-// of the cluster, of which known is the latest configuration at hand, and of any stores. Named is the
-// cluster file's Doubts. Blocks that a listed recovery gave up are taken only from one broker's folder, given alone.
-func Open(genesis, known *identity.Cluster, named control.Recoveries, folders []*datadir.View, topic string) (*History, error) {
-	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, lineage: lineage{terms: map[*datadir.View]uint64{}}}
+// Open proves as much of one topic's history as it can. The folders must be of distinct brokers of the cluster, and of any
+// stores. The chain and the doubts are the cluster file's. Blocks that a recovery gave up are taken only from one broker's folder, given alone.
+func Open(filed *identity.Chain, doubts control.Recoveries, folders []*datadir.View, topic string) (*History, error) {
+	genesis := filed.Cluster().First()
+	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, lineage: lineage{claims: map[*datadir.View]*claim{}}}
 	if err := h.take(folders); err != nil {
 		return nil, err
 	}
-	filed := named.Listed()
-	if len(h.folders) > 1 {
-		h.filed = filed
-	}
 	checkpoints := h.heldCheckpoints()
 	machine, ordering := state.New(genesis), control.New(genesis)
-	if snapshot := h.provenCheckpoint(h.survey(known, checkpoints)); snapshot != nil {
+	if snapshot := h.provenCheckpoint(h.survey(filed, doubts, checkpoints)); snapshot != nil {
 		var err error
 		if machine, err = state.Restore(genesis, snapshot.State); err == nil {
 			ordering, err = state.ControlOf(genesis, snapshot.State)
@@ -70,15 +66,9 @@ func Open(genesis, known *identity.Cluster, named control.Recoveries, folders []
 	h.ordering = ordering
 	h.doubtLostVotes()
 	for _, f := range h.folders {
-		h.doubtCheckpoint(f, checkpoints)
+		h.doubtFolder(f)
 	}
-	if h.filed == nil && gaveUp(filed, ordering, h.Height) {
-		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, so the cluster no longer has all of these events")
-	}
-	if ordering.MayBeLostUnlisted(named) {
-		h.doubt("the cluster file tells that a recovery under version 2 of the rules may have given up some of these events, and those " +
-			"rules kept no record of which: give a folder from after the vote that ended them")
-	}
+	h.doubtFile(filed.Cluster().Era(), doubts)
 	return h, nil
 }
 

@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,7 +32,10 @@ type stopped struct {
 	*brokertest.Cluster
 	t      *testing.T
 	values []string
-	filed  control.Recoveries // in the cluster file
+	plans  []*wire.SignedRecovery
+	// These are in the cluster file.
+	chain *identity.Chain
+	filed control.Recoveries
 }
 
 func start(t *testing.T, rules uint32, edits ...func(*wire.Cluster)) *stopped {
@@ -109,7 +113,7 @@ func (s *stopped) export(disks ...*simhost.Disk) (values, doubts []string) {
 		}
 		views = append(views, view)
 	}
-	h, err := salvage.Open(s.Keys.Cluster, s.Keys.Cluster, s.filed, views, s.Keys.Cluster.Topic(firstLane.Topic).GetName())
+	h, err := salvage.Open(cmp.Or(s.chain, identity.NewChain(s.Keys.Cluster)), s.filed, views, s.Keys.Cluster.Topic(firstLane.Topic).GetName())
 	if err == nil {
 		err = h.Lane(s.t.Context(), firstLane, func(r lane.Run) error {
 			values = append(values, make([]string, int(r.Before.End)-len(values))...)
@@ -245,14 +249,14 @@ func (s *stopped) restartAroundLast() {
 // plan returns one that is signed.
 func (s *stopped) plan() (plan *recovery.Plan) {
 	admin, _ := s.Client(0, identity.Admin)
-	survey.Gather(admin, s.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
+	survey.Gather(admin, s.plans, time.Second, func(p *recovery.Plan, _ []error, err error) {
 		for member := wire.MemberID(0); member < 3 && err == nil; member++ {
 			err = p.Sign(s.Keys.Credential(member, identity.Admin), s.Now())
 		}
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		plan = p
+		plan, s.plans = p, append(s.plans, p.Signed(s.Now()))
 	})
 	s.Await("the plan is made", 5*time.Second, func() bool { return plan != nil })
 	return plan
@@ -327,8 +331,8 @@ func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing
 	t.Parallel()
 	s := start(t, 2)
 	s.stopAfterTwoEvents(true)
-	if plan := s.recoverFromLast(); len(plan.Executed()) > 0 {
-		t.Errorf("brokers %v have executed the last block", plan.Executed())
+	if plan := s.recoverFromLast(); len(plan.Holders()) > 0 {
+		t.Errorf("brokers %v have executed the last block", plan.Holders())
 	}
 	s.stop()
 	values, doubts := s.export(s.disk(3))

@@ -39,7 +39,18 @@ func (k *Keys) Notaries() (all []*identity.Notary) {
 // Recover returns the certificate of a recovery that cuts the era of k, and the same keys in the new era.
 func (k *Keys) Recover(serial, proven, last uint64) (*wire.Link, *Keys) {
 	link := Certify(k.Cluster, Opening(k.Cluster, serial, proven, last), k.Notaries()...)
+	return link, k.opened(link.GetEra().Opening)
+}
+
+// Mixed returns the same keys in an era whose opening says that an earlier release recovered the first.
+func (k *Keys) Mixed(serial, last uint64) *Keys {
+	opening := Opening(k.Cluster, serial, last, last)
+	opening.Mixed = true
+	return k.opened(wire.Encode(opening))
+}
+
+func (k *Keys) opened(opening []byte) *Keys {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return link, &Keys{Cluster: must(k.Cluster.Opened(link.GetEra().Opening)), seed: k.seed, issued: k.issued}
+	return &Keys{Cluster: must(k.Cluster.Opened(opening)), seed: k.seed, issued: k.issued}
 }
