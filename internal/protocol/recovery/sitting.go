@@ -374,7 +374,10 @@ func (s *Sitting) Awaited(at Standing) []wire.Seat {
 	case len(s.unsealed()) > 0:
 		return s.unsealed()
 	case min(at.Height, at.Executable) < proven:
-		return others(func(b wire.Seat) bool { return s.seals[b][0].GetHeight() >= proven })
+		return others(func(b wire.Seat) bool {
+			seal := s.seals[b][0]
+			return seal.GetHeight() >= proven && (!s.Plan.GetGiveUp() || seal.GetExecutable() >= proven)
+		})
 	case s.votes[writes][self] == nil:
 		return others(s.showedCarried)
 	case s.certified(writes) == nil:

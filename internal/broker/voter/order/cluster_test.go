@@ -40,6 +40,8 @@ type cluster struct {
 	losingComplaints bool
 	edit             func(from, to wire.Seat, frame *wire.OrderFrame) // may be nil
 	told             liar.Tally
+	tip              *control.Decided       // of the last block of the chain
+	plans            []*wire.SignedRecovery // that admins have made
 	exposed          map[wire.Seat]bool
 }
 
@@ -56,6 +58,8 @@ type broker struct {
 	behind     bool
 	hasty      bool // it leads with no regard to the pace
 	failure    error
+	lacks      uint64 // the first block, if any, whose bundles it cannot find
+	limit      uint64 // of execution
 	// state is set for a broker that was set up from a copy of its keys, and so anchors a log that nothing vouches for.
 	state *simhost.Disk
 	// stateFull has that disk refuse every write, as a full one does that copies on write.
@@ -129,13 +133,14 @@ func (c *cluster) startFrom(b *broker, state *control.State) {
 	b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
 	b.order, err = order.New(order.Config{
 		Loop: b.process.Loop, Network: lossyNetwork{network, c, b.id}, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
-		Votes: folder.Votes, State: state, Log: b.process.Log,
-		Fatal:    func(err error) { b.failure = err },
-		Decided:  func(d *control.Decided) { c.decided(b, d) },
-		Reported: func(*control.Report, uint64) { b.reports++ },
-		Behind:   func(uint64) { b.behind = true },
-		Rejoined: func() {},
-		Lied:     c.lied,
+		Votes: folder.Votes, State: state, Log: b.process.Log, Bundles: b,
+		Checkpoint: func() (*control.State, error) { return c.stateAt(b.checkpoint), nil },
+		Fatal:      func(err error) { b.failure = err },
+		Decided:    func(d *control.Decided) { c.decided(b, d) },
+		Reported:   func(*control.Report, uint64) { b.reports++ },
+		Behind:     func(uint64) { b.behind = true },
+		Rejoined:   func() {},
+		Lied:       c.lied,
 	})
 	c.must(err)
 }
@@ -146,6 +151,9 @@ func (c *cluster) decided(b *broker, d *control.Decided) {
 		c.t.Fatalf("broker %d went from height %d to %d", b.id, b.height, block.Height)
 	}
 	b.height = block.Height
+	if len(c.plans) > 0 && b.height <= b.limit && (b.lacks == 0 || b.height < b.lacks) { // only plans look at execution
+		b.order.Progress(b.height, proof.Hash{})
+	}
 	if b.hasty {
 		b.order.SkipPause()
 	}
@@ -155,6 +163,7 @@ func (c *cluster) decided(b *broker, d *control.Decided) {
 		}
 		return
 	}
+	c.tip = d
 	c.chain, c.bundles = append(c.chain, block), c.bundles+len(d.Bundles)
 	c.longest, c.lastAt = max(c.longest, c.Elapsed()-c.lastAt), c.Elapsed()
 	for _, r := range block.Requests {
@@ -165,7 +174,7 @@ func (c *cluster) decided(b *broker, d *control.Decided) {
 	}
 }
 
-func (c *cluster) lied(first, _ *wire.Signed) {
+func (c *cluster) lied(_ *identity.Era, first, _ *wire.Signed) {
 	if !slices.Contains(c.gang, wire.Seat(first.Broker)) {
 		c.t.Fatalf("honest broker %d voted twice", first.Broker)
 	}
@@ -185,10 +194,15 @@ func (c *cluster) load(period time.Duration) {
 }
 
 func (c *cluster) request(member wire.Seat) *identity.Request {
-	r, err := c.clients[member].SignRequest(c.keys.Cluster, &wire.Request{
-		Nonce:   fmt.Append(nil, c.Rand().Uint64()),
-		Expires: c.Now().Add(control.Lifetime).UnixNano(),
-		Op:      &wire.Request_CloseProducer{CloseProducer: &wire.CloseProducer{}},
+	cluster, recoveries := c.keys.Cluster, control.Recoveries(nil)
+	if c.tip != nil {
+		cluster, recoveries = c.tip.Cluster, c.tip.Recoveries
+	}
+	r, err := c.clients[member].SignRequest(cluster, &wire.Request{
+		Recovery: recoveries.Signed(),
+		Nonce:    fmt.Append(nil, c.Rand().Uint64()),
+		Expires:  c.Now().Add(control.Lifetime).UnixNano(),
+		Op:       &wire.Request_CloseProducer{CloseProducer: &wire.CloseProducer{}},
 	})
 	c.must(err)
 	return r

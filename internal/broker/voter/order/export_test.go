@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // DeadAfter is how long a silent link is kept.
@@ -31,3 +32,13 @@ func (o *Order) Trust() *identity.Trust { return o.cfg.Trust }
 
 // SetBacklog says how long blocks wait to be executed from now on.
 func (o *Order) SetBacklog(wait time.Duration) { o.cfg.Backlog = func() time.Duration { return wait } }
+
+// Step gives the broker a message as if from a peer.
+func (o *Order) Step(w *wire.Agreement) {
+	o.cfg.Loop.Post(func() {
+		if m, err := o.open(o.state.Cluster(), w); err == nil {
+			o.step(m)
+			o.settle()
+		}
+	})
+}
