@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -145,6 +146,9 @@ func (b *brokerNode) pledged() *wire.SignedRecovery {
 
 func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r := s.run
+	if err == nil && plan.Needed() && r.upgrade.installEverywhere() {
+		err = errors.New("earlier releases have no eras")
+	}
 	if err != nil || !plan.Needed() || len(plan.Searching()) > 0 || !s.hasSurvivors(plan) {
 		s.watch()
 		return

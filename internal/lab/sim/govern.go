@@ -20,6 +20,7 @@ const exportEvery = 300 * time.Millisecond
 // Only the first rules let one proposal change several, so most proposals change one.
 func reconfigure(r *run, _ time.Duration) string {
 	next := r.nextConfig()
+	r.proposed = max(r.proposed, next.Version)
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.Seat
 	struck := some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8}))
@@ -135,7 +136,7 @@ func (b *brokerNode) operate() {
 	r := b.run
 	cluster := r.exported.Cluster()
 	if member := cluster.Member(b.member); !slices.Equal(member.BrokerKey, b.cluster.Member(b.member).BrokerKey) {
-		for version := range cluster.Version() + 1 {
+		for version := range r.proposed + 1 { // an era's certificate gives keys and no version
 			if key := r.brokerKey(b.member, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {
 				b.notary, b.credential = identity.NewNotary(cluster, b.member, key), r.keys.BrokerCredential(b.member, key)
 			}

@@ -124,6 +124,15 @@ func (u *upgrade) install(b *brokerNode) {
 	}
 }
 
+// installEverywhere reports whether any broker still had the old build.
+func (u *upgrade) installEverywhere() (installed bool) {
+	for _, b := range u.run.brokers {
+		installed = installed || u.old[b]
+		u.install(b)
+	}
+	return installed
+}
+
 func (u *upgrade) noteExecuted(b *brokerNode) {
 	if b.broker != nil {
 		u.executed = max(u.executed, b.broker.Status().Executed)
