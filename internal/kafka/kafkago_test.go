@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,6 @@ import (
 	kafkago "github.com/segmentio/kafka-go"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -143,13 +143,12 @@ func TestKafkaGoIsToldTrueOffsetsThroughKills(t *testing.T) {
 
 // kafka-go has no idempotent producer, so franz-go stands in for one.
 func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
-	known.Race(t)
 	skipIfShort(t)
 	churn(t, family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		const often = 200 * time.Millisecond
 		alive, die := context.WithCancel(j.Context())
 		reader := j.kafkaGoReader(kafkago.ReaderConfig{
-			Dialer:            &kafkago.Dialer{DialFunc: mortal{alive}.dialContext},
+			Dialer:            &kafkago.Dialer{DialFunc: mortal{j.rig, alive}.dialContext},
 			HeartbeatInterval: often, CommitInterval: often, JoinGroupBackoff: often, MaxWait: time.Second,
 		})
 		reading, stop := context.WithCancel(alive)
@@ -173,4 +172,32 @@ func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
 			running.Wait()
 		}, die
 	}})
+}
+
+// The writer has the settings that docs/kafka.md gives "for keys". Nothing fails, and nothing is retried.
+func TestKafkaGoWriterSetForKeysKeepsEachKeysOrder(t *testing.T) {
+	const count = 50_000
+	r := newRig(t, tallytest.Config{Lanes: 16})
+	writer := &kafkago.Writer{
+		Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport(), Balancer: kafkago.Murmur2Balancer{}, RequiredAcks: kafkago.RequireAll,
+	}
+	var messages []kafkago.Message
+	for i := range count {
+		messages = append(messages, kafkago.Message{Key: fmt.Append(nil, "acct-", i%200), Value: fmt.Append(nil, i)})
+	}
+	must(0, writer.WriteMessages(t.Context(), messages...))(t)
+	must(0, writer.Close())(t)
+	eventually(t, "all are stored", func() bool { return len(r.stored()) >= count })
+
+	latest, overtaken := map[string]int{}, 0
+	for _, e := range r.stored() {
+		if number := must(strconv.Atoi(string(e.Value)))(t); number < latest[string(e.Key)] {
+			overtaken++
+		} else {
+			latest[string(e.Key)] = number
+		}
+	}
+	if overtaken > 0 {
+		t.Errorf("%d of %d records are stored behind a later record of their key", overtaken, count)
+	}
 }

@@ -55,15 +55,6 @@ func together(first *kmsg.ProduceRequest, others ...*kmsg.ProduceRequest) *kmsg.
 	return first
 }
 
-// beside starts another gateway of the same member.
-func (r *rig) beside() *rig {
-	other := *r
-	other.address, other.config.State = "127.0.0.1:9093", r.TempDir()
-	other.start()
-	r.Cleanup(func() { other.stop() })
-	return &other
-}
-
 func (r *rig) wantLane(want ...string) {
 	r.Helper()
 	var got []string
@@ -430,7 +421,7 @@ func TestRecordsWhoseAnswersWereLostAreNotStoredAgainInANewEpoch(t *testing.T) {
 	for name, between := range map[string]func(*rig) *rig{
 		"the connection is lost":  func(r *rig) *rig { return r },
 		"the gateway restarts":    func(r *rig) *rig { r.crash(); return r },
-		"another one takes over":  (*rig).beside,
+		"another one takes over":  func(r *rig) *rig { return r.beside() },
 		"others fill the lane up": func(r *rig) *rig { r.fill(0, make([]tallylog.Event, 3000)...); return r },
 	} {
 		madeup.Run(t, name, func(t *testing.T) {
@@ -531,5 +522,13 @@ func TestLosingTheRightToOneTopicFailsNoOtherBatchOfItsConnection(t *testing.T) 
 			return permitted == nil && answers[0].Partitions[0].ErrorCode == kerr.TopicAuthorizationFailed.Code
 		})
 		r.wantLane("x", "x")
+	})
+}
+
+func TestANumberedRecordIsProvedLikeAnyOther(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2})
+		wantOffset(t, r.dial("p").append(together(inEpoch(0, 0, 0, "a", "b"), inEpoch(0, 1, 0, "c"))), 0)
+		must(r.client.Verify(must(r.client.Prove(t.Context(), topic, 0, 1))(t)))(t)
 	})
 }
