@@ -20,7 +20,6 @@ const exportEvery = 300 * time.Millisecond
 // Only the first rules let one proposal change several, so most proposals change one.
 func reconfigure(r *run, _ time.Duration) string {
 	next := r.nextConfig()
-	r.proposed = max(r.proposed, next.Version)
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.Seat
 	struck := some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8}))
@@ -58,7 +57,11 @@ func (r *run) propose(next *wire.Cluster) {
 }
 
 // nextConfig returns a proposal that changes nothing yet.
-func (r *run) nextConfig() *wire.Cluster { return control.Unchanged(r.exported.Cluster()) }
+func (r *run) nextConfig() *wire.Cluster {
+	next := control.Unchanged(r.exported.Cluster())
+	r.proposed = max(r.proposed, next.Version)
+	return next
+}
 
 // approvedBy returns a function that takes the result of a proposal.
 func approvedBy(admins []*client.Client) func(*wire.Result, error) {

@@ -89,7 +89,7 @@ type run struct {
 	reader    *node
 	admins    []*client.Client
 	exported  *identity.Trust
-	proposed  uint64 // the highest version for which new keys were made
+	proposed  uint64 // the highest version that was proposed
 	outboxes  []*outbox
 	witness   *witness
 	meter     *meter
