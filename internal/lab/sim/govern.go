@@ -57,7 +57,11 @@ func (r *run) propose(next *wire.Cluster) {
 }
 
 // nextConfig returns a proposal that changes nothing yet.
-func (r *run) nextConfig() *wire.Cluster { return control.Unchanged(r.exported.Cluster()) }
+func (r *run) nextConfig() *wire.Cluster {
+	next := control.Unchanged(r.exported.Cluster())
+	r.proposed = max(r.proposed, next.Version)
+	return next
+}
 
 // approvedBy returns a function that takes the result of a proposal.
 func approvedBy(admins []*client.Client) func(*wire.Result, error) {
@@ -135,7 +139,7 @@ func (b *brokerNode) operate() {
 	r := b.run
 	cluster := r.exported.Cluster()
 	if member := cluster.Member(b.member); !slices.Equal(member.BrokerKey, b.cluster.Member(b.member).BrokerKey) {
-		for version := range cluster.Version() + 1 {
+		for version := range r.proposed + 1 { // an era's certificate gives keys and no version
 			if key := r.brokerKey(b.member, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {
 				b.notary, b.credential = identity.NewNotary(cluster, b.member, key), r.keys.BrokerCredential(b.member, key)
 			}
