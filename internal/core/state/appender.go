@@ -14,6 +14,7 @@ import (
 type appender struct {
 	topics   []topicCounts // as in LaneView
 	accepted []acceptedBatch
+	offsets  []uint64 // of all their events
 	events   int
 	lanes    int      // that have any
 	sources  []source // of each entry, in the order of lanes
@@ -37,8 +38,9 @@ type topicCounts struct {
 
 type acceptedBatch struct {
 	*batch.Batch
-	bundle uint32
-	member wire.MemberID
+	bundle  uint32
+	member  wire.MemberID
+	offsets []uint64
 }
 
 // begin readies the appender for a block.
@@ -48,8 +50,8 @@ func (a *appender) begin(v *LaneView) {
 	}
 }
 
-// accept takes a batch that passed CheckLanes, and appends its events' offsets to a list.
-func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint64 {
+// accept takes a batch that passed CheckLanes, and returns its events' offsets, which last until end.
+func (a *appender) accept(v *LaneView, b acceptedBatch) []uint64 {
 	for i := range b.Events {
 		id := b.Events[i].Lane
 		t := &a.topics[id.Topic-1]
@@ -59,10 +61,11 @@ func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint
 			a.lanes++
 		}
 		t.slots[id.Number]++
-		offsets = append(offsets, v.topics[id.Topic-1].heads[id.Number].End+uint64(earlier))
+		a.offsets = append(a.offsets, v.topics[id.Topic-1].heads[id.Number].End+uint64(earlier))
 	}
+	b.offsets = a.offsets[a.events:]
 	a.accepted, a.events = append(a.accepted, b), a.events+len(b.Events)
-	return offsets
+	return b.offsets
 }
 
 // runs returns the block's runs and the leaves of their heads, given the block's part of their origins.
@@ -88,7 +91,7 @@ func (a *appender) end(runs []lane.Run) {
 		a.topics[runs[i].Lane.Topic-1].slots[runs[i].Lane.Number] = 0
 	}
 	clear(a.accepted)
-	a.accepted, a.pieces, a.events, a.lanes = a.accepted[:0], a.pieces[:0], 0, 0
+	a.accepted, a.offsets, a.pieces, a.events, a.lanes = a.accepted[:0], a.offsets[:0], a.pieces[:0], 0, 0
 }
 
 // hash gives one piece's runs their entries and leaves. It changes nothing else.

@@ -50,10 +50,15 @@ func (t *topicHistory) snapshot() *wire.TopicHistory {
 	}
 }
 
-// addTopics starts the history of each topic that has none.
+// addTopics starts the history of each topic that has none. From the fifth rules, each step that is yet to begin gets trees.
 func (r *retention) addTopics(c *identity.Cluster) {
 	for _, topic := range c.Config.GetTopics()[len(r.topics):] {
 		r.topics = append(r.topics, topicHistory{open: &wire.ExtractSeal{Topic: topic.GetId()}})
+	}
+	for i := range r.topics {
+		if open := r.topics[i].open; c.Rules() >= identity.FifthRules && open.Disk == 0 {
+			open.Number = max(open.Number, 1)
+		}
 	}
 }
 

@@ -32,7 +32,6 @@ type Machine struct {
 
 	readers  readersSince
 	appender appender
-	offsets  []uint64 // of the batch in hand
 	heldBack heldBack
 }
 

@@ -25,13 +25,13 @@ func (b *Batch) PrunedSize(events, bytes int) int {
 	return headerSize + len(b.Events) + bytes + (len(b.Events)-events)*proof.Size + b.tailSize()
 }
 
-// AppendPruned adds to out the batch, pruned to a topic. It calls kept with each of
-// that topic's events and where in out it starts.
-func (b *Batch) AppendPruned(out []byte, topic wire.TopicID, kept func(item *Item, at int)) []byte {
+// AppendPruned adds to out the batch, pruned to a topic. It calls kept with the index of each of
+// that topic's events, and where in out it starts.
+func (b *Batch) AppendPruned(out []byte, topic wire.TopicID, kept func(index, at int)) []byte {
 	out = append(le.AppendUint32(append(out, b.Signature()...), 0), b.Bytes[termsAt:headerSize]...)
 	for i := range b.Events {
 		if item := &b.Events[i]; item.Lane.Topic == topic {
-			kept(item, len(out)+1)
+			kept(i, len(out)+1)
 			out = append(append(out, eventFollows), item.Event...)
 		} else {
 			out = append(append(out, leafFollows), item.Leaf[:]...)

@@ -43,7 +43,7 @@ func TestEveryFormOfABatchHasItsTrailer(t *testing.T) {
 	if err != nil || manifest.Ref != whole.Ref || manifest.Size() != whole.Size() || manifest.Batches[2].Trailer != nil {
 		t.Fatalf("manifest %+v: %v", manifest, err)
 	}
-	encoded := b.AppendPruned(nil, 2, func(*batch.Item, int) {})
+	encoded := b.AppendPruned(nil, 2, func(_, _ int) {})
 	pruned, err := batch.ParsePruned(encoded)
 	if err != nil || len(encoded) != b.PrunedSize(1, int(b.Events[2].Size)) {
 		t.Fatalf("pruned to %d bytes: %v", len(encoded), err)
@@ -117,7 +117,7 @@ func FuzzParseTrailer(f *testing.F) {
 
 func FuzzParsePruned(f *testing.F) {
 	_, whole := trailed()
-	f.Add(whole.Batches[1].AppendPruned(nil, 2, func(*batch.Item, int) {}))
+	f.Add(whole.Batches[1].AppendPruned(nil, 2, func(_, _ int) {}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if b, err := batch.ParsePruned(input); err == nil && !bytes.HasSuffix(input, append(b.Trailer.Append(nil), b.Cursor...)) {
 			t.Errorf("the batch does not end with %+v and its cursor", b.Trailer)

@@ -2,6 +2,9 @@
 // keep a topic's part of a chapter, its extract, when the rest expires, and another can
 // check a copy. Each seal names the topic's previous one, and every chapter has them all.
 //
+// From the fifth rules a seal's batches and records are trees, and it has the root of a tree over its
+// topic's earlier seals. So the newest seal proves any event of the topic's history with a few paths.
+//
 // Execution and the builder of an extract both call AddBatch and AddRecord, each in
 // order. No payload is hashed, since a batch's hash already covers its events.
 package extract
@@ -47,20 +50,80 @@ type Link struct {
 	Hash   proof.Hash
 }
 
-// AddBatch notes a batch that has events of the seal's topic.
-func AddBatch(seal *wire.ExtractSeal, b Appended) {
+// HasTrees reports whether a seal's step began under the fifth rules.
+func HasTrees(seal *wire.ExtractSeal) bool { return seal.GetNumber() > 0 }
+
+// Places says at which offsets some of a batch's events went.
+type Places []byte
+
+// With adds the event at an index of the batch.
+func (p Places) With(index int, offset uint64) Places {
+	return binary.AppendUvarint(binary.AppendUvarint(p, uint64(index)), offset)
+}
+
+// Digest is what a chapter's index keeps of one topic's part of a batch. It stands for the batch if that is lost.
+type Digest struct {
+	Bundle uint32 // among those of its block or chapter
+	Topic  wire.TopicID
+	Hash   proof.Hash
+}
+
+// AddBatch notes a batch, given the places of its events of the open seal's topic. It returns the
+// batch's digest, which is zero for a seal without trees.
+func AddBatch(open *wire.ExtractSeal, b Appended, places Places) proof.Hash {
 	var numbers [20]byte
 	le.PutUint32(numbers[:], uint32(b.Member))
 	le.PutUint64(numbers[4:], b.Height)
 	le.PutUint64(numbers[12:], uint64(b.Time))
-	sum := proof.Sum(proof.KindExtractBatch, fixed(seal.Batches), b.Hash[:], b.Signature(), numbers[:])
-	seal.Batches = sum[:]
+	if !HasTrees(open) {
+		sum := proof.Sum(proof.KindExtractBatch, fixed(open.Batches), b.Hash[:], b.Signature(), numbers[:])
+		open.Batches = sum[:]
+		return proof.Hash{}
+	}
+	digest := proof.Sum(proof.KindBatchDigest, b.Hash[:], b.Signature(), numbers[:], places)
+	AddDigest(open, digest, b.Block)
+	return digest
+}
+
+// AddDigest is AddBatch for a seal with trees. The leaf has the block again, so that a lost batch's is proved too.
+func AddDigest(open *wire.ExtractSeal, digest proof.Hash, b Block) {
+	var numbers [16]byte
+	le.PutUint64(numbers[:], b.Height)
+	le.PutUint64(numbers[8:], uint64(b.Time))
+	open.Batches = proof.Peaks(open.Batches).With(open.BatchCount, proof.Sum(proof.KindSealBatch, digest[:], numbers[:]))
+	open.BatchCount++
 }
 
 // AddRecord notes an encoded record of one of the topic's groups.
-func AddRecord(seal *wire.ExtractSeal, record []byte) {
-	sum := proof.Sum(proof.KindExtractRecord, fixed(seal.Records), record)
-	seal.Records = sum[:]
+func AddRecord(open *wire.ExtractSeal, record []byte) {
+	if !HasTrees(open) {
+		sum := proof.Sum(proof.KindExtractRecord, fixed(open.Records), record)
+		open.Records = sum[:]
+		return
+	}
+	open.Records = proof.Peaks(open.Records).With(open.RecordCount, proof.Sum(proof.KindSealRecord, record))
+	open.RecordCount++
+}
+
+// CloseTrees replaces the peaks of an open seal's batches and records with their roots.
+func CloseTrees(open *wire.ExtractSeal) {
+	if HasTrees(open) {
+		open.Batches, open.Records = proof.Peaks(open.Batches).Root().OrNil(), proof.Peaks(open.Records).Root().OrNil()
+	}
+}
+
+// Close makes a finished seal of an open one whose bounds and heads are set, and returns the topic's next.
+func Close(open *wire.ExtractSeal) (next *wire.ExtractSeal) {
+	number, earlier, since := open.Number, proof.Peaks(open.Earlier), open.Since
+	if open.Disk == 0 {
+		open.Number, open.Earlier = 0, nil
+	} else if since = open.Time; HasTrees(open) {
+		CloseTrees(open)
+		open.Earlier = earlier.Root().OrNil()
+		number, earlier = number+1, earlier.With(number-1, Last(open).Hash)
+	}
+	last := Last(open)
+	return &wire.ExtractSeal{Topic: open.Topic, After: last.Height, Since: since, Previous: last.Hash[:], Number: number, Earlier: earlier}
 }
 
 // HeadsTree returns the tree over the heads of all a topic's lanes.
@@ -77,6 +140,9 @@ func Before(seal *wire.ExtractSeal) Link {
 	return Link{seal.GetAfter(), proof.Hash(fixed(seal.GetPrevious()))}
 }
 
+// Earlier returns the root of the tree over the seals before a finished one.
+func Earlier(seal *wire.ExtractSeal) proof.Hash { return proof.Hash(fixed(seal.GetEarlier())) }
+
 // Last names a seal's extract, or the one before if the topic got nothing.
 func Last(seal *wire.ExtractSeal) Link {
 	if seal.GetDisk() == 0 {
@@ -86,10 +152,16 @@ func Last(seal *wire.ExtractSeal) Link {
 	for _, n := range []uint64{seal.After, seal.Height, uint64(seal.Since), uint64(seal.Time), seal.Disk} {
 		numbers = le.AppendUint64(numbers, n)
 	}
-	if seal.Events > 0 {
+	kind := proof.KindExtract
+	if HasTrees(seal) {
+		for _, n := range []uint64{seal.Events, seal.Number, seal.BatchCount, seal.RecordCount} {
+			numbers = le.AppendUint64(numbers, n)
+		}
+		kind, numbers = proof.KindSeal, append(numbers, fixed(seal.Earlier)...)
+	} else if seal.Events > 0 {
 		numbers = le.AppendUint64(numbers, seal.Events)
 	}
-	return Link{seal.Height, proof.Sum(proof.KindExtract, numbers, fixed(seal.Previous), fixed(seal.Batches), fixed(seal.Records), fixed(seal.Heads))}
+	return Link{seal.Height, proof.Sum(kind, numbers, fixed(seal.Previous), fixed(seal.Batches), fixed(seal.Records), fixed(seal.Heads))}
 }
 
 // fixed gives a hash its length. An absent one is zeros.

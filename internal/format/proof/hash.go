@@ -48,6 +48,10 @@ const (
 	KindHeader
 	KindPlan
 	KindChainAtHeight
+	KindSeal
+	KindBatchDigest
+	KindSealBatch
+	KindSealRecord
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -1,6 +1,7 @@
 package proof_test
 
 import (
+	"math/bits"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -52,4 +53,26 @@ func TestMalformedPathsLeadNowhere(t *testing.T) {
 			t.Errorf("%v was accepted", path)
 		}
 	}
+}
+
+// naiveRoot is the definition in RFC 6962, section 2.1.
+func naiveRoot(leaves []proof.Hash) proof.Hash {
+	if len(leaves) == 1 {
+		return leaves[0]
+	}
+	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	left, right := naiveRoot(leaves[:split]), naiveRoot(leaves[split:])
+	return proof.Sum(proof.KindNode, left[:], right[:])
+}
+
+func TestPeaksGiveTheRootOfEveryPrefix(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var peaks proof.Peaks
+		leaves := rapid.SliceOfN(hashes, 1, 70).Draw(t, "leaves")
+		for i, leaf := range leaves {
+			if peaks = peaks.With(uint64(i), leaf); !peaks.Fit(uint64(i+1)) || peaks.Root() != naiveRoot(leaves[:i+1]) {
+				t.Fatalf("the peaks of %d leaves are wrong", i+1)
+			}
+		}
+	})
 }

@@ -201,21 +201,26 @@ func (x *Cut) GetStarts() []uint64 {
 }
 
 // ExtractSeal pins down what one topic got between two checkpoints. If that is nothing,
-// it only names the topic's last extract.
+// it only names the topic's last extract. In the state, a seal that is still open has each tree's peaks for its root.
 type ExtractSeal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`      // height of the topic's previous extract
-	Since         int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`      // time of that
-	Previous      []byte                 `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"` // hash of its seal
-	Disk          uint64                 `protobuf:"varint,5,opt,name=disk,proto3" json:"disk,omitempty"`        // what this one counts for; its body is no larger
-	Batches       []byte                 `protobuf:"bytes,6,opt,name=batches,proto3" json:"batches,omitempty"`   // running hash of the batches that were appended
-	Records       []byte                 `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`   // running hash of the group records
-	Height        uint64                 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
-	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
-	Lanes         uint32                 `protobuf:"varint,10,opt,name=lanes,proto3" json:"lanes,omitempty"`
-	Heads         []byte                 `protobuf:"bytes,11,opt,name=heads,proto3" json:"heads,omitempty"`    // root of the tree over the lanes' heads at the end
-	Events        uint64                 `protobuf:"varint,12,opt,name=events,proto3" json:"events,omitempty"` // of the topic, as far as the fourth rules appended them
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Topic    uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	After    uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`      // height of the topic's previous extract
+	Since    int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`      // time of that
+	Previous []byte                 `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"` // hash of its seal
+	Disk     uint64                 `protobuf:"varint,5,opt,name=disk,proto3" json:"disk,omitempty"`        // what this one counts for; its body is no larger
+	Batches  []byte                 `protobuf:"bytes,6,opt,name=batches,proto3" json:"batches,omitempty"`   // over the batches that were appended: a running hash, or with a number, the root of a tree
+	Records  []byte                 `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`   // likewise, over the group records
+	Height   uint64                 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
+	Time     int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
+	Lanes    uint32                 `protobuf:"varint,10,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Heads    []byte                 `protobuf:"bytes,11,opt,name=heads,proto3" json:"heads,omitempty"`    // root of the tree over the lanes' heads at the end
+	Events   uint64                 `protobuf:"varint,12,opt,name=events,proto3" json:"events,omitempty"` // of the topic, as far as the fourth rules appended them
+	// The rest are for a step that began under the fifth rules.
+	Number        uint64 `protobuf:"varint,13,opt,name=number,proto3" json:"number,omitempty"`  // among the topic's such seals, from 1
+	Earlier       []byte `protobuf:"bytes,14,opt,name=earlier,proto3" json:"earlier,omitempty"` // root of the tree over the hashes of those before it
+	BatchCount    uint64 `protobuf:"varint,15,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	RecordCount   uint64 `protobuf:"varint,16,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +339,34 @@ func (x *ExtractSeal) GetEvents() uint64 {
 	return 0
 }
 
+func (x *ExtractSeal) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ExtractSeal) GetEarlier() []byte {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *ExtractSeal) GetBatchCount() uint64 {
+	if x != nil {
+		return x.BatchCount
+	}
+	return 0
+}
+
+func (x *ExtractSeal) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 // TopicRetention tells an operator how a topic stands against its limits.
 type TopicRetention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -424,7 +457,7 @@ const file_retention_proto_rawDesc = "" +
 	"\x03Cut\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06starts\x18\x03 \x03(\x04R\x06starts\"\xa3\x02\n" +
+	"\x06starts\x18\x03 \x03(\x04R\x06starts\"\x99\x03\n" +
 	"\vExtractSeal\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
@@ -438,7 +471,12 @@ const file_retention_proto_rawDesc = "" +
 	"\x05lanes\x18\n" +
 	" \x01(\rR\x05lanes\x12\x14\n" +
 	"\x05heads\x18\v \x01(\fR\x05heads\x12\x16\n" +
-	"\x06events\x18\f \x01(\x04R\x06events\"\xcb\x01\n" +
+	"\x06events\x18\f \x01(\x04R\x06events\x12\x16\n" +
+	"\x06number\x18\r \x01(\x04R\x06number\x12\x18\n" +
+	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
+	"\vbatch_count\x18\x0f \x01(\x04R\n" +
+	"batchCount\x12!\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xcb\x01\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +

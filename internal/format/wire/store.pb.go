@@ -42,8 +42,12 @@ type ChapterSummary struct {
 	// From the fourth rules. The chapter has no body so far, and goes on. Only its checkpoint holds this summary.
 	Unfinished bool `protobuf:"varint,14,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// From the fourth rules, an extract may lack the first events of its step.
-	Cut           bool   `protobuf:"varint,15,opt,name=cut,proto3" json:"cut,omitempty"`
-	Skipped       []byte `protobuf:"bytes,16,opt,name=skipped,proto3" json:"skipped,omitempty"` // running hash of the batches that it lacks altogether
+	Cut     bool   `protobuf:"varint,15,opt,name=cut,proto3" json:"cut,omitempty"`
+	Skipped []byte `protobuf:"bytes,16,opt,name=skipped,proto3" json:"skipped,omitempty"` // running hash of the batches that it lacks altogether, or their peaks
+	// The rest are for seals with a number.
+	SkippedCount  uint64 `protobuf:"varint,17,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`   // of those batches
+	SkippedPlaces []byte `protobuf:"bytes,18,opt,name=skipped_places,json=skippedPlaces,proto3" json:"skipped_places,omitempty"` // of the events that its first batch lacks
+	Digests       uint32 `protobuf:"varint,19,opt,name=digests,proto3" json:"digests,omitempty"`                                 // in a chapter's body
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +192,27 @@ func (x *ChapterSummary) GetSkipped() []byte {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *ChapterSummary) GetSkippedCount() uint64 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *ChapterSummary) GetSkippedPlaces() []byte {
+	if x != nil {
+		return x.SkippedPlaces
+	}
+	return nil
+}
+
+func (x *ChapterSummary) GetDigests() uint32 {
+	if x != nil {
+		return x.Digests
+	}
+	return 0
 }
 
 // ChapterRecords is the group records of some whole blocks.
@@ -871,7 +896,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\vchain.proto\x1a\x0fretention.proto\"\xea\x03\n" +
+	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\vchain.proto\x1a\x0fretention.proto\"\xd0\x04\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -891,7 +916,10 @@ const file_store_proto_rawDesc = "" +
 	"unfinished\x18\x0e \x01(\bR\n" +
 	"unfinished\x12\x10\n" +
 	"\x03cut\x18\x0f \x01(\bR\x03cut\x12\x18\n" +
-	"\askipped\x18\x10 \x01(\fR\askipped\">\n" +
+	"\askipped\x18\x10 \x01(\fR\askipped\x12#\n" +
+	"\rskipped_count\x18\x11 \x01(\x04R\fskippedCount\x12%\n" +
+	"\x0eskipped_places\x18\x12 \x01(\fR\rskippedPlaces\x12\x18\n" +
+	"\adigests\x18\x13 \x01(\rR\adigests\">\n" +
 	"\x0eChapterRecords\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"\xa2\x01\n" +

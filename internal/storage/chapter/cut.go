@@ -5,11 +5,33 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // A cut extract has only the end of its step. Its seal still proves it: the hashes of batches and of lanes
-// are running ones, so values from which the rest leads to the seal are true, whoever supplies them.
+// only grow, so values from which the rest leads to the seal are true, whoever supplies them.
+
+// skipped stands for the batches and events that a cut extract lacks. It is immutable.
+type skipped struct {
+	batches []byte // as in an open seal
+	count   uint64
+	places  extract.Places // of the events that the first batch here lacks
+}
+
+// resume starts after what a summary, which may be a peer's, says is skipped.
+func (x *Extractor) resume(s skipped) {
+	switch trees := extract.HasTrees(x.got); {
+	case trees && !proof.Peaks(s.batches).Fit(s.count):
+		s, x.broken = skipped{}, true
+	case !trees && len(s.batches) == proof.Size:
+		s = skipped{batches: s.batches}
+	case !trees:
+		s = skipped{}
+	}
+	x.draft.cut, x.draft.skipped = true, skipped{batches: s.batches, count: s.count}
+	x.got.Batches, x.got.BatchCount, x.places = slices.Clone(s.batches), s.count, slices.Clone(s.places)
+}
 
 // CutIn returns the floor that lies inside an extract's step, or nil.
 func (s *Summary) CutIn(floors *wire.Floors) *wire.Cut {
@@ -71,7 +93,7 @@ func CutExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error
 				continue
 			}
 			if l := x.draft.lane(item.Lane); l.count() == 0 && l.end.End < StartOf(cut, item.Lane) {
-				l.end = l.end.Next(origin, &item.Leaf)
+				x.places, l.end = x.places.With(i, l.end.End), l.end.Next(origin, &item.Leaf)
 				l.start, item.Lane = l.end, lane.ID{}
 			} else {
 				needed = true
@@ -80,8 +102,8 @@ func CutExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error
 		if needed {
 			x.AddBatch(b)
 		} else {
-			extract.AddBatch(x.got, b)
-			x.draft.skipped = x.got.Batches
+			x.seal(b)
+			x.draft.skipped = skipped{batches: slices.Clone(x.got.Batches), count: x.got.BatchCount}
 		}
 	})
 }

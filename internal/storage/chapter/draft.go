@@ -26,6 +26,7 @@ type Block struct {
 	Time    int64
 	Bundles []*batch.Bundle
 	Runs    []lane.Run
+	Digests []extract.Digest
 	Records []*wire.GroupRecord
 	// These count only in the block of a checkpoint.
 	Seals      []*wire.ExtractSeal
@@ -39,12 +40,13 @@ type Draft struct {
 	Bounds
 	Unfinished bool // as of its last block
 	Table      Table
+	digests    Digests
 	records    []draftRecords
 	lanes      map[lane.ID]*DraftLane
 	seals      []*wire.ExtractSeal
 	floors     *wire.Floors
 	cut        bool // as in the summary of an extract
-	skipped    []byte
+	skipped    skipped
 }
 
 type draftRecords struct {
@@ -95,6 +97,10 @@ func (d *Draft) Add(b Block) {
 	block := extract.Block{Height: b.Height, Time: b.Time, HeightHashed: lane.HeightOf(b.Runs) > 0}
 	for _, bundle := range b.Bundles {
 		d.Table = d.Table.with(Bundle{bundle.Ref, block, uint32(bundle.Size())})
+	}
+	for _, digest := range b.Digests {
+		digest.Bundle += firstBundle
+		d.digests = d.digests.with(digest)
 	}
 	for i := range b.Runs {
 		d.lane(b.Runs[i].Lane).add(&b.Runs[i], firstBundle)
@@ -180,12 +186,13 @@ func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summa
 	m := &wire.ChapterSummary{
 		After: d.After, Height: d.Height, Since: d.Since, Time: d.Time, Bundles: uint32(d.Table.Len()),
 		Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic, Unfinished: d.Unfinished,
-		Cut: d.cut, Skipped: d.skipped,
+		Cut: d.cut, Skipped: d.skipped.batches, SkippedCount: d.skipped.count, SkippedPlaces: d.skipped.places,
+		Digests: uint32(len(d.digests) / digestSize),
 	}
 	if d.After > 0 {
 		m.Previous = previous[:]
 	}
-	body = append(slices.Grow(batches, d.bodySize()), d.Table...)
+	body = append(append(slices.Grow(batches, d.bodySize()), d.Table...), d.digests...)
 	for _, span := range d.records {
 		m.Records = append(m.Records, &wire.ChapterRecords{Through: span.through, Size: uint32(len(span.Records))})
 		body = append(body, span.Records...)
@@ -206,7 +213,7 @@ func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summa
 }
 
 func (d *Draft) bodySize() int {
-	size := len(d.Table)
+	size := len(d.Table) + len(d.digests)
 	for _, span := range d.records {
 		size += len(span.Records)
 	}

@@ -1,6 +1,7 @@
 package chapter
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -15,6 +17,8 @@ import (
 // chapter, whose table lists batches in place of bundles, and whose body starts with them:
 //
 //	for each batch that added to the topic: u32 member, the batch pruned to the topic
+//
+// The table names each batch by its digest, or if the seal has no trees, by its hash.
 const memberSize = 4
 
 // maxSummaryFields is far above those of an extract's summary: seven a lane, and three a span of records.
@@ -29,6 +33,7 @@ type Extractor struct {
 	want, got *wire.ExtractSeal
 	draft     *Draft
 	batches   []byte
+	places    extract.Places // of the batch in hand
 	broken    bool
 }
 
@@ -39,8 +44,11 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 		Topic: seal.Topic, Lanes: seal.Lanes, Disk: seal.Disk, Previous: previous[:],
 		After: seal.After, Height: seal.Height, Since: seal.Since, Time: seal.Time, Events: seal.Events,
 	}}
+	if extract.HasTrees(seal) {
+		x.got.Number, x.got.Earlier = seal.Number, extract.Earlier(seal).OrNil()
+	}
 	if starts.Cut {
-		x.draft.cut, x.draft.skipped, x.got.Batches = true, starts.skipped, starts.skipped
+		x.resume(starts.skipped)
 	}
 	for number := range seal.Lanes {
 		id := lane.ID{Topic: wire.TopicID(seal.Topic), Number: number}
@@ -53,20 +61,30 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 
 // AddBatch takes the next batch that added to the topic, whole or pruned.
 func (x *Extractor) AddBatch(b extract.Appended) {
-	extract.AddBatch(x.got, b)
 	d, start := x.draft, len(x.batches)
 	origin := b.Origin(b.Member, b.Session)
+	if d.Table.Len() == 0 && extract.HasTrees(x.got) {
+		d.skipped.places = slices.Clone(x.places)
+	}
 	x.batches = le.AppendUint32(x.batches, uint32(b.Member))
-	x.batches = b.AppendPruned(x.batches, wire.TopicID(x.want.Topic), func(item *batch.Item, at int) {
+	x.batches = b.AppendPruned(x.batches, wire.TopicID(x.want.Topic), func(index, at int) {
+		item := &b.Events[index]
 		if x.broken = x.broken || item.Lane.Number >= x.want.Lanes; !x.broken {
 			l := d.lane(item.Lane)
 			head := l.end.Next(origin, &item.Leaf)
 			row := Row{uint32(d.Table.Len()), uint32(at - start), uint32(len(item.Event)), b.Member, b.Session, head.Chain}
 			row.put(l.grow(l.count()))
-			l.end = head
+			x.places, l.end = x.places.With(index, l.end.End), head
 		}
 	})
-	d.Table = d.Table.with(Bundle{batch.Ref{Hash: b.Hash}, b.Block, uint32(len(x.batches) - start)})
+	d.Table = d.Table.with(Bundle{batch.Ref{Hash: cmp.Or(x.seal(b), b.Hash)}, b.Block, uint32(len(x.batches) - start)})
+}
+
+// seal ends the batch in hand, and returns its digest if it has one.
+func (x *Extractor) seal(b extract.Appended) proof.Hash {
+	digest := extract.AddBatch(x.got, b, x.places)
+	x.places = x.places[:0]
+	return digest
 }
 
 // AddRecords takes the next records, and keeps those of the topic.
@@ -86,6 +104,7 @@ func (x *Extractor) Finish() (*Summary, []byte, error) {
 	for id, l := range x.draft.lanes {
 		heads[id.Number] = l.end
 	}
+	extract.CloseTrees(x.got)
 	root := extract.HeadsTree(wire.TopicID(x.want.Topic), heads).Root()
 	if x.got.Heads = root[:]; x.broken || extract.Last(x.got) != extract.Last(x.want) {
 		return nil, nil, ErrUnsealed

@@ -6,6 +6,7 @@ package chapter
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -18,6 +19,8 @@ import (
 //	for each bundle, in order:
 //	    u64 stream, u64 number, hash [32], u64 height, i64 block time,
 //	    31 bits of size, 1 that says its events' running hashes cover the height
+//	for each batch that a seal with trees covers, once for each of its topics:
+//	    u32 bundle, u32 topic, digest [32]
 //	for each group record, in order:
 //	    u32 length, wire.GroupRecord
 //	for each lane in the summary's order, a row for each event:
@@ -34,6 +37,7 @@ const (
 	PieceSize = 1 << 20
 
 	bundleSize      = RefSize + 20
+	digestSize      = 8 + proof.Size
 	heightHashedBit = 1 << 31
 )
 
@@ -112,6 +116,24 @@ func (x Index) Find(ref batch.Ref) (int, bool) {
 		return 0, false
 	}
 	return int(x.sorted[i]), true
+}
+
+// Digests is a chapter's encoded digests, in order of execution.
+type Digests []byte
+
+func (d Digests) with(digest extract.Digest) Digests {
+	return append(le.AppendUint32(le.AppendUint32(d, digest.Bundle), uint32(digest.Topic)), digest.Hash[:]...)
+}
+
+// Of returns those of one topic's batches in a bundle.
+func (d Digests) Of(bundle uint32, topic wire.TopicID) (hashes []proof.Hash) {
+	first := sort.Search(len(d)/digestSize, func(i int) bool { return le.Uint32(d[i*digestSize:]) >= bundle })
+	for d = d[first*digestSize:]; len(d) > 0 && le.Uint32(d) == bundle; d = d[digestSize:] {
+		if wire.TopicID(le.Uint32(d[4:])) == topic {
+			hashes = append(hashes, proof.Hash(d[8:]))
+		}
+	}
+	return hashes
 }
 
 // Row finds and checks one event.

@@ -43,7 +43,7 @@ type Summary struct {
 	Bounds
 	Bytes          []byte
 	Hash, Previous proof.Hash
-	Table          Span
+	Table, Digests Span
 	Records        []RecordsSpan
 	BodySize       int64
 	// Topic is 0 for a chapter, which has a seal for every topic. An extract has its own.
@@ -55,7 +55,7 @@ type Summary struct {
 	// Cut is set if an extract lacks the first events of its step.
 	Cut bool
 
-	skipped []byte
+	skipped skipped
 	lanes   []laneSummary
 	pieces  []byte
 }
@@ -78,11 +78,10 @@ func ParseSummary(b []byte) (*Summary, error) {
 	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
 	s.Topic, s.Seals, s.Floors, s.BodySize = wire.TopicID(m.Topic), m.Seals, m.Floors, int64(m.Batches)
 	s.Unfinished, s.Cut = m.Unfinished, m.Cut
-	if len(m.Skipped) == proof.Size {
-		s.skipped = m.Skipped
-	}
+	s.skipped = skipped{m.Skipped, m.SkippedCount, m.SkippedPlaces}
 	copy(s.Previous[:], m.Previous)
 	s.Table = s.extend(int64(m.Bundles) * bundleSize)
+	s.Digests = s.extend(int64(m.Digests) * digestSize)
 	for _, r := range m.Records {
 		s.Records = append(s.Records, RecordsSpan{s.extend(int64(r.Size)), r.Through})
 	}

@@ -36,7 +36,8 @@ func twoTopicsFor(blocks int) (script *datadirtest.Script, times []int64) {
 	return twoTopicsUnder(2, blocks)
 }
 
-func twoTopicsUnder(rules identity.Rules, blocks int) (script *datadirtest.Script, times []int64) {
+// twoTopicsUnder goes on to the fifth rules before the block upgradeAt, if that is given.
+func twoTopicsUnder(rules identity.Rules, blocks int, upgradeAt ...int) (script *datadirtest.Script, times []int64) {
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) {
 		all := c.Topics[0].Writers
 		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "held", Lanes: 3, Writers: all, Readers: all})
@@ -56,6 +57,9 @@ func twoTopicsUnder(rules identity.Rules, blocks int) (script *datadirtest.Scrip
 	l.Do(keys.Credential(1, identity.Worker), &wire.Request{Op: &wire.Request_Group{Group: join}})
 	p := l.OpenProducer(2, "")
 	for i := range blocks {
+		if slices.Contains(upgradeAt, i) {
+			l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })...)
+		}
 		l.Advance(10 * time.Millisecond)
 		if i%3 != 0 || len(times) == heldEvents {
 			l.Append(large)
@@ -135,9 +139,43 @@ func TestPowerLossAtAnyOperationLosesNothingThatATopicKeeps(t *testing.T) {
 	}
 }
 
+func TestALaneThatSpansTheUpgradeIsExtractedAndCheckedWhole(t *testing.T) {
+	for upgradeAt := 1; upgradeAt < 15; upgradeAt++ {
+		script, times := twoTopicsUnder(identity.FourthRules, 60, upgradeAt)
+		st := create(t, simhost.NewDisk(1).Mount())
+		must(t, playAndExtract(script, st))
+		expectHeld(t, st, times)
+		heights, trees := map[bool]bool{}, map[bool]bool{}
+		for offset := range uint64(heldEvents) {
+			source, err := st.History.SourceOf(heldLane, offset)
+			must(t, err)
+			heights[source.Origin.Height == source.Height] = true
+		}
+		for _, o := range script.Blocks {
+			if len(o.Seals) > 0 && o.Seals[1].Disk > 0 {
+				summary, summaryErr := st.Summary(2, o.Height)
+				body, bodyErr := st.ReadPiece(2, o.Height, 0)
+				must(t, errors.Join(summaryErr, bodyErr))
+				_, _, err := chapter.CheckExtract(summary, body, nil)
+				must(t, err)
+				trees[extract.HasTrees(o.Seals[1])] = true
+			}
+		}
+		if len(heights) != 2 || !trees[false] || upgradeAt < 9 && !trees[true] {
+			t.Fatalf("with the upgrade at %d, events have heights %v, and seals trees %v", upgradeAt, heights, trees)
+		}
+	}
+}
+
 // A peer may change any byte, and make the hashes of its pieces fit.
 func TestNoChangeToAnExtractPassesItsSeal(t *testing.T) {
-	script, _ := twoTopics()
+	for _, rules := range []identity.Rules{2, identity.FifthRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { changeEachBitOfAnExtract(t, rules) })
+	}
+}
+
+func changeEachBitOfAnExtract(t *testing.T, rules identity.Rules) {
+	script, _ := twoTopicsUnder(rules, 40)
 	st := create(t, simhost.NewDisk(1).Mount())
 	must(t, playAndExtract(script, st))
 	first := slices.IndexFunc(script.Blocks, func(o *state.Outcome) bool { return len(o.Seals) > 0 && o.Seals[1].Disk > 0 })
