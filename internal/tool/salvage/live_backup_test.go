@@ -161,8 +161,8 @@ func TestMarkedBrokersWhoseStoresAreDownGiveNothingUp(t *testing.T) {
 		s.Restart(wire.Seat(id))
 	}
 	s.RunFor(10 * time.Second)
-	if plan := s.plan(); plan.Statement.GetGiveUp() {
-		t.Fatal("with the stores down, the plan gives up blocks")
+	if plan := s.plan(); len(plan.Searching()) == 0 {
+		t.Fatal("with the stores down, the plan waits for no search")
 	}
 	for id := range wire.MemberID(len(s.Nodes)) {
 		s.RestartStore(wire.Seat(id), 0)
@@ -290,6 +290,10 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	s.Restart(0)
 	plan := s.plan()
+	for tries := 0; len(plan.Searching()) > 0 && tries < 5; tries++ { // as the command has its user do
+		s.RunFor(2 * time.Second)
+		plan = s.plan()
+	}
 	if ids, _ := plan.Traces(); len(plan.Accounts) != len(s.Nodes) || plan.Accounts[0] == nil || len(ids) > 0 {
 		t.Fatalf("the plan gives up blocks of brokers %v, or has not heard all. Of searches it says: %v", ids, plan.Searching())
 	}

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // The next test takes the same steps with the bundle kept, so its loss alone stops the cluster.
 func TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	s := start(t, uint32(identity.NewestRules))
 	s.stopAfterTwoEvents(true)
 	s.expectServiceAfterRecovery()

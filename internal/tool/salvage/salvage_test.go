@@ -331,8 +331,9 @@ func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing
 	t.Parallel()
 	s := start(t, 2)
 	s.stopAfterTwoEvents(true)
-	if plan := s.recoverFromLast(); len(plan.Holders()) > 0 {
-		t.Errorf("brokers %v have executed the last block", plan.Holders())
+	s.restartAroundLast()
+	if plan := s.plan(); !plan.Statement.GetGiveUp() {
+		t.Errorf("the plan gives up no block, and keeps those up to %d", plan.Top())
 	}
 	s.stop()
 	values, doubts := s.export(s.disk(3))

@@ -94,7 +94,7 @@ func (o *Order) survey(done func(executable uint64, searching bool)) {
 	}
 	o.cfg.Bundles.Survey(o.cfg.Loop, refs, func(gathered uint64, hasOthers, settled bool) {
 		if gathered >= decided && hasOthers {
-			done(state.Height(), false)
+			done(state.Height(), !settled) // it may have only just started, and hold the bundles of blocks that it has yet to fetch
 		} else {
 			done(min(gathered, decided), !settled)
 		}

@@ -162,34 +162,41 @@ func (o *Order) replay(done func()) {
 		o.applyLimit()
 		o.applyAll(log.decisions, func() {
 			o.resume(log.past)
-			o.takeStrays(slices.Concat(Unpack(o.cfg.Proof), Unpack(aside), log.strays))
+			o.keepStrays(slices.Concat(Unpack(o.cfg.Proof), Unpack(aside), log.strays))
 			done()
 			o.settle()
 		})
 	})
 }
 
-// takeStrays takes, as if from a peer, the decisions that a copy of a running broker's folder has outside its log's unbroken run.
-func (o *Order) takeStrays(records []*wire.Agreement) {
-	if !o.cfg.Votes.MustRejoin() {
-		return
-	}
-	claim := func(w *wire.Agreement) agree.Claim {
-		c, _ := agree.Peek(w) // one that has none has no height
-		return c
-	}
-	slices.SortStableFunc(records, func(a, b *wire.Agreement) int {
-		return cmp.Or(cmp.Compare(claim(a).Height, claim(b).Height), cmp.Compare(claim(b).Term, claim(a).Term))
-	})
+// keepStrays holds the decisions that a folder has outside its log's unbroken run, until peers have filled the gap below them.
+func (o *Order) keepStrays(records []*wire.Agreement) {
 	for _, w := range records {
-		if c := claim(w); c.Height > o.height() {
-			o.rejoin.traces = c.Height
-		} else if c.Height < o.height() {
-			continue
-		} else if m, err := o.open(o.state.Cluster(), w); err == nil {
-			o.step(m)
+		if claim, err := agree.Peek(w); err == nil && claim.Height >= o.height() {
+			o.strays = append(o.strays, entry{claim.Height, claim, w})
+			o.rejoin.traces = max(o.rejoin.traces, claim.Height)
 		}
 	}
+	slices.SortStableFunc(o.strays, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(b.claim.Term, a.claim.Term))
+	})
+}
+
+// stepStray takes the next one as if from a peer, and reports whether there was one.
+func (o *Order) stepStray() bool {
+	if len(o.strays) == 0 || o.strays[0].height > o.height() {
+		return false
+	}
+	e := o.strays[0]
+	o.strays[0], o.strays = entry{}, o.strays[1:]
+	if e.height < o.height() {
+		return true
+	} else if e.record.Carried != nil {
+		o.takeCarried(e.record)
+	} else if m, err := o.open(o.state.Cluster(), e.record); err == nil {
+		o.takeDecision(m)
+	}
+	return true
 }
 
 // applyAll checks the signatures of many blocks side by side, which is most of a
