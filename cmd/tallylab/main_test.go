@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/lab/run"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/lab/wan"
 )
 
 const (
@@ -108,10 +109,25 @@ func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *te
 	for _, field := range []string{
 		"events_per_s", "p50_ms", "p99_ms", "worst_lane_p99_ms", "unmoved_stall_ms", "broker_cpu_us_per_event",
 		"broker_peak_rss_mb", "leader_changes", "lies_caught", "clock_error_max_ms",
+		"cpu_us_per_event", "bytes_between_members_per_payload_byte",
 	} {
 		if n, _ := report[field].(float64); n <= 0 {
 			t.Errorf("%s is %v", field, report[field])
 		}
+	}
+}
+
+func TestSitesDelayEveryEventAndOutliveTheSilenceOfOne(t *testing.T) {
+	if !wan.CanSilence {
+		t.Skip("this system cannot drop packets")
+	}
+	report, code := playOnTwoHosts(t, "--duration=9s", "--set=drain=10s", "--set=starved=true", "--set=liars=[]", "--set=cluster.delay=20ms", "--set=load.values=payments",
+		`--set=network={sites=["B","A","C","D","B","A","C"], links=[{servers=["broker"], mbit_s=200}]}`,
+		`--set=faults=[{at="3s", do="silence", targets=["site-B"], for="5s"}, {at="1s", do="slow", targets=["broker-3"], frozen="50ms", every="100ms", for="1s"}]`)
+	// No quorum is at one site, so a bundle, a proposal and two votes each cross.
+	p50, _ := report["p50_ms"].(float64)
+	if code != 0 || p50 < 4*20 || report["events_matched"] != report["events_due"] || report["events_left_out"] == nil {
+		t.Errorf("exit code %d and %v", code, report)
 	}
 }
 

@@ -56,6 +56,7 @@ type History struct {
 	// UnheardAt has the times at which a group's description showed each worker as unheard.
 	UnheardAt map[string][]time.Duration
 	Penalties []Penalty
+	CutShort  []Unread
 	// Broken holds violations that one client saw by itself.
 	Broken []Violation
 }
@@ -141,8 +142,22 @@ type Stay struct {
 	Ending   Ending
 	// Hostile workers may lose lanes at any time.
 	Hostile bool
+	// Slow workers may lose and regain lanes at any time.
+	Slow bool
+	// Silences are the times for which its site was cut off.
+	Silences []Span
 	// Sessions are the times at which it was let in: again, if it had expired.
 	Sessions []time.Duration
+}
+
+// Span is a stretch of time.
+type Span struct{ From, To time.Duration }
+
+// Unread is a read after the run that the lab gave up, so that a promise cannot be judged for a group's lanes.
+type Unread struct {
+	Promise Promise
+	Group   string
+	Lanes   []uint32
 }
 
 // Join notes that a worker began to join. Set To and Ending when it begins to depart.

@@ -58,6 +58,8 @@ type Rules struct {
 // Verdict is the judgement of a run.
 type Verdict struct {
 	Violations []Violation
+	// NotJudged has, for each promise, the first doubt that a read which was cut short might have cleared.
+	NotJudged []Violation
 	// Acknowledged counts events for each lane, and Matched those of all lanes whose
 	// content was compared with a delivery.
 	Acknowledged []uint64
@@ -83,8 +85,10 @@ type GroupVerdict struct {
 // Move is a change of a lane's owner.
 type Move struct {
 	Old, New *Tenure
-	// Departed is the old owner's stay if it had ended by then, or else nil.
+	// Departed is the old owner's stay if it had ended by then, or else nil. One that was cut off counts as frozen.
 	Departed *Stay
+	// Silenced is set if either owner's site had fallen silent before.
+	Silenced bool
 }
 
 // Judge checks the histories of all clients of one run. There must be at least one.
@@ -131,6 +135,17 @@ type judge struct {
 
 func (j *judge) violate(p Promise, format string, args ...any) {
 	j.broken[p] = note(j.broken[p], p, format, args...)
+}
+
+// suspect is violate, unless the read that could clear a group's lane was cut short.
+func (j *judge) suspect(p Promise, group string, lane uint32, format string, args ...any) {
+	if slices.ContainsFunc(j.all.CutShort, func(u Unread) bool { return u.Promise == p && u.Group == group && slices.Contains(u.Lanes, lane) }) {
+		if !slices.ContainsFunc(j.verdict.NotJudged, func(v Violation) bool { return v.Promise == p }) {
+			j.verdict.NotJudged = note(j.verdict.NotJudged, p, format, args...)
+		}
+		return
+	}
+	j.violate(p, format, args...)
 }
 
 func (j *judge) group(name string) *GroupVerdict {
@@ -182,6 +197,7 @@ func merge(histories []*History) *History {
 		all.Stays = append(all.Stays, h.Stays...)
 		all.Seizures = append(all.Seizures, h.Seizures...)
 		all.Penalties = append(all.Penalties, h.Penalties...)
+		all.CutShort = append(all.CutShort, h.CutShort...)
 		for worker, times := range h.UnheardAt {
 			all.SeenUnheard(worker, times...)
 		}

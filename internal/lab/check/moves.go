@@ -21,11 +21,13 @@ func (j *judge) judgeNeed(m Move) {
 	newcomer := func(s *Stay) bool { return s != nil && (recent(s.From) || slices.ContainsFunc(s.Sessions, recent)) }
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
+	if m.Departed == nil && !j.slow(old) && !j.slow(next) && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
 		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) && !j.heardAgain(old, next, recent) && !j.penalised(old, next, recent) {
-		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
+		j.suspect(FewestMoves, old.Group, old.Lane, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
 }
+
+func (j *judge) slow(t *Tenure) bool { return j.stays[t.Worker] != nil && j.stays[t.Worker].Slow }
 
 // penalised reports whether a move evens the counts after its taker's member was seen to be held back. That can befall
 // a member that is late and loses no lane. Its newcomers then wait, and may at last take from its own workers.
@@ -138,14 +140,14 @@ func (j *judge) twoApart(old, next *Tenure) bool {
 	return most >= fewest+2
 }
 
-// misbehaved reports whether a member has had a hostile worker, or short stays close enough together to be held back.
+// misbehaved reports whether a member has had a hostile or slow worker, or short stays close enough together to be held back.
 func (j *judge) misbehaved(member int, before time.Duration) bool {
 	var flaps []time.Duration
 	for _, s := range j.all.Stays {
 		if s.Member != member || s.From > before {
 			continue
 		}
-		if s.Hostile {
+		if s.Hostile || s.Slow {
 			return true
 		}
 		if s.Ending != Staying && s.To <= before && s.To-s.From < shortStay {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/grow"
 )
@@ -31,16 +32,16 @@ func (j *judge) judgeOwners(lane uint32, tenures []*Tenure) {
 			if slices.ContainsFunc(tenures, func(t *Tenure) bool { return t.BacklogOf == name && t.From <= end && t.To >= acked }) {
 				group.Late += acked - end
 			} else {
-				j.violate(NothingLost, "%s: lane %d: offsets %d to %d were acknowledged, never delivered, and not found waiting", name, lane, end, acked)
+				j.suspect(NothingLost, name, lane, "%s: lane %d: offsets %d to %d were acknowledged, never delivered, and not found waiting", name, lane, end, acked)
 			}
 		}
 	}
 }
 
 func (j *judge) judgeMove(old, next *Tenure) Move {
-	move := Move{Old: old, New: next}
-	if s := j.stays[old.Worker]; s != nil && s.Ending != Staying && s.To <= next.FirstCall {
-		move.Departed = s
+	move := Move{Old: old, New: next, Departed: j.departure(old, next)}
+	for _, s := range []*Stay{j.stays[old.Worker], j.stays[next.Worker]} {
+		move.Silenced = move.Silenced || s != nil && len(s.Silences) > 0 && s.Silences[0].From <= next.FirstCall
 	}
 	if old.Epoch == next.Epoch {
 		j.violate(OneOwner, "%s: lane %d: both %s and %s owned epoch %d", old.Group, old.Lane, old.Worker, next.Worker, old.Epoch)
@@ -53,10 +54,34 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 	if judged {
 		j.judgeNeed(move)
 	}
-	if orderly := old.HandedOver || judged && !move.Orphaned(); orderly && next.From < old.To {
-		j.violate(FewestMoves, "%s: lane %d: the handoff from %s at %v delivered %d to %d twice", old.Group, old.Lane, old.Worker, next.FirstCall, next.From, old.To)
+	const twice = "%s: lane %d: the handoff from %s at %v delivered %d to %d twice"
+	switch facts := []any{old.Group, old.Lane, old.Worker, next.FirstCall, next.From, old.To}; {
+	case next.From >= old.To:
+	case old.HandedOver:
+		j.violate(FewestMoves, twice, facts...)
+	case judged && !move.Orphaned():
+		j.suspect(FewestMoves, old.Group, old.Lane, twice, facts...)
 	}
 	return move
+}
+
+// departure returns the old owner's stay, if that had ended or been cut off by the time of a move.
+func (j *judge) departure(old, next *Tenure) *Stay {
+	s := j.stays[old.Worker]
+	if s == nil {
+		return nil
+	}
+	goneBy := func(at time.Duration) bool { return s.Ending != Staying && s.To <= at }
+	for _, silence := range s.Silences {
+		killedBefore := goneBy(silence.From) && s.Ending != Left
+		if silence.From <= next.FirstCall && old.LastCall <= silence.To && !old.HandedOver && !killedBefore {
+			return &Stay{Worker: s.Worker, Member: s.Member, From: s.From, To: silence.From, Ending: Frozen}
+		}
+	}
+	if goneBy(next.FirstCall) {
+		return s
+	}
+	return nil
 }
 
 // Orphaned reports whether the old owner was killed or frozen.

@@ -25,7 +25,7 @@ func (s Seizure) Ends(t *Tenure) bool {
 func (h *History) Seized(s Seizure) { h.Seizures = append(h.Seizures, s) }
 
 // seizedUnheard reports whether a lane was seized from a live owner that heard nothing of
-// losing it, and adds that to the verdict. What an owner did hear is never overruled.
+// losing it, and adds that to the verdict unless the owner was slow. What an owner did hear is never overruled.
 func (j *judge) seizedUnheard(m Move) bool {
 	old := m.Old
 	gaveUp := old.GaveUpAt > 0
@@ -34,7 +34,7 @@ func (j *judge) seizedUnheard(m Move) bool {
 	}
 	// The lanes of an owner that has stopped are rightly taken for its silence.
 	i := slices.IndexFunc(j.all.Seizures, func(s Seizure) bool { return s.Ends(old) && (!gaveUp || s.At < old.GaveUpAt) })
-	if i >= 0 {
+	if i >= 0 && !j.slow(old) {
 		j.verdict.Unheard = append(j.verdict.Unheard, j.all.Seizures[i])
 	}
 	return i >= 0

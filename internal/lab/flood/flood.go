@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
@@ -49,6 +50,8 @@ func Check(kinds []string) error {
 type Config struct {
 	Dir    devnet.Dir
 	Member int
+	// Dial, if set, opens its sockets.
+	Dial transport.DialFunc
 	// Kinds must have passed Check.
 	Kinds []string
 	// Group is the one to ask about.
@@ -79,7 +82,7 @@ func together(n int, play func(i int) error) error {
 
 // repeat has n goroutines share a client, and call act again and again.
 func (f flooder) repeat(ctx context.Context, n int, act func(*tallylog.Client)) error {
-	client, err := tallylog.Dial(ctx, f.Dir.MemberProfile(f.Member))
+	client, err := tallylog.Dial(ctx, f.Dir.MemberProfile(f.Member), tallylog.WithDialer(f.Dial))
 	if err != nil {
 		return err
 	}

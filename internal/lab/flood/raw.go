@@ -37,7 +37,7 @@ func (f flooder) raw(ctx context.Context, start func(*client.Client) error) erro
 		return err
 	}
 	l, trust := loop.New(), identity.NewTrust(cfg.Cluster)
-	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: cfg.Credential.Current})
+	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: cfg.Credential.Current, Dial: f.Dial})
 	defer network.Close()
 	defer l.Stop()
 	started := make(chan error)

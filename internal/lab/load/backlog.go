@@ -18,7 +18,10 @@ import (
 // maxReaders bounds the processes that ask after a backlog, since each answer lists every lane and worker.
 const maxReaders = 16
 
-func (p *process) readsBacklog() bool { return p.Workers.Of > 0 && p.Workers.Index < maxReaders }
+func (p *process) readsBacklog() bool { return p.Reads.Of > 0 && p.Reads.Index < maxReaders }
+
+// backlogLanes is the part of the lanes whose backlogs the process reads.
+func (p *process) backlogLanes() Part { return Part{p.Reads.Index, min(p.Reads.Of, maxReaders)} }
 
 func uncommitted(l tallylog.GroupLane) bool { return l.Committed < l.End }
 
@@ -57,7 +60,7 @@ func AwaitReaders(ctx context.Context, client *tallylog.Client, s *scenario.Scen
 func (p *process) showReading(ctx context.Context, client *tallylog.Client) (done func()) {
 	opening, stopOpening := context.WithTimeout(ctx, p.Scenario.Overtime.Duration)
 	defer stopOpening()
-	sign, err := client.OpenProducer(opening, fmt.Sprint(readerName, p.Workers.Index))
+	sign, err := client.OpenProducer(opening, fmt.Sprint(readerName, p.Reads.Index))
 	if err != nil {
 		slog.Warn("other hosts may stop their servers before the backlog is read", "error", err)
 		return func() {}
@@ -73,7 +76,7 @@ func (p *process) showReading(ctx context.Context, client *tallylog.Client) (don
 func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client) {
 	defer p.showReading(ctx, client)()
 	for _, g := range p.Scenario.Groups {
-		p.inOvertime(ctx, "the backlog of "+g.Name, func(ctx context.Context, progress func(uint64)) error {
+		p.readBack(ctx, check.NothingLost, g.Name, p.backlogLanes(), func(ctx context.Context, progress func(uint64)) error {
 			return p.readUncommitted(ctx, client, g.Name, progress)
 		})
 	}
@@ -85,9 +88,8 @@ func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, 
 		return err
 	}
 	span := tallylog.Span{Topic: devnet.Topic, From: map[int]uint64{}, UntilEnd: true}
-	part := Part{p.Workers.Index, min(p.Workers.Of, maxReaders)}
 	for _, l := range info.Lanes {
-		if part.has(l.Lane) && uncommitted(l) {
+		if p.backlogLanes().has(l.Lane) && uncommitted(l) {
 			span.Lanes, span.From[l.Lane] = append(span.Lanes, l.Lane), l.Committed
 		}
 	}

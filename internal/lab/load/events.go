@@ -9,6 +9,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/payment"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
@@ -20,7 +21,7 @@ const (
 	hotKey = 1 << 63
 )
 
-// payloads is what every producer's values are cut from, so that making one costs nothing.
+// payloads is what every producer's random values are cut from, so that making one costs nothing.
 type payloads struct {
 	pool []byte
 	// key stands for the customers' keys that sign single events.
@@ -58,7 +59,7 @@ type arrivals struct {
 	random   *rand.Rand
 	zipf     *rand.Zipf
 	due      time.Duration // of the next event
-	keys     []byte        // scratch for the keys of one send
+	scratch  []byte        // for the keys and payments of one send
 }
 
 func (p *process) newArrivals(name string) *arrivals {
@@ -75,20 +76,22 @@ func (a *arrivals) advance() {
 	a.due += 1 + time.Duration(min(a.random.ExpFloat64()/rate, 1e6)*float64(time.Second))
 }
 
-// event makes the event that is due. Its key is good until a.keys is next emptied.
+// event makes the event that is due. It is good until a.scratch is next emptied.
 func (a *arrivals) event() tallylog.Event {
 	number := uint64(hotKey)
 	if a.random.Float64() >= a.load.HotShare {
 		number = a.zipf.Uint64()
 	}
-	start := len(a.keys)
-	a.keys = strconv.AppendUint(append(a.keys, "account-"...), number, 10)
-	size := a.load.MinSize + a.random.IntN(a.load.MaxSize-a.load.MinSize+1)
-	e := tallylog.Event{
-		Topic:     devnet.Topic,
-		Key:       a.keys[start:],
-		Value:     a.payloads.pool[a.random.IntN(poolSlack):][:size],
-		Timestamp: a.origin.Add(a.due),
+	start := len(a.scratch)
+	a.scratch = strconv.AppendUint(append(a.scratch, "account-"...), number, 10)
+	e := tallylog.Event{Topic: devnet.Topic, Key: a.scratch[start:], Timestamp: a.origin.Add(a.due)}
+	if a.load.Values == scenario.Payments {
+		start = len(a.scratch)
+		a.scratch = payment.Append(a.scratch, a.random, number, a.due)
+		e.Value = a.scratch[start:]
+	} else {
+		size := a.load.MinSize + a.random.IntN(a.load.MaxSize-a.load.MinSize+1)
+		e.Value = a.payloads.pool[a.random.IntN(poolSlack):][:size]
 	}
 	if a.load.Signed {
 		e.Headers = []tallylog.Header{{Name: signatureHeader, Value: ed25519.Sign(a.payloads.key, e.Value)}}

@@ -5,14 +5,18 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/report"
@@ -75,6 +79,10 @@ func (*memorySession) Close() {}
 
 // play runs four seconds of load on the log. It gives the log the run's clock to stall by.
 func play(t testing.TB, stall func(*clock.Clock), change func(*tallylog.Record), changes ...string) *report.Report {
+	return playWith(t, func(*Config) {}, stall, change, changes...)
+}
+
+func playWith(t testing.TB, edit func(*Config), stall func(*clock.Clock), change func(*tallylog.Record), changes ...string) *report.Report {
 	s, err := scenario.Parse("test", []byte(`setup = "100ms"
 		duration = "4s"
 		warm_up = "0s"
@@ -87,7 +95,9 @@ func play(t testing.TB, stall func(*clock.Clock), change func(*tallylog.Record),
 	origin, all := time.Now().Add(s.Setup.Duration), Part{Of: 1}
 	c := clock.New(origin)
 	log := &memoryLog{before: func() { stall(c) }, change: change}
-	result := Run(t.Context(), Config{Share: Share{Producers: all, Workers: all}, Scenario: s, Clock: c, Origin: origin, Peer: log})
+	cfg := Config{Share: Share{Producers: all, Workers: all}, Scenario: s, Clock: c, Origin: origin, Peer: log}
+	edit(&cfg)
+	result := Run(t.Context(), cfg)
 	r, err := report.New(s, []string{""}, &record.Run{Loads: []*record.Load{result}})
 	if err != nil {
 		t.Fatal(err)
@@ -133,6 +143,48 @@ func TestEventsThatWereNeverSentAreDueAndInfinitelyLate(t *testing.T) {
 	})
 }
 
+func TestASlowWorkerHandlesItsShareOfTheLoadAndItsBacklogCountsAsLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := play(t, never, unchanged, "load.producers=1", "drain=20s", `groups.0.slow=[{share=1, at="1s", speed=0.5}]`)
+		// The last 3 s of load take 6 s.
+		if bySecond := r.RateBySecond; !r.Passed || bySecond[0] < 1800 || bySecond[3] < 700 || bySecond[3] > 1300 || (time.Duration(r.P99)-3*time.Second).Abs() > 400*time.Millisecond {
+			t.Errorf("got %+v", r)
+		}
+	})
+}
+
+func TestASilentSitesClientsAreCheckedAndLeftOutOfTheFigures(t *testing.T) {
+	for silent, leftOut := range map[int]float64{0: 0.75, 2: 0.75 / 4, 1: 0} { // the worker is member 0's
+		synctest.Test(t, func(t *testing.T) {
+			r := playWith(t, func(cfg *Config) {
+				cfg.Silenced = func(member int) []check.Span {
+					if member != silent || cfg.Clock.Now() < time.Second {
+						return nil
+					}
+					return []check.Span{{From: time.Second, To: 2 * time.Second}}
+				}
+			}, never, unchanged)
+			worst := slices.Max(slices.Concat(r.P99BySecond, r.P99ByMember, []report.Millis{r.AckP99, r.Steady}))
+			if !r.Passed || r.Matched != r.Due || math.Abs(float64(r.LeftOut)/float64(r.Due)-leftOut) > 0.02 || time.Duration(worst) > 2*sendEvery {
+				t.Errorf("member %d: got %+v", silent, r)
+			}
+		})
+	}
+}
+
+func TestAProcessAtASiteRunsOnlyItsMembersClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := playWith(t, func(cfg *Config) { cfg.Site = "B" }, never, func(r *tallylog.Record) {
+			if r.Member != devnet.MemberName(0) && r.Member != devnet.MemberName(4) {
+				t.Errorf("%s sent an event", r.Member)
+			}
+		}, `network.sites=["B","A","C","D","B","A","C"]`, "load.values=payments")
+		if !r.Passed || r.Matched < 3700 || r.Matched > 4300 {
+			t.Errorf("got %+v", r)
+		}
+	})
+}
+
 func TestAChangeToAnyPartOfOneEventIsFound(t *testing.T) {
 	for part, change := range map[string]func(*tallylog.Record){
 		"value":     func(r *tallylog.Record) { r.Value = append(bytes.Clone(r.Value[1:]), r.Value[0]) },
@@ -169,7 +221,7 @@ func TestAFrozenWorkersSocketsStayOpenAndAKilledOnesClose(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = listener.Close() }()
-	var p plug
+	p := plug{sockets: transport.SystemSockets{}}
 	near, err := p.dial(t.Context(), "tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)

@@ -13,8 +13,8 @@ var (
 )
 
 // sample has a producer's or honest worker's statistics recorded, in the form that servers' have.
-func (p *process) sample(client *tallylog.Client) {
-	p.Sampler.Watch(func() measure.Snapshot { return snapshotOf(client.Stats()) })
+func (p *process) sample(member int, client *tallylog.Client) {
+	p.Sampler.WatchUntil(func() bool { return p.leftOut(member) }, func() measure.Snapshot { return snapshotOf(client.Stats()) })
 }
 
 func snapshotOf(s tallylog.Stats) measure.Snapshot {

@@ -3,12 +3,15 @@ package load
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
@@ -25,7 +28,7 @@ func TestAReadHasAsLongAsItGetsFurther(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := &process{Config: Config{Scenario: &scenario.Scenario{Overtime: scenario.Duration{Duration: overtime}}, Clock: clock.New(time.Now())}}
-			p.inOvertime(t.Context(), name, func(ctx context.Context, progress func(uint64)) error {
+			err := p.inOvertime(t.Context(), func(ctx context.Context, progress func(uint64)) error {
 				for count := range c.stored {
 					if !p.Clock.Until(ctx, p.Clock.Now()+time.Second) {
 						return ctx.Err()
@@ -40,8 +43,21 @@ func TestAReadHasAsLongAsItGetsFurther(t *testing.T) {
 				}
 				return errors.New("no more")
 			})
-			if took := p.Clock.Now(); took != c.took {
-				t.Errorf("%s: it took %v", name, took)
+			if took := p.Clock.Now(); took != c.took || (err == nil) != (c.stored == events) {
+				t.Errorf("%s: it took %v, and ended with %v", name, took, err)
+			}
+		})
+	}
+}
+
+func TestOnlyAReadThatWasGivenUpLeavesItsLanesInDoubt(t *testing.T) {
+	for err, doubt := range map[error]bool{nil: false, context.Canceled: true, tallylog.ErrTrimmed: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &scenario.Scenario{Overtime: scenario.Duration{Duration: time.Second}, Cluster: scenario.Cluster{Lanes: 4}}
+			p := &process{Config: Config{Scenario: s, Clock: clock.New(time.Now())}, record: &record.Load{History: check.New(Block)}}
+			p.readBack(t.Context(), check.NothingLost, "g", Part{1, 2}, func(context.Context, func(uint64)) error { return err })
+			if got := p.record.History.CutShort; doubt != (len(got) == 1) || doubt && !slices.Equal(got[0].Lanes, []uint32{1, 3}) {
+				t.Errorf("after %v: %+v", err, got)
 			}
 		})
 	}

@@ -5,29 +5,33 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // plug holds one client's sockets, so that it can vanish as a process of its own would.
 type plug struct {
-	dead atomic.Bool
+	sockets transport.Sockets
+	dead    atomic.Bool
 
-	mu      sync.Mutex
-	sockets []net.Conn
+	mu   sync.Mutex
+	open []net.Conn
 }
 
 func (p *plug) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if p.dead.Load() {
 		return nil, errUnplugged
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := p.sockets.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sockets = append(p.sockets, conn)
-	return socket{conn.(*net.TCPConn), p}, nil
+	p.open = append(p.open, conn)
+	return socket{conn.(tcpConn), p}, nil
 }
 
 // silence is SIGSTOP: the sockets stay open, and nothing more is read or written.
@@ -45,19 +49,25 @@ func (p *plug) cut() {
 func (p *plug) each(f func(net.Conn) error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, conn := range p.sockets {
+	for _, conn := range p.open {
 		_ = f(conn) // it may be closed already
 	}
 }
 
-// socket keeps all of a TCP connection's methods, so that the client sets it up like any other.
+// tcpConn has what the client needs to set a socket up like any other.
+type tcpConn interface {
+	net.Conn
+	syscall.Conn
+	SetKeepAliveConfig(net.KeepAliveConfig) error
+}
+
 type socket struct {
-	*net.TCPConn
+	tcpConn
 	plug *plug
 }
 
-func (s socket) Read(b []byte) (int, error)  { return s.while(s.TCPConn.Read, b) }
-func (s socket) Write(b []byte) (int, error) { return s.while(s.TCPConn.Write, b) }
+func (s socket) Read(b []byte) (int, error)  { return s.while(s.tcpConn.Read, b) }
+func (s socket) Write(b []byte) (int, error) { return s.while(s.tcpConn.Write, b) }
 
 func (s socket) while(transfer func([]byte) (int, error), b []byte) (int, error) {
 	if s.plug.dead.Load() {
@@ -70,5 +80,5 @@ func (s socket) Close() error {
 	if s.plug.dead.Load() {
 		return nil
 	}
-	return s.TCPConn.Close()
+	return s.tcpConn.Close()
 }

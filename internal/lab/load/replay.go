@@ -13,7 +13,7 @@ import (
 
 // replay reads old events as fast as it can. The checker compares them with all the others.
 func (p *process) replay(ctx context.Context, name string, spec scenario.Replay) error {
-	client, err := p.dial(ctx, 0)
+	client, err := p.dial(ctx, 0, p.atSite(0))
 	if err != nil {
 		return err
 	}

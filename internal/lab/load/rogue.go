@@ -30,7 +30,7 @@ func (p *process) startRogues(ctx context.Context, start func(name string, at ti
 	for _, g := range p.Scenario.Groups {
 		for _, spec := range g.Rogues {
 			for i := range spec.Workers {
-				if n++; p.Workers.has(n) {
+				if n++; p.hosts(spec.Member) && p.Workers.has(n) {
 					name := fmt.Sprint(roguePrefix, n)
 					stagger := spec.Stay.Duration * time.Duration(i) / time.Duration(spec.Workers)
 					start(name, spec.At.Duration+stagger, func() error { return p.playRogue(ctx, name, &g, spec) })
@@ -47,7 +47,7 @@ func (p *process) playRogue(ctx context.Context, name string, g *scenario.Group,
 		if spec.Stay.Duration > 0 {
 			until = min(end, p.Clock.Now()+spec.Stay.Duration)
 		}
-		r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: fmt.Sprint(name, ".", life), Hostile: true}, Group: g}), spec}
+		r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: fmt.Sprint(name, ".", life), Member: spec.Member, Hostile: true}, Group: g}), spec}
 		if err := r.stay(ctx, until); err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func (p *process) playRogue(ctx context.Context, name string, g *scenario.Group,
 
 // stay works under one session, and is killed at a time.
 func (r *rogue) stay(ctx context.Context, until time.Duration) error {
-	client, err := r.dial(ctx, r.Member)
+	client, err := r.dial(ctx, r.Member, r.atSite(r.Member))
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,8 @@ func (r *rogue) handle(ctx context.Context, b tallylog.Batch) error {
 	if ctx.Err() != nil || !r.Clock.Until(ctx, r.Clock.Now()+dripPause) {
 		return ctx.Err()
 	}
-	r.note(r.Clock.Now(), b, r.appendSeen(nil, b.Events))
+	now := r.Clock.Now()
+	r.note(now, now, b, r.appendSeen(nil, b.Events))
 	return nil
 }
 

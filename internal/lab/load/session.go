@@ -35,11 +35,11 @@ func (p *process) open(ctx context.Context, member int, name string, window int)
 	if p.Peer != nil {
 		return p.Peer.Open(member, window)
 	}
-	client, err := p.dial(ctx, member)
+	client, err := p.dial(ctx, member, p.atSite(member))
 	if err != nil {
 		return nil, err
 	}
-	p.sample(client)
+	p.sample(member, client)
 	s := &session{client: client, pending: make(chan tallylog.Pending, window+2)}
 	if s.producer, err = client.OpenProducer(ctx, name); err != nil {
 		s.Close()

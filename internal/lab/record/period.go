@@ -74,6 +74,17 @@ func (s *Sampler) Watch(snapshot func() measure.Snapshot) {
 	s.watched = append(s.watched, &watched{snapshot: snapshot})
 }
 
+// WatchUntil is Watch for measures that stop counting once leftOut says so. They lose the period in which it does.
+func (s *Sampler) WatchUntil(leftOut func() bool, snapshot func() measure.Snapshot) {
+	var last measure.Snapshot
+	s.Watch(func() measure.Snapshot {
+		if !leftOut() {
+			last = snapshot()
+		}
+		return last
+	})
+}
+
 // NotePeriods records even periods that cover a span of the load, or what is left of it.
 func (s *Sampler) NotePeriods(ctx context.Context, c *clock.Clock, dir, process string, from, to time.Duration) {
 	c.Until(ctx, from)

@@ -30,6 +30,8 @@ type Load struct {
 	Errors []string
 	Clock  clock.Accuracy
 	CPU    time.Duration
+	// Role says what its clients do.
+	Role string
 }
 
 // Sent is the producers' side.
@@ -38,6 +40,10 @@ type Sent struct {
 	DueBySecond, DueByMember []uint64
 	// AckLatency runs from an event's due time, after the warm-up.
 	AckLatency Histogram
+	// AcksLeftOut counts what AckLatency lacks because its producer's site had fallen silent.
+	AcksLeftOut uint64
+	// Payload is the bytes of the keys and values that were due after the warm-up, and sent.
+	Payload uint64
 	// WaitBySecond is the longest that one producer had gone without an
 	// acknowledgement that it was owed, when it got one in that second.
 	WaitBySecond []time.Duration
@@ -49,6 +55,8 @@ type Sent struct {
 type Deliveries struct {
 	// BySecond goes by due time. ByMember, of the producer, and ByLane leave out the warm-up.
 	BySecond, ByMember, ByLane []Histogram
+	// LeftOutBySecond and LeftOutByMember count what those lack because the producer's or worker's site had fallen silent.
+	LeftOutBySecond, LeftOutByMember []uint64
 	// Inherited is the part of BySecond that an earlier owner may have delayed, or that a rogue handled.
 	Inherited map[LaneSecond]Histogram
 	// HandledBySecond goes by time of arrival.
@@ -93,7 +101,7 @@ type Lag struct {
 	LateLanes, HarmedLanes int
 }
 
-// Note is one line about a server, or with a load process's Period. Lines are written at once, since a server or
+// Note is one line about a process, a host or a site. Lines are written at once, since a server or
 // its whole machine may be killed.
 type Note struct {
 	At     time.Duration `json:"at"`
@@ -108,10 +116,14 @@ type Note struct {
 	Back bool `json:"back,omitempty"`
 }
 
-// Usage is a server process's totals so far.
+// Usage is a process's totals so far.
 type Usage struct {
-	PID     int               `json:"pid"`
-	CPU     time.Duration     `json:"cpu"`
-	PeakRSS uint64            `json:"peak_rss"`
-	Lies    map[string]uint64 `json:"lies,omitempty"`
+	PID     int           `json:"pid"`
+	CPU     time.Duration `json:"cpu"`
+	PeakRSS uint64        `json:"peak_rss"`
+	// Crossed is the bytes that passed between members on the sockets that it dialled.
+	Crossed uint64 `json:"crossed,omitempty"`
+	// Stolen, in a host's note, is the time for which its processors were ready and ran other machines.
+	Stolen time.Duration     `json:"stolen,omitempty"`
+	Lies   map[string]uint64 `json:"lies,omitempty"`
 }

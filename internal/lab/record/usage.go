@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tallyway/tallylog/internal/lab/clock"
 )
 
@@ -22,7 +24,20 @@ func OwnUsage() Usage {
 	return Usage{PID: os.Getpid(), CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), PeakRSS: peak}
 }
 
-// NoteUsage records a server's usage now, and on each second of the load until ctx ends.
+// HostPrefix begins the name under which a host notes its usage.
+const HostPrefix = "host-"
+
+// HostUsage returns the totals of the process that plays a host's part. Only Linux tells what was stolen.
+func HostUsage() Usage {
+	usage := OwnUsage()
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := proc.Stat() // zero, where the system does not tell
+		usage.Stolen = time.Duration(stat.CPUTotal.Steal * float64(time.Second))
+	}
+	return usage
+}
+
+// NoteUsage records a process's usage now, and on each second of the load until ctx ends.
 func NoteUsage(ctx context.Context, c *clock.Clock, dir, server string, usage func() Usage) {
 	for next := c.Now(); c.Until(ctx, next); next = max(c.Now().Truncate(time.Second)+time.Second, 0) {
 		if err := (Note{At: c.Now(), Server: server, Usage: new(usage())}).Append(dir); err != nil {

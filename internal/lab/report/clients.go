@@ -18,12 +18,14 @@ type Group struct {
 	// Late counts those of them that were acknowledged, and still stored for the group at the end.
 	Late        uint64 `json:"events_late"`
 	Redelivered uint64 `json:"events_redelivered"`
+	// LeftOut counts deliveries from or at a site since it fell silent. They are checked, but count only in Rate.
+	LeftOut uint64 `json:"events_left_out,omitempty"`
 	// Mean, unlike the percentiles, is only of the events that were delivered.
 	Mean Millis `json:"mean_delivered_ms"`
 	P50  Millis `json:"p50_ms"`
 	P99  Millis `json:"p99_ms"`
 	P999 Millis `json:"p999_ms"`
-	// WorstLane leaves out the lanes whose owners were killed or frozen: those are in WorstOrphan.
+	// WorstLane leaves out the lanes whose owners were killed, frozen or cut off: those are in WorstOrphan.
 	WorstLane    Millis `json:"worst_lane_p99_ms"`
 	WorstOrphan  Millis `json:"worst_orphaned_lane_p99_ms"`
 	UnmovedStall Millis `json:"unmoved_stall_ms"`
@@ -77,6 +79,7 @@ func (b *builder) addLoads() {
 		fold(&b.sent.WaitBySecond, l.Sent.WaitBySecond, func(a, b time.Duration) time.Duration { return max(a, b) })
 		fold(&b.sent.AckedByMilli, l.Sent.AckedByMilli, func(a, b bool) bool { return a || b })
 		b.sent.AckLatency.Merge(l.Sent.AckLatency)
+		b.sent.AcksLeftOut, b.sent.Payload = b.sent.AcksLeftOut+l.Sent.AcksLeftOut, b.sent.Payload+l.Sent.Payload
 		b.states = append(b.states, l.States...)
 		b.LanesLost += l.LanesLost
 		b.ClockOffset, b.ClockError = max(b.ClockOffset, Millis(l.Clock.Offset)), max(b.ClockError, Millis(l.Clock.Error))
@@ -93,7 +96,7 @@ func (b *builder) addLoads() {
 }
 
 func (b *builder) addAcks() {
-	latency := b.sent.AckLatency.Expecting(sum(b.sent.DueByMember))
+	latency := b.sent.AckLatency.Expecting(sum(b.sent.DueByMember) - b.sent.AcksLeftOut)
 	b.AckP50, b.AckP99 = Millis(latency.Quantile(0.5)), Millis(latency.Quantile(0.99))
 	b.AckGap, b.ProducerWait = b.waits(b.scenario.WarmUp.Duration, b.scenario.End())
 	if b.Acknowledged == 0 || b.Acknowledged < b.Due && !b.scenario.Overload {
@@ -126,6 +129,8 @@ func (b *builder) group(spec scenario.Group) Group {
 			fold(&d.ByMember, part.ByMember, merged)
 			fold(&d.ByLane, part.ByLane, merged)
 			fold(&d.HandledBySecond, part.HandledBySecond, add)
+			fold(&d.LeftOutBySecond, part.LeftOutBySecond, add)
+			fold(&d.LeftOutByMember, part.LeftOutByMember, add)
 			fold(&d.RogueGrants, part.RogueGrants, add)
 			d.Stall = max(d.Stall, part.Stall)
 		}
@@ -136,9 +141,10 @@ func (b *builder) group(spec scenario.Group) Group {
 		Undelivered:  b.Due - min(b.Due, sum(verdict.Delivered)),
 		Late:         verdict.Late,
 		Redelivered:  verdict.Redelivered,
+		LeftOut:      sum(d.LeftOutBySecond),
 		UnmovedStall: Millis(d.Stall),
-		P99ByMember:  p99s(d.ByMember, b.sent.DueByMember),
-		P99BySecond:  p99s(d.BySecond, b.sent.DueBySecond),
+		P99ByMember:  p99s(d.ByMember, without(b.sent.DueByMember, d.LeftOutByMember)),
+		P99BySecond:  p99s(d.BySecond, without(b.sent.DueBySecond, d.LeftOutBySecond)),
 		RateBySecond: d.HandledBySecond,
 		Rogues:       b.rogues(spec, d),
 	}
@@ -162,6 +168,15 @@ func (b *builder) group(spec scenario.Group) Group {
 	b.addOutages(&g, b.honestSeconds(spec.Name, d))
 	b.addLag(&g, spec.Late.Duration)
 	return g
+}
+
+// without takes the events that are left out of the figures from those that were due. Repeats may make them more.
+func without(due, leftOut []uint64) []uint64 {
+	rest := slices.Clone(due)
+	for i := range min(len(rest), len(leftOut)) {
+		rest[i] -= min(rest[i], leftOut[i])
+	}
+	return rest
 }
 
 func p99s(latencies []record.Histogram, due []uint64) (all []Millis) {
@@ -188,8 +203,10 @@ func (b *builder) addMoves(g *Group, moves []check.Move) {
 	var pauses record.Histogram
 	for _, m := range moves {
 		if !m.Orphaned() {
-			g.Handoffs++
-			pauses.Add(m.New.FirstCall - max(m.Old.LastCall, m.New.FirstSent))
+			if !m.Silenced {
+				g.Handoffs++
+				pauses.Add(m.New.FirstCall - max(m.Old.LastCall, m.New.FirstSent))
+			}
 			continue
 		}
 		g.Takeovers++

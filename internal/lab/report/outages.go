@@ -43,7 +43,7 @@ func (o Outage) String() string {
 func (b *builder) honestSeconds(group string, d record.Deliveries) []record.Histogram {
 	var seconds []record.Histogram
 	fold(&seconds, d.BySecond, merged)
-	for second, due := range b.sent.DueBySecond {
+	for second, due := range without(b.sent.DueBySecond, d.LeftOutBySecond) {
 		h := grow.At(&seconds, second)
 		*h = h.Expecting(due)
 	}

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -77,6 +78,16 @@ func TestLostEventsFailTheRunAndMakeItsLatencyInfinite(t *testing.T) {
 	text, err := json.Marshal(r)
 	if err != nil || r.Passed || !strings.Contains(string(text), `"violations":1,`) || !strings.Contains(string(text), `"p99_ms":1.7976931348623157e+308`) {
 		t.Errorf("got %s, %v", text, err)
+	}
+}
+
+func TestARunWhoseBacklogWasNotReadToItsEndIsNotJudgedAndFails(t *testing.T) {
+	r := judgedAfter(t, 98, func(l *record.Load) {
+		l.History.CutShort = []check.Unread{{Promise: check.NothingLost, Group: "g", Lanes: []uint32{0}}}
+	})
+	var text strings.Builder
+	if err := r.Print(&text, false); err == nil || r.Violations != 0 || !regexp.MustCompile(`nothing-lost +not judged`).MatchString(text.String()) {
+		t.Errorf("got %v and\n%s", err, &text)
 	}
 }
 

@@ -55,19 +55,32 @@ func (b *builder) usages(server string, yield func(at, since time.Duration, now,
 	}
 }
 
+// use is what a process used between the warm-up and the end of the load, with its peak of memory at any time.
+type use struct {
+	record.Usage
+	alive time.Duration
+}
+
+func (u use) cores(busy time.Duration) float64 { return float64(busy) / float64(max(u.alive, 1)) }
+
+func (b *builder) used(process string) (u use) {
+	b.usages(process, func(at, since time.Duration, now, before record.Usage) {
+		u.PeakRSS = max(u.PeakRSS, now.PeakRSS)
+		if middle := (since + at) / 2; at > since && middle >= b.scenario.WarmUp.Duration && middle < b.scenario.Length.Duration {
+			u.alive += at - since
+			u.CPU += now.CPU - before.CPU
+			u.Stolen += now.Stolen - before.Stolen
+			u.Crossed += now.Crossed - before.Crossed
+		}
+	})
+	return u
+}
+
 func (b *builder) addServers() {
 	byName := map[string]Server{}
 	for i, name := range b.scenario.Servers() {
-		var cpu, alive time.Duration
-		var peak uint64
-		b.usages(name, func(at, since time.Duration, now, before record.Usage) {
-			peak = max(peak, now.PeakRSS)
-			if middle := (since + at) / 2; at > since && middle >= b.scenario.WarmUp.Duration && middle < b.scenario.Length.Duration {
-				cpu, alive = cpu+now.CPU-before.CPU, alive+at-since
-			}
-		})
-		cores := float64(cpu) / float64(max(alive, 1))
-		server := Server{Name: name, Cores: round(cores), PeakRSS: round(float64(peak) / 1e6)}
+		used := b.used(name)
+		server := Server{Name: name, Cores: round(used.cores(used.CPU)), PeakRSS: round(float64(used.PeakRSS) / 1e6)}
 		if i < b.scenario.Cluster.Brokers {
 			server.Blocks = b.blockRate(i)
 		}

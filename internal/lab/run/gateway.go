@@ -10,12 +10,12 @@ import (
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/lab/kafkapeer"
 	"github.com/tallyway/tallylog/internal/lab/load"
-	"github.com/tallyway/tallylog/internal/lab/record"
 )
 
 // runGateway runs the first member's Kafka gateway.
 func (h *Host) runGateway(ctx context.Context, p Process) error {
-	clients, err := pool.Dial(func() (*tallylog.Client, error) { return tallylog.Dial(ctx, h.dir.MemberProfile(0)) })
+	dialer := tallylog.WithDialer(h.machine(p).Sockets.DialContext)
+	clients, err := pool.Dial(func() (*tallylog.Client, error) { return tallylog.Dial(ctx, h.dir.MemberProfile(0), dialer) })
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,6 @@ func (h *Host) runGateway(ctx context.Context, p Process) error {
 	if err != nil {
 		return err
 	}
-	go record.NoteUsage(ctx, h.clock, h.Out, p.Name(), record.OwnUsage)
 	gateway.Serve(ctx, listener)
 	return nil
 }

@@ -131,13 +131,21 @@ func TestAFileStartsFromItsBase(t *testing.T) {
 
 func TestBadSettingsAreNamed(t *testing.T) {
 	for change, want := range map[string]string{
-		"load.rat=5":        `unknown setting "load.rat"`,
-		"groups.3.name=x":   "cannot set",
-		"base=demo.toml":    "cannot set",
-		"seed":              "cannot set",
-		"duration=1s":       "longer than warm_up",
-		"cluster.brokers=3": "from 4 to 31",
-		"load.shares=[1]":   "one weight for each",
+		"load.rat=5":                  `unknown setting "load.rat"`,
+		"groups.3.name=x":             "cannot set",
+		"base=demo.toml":              "cannot set",
+		"seed":                        "cannot set",
+		"duration=1s":                 "longer than warm_up",
+		"cluster.brokers=3":           "from 4 to 31",
+		"load.values=xml":             "random or payments",
+		`network.sites=["A"]`:         "one site for each",
+		"network.round_trips.A-B=1ms": "two of the sites",
+		`network.round_trips={0-1="1ms",1-0="2ms"}`:                   "once",
+		`network.links=[{servers=["rel"],mbit_s=1}]`:                  `no server "rel"`,
+		`groups.0.slow=[{share=0.1}]`:                                 "need a speed",
+		`faults=[{at="1s",do="slow",targets=["relay-0"]}]`:            "frozen < every",
+		`faults=[{at="1s",do="silence",targets=["site-A"],for="1s"}]`: `"site-A" is not one of`,
+		"load.shares=[1]": "one weight for each",
 		`faults=[{at="1s",do="kill",targets=["broker-9"]}]`: `"broker-9" is not one of`,
 	} {
 		if _, err := Read(folder+"/clearing.toml", change); err == nil || !strings.Contains(err.Error(), want) {
