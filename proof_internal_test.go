@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -209,6 +210,11 @@ func wantUnproven(t *testing.T, lost *control.Decided, kept *controltest.Chain) 
 	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, kept.State.Cluster(), kept.State.Doubts()) == nil {
 		t.Error("the lost event's proof stands")
 	}
+	kept.Decide(nil, kept.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })...)
+	kept.State.Apply(new(control.Pool).Build(kept.State, kept.State.Term()))
+	if dispute.Stands(&wire.EventProof{Event: &wire.Attested{Answer: &wire.QueryAnswer{Event: facts}}}, kept.State.Cluster(), nil) == nil {
+		t.Error("it stands after the upgrade, for a file that lists no recovery")
+	}
 }
 
 func TestAProofThatARecoveryUnderTheSecondRulesGaveUpFallsThoughItsClocksWereAhead(t *testing.T) {
@@ -242,33 +248,38 @@ func TestAFalseRootProvesALieAfterARecoveryUnderTheThirdRules(t *testing.T) {
 	proveFalseRootAfterRecovery(t, identity.ThirdRules)
 }
 
-// No list has such a recovery, so roots cannot name it, and each could be of the history that it gave up.
+// No list has such a recovery, so only the upgrade's era tells later roots from those of the history that it gave up.
 func TestAFalseRootProvesALieAfterARecoveryUnderTheSecondRules(t *testing.T) {
 	proveFalseRootAfterRecovery(t, identity.SecondRules)
 }
 
 func proveFalseRootAfterRecovery(t *testing.T, rules identity.Rules) {
 	l := statetest.New(identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) }))
+	run := func(block *control.Block) *state.Outcome {
+		l.State.Apply(block)
+		return l.Machine.Execute(block, nil)
+	}
 	stands := func(o *state.Outcome) bool {
 		lie := proto.CloneOf(o.Root)
 		lie.Time++
 		var roots []*wire.Signed
 		for broker, root := range []*wire.Root{lie, o.Root, o.Root} {
-			roots = append(roots, l.Keys.Notary(wire.Seat(broker)).Sign(identity.DomainRoot, root))
+			roots = append(roots, l.Keys.Notary(wire.Seat(broker)).In(o.Cluster.Era()).Sign(identity.DomainRoot, root))
 		}
-		return evidence.Stands(evidence.FalseRoots(l.Keys.Cluster, roots)[0], l.State.Cluster(), l.State.Doubts()) == nil
+		return slices.ContainsFunc(evidence.FalseRoots(o.Cluster, roots), func(e *wire.Evidence) bool {
+			_, err := verify(l.State.Cluster(), nil, l.State.Doubts(), dispute.EncodeEvidence(e))
+			return err == nil
+		})
 	}
 	l.Execute(nil)
 	l.Advance(time.Minute)
-	first := l.State.NewBlock(agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
-	l.State.Apply(first)
-	l.Machine.Execute(first, nil)
-	// Earlier builds execute this block too, and must sign the same root.
-	vote := l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })...)
-	if vote.Cluster.Rules() != identity.FourthRules || vote.Root.Recovery != 0 || stands(vote) {
-		t.Errorf("the vote left version %d, and has the root %v", vote.Cluster.Rules(), vote.Root)
+	run(l.State.NewBlock(agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil))
+	vote := l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })...)
+	if !l.State.OpensEra() || stands(vote) {
+		t.Fatalf("the vote left version %d, and has the root %v", vote.Cluster.Rules(), vote.Root)
 	}
-	if !stands(l.Execute(nil)) {
-		t.Error("a false root from after the vote proves no lie")
+	run(new(control.Pool).Build(l.State, l.State.Term()))
+	if !stands(l.Execute(nil)) || stands(vote) {
+		t.Error("a false root from after the upgrade proves no lie, or one from before it does")
 	}
 }

@@ -290,8 +290,8 @@ func TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	s.Restart(0)
 	plan := s.plan()
-	for tries := 0; len(plan.Searching()) > 0 && tries < 5; tries++ { // as the command has its user do
-		s.RunFor(2 * time.Second)
+	for tries := 0; len(plan.Unheard())+len(plan.Searching()) > 0 && tries < 5; tries++ { // it may still be replaying its log
+		s.RunFor(time.Duration(tries) * time.Second)
 		plan = s.plan()
 	}
 	if ids, _ := plan.Traces(); len(plan.Accounts) != len(s.Nodes) || plan.Accounts[0] == nil || len(ids) > 0 {
