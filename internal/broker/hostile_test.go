@@ -276,7 +276,7 @@ func TestPaddedApprovalsDoNotPreventARecovery(t *testing.T) {
 			l.wipe(0, 1, 2)
 			admin, _ := l.Client(3, identity.Admin)
 			done := false
-			survey.Gather(admin, l.Keys.Cluster, 5*time.Second, func(_ *recovery.Plan, unheard []error, err error) {
+			survey.Gather(admin, nil, 5*time.Second, func(_ *recovery.Plan, unheard []error, err error) {
 				if done = true; err != nil {
 					t.Errorf("no plan can be made: %v\nbroker 3: %v", err, unheard[3])
 				}

@@ -35,6 +35,7 @@ type loaded struct {
 	t        *testing.T
 	producer *producer.Producer
 	acked    int
+	signed   []*wire.SignedRecovery // the admins' record
 }
 
 func startLoaded(t *testing.T, n int, settings *wire.Settings) *loaded {
@@ -328,7 +329,7 @@ func TestBrokersThatOrderAfterARecoveryCatchUpFromTheOnlyOneThatExecutes(t *test
 	}
 }
 
-// firstHeldReports returns the reports of the first block past a height, in a broker's vote log, in which 2f+1 hold a bundle.
+// firstHeldReports returns the reports of the first block past a height, in a broker's vote log, in which a quorum hold a bundle.
 func (l *loaded) firstHeldReports(id int, past uint64) []*wire.Signed {
 	l.t.Helper()
 	folder, err := datadir.OpenView(l.Nodes[id].Machine.Disk.Mount())
@@ -396,7 +397,7 @@ func TestReportsOfAGivenUpHistoryOrderNoBundle(t *testing.T) {
 			}
 			l.RunFor(2 * time.Second)
 			plan := l.plan(5, 6)
-			if len(plan.Executed()) == 0 {
+			if len(plan.Holders()) == 0 {
 				t.Fatal("the plan warns that no broker has executed its block")
 			}
 			l.apply(plan)

@@ -72,20 +72,6 @@ func TestRestartingEachBrokerInTurnStallsNoEventForLong(t *testing.T) {
 	t.Logf("the slowest of %d events took %v", l.acked, longest)
 }
 
-func TestAnAccountTellsWhatLostChangesWouldBeCheckedAgainst(t *testing.T) {
-	t.Parallel()
-	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.FourthRules) })
-	l.appendMany(3, 2000)
-	l.wipe(0, 3)
-	l.apply(l.plan(3))
-	l.expectRecovered(0, 3)
-	for id, a := range l.plan(0).Accounts {
-		if len(a.GetRecoveries()) != 1 || len(a.GetConfiguration().GetTopics()) != len(l.Keys.Cluster.Config.GetTopics()) || a.GetConfiguration().GetVersion() != 1 {
-			t.Errorf("broker %d tells of the recoveries %v and the configuration %v", id, a.GetRecoveries(), a.GetConfiguration())
-		}
-	}
-}
-
 // The producer is member 0's, and 2f+1 honest members are sound. There is no standalone relay.
 func TestAMembersProducersAppendWhileItsVoterIsDown(t *testing.T) {
 	for name, stores := range map[string][]int{"no stores": {0}, "one other member has none": {2, 2, 2, 0}, "all have stores": {2}} {
@@ -259,7 +245,7 @@ func (l *loaded) plan(signers int, without ...wire.Seat) *recovery.Plan {
 	l.t.Helper()
 	admin, _ := l.Client(0, identity.Admin)
 	var plan *recovery.Plan
-	survey.Gather(admin, l.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
+	survey.Gather(admin, l.signed, time.Second, func(p *recovery.Plan, _ []error, err error) {
 		if plan = p; err != nil {
 			l.t.Fatal(err)
 		}
@@ -267,12 +253,13 @@ func (l *loaded) plan(signers int, without ...wire.Seat) *recovery.Plan {
 	l.Await("there is a plan", 5*time.Second, func() bool { return plan != nil })
 	for member := range wire.Seat(signers) {
 		var err error
-		if plan, err = recovery.ParseFile(l.Keys.Cluster, plan.File()); err == nil {
+		if plan, err = recovery.ParseFile(identity.NewChain(l.Keys.Cluster), plan.File()); err == nil {
 			err = plan.Sign(l.Keys.Credential(wire.MemberID(member), identity.Admin), l.Now())
 		}
 		if err != nil {
 			l.t.Fatal(err)
 		}
+		l.signed = []*wire.SignedRecovery{plan.Signed(l.Now())}
 	}
 	return plan
 }
@@ -511,8 +498,8 @@ func TestAPlanCountsNoBrokerAsCompleteWhoseStoresLostTheLatestEvents(t *testing.
 	}
 	l.RunFor(3 * time.Second)
 	l.wipe(0, 1)
-	if plan := l.plan(0); len(plan.Executed()) == 0 || len(plan.Complete()) > 0 {
-		t.Errorf("every copy is lost, yet of %v that executed the last block, %v have all events", plan.Executed(), plan.Complete())
+	if plan := l.plan(0); len(plan.Holders()) == 0 || len(plan.Complete()) > 0 {
+		t.Errorf("every copy is lost, yet of %v that executed the last block, %v have all events", plan.Holders(), plan.Complete())
 	}
 }
 

@@ -14,7 +14,11 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// recoveredFrom returns the chain that a recovery makes of an earlier state of c, an hour later.
+func beforeEras(n int) *identitytest.Keys {
+	return identitytest.New(n, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }).Cheap()
+}
+
+// recoveredFrom returns the chain that an earlier release's recovery makes of an earlier state of c, an hour later.
 func recoveredFrom(t *testing.T, c *controltest.Chain, state *control.State) *controltest.Chain {
 	next := &controltest.Chain{Keys: c.Keys, State: state, Now: c.Now + int64(time.Hour)}
 	first := state.NewBlock(agree.TermAt(time.Unix(0, next.Now)), next.Reports(), nil)
@@ -26,7 +30,7 @@ func recoveredFrom(t *testing.T, c *controltest.Chain, state *control.State) *co
 }
 
 func TestOnlyAChangeOfKeysThatARecoveryGaveUpIsNotFollowed(t *testing.T) {
-	keys := identitytest.New(7, 1).Cheap()
+	keys := beforeEras(7)
 	replace := func(c *controltest.Chain, name string) {
 		c.Decide(nil, c.Change(func(next *wire.Cluster) { next.Members[6].BrokerKey = keys.Key(name).Public().(ed25519.PublicKey) })...)
 	}
@@ -54,7 +58,7 @@ func TestOnlyAChangeOfKeysThatARecoveryGaveUpIsNotFollowed(t *testing.T) {
 
 // Each recovery starts from the same backup, so neither knows how far the history before it ran.
 func TestNoReportOrRequestOfAGivenUpHistoryFitsABlock(t *testing.T) {
-	c := controltest.New(identitytest.New(7, 1).Cheap())
+	c := controltest.New(beforeEras(7))
 	c.Decide(nil)
 	backup := c.State.Clone()
 	for range 2 {
@@ -81,7 +85,7 @@ func TestNoReportOrRequestOfAGivenUpHistoryFitsABlock(t *testing.T) {
 
 // A consumer whose sources understate their heights has only these times to go by.
 func TestLostEventsAreDatedPastAllThatWasKeptThoughTheClocksStandStill(t *testing.T) {
-	c := controltest.New(identitytest.New(7, 1).Cheap())
+	c := controltest.New(beforeEras(7))
 	stream := c.Decide(nil, c.OpenStream(c.Keys.Credential(0, identity.Relay), "relay:7400")).Results[0].GetStream()
 	c.Decide(nil)
 	backup := c.State.Clone()

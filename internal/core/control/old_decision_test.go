@@ -43,12 +43,8 @@ func TestARecoveryConfirmsOnlyAKeptBlockThatTheOldTermsDecided(t *testing.T) {
 			for voter := range wire.MemberID(c.voters) {
 				decision.Certificate = append(decision.Certificate, agree.Sign(keys.Notary(wire.Seat(voter)), claim).Signed)
 			}
-			pool, state := control.NewPool(chain.State.Cluster()), chain.State.Clone() // by way of a snapshot
-			pool.NoteOldDecision(decision)
-			for _, r := range chain.Reports() {
-				pool.AddReport(r)
-			}
-			opening := pool.Build(state, planned)
+			state := chain.State.Clone() // by way of a snapshot
+			opening := state.NewBlock(planned, chain.Reports(), nil)
 
 			for _, term := range []uint64{0, planned} {
 				var body wire.Block
@@ -62,6 +58,8 @@ func TestARecoveryConfirmsOnlyAKeptBlockThatTheOldTermsDecided(t *testing.T) {
 				}
 				if err := state.Check(forced); (err == nil) != (c.confirms && term == planned) {
 					t.Errorf("a block of term %d with those votes: %v", term, err)
+				} else if err == nil {
+					opening = forced
 				}
 			}
 			if err := state.Check(opening); err != nil {

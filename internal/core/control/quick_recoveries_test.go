@@ -8,14 +8,13 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // replaysAfter recovers twice, some time apart, and reports whether a request from just before the second fits a
 // block after it. That request lives as long as any that a client signs. The second may keep the first one's block.
 func replaysAfter(t *testing.T, apart time.Duration, keepsFirst bool) bool {
-	c := controltest.New(identitytest.New(7, 1).Cheap())
+	c := controltest.New(beforeEras(7))
 	c.Decide(nil)
 	backup := c.State.Clone()
 	if c = recoveredFrom(t, c, c.State); keepsFirst {

@@ -33,7 +33,7 @@ func TestOnlyTheThirdRulesCloseStreamsAndRaiseIdsAtARecovery(t *testing.T) {
 
 func TestARecoveryNamesTheLatestTimeOfAnyKeptBlock(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
-		keys := identitytest.New(4, 1)
+		keys := beforeEras(4)
 		chain := controltest.New(keys)
 		var latest int64
 		for _, step := range []time.Duration{0, 0, 0, step, 0, 0} {

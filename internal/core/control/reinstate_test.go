@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 
 // lostChanges returns a chain that is back on a backup, an hour later, and the proofs of changes that it has lost.
 func lostChanges(edits ...func(*wire.Cluster)) (c *controltest.Chain, lost *control.State) {
-	c = controltest.New(identitytest.New(4, 1))
+	c = controltest.New(beforeEras(4))
 	c.Decide(nil)
 	backup := c.State.Clone()
 	for _, edit := range edits {
@@ -32,27 +31,12 @@ func newCA(id wire.MemberID) func(*wire.Cluster) {
 	}
 }
 
-// openingWith returns a recovery's first block, and the pool of a broker whose plan has those changes.
-func openingWith(c *controltest.Chain, changes ...*wire.MembersChange) (*control.Block, *control.Pool) {
-	pool := control.NewPool(c.State.Cluster())
-	for _, r := range c.Reports() {
-		pool.AddReport(r)
-	}
-	pool.Reinstate(changes)
-	return pool.Build(c.State, agree.TermAt(time.Unix(0, c.Now))), pool
-}
-
-func TestARecoverysFirstBlockReinstatesLostChangesOfCA(t *testing.T) {
+func TestTheChangesThatAnEarlierReleaseReinstatedAreReplayed(t *testing.T) {
 	c, lost := lostChanges(newCA(2), func(c *wire.Cluster) { c.Settings.CheckpointBytes = 1 << 20 }, newCA(3))
 	changes := lost.MembersChanges()
-	first, pool := openingWith(c, changes...)
-	for _, other := range [][]*wire.MembersChange{nil, changes[:1]} {
-		if b, unplanned := openingWith(c, other...); pool.AsPlanned(c.State, b) || unplanned.AsPlanned(c.State, first) {
-			t.Errorf("a block with %d changes passes for one with both, or the reverse", len(other))
-		}
-	}
-	if err := c.State.Check(first); err != nil || !pool.AsPlanned(c.State, first) {
-		t.Fatalf("the block is refused: %v", err)
+	first := openingWith(t, c, changes...)
+	if c.State.Check(first) == nil {
+		t.Fatal("a broker would vote for a new block of that kind")
 	}
 	c.State.Apply(first)
 	state, known := c.State.Clone(), c.Keys.Cluster
@@ -67,42 +51,8 @@ func TestARecoverysFirstBlockReinstatesLostChangesOfCA(t *testing.T) {
 	}
 }
 
-func TestNoBlockReinstatesAChangeThatItMayNot(t *testing.T) {
-	for name, spoil := range map[string]func() (*controltest.Chain, *control.Block){
-		"one that too few approved": func() (*controltest.Chain, *control.Block) {
-			c, lost := lostChanges(newCA(2))
-			lost.MembersChanges()[0].Approvals = nil
-			b, _ := openingWith(c, lost.MembersChanges()...)
-			return c, b
-		},
-		"a new broker key": func() (*controltest.Chain, *control.Block) {
-			c, lost := lostChanges(func(c *wire.Cluster) {
-				c.Members[3].BrokerKey = identitytest.New(4, 2).Key("new").Public().(ed25519.PublicKey)
-			})
-			b, _ := openingWith(c, lost.MembersChanges()...)
-			return c, b
-		},
-		"one that an earlier recovery gave up": func() (*controltest.Chain, *control.Block) {
-			c, lost := lostChanges(newCA(2))
-			c = recoveredFrom(t, c, c.State)
-			c.Now += int64(time.Hour)
-			body := &wire.Block{Height: c.State.Height() + 1, Term: agree.TermAt(time.Unix(0, c.Now)), ClusterVersion: 1}
-			return c, withChange(t, c, body, lost.MembersChanges()[0])
-		},
-		"outside a recovery": func() (*controltest.Chain, *control.Block) {
-			c, lost := lostChanges(newCA(2))
-			return c, withChange(t, c, &wire.Block{Height: c.State.Height() + 1, ClusterVersion: 1}, lost.MembersChanges()[0])
-		},
-	} {
-		if c, b := spoil(); c.State.Check(b) == nil {
-			t.Errorf("%s is reinstated", name)
-		}
-	}
-}
-
 // withChange adds a change to a block that is valid without it.
-func withChange(t *testing.T, c *controltest.Chain, body *wire.Block, change *wire.MembersChange) *control.Block {
-	body.Parent, body.NextRoster = c.State.Instance().Parent.OrNil(), c.State.Instance().Roster.OrNil()
+func withChange(t *testing.T, c *controltest.Chain, body *wire.Block, changes ...*wire.MembersChange) *control.Block {
 	for _, r := range c.Reports() {
 		body.Reports = append(body.Reports, r.Signed)
 	}
@@ -116,7 +66,13 @@ func withChange(t *testing.T, c *controltest.Chain, body *wire.Block, change *wi
 	if err := c.State.Check(open()); err != nil {
 		t.Fatal(err)
 	}
-	body.Parent, body.NextRoster = c.State.Instance().Parent.OrNil(), c.State.Instance().Roster.OrNil()
-	body.Reinstated = [][]byte{wire.Encode(change)}
+	for _, change := range changes {
+		body.Reinstated = append(body.Reinstated, wire.Encode(change))
+	}
 	return open()
+}
+
+// openingWith returns the first block of a recovery by an earlier release.
+func openingWith(t *testing.T, c *controltest.Chain, changes ...*wire.MembersChange) *control.Block {
+	return withChange(t, c, &wire.Block{Height: c.State.Height() + 1, Term: agree.TermAt(time.Unix(0, c.Now)), ClusterVersion: 1}, changes...)
 }

@@ -15,7 +15,7 @@ import (
 // recoverLog runs the first block of a recovery.
 func recoverLog(l *statetest.Log) *state.Outcome {
 	l.Advance(time.Minute)
-	block := l.State.NewBlock(agree.TermAt(time.Unix(0, l.Now)), l.Reports(), nil)
+	block := l.Opening(agree.TermAt(time.Unix(0, l.Now)))
 	l.State.Apply(block)
 	return l.Machine.Execute(block, nil)
 }
