@@ -117,6 +117,8 @@ Hanging up is meant to make a client look for a new leader, and here there is no
 
 ## Telling which Kafka consumer sent a fetch
 
+**Replaced** by [callers](kafka-callers.md), which needs no telling. The reasons for `allow_skips` under "Seeking forward" still hold, but a seek is now judged at its commit.
+
 A commit must not pass what the owner was served, and a record must carry its owner's epoch. But a fetch names no group and no member, and comes on another
 connection than the heartbeats.
 
@@ -206,6 +208,8 @@ every user. Refusing it everywhere would break containers that run as `nobody` w
 ## Two Kafka habits that did not fit
 
 ### sarama asks about one lane at a time
+
+**Simplified since.** A consumer's questions about lanes that it has yet to fetch share any answer from after their grant, for up to a second, whatever the pauses.
 
 A sarama consumer took 27 s, on a busy machine, to get an event from each of 512 lanes. For each lane it asks for the committed offset, the end and the start, and each question was an
 ordered request to the cluster.

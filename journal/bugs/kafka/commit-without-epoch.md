@@ -1,5 +1,7 @@
 # A Kafka consumer committed a record that it had only without an epoch
 
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
+
 **How it showed.** A consumer that fences skips a record with no epoch. kafka-go after a restart of the gateway, and sarama after a reset connection, then committed that record, so nobody settled it. The Java example did the same.
 
 **The cause.** A commit was checked against what had been served under the lane's epoch. A record can be served both ways: the client fetches it again with the epoch, or that answer is lost, while its program holds the copy with none.

@@ -1,5 +1,7 @@
 # The Kafka gateway could lose its note of a consumer
 
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md). The gateway keeps no notes any more.
+
 **How it showed.** In tests only. A consumer that is missing from [the gateway's list](commit-without-epoch.md#a-consumer-that-sends-no-heartbeat-for-6-s) can be served a record with no epoch, and commit it.
 
 **Causes.** Each new join took the place of one listed consumer with its client id and host. So a client that lost the answer and joined again took two places, and a join that failed on a full disk took one. Also, a gateway frees its port before it has finished stopping, so its last write could replace a file that its successor had already written.

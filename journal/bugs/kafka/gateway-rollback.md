@@ -1,5 +1,7 @@
 # Released Kafka gateways could not read the new cursors
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 **How it showed.** [The fix for forgotten producers](../disks/forgotten-stripe.md) wrote cursors of version 3. The released gateways take those for no cursor, so going back to one, or running one as a standby, could store a retry twice. The other way round, a released cursor whose count had just wrapped at 2^24 made the new gateway answer a retry with `OUT_OF_ORDER_SEQUENCE_NUMBER`.
 
 **The cause.** Two flags were added to a cursor that was full.

@@ -1,6 +1,6 @@
 # The ledger credits a Kafka commit to an epoch in which the program handled nothing
 
-This bug is open.
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
 
 **How it showed.** After a restart of the gateway or a rebalance, kafka-go and kafka-python committed records that their programs had handled only in the earlier epoch. The ledger credited the new one. A database that stages by epoch and finalises only rows of the credited epoch then lost about 160 of 1,200 payments. A shared database that fences [lost payments too](kafka-fenced-records-skipped.md), if its fence had refused the first copies.
 

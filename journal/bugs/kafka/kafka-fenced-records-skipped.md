@@ -1,5 +1,7 @@
 # kafka-python committed records that its fence had refused
 
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
+
 **How it showed.** A kafka-python consumer was paused with a backlog. Another took its lanes, settled one record in a shared database, and was killed. The first woke, joined again and handed out its kept answer, which the fence rightly refused. It then settled later records and committed them, so 199 of 840 payments were committed and never settled. Nobody got an error.
 
 **Cause.** While the program is on a kept answer, the client fetches the same offsets in the new epoch, and then drops them. They counted as served, so going on from the kept answer's end [did not end the epoch](kafka-kept-answer.md). The manual also told a program only to skip such a record.

@@ -1,6 +1,6 @@
 # A connection's first fetch ignores its wait, so some Kafka readers get nothing
 
-This bug is open, and no fix has been tried.
+**Fixed.** [A fetch now answers within its wait](../../decisions/kafka-callers.md#a-slow-first-fetch), and its test is no longer marked. What follows is the first report.
 
 **How it showed.** kafka-go got no record and no error with a `MaxWait` of 50 ms on loopback, or of 500 ms with the brokers 150 ms from the gateway. A second was enough at each distance. franz-go with its defaults got nothing from 20 topics at 200 ms, and all from 8.
 

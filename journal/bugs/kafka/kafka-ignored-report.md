@@ -1,5 +1,7 @@
 # franz-go did not show the report of a loss behind a batch that it retried
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 **How it showed.** A franz-go producer that was not idempotent kept up to five requests in flight. A recovery gave up one of its acknowledged records while the gateway was paused. In 9 of 12 runs the program saw no error, then or later.
 
 **Cause.** Its next batch went out on the old session and got `REQUEST_TIMED_OUT`. The one behind it got the report of the loss, and the gateway counted the connection as told. franz-go ignores the answers to the batches behind one that it must retry. It sent them all again, and they were served.

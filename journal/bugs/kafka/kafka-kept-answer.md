@@ -1,5 +1,7 @@
 # kafka-python was refused after it had joined again
 
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
+
 **How it showed.** A kafka-python consumer with a backlog went through a restart of the gateway, a pause or a rebalance. Its commits got `POLICY_VIOLATION`, and it then died of `TOPIC_AUTHORIZATION_FAILED`. With `--allow-skips`, 5,000 events that it had handled were listed as rejected.
 
 **Cause.** It keeps unread answers when it joins again, hands them out, and fetches on from their end. The new epoch had served nothing, so the gateway took that for a seek.

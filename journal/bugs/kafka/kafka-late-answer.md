@@ -1,5 +1,7 @@
 # The gateway acknowledged records that a recovery had already given up
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 **How it showed.** A request of a producer that was not idempotent had batches for several topics. Some were stored and others still waiting when every broker died, and a recovery gave the stored ones up. The gateway then acknowledged them all, and never reported a loss.
 
 **Cause.** The gateway took a batch's offset to be of the history in which it looked at the outcome, and it looked at a request's outcomes one after another. Nor did it look again if the answer then waited behind others.

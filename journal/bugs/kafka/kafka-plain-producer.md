@@ -1,5 +1,7 @@
 # After a recovery the gateway told the wrong Kafka producer
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 **How it showed.** A producer that was not idempotent had a record acknowledged, and a recovery gave it up. A new producer then wrote to the topic first, and got `TOPIC_AUTHORIZATION_FAILED`. The one that had lost the record went on with no error.
 
 **Cause.** A topic's plain producers share one session, whose `ErrHistoryLost` went to whoever sent next. A session that had been closed as idle told nobody.

@@ -1,5 +1,7 @@
 # Kafka consumers go on in a group that was deleted and made again
 
+**Closed.** `tallylog group delete` now refuses a group that has workers, unless it is forced, and `proposals.txtar` tests that in place of the marked tests below. A consumer whose gateway is down has no worker, so it can still join a group that was made again meanwhile, as it would in Kafka.
+
 **How it showed.** A group was deleted and at once made again. Consumers of librdkafka, kafka-python, franz-go, sarama and kafka-go joined the new one and got its events, with no error for their programs. Go workers stop.
 
 **Cause.** The consumer's worker did stop, but the gateway then told the client that it was no member. Clients answer that by joining again, and a join shows an error only while no group has the name.

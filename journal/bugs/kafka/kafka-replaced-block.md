@@ -1,5 +1,7 @@
 # Kafka clients were not told that their last records were replaced
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 **How it showed.** It was found by reading, and has not been provoked on real brokers. A recovery [can put an old lock in the place of either of its last two kept blocks](../recovery/framed-after-recovery.md#statements-that-name-one-history-and-are-of-two). The gateway took those blocks for kept. So it asked nothing if it had dated a client's offsets by one of them, and otherwise compared only the lanes' ends, which other events may have filled.
 
 **Fix.** The gateway trusts a block only if it is below those two, or if the recovery records the old terms' votes for it, as `decided`. It reports a loss to any client that got past where its lanes ended in the last such block.

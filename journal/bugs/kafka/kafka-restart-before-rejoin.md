@@ -1,5 +1,7 @@
 # kafka-python was refused if the gateway restarted before it joined again
 
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
+
 **How it showed.** kafka-python was told that it was no member, and the gateway restarted before the program's next poll. The program then died of `TOPIC_AUTHORIZATION_FAILED`. With `--allow-skips` it lived, and 599 payments that it had handled were listed as rejected.
 
 **Cause.** The gateway [sends back a client that goes on from a kept answer](kafka-kept-answer.md) only if it knows that the client was a member. It held that in memory, and the client has forgotten its own id. It forgets it too when it passes its poll interval, whether or not its leave gets through.

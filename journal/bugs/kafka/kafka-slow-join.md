@@ -1,5 +1,7 @@
 # librdkafka could not join again under KIP-848 if a join was slow
 
+**Replaced.** Every KIP-848 join is now answered at once with no lanes, whatever the client. The test is `TestKIP848ConsumerIsAnsweredWhileItsJoinGoesOn`.
+
 **How it showed.** With 30 to 75 ms of delay each way to the brokers, a librdkafka consumer under KIP-848 got no records for 100 s or more after a restart of the gateway. Its program got no error.
 
 **Cause.** A join is a heartbeat. Once librdkafka has been told the interval of 100 ms, it gives up on a heartbeat within about a second, and hangs up. That ended the join, and the next try began from nothing.

@@ -1,6 +1,6 @@
 # A Kafka consumer that polls slowly commits next to nothing
 
-This bug is open. A fix was built and undone.
+**Closed as a limit,** which the guarantees state. `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline` tests its bounds, in place of the marked test below.
 
 **How it showed.** Two members each ran a kafka-python consumer with its defaults, on a backlog of 20,000 records that took 0.2 s each. In about seven minutes they handled 4,007 records of a topic with one lane, and committed 501. With eight lanes they handled 3,544 and committed 508.
 

@@ -1,6 +1,6 @@
 # Kafka clients are not told of the loss of an undone recovery's lock
 
-This bug is open. It was found by reading, has not been provoked on real brokers, and no fix has been built.
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
 
 **How it would show.** A recovery [decides a lock, and a second one undoes it from newer disks](../recovery/undone-lock.md). A Kafka client gets records or offsets from that lock, and its gateway hears nothing more until the second recovery. If the lane has at least as many other events there, the client goes on with no error.
 

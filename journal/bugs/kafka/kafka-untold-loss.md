@@ -1,5 +1,7 @@
 # Kafka consumers were not told of a recovery's loss
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 **How it showed.** Consumers had offsets 1 to 5, a recovery gave those up, and new payments took them. A group's consumer joined again with no error, and its fence took the new payments for repeats. A paused reader went on from offset 6.
 
 **Cause.** Only the gateway's worker or reader knew what had been seen. The next join or fetch got a fresh one.

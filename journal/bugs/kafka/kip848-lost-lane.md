@@ -1,5 +1,7 @@
 # A KIP-848 consumer of librdkafka's stood still after it lost a lane
 
+**Replaced.** Every KIP-848 client now gets `UNKNOWN_MEMBER_ID`, so that no answer depends on its name. The test is `TestKIP848ConsumerIsNotToldToRetryACommitOfALaneThatItHasLost`.
+
 **How it showed.** The gateway ended a lane's epoch while the consumer had handled a record and not committed it. The consumer got nothing more for 43 s.
 
 **Cause.** librdkafka commits before it lets go of a lane. The gateway answered `STALE_MEMBER_EPOCH`, which librdkafka retries for its session timeout, and it takes up no new assignment meanwhile.

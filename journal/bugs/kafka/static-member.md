@@ -1,5 +1,7 @@
 # A static member that had closed held readers back for good
 
+**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
+
 **How it showed.** A confluent-kafka consumer with a `group.instance.id` closed in good order. Readers with its host and client id then got only committed events, and an error after 51 s, for as long as it stayed away.
 
 **Cause.** Such a consumer sends no `LeaveGroup`, so it stayed on [the list of consumers that may not know that they have lost their lanes](commit-without-epoch.md#a-consumer-that-sends-no-heartbeat-for-6-s).

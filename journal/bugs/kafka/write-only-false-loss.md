@@ -1,5 +1,7 @@
 # A Kafka producer that may not read its topic was told of a loss that never was
 
+**Closed** by [`--after-recovery`](../../decisions/kafka-callers.md#recoveries). The code and tests that are named below are gone.
+
 It came with bbab6a06.
 
 **How it showed.** Idempotent producers sent steadily to a topic that their member may write but not read, through a recovery that lost nothing. franz-go, sarama, librdkafka and KafkaJS all got `TOPIC_AUTHORIZATION_FAILED`, in 4 runs of 4. Many more records then failed with `UNKNOWN_SERVER_ERROR`: up to 1,428 in all for franz-go, which was told that up to 39 stored records had failed. Nothing acknowledged was lost, doubled or reordered. No record failed before that commit, on a readable topic, or without a recovery.

@@ -1,0 +1,11 @@
+# A rewind that moved nothing was reported as done
+
+**How it showed.** KafkaJS's `admin.setOffsets` joins the group, commits a lower offset and leaves. It reported success, and the gateway logged nothing.
+
+**Cause.** A group's offset never moves back, and a commit below it was answered as a success. It must be for ordinary consumers, whose commits can come out of order, and which may seek back and handle records again.
+
+**Fix.** Such a commit is logged and counted. It is refused if the consumer's caller has never fetched the lane, which is so of a tool and of no consumer that has anything to commit.
+
+**What is left.** On real processes KafkaJS 2.2.4 now logs the refusal of a move back, and its call never returns. It still reports success for a move forward, which gets `REBALANCE_IN_PROGRESS`. A harsher error would also reach kafka-python, which commits from an answer that it kept through a restart before it fetches again. The manual's table of clients says so.
+
+**Test.** `TestCommitBelowTheGroupsOffsetIsCountedAndIsRefusedToATool`.
