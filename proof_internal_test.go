@@ -173,7 +173,7 @@ func TestNothingFromBeforeARecoveryUnderTheSecondRulesIsTakenAsProven(t *testing
 			info := chain.Decide(nil, chain.Sign(keys.Credential(0, identity.Admin), describe)).Results[0].GetCluster()
 			doubts := config.ClusterFile{}.After(control.Recoveries(info.GetRecoveries()).WithUnlisted(info.GetUnlisted())).Doubts()
 
-			if err := dispute.Stands(proof(old, 0), keys.Cluster, doubts); (err == nil) != stands || err != nil && !strings.Contains(err.Error(), "upgrade") {
+			if err := dispute.Stands(proof(old, 0), keys.Cluster, doubts); (err == nil) != stands || err != nil && !strings.Contains(err.Error(), "earlier release") {
 				t.Errorf("the old proof: %v", err)
 			}
 			var roots []*wire.Signed

@@ -89,9 +89,6 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	}
 	asked := &wire.EventQuery{Topic: topic.Id, Lane: uint32(laneNumber), Offset: offset}
 	p := &wire.EventProof{Opening: o.Basis.Era.Opening}
-	if err := dispute.Stands(p, c.conn.Cluster(), c.conn.Core.FirstEraDoubts()); err != nil {
-		return nil, blocking.Refused(err)
-	}
 	if p.Event, err = c.conn.Ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
 		return nil, err
 	}

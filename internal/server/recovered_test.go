@@ -38,16 +38,21 @@ func TestFoldersThatWentThroughARecoveryOpenWhole(t *testing.T) {
 				wantWhole(t, dir, m)
 			}
 			c := start(t, dir)
-			c.wantProved(dir.Cluster(), c.readFile(dir, "kept.pem"), "early0")
 			c.wantProved(dir.Cluster(), c.readFile(dir, "later.pem"), "later0")
 			if fixture.listed {
 				c.wantGivenUp(dir.Cluster(), c.readFile(dir, "lost.pem"))
+				c.wantGivenUp(dir.Cluster(), c.readFile(dir, "kept.pem")) // nothing signed tells it from the lost one
+			} else {
+				c.wantProved(dir.Cluster(), c.readFile(dir, "kept.pem"), "early0")
 			}
 			c.wantContents(dir)
 			c.upgrade()
 			c.wantContents(dir)
 			c.wantProofsOfWhatWasKept(dir)
 			c.stop()
+			if fixture.listed {
+				c.wantProved(dir.Cluster(), c.readFile(dir, "later.pem"), "later0") // by the copy that now has the upgrade's era
+			}
 
 			c = start(t, dir)
 			c.wantToGoOnFrom(dir)

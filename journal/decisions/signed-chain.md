@@ -28,7 +28,7 @@ None of these was a matter of speed, so there are no timings. Before a recovery 
 
 ## The first era
 
-Earlier releases' recoveries left several histories in the first era. The first plan was to keep judging those by terms. That keeps all the guesses, and the marked tests show that they are wrong when clocks are. So nothing signed in such an era proves anything, the upgrade opens an era with `proven` 0, and proofs are made again. The cost is real: a sound proof of an event that retention has removed can no longer be verified by this release.
+Earlier releases' recoveries left several histories in the first era. The first plan was to keep judging those by terms. That keeps all the guesses, and the marked tests show that they are wrong when clocks are. So the upgrade opens an era, whose opening names the term of the last such recovery, and a position of the first era is kept only if brokers named that term with it. At first no proof of that era stood at all, until the released fixtures showed a sound one falling that named its history beyond doubt. A proof from before the recovery must still be made again, so one of an event that retention has removed is gone for this release. Roots prove no lie there even if they name the term, since those of an old lock named the history before.
 
 That cut would also make every running consumer compare its places at the upgrade, and stop if one had expired. But a client stops outright if an earlier release recovers the cluster while it runs. So whatever it still holds at the upgrade is of the last history, and `Client.Judge` keeps it.
 

@@ -324,7 +324,7 @@ func TestAnUpgradeStopsNoConsumerEvenIfItsPlaceHasExpired(t *testing.T) {
 	c.Drop(1)
 	r.expired, r.starts = true, map[uint32]uint64{1: 3}
 	opening := identitytest.Opening(r.keys.Cluster, 1, 0, r.height())
-	opening.Plan = nil
+	opening.Plan, opening.Term = nil, 5
 	r.open(opening)
 	if c.wantOutcome("an upgrade", 2*time.Second, nil); c.cfg.Client.Recovery() != "" {
 		t.Errorf("the client names the recovery %s", c.cfg.Client.Recovery())

@@ -32,10 +32,10 @@ func (s *State) OpensEra() bool {
 	return upgraded && (len(s.recoveries) > 0 || agree.Supersedes(s.term, 0))
 }
 
-// upgradesOpening proves nothing of the first era, and gives up nothing.
+// upgradesOpening gives up nothing. Of the first era, it proves only what was signed as of its last history.
 func (s *State) upgradesOpening() *Block {
 	opening := s.cluster.Era().Child(max(s.term, s.IDFloor())+1, 0, s.height)
-	opening.Members = s.cluster.Contacts()
+	opening.Members, opening.Term = s.cluster.Contacts(), max(s.Doubts().Term(), 1)
 	body := &wire.Block{Height: s.height + 1, Opening: wire.Encode(opening)}
 	return newBlock(body, wire.Encode(body))
 }

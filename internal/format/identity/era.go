@@ -27,8 +27,8 @@ type Era struct {
 	Proven, Last uint64
 	// Upgrade is set if a vote for new rules opened it, which gave up nothing.
 	Upgrade bool
-	// Mixed is set if the parent is a first era that an earlier release recovered. That has several blocks at a height, so no position there is sure.
-	Mixed bool
+	// Term is set if the parent is a first era that earlier releases recovered, and which so has several histories. It names the last.
+	Term uint64
 	// Opening is the encoding of Terms. The first era has neither, nor has one that is known only as an ancestor.
 	Opening []byte
 	Terms   *wire.Opening
@@ -38,7 +38,7 @@ type Era struct {
 func (e *Era) Child(serial, proven, last uint64) *wire.Opening {
 	opening := &wire.Opening{Serial: serial, Proven: proven, Last: last}
 	for ; e.Parent != nil; e = e.Parent {
-		opening.Ancestors = append(opening.Ancestors, &wire.EraRecord{Id: e.ID[:], Serial: e.Serial, Proven: e.Proven, Last: e.Last, Upgrade: e.Upgrade, Mixed: e.Mixed})
+		opening.Ancestors = append(opening.Ancestors, &wire.EraRecord{Id: e.ID[:], Serial: e.Serial, Proven: e.Proven, Last: e.Last, Upgrade: e.Upgrade, Term: e.Term})
 	}
 	slices.Reverse(opening.Ancestors)
 	opening.Cluster = e.ID[:]
@@ -57,6 +57,8 @@ func (e *Era) LastRecovery() *Era {
 type Position struct {
 	Era    *Era
 	Height uint64
+	// Term is that of the recovery within the first era which brokers named with the block, if they named one.
+	Term uint64
 }
 
 // Fate is what became of a position. A higher one is worse.
@@ -82,7 +84,7 @@ func (e *Era) Judge(p Position) Fate {
 		switch {
 		case a.Parent == nil || p.Height > a.Last:
 			return Lost
-		case p.Height > a.Proven || a.Mixed:
+		case p.Height > a.Proven && !a.Upgrade, a.Parent.Parent == nil && a.Term != p.Term:
 			fate = Doubted
 		}
 	}
@@ -129,13 +131,13 @@ func (c *Cluster) readOpening(encoded []byte) (*Era, error) {
 		return nil, errors.New("the era is of another cluster")
 	}
 	id := proof.Sum(proof.KindEra, encoded)
-	own := &wire.EraRecord{Id: id[:], Serial: opening.Serial, Proven: opening.Proven, Last: opening.Last, Upgrade: len(opening.Plan) == 0, Mixed: opening.Mixed}
+	own := &wire.EraRecord{Id: id[:], Serial: opening.Serial, Proven: opening.Proven, Last: opening.Last, Upgrade: len(opening.Plan) == 0, Term: opening.Term}
 	for _, r := range append(slices.Clip(opening.Ancestors), own) {
 		id, ok := proof.ToHash(r.GetId())
 		if !ok || r.Serial <= era.Serial || r.Proven > r.Last {
 			return nil, errors.New("malformed opening of an era")
 		}
-		era = &Era{ID: id, Serial: r.Serial, Parent: era, Proven: r.Proven, Last: r.Last, Upgrade: r.Upgrade, Mixed: r.Mixed || r.Upgrade}
+		era = &Era{ID: id, Serial: r.Serial, Parent: era, Proven: r.Proven, Last: r.Last, Upgrade: r.Upgrade, Term: r.Term}
 	}
 	era.Opening, era.Terms = encoded, opening
 	return era, nil

@@ -168,7 +168,7 @@ type Opening struct {
 	Members       []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`     // only their keys and addresses count, as they are once it is in force
 	Carried       [][]byte               `protobuf:"bytes,7,rep,name=carried,proto3" json:"carried,omitempty"`     // the hashes of the blocks above proven, up to last
 	Ancestors     []*EraRecord           `protobuf:"bytes,8,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // oldest first, without the first era. The last is its parent
-	Mixed         bool                   `protobuf:"varint,10,opt,name=mixed,proto3" json:"mixed,omitempty"`       // its parent is a first era that an earlier release recovered
+	Term          uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`         // of the last recovery that an earlier release made, if its parent is a first era that had any
 	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`          // the plan's date, which counts only if no block came before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -260,11 +260,11 @@ func (x *Opening) GetAncestors() []*EraRecord {
 	return nil
 }
 
-func (x *Opening) GetMixed() bool {
+func (x *Opening) GetTerm() uint64 {
 	if x != nil {
-		return x.Mixed
+		return x.Term
 	}
-	return false
+	return 0
 }
 
 func (x *Opening) GetTime() int64 {
@@ -282,7 +282,7 @@ type EraRecord struct {
 	Proven        uint64                 `protobuf:"varint,3,opt,name=proven,proto3" json:"proven,omitempty"`
 	Last          uint64                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	Upgrade       bool                   `protobuf:"varint,5,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
-	Mixed         bool                   `protobuf:"varint,6,opt,name=mixed,proto3" json:"mixed,omitempty"`
+	Term          uint64                 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,11 +352,11 @@ func (x *EraRecord) GetUpgrade() bool {
 	return false
 }
 
-func (x *EraRecord) GetMixed() bool {
+func (x *EraRecord) GetTerm() uint64 {
 	if x != nil {
-		return x.Mixed
+		return x.Term
 	}
-	return false
+	return 0
 }
 
 // ChainStage says how far a chain leads.
@@ -468,7 +468,7 @@ const file_chain_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\x9e\x02\n" +
+	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\x9c\x02\n" +
 	"\aOpening\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -477,17 +477,17 @@ const file_chain_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12*\n" +
 	"\amembers\x18\x06 \x03(\v2\x10.tallylog.MemberR\amembers\x12\x18\n" +
 	"\acarried\x18\a \x03(\fR\acarried\x121\n" +
-	"\tancestors\x18\b \x03(\v2\x13.tallylog.EraRecordR\tancestors\x12\x14\n" +
-	"\x05mixed\x18\n" +
-	" \x01(\bR\x05mixed\x12\x12\n" +
-	"\x04time\x18\t \x01(\x03R\x04time\"\x8f\x01\n" +
+	"\tancestors\x18\b \x03(\v2\x13.tallylog.EraRecordR\tancestors\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\x12\x12\n" +
+	"\x04time\x18\t \x01(\x03R\x04time\"\x8d\x01\n" +
 	"\tEraRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06proven\x18\x03 \x01(\x04R\x06proven\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x18\n" +
-	"\aupgrade\x18\x05 \x01(\bR\aupgrade\x12\x14\n" +
-	"\x05mixed\x18\x06 \x01(\bR\x05mixed\">\n" +
+	"\aupgrade\x18\x05 \x01(\bR\aupgrade\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\">\n" +
 	"\n" +
 	"ChainStage\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +

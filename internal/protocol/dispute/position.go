@@ -10,9 +10,9 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// errMixedEra is for a proof from a first era that earlier releases recovered, and which so has several blocks at a height.
-var errMixedEra = errors.New("an earlier release recovered this cluster, and nothing that was signed before its upgrade " +
-	"shows which history it is of: prove the event again after tallylog cluster upgrade")
+// errMixedEra is for a first era that earlier releases recovered, and which so has several blocks at a height.
+var errMixedEra = errors.New("an earlier release made a recovery, and the proof does not show that it is from after the last: " +
+	"prove the event again, under version 4 of the rules or later")
 
 // HeightOf returns that of the latest block which an answer speaks of. A broker must have executed it before it signs.
 func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
@@ -30,23 +30,22 @@ func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
 // reader knows of within the first. Nobody can compare a doubted block without the brokers, so that counts as lost.
 func Stands(p *wire.EventProof, known *identity.Cluster, doubts control.Recoveries) error {
 	made, err := known.Opened(p.GetOpening())
-	switch {
-	case err != nil || made.Era().Serial > known.Era().Serial:
+	if err != nil || made.Era().Serial > known.Era().Serial {
 		return err
-	case made.Era().Parent == nil && len(doubts) > 0:
-		return errMixedEra
 	}
+	at := identity.Position{Era: made.Era(), Term: p.GetEvent().GetAnswer().GetRecovery()}
 	for _, page := range slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords()) {
-		if page.GetAnswer().GetRecovery() != 0 {
+		if page.GetAnswer().GetRecovery() != at.Term || at.Era.Parent == nil && at.Term < doubts.Term() {
 			return errMixedEra
 		}
-		switch height := HeightOf(page.GetQuery(), page.GetAnswer()); known.Era().Judge(identity.Position{Era: made.Era(), Height: height}) {
-		case identity.Kept:
-		case identity.Doubted:
-			return fmt.Errorf("it is of block %d, which a recovery may have replaced with another of that height: prove the event again", height)
-		case identity.Lost:
-			return fmt.Errorf("it is of block %d, in a history that a recovery gave up", height)
-		}
+		at.Height = max(at.Height, HeightOf(page.GetQuery(), page.GetAnswer()))
 	}
-	return nil
+	switch known.Era().Judge(at) {
+	case identity.Doubted:
+		return fmt.Errorf("it is of block %d, which a recovery may have replaced with another of that height: prove the event again", at.Height)
+	case identity.Lost:
+		return fmt.Errorf("it is of block %d, in a history that a recovery gave up", at.Height)
+	default:
+		return nil
+	}
 }

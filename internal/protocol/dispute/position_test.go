@@ -62,26 +62,35 @@ func TestNoRecoveryIsForgotten(t *testing.T) {
 }
 
 // Neither a date, a height nor an id can show which of that era's histories a proof is of.
-func TestNoProofStandsFromAFirstEraThatAnEarlierReleaseRecovered(t *testing.T) {
+func TestAProofFromAFirstEraThatAnEarlierReleaseRecoveredMustNameItsLastHistory(t *testing.T) {
 	first := identitytest.New(4, 1)
-	upgraded := first.Mixed(5, 100)
+	upgraded := first.Mixed(5, 100, 3)
 	_, traceless := first.Recover(5, 100, 100)
-	named := proofAt(first, 1, 1)
-	named.Event.Answer.Recovery = 3
 	listed, unlisted := control.Recoveries{{Height: 50, Term: 3, Decided: 49}}, control.Recoveries{}.WithUnlisted(3)
-	for name, err := range map[string]error{
-		"the file lists it":                       dispute.Stands(proofAt(first, 1, 1), first.Cluster, listed),
-		"the file tells of an unlisted one":       dispute.Stands(proofAt(first, 1, 1), first.Cluster, unlisted),
-		"the file has the upgrade":                dispute.Stands(proofAt(first, 1, 1), upgraded.Cluster, nil),
-		"the proof names it":                      dispute.Stands(named, first.Cluster, nil),
-		"the proof names one that an era undid":   dispute.Stands(named, traceless.Cluster, nil),
-		"the file lists one that an era so undid": dispute.Stands(proofAt(first, 1, 1), traceless.Cluster, listed),
+	for name, c := range map[string]struct {
+		made, known   *identitytest.Keys
+		doubts        control.Recoveries
+		event, commit uint64 // the terms that they name
+		stands        bool
+	}{
+		"the file lists it":                     {first, first, listed, 0, 0, false},
+		"the file tells of an unlisted one":     {first, first, unlisted, 0, 0, false},
+		"the file has the upgrade":              {first, upgraded, nil, 0, 0, false},
+		"it names an earlier recovery":          {first, first, listed, 2, 2, false},
+		"that, after the upgrade":               {first, upgraded, nil, 2, 2, false},
+		"it names one that was undone":          {first, upgraded, listed, 4, 4, false},
+		"it names one that an era undid":        {first, traceless, nil, 3, 3, false},
+		"the file lists one that an era undid":  {first, traceless, listed, 0, 0, false},
+		"a page is from before the recovery":    {first, first, nil, 3, 0, false},
+		"it names the last recovery":            {first, first, listed, 3, 3, true},
+		"that, with a file from before":         {first, first, nil, 3, 3, true},
+		"that, with a file that has an upgrade": {first, upgraded, listed, 3, 3, true},
+		"it was made after the upgrade":         {upgraded, upgraded, listed, 0, 0, true},
 	} {
-		if err == nil || !strings.Contains(err.Error(), "prove the event again") {
+		p := proofAt(c.made, 1, 1)
+		p.Event.Answer.Recovery, p.Records[0].Answer.Recovery = c.event, c.commit
+		if err := dispute.Stands(p, c.known.Cluster, c.doubts); (err == nil) != c.stands || err != nil && !strings.Contains(err.Error(), "prove the event again") {
 			t.Errorf("%s: %v", name, err)
 		}
-	}
-	if err := dispute.Stands(proofAt(upgraded, 1, 1), upgraded.Cluster, listed); err != nil {
-		t.Errorf("made again after the upgrade: %v", err)
 	}
 }

@@ -86,7 +86,7 @@ func roots(e *wire.Evidence) (all []*wire.Signed) {
 func Stands(e *wire.Evidence, known *identity.Cluster, doubts control.Recoveries) error {
 	mixed := len(doubts) > 0
 	for era := known.Era(); era.Parent != nil; era = era.Parent {
-		mixed = mixed || era.Mixed
+		mixed = mixed || era.Term != 0
 	}
 	if mixed && len(e.GetOpening()) == 0 && len(roots(e)) > 0 {
 		return errMixedEra

@@ -23,7 +23,7 @@ func rootsIn(accused, witnesses *identitytest.Keys, term uint64) []*wire.Signed 
 func TestEvidenceOutlastsRecoveriesUnlessItsEraHadSeveralHistories(t *testing.T) {
 	_, dead := keys.Recover(1, 10, 10)
 	_, alive := keys.Recover(2, 20, 21)
-	upgraded := keys.Mixed(3, 100)
+	upgraded := keys.Mixed(3, 100, 5)
 	falseRoot := func(in *identitytest.Keys) *wire.Evidence {
 		return evidence.FalseRoots(in.Cluster, rootsIn(in, in, 0))[0]
 	}

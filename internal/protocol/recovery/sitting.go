@@ -240,7 +240,7 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 		}
 		carried, opening.Carried = append(carried, state.Apply(block)), append(opening.Carried, hash[:])
 	}
-	opening.Plan, opening.Time, opening.Mixed = s.Name(), s.Plan.GetTime(), len(state.Doubts()) > 0
+	opening.Plan, opening.Time, opening.Term = s.Name(), s.Plan.GetTime(), state.Doubts().Term()
 	opening.Members = state.NewerContacts(s.Plan.GetMembers(), identity.StageOf(s.Plan.GetKeys()))
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {

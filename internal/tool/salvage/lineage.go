@@ -98,7 +98,7 @@ func (l *lineage) disputed(p identity.Position, term uint64) bool {
 
 // leadsTo lets a block pass the cut of a mixed era, whose doubt is of what the floor leaves out.
 func leadsTo(era *identity.Era, p identity.Position) bool {
-	return era.Judge(p) == identity.Kept || era.Mixed && p.Era.Parent == nil && p.Height <= control.Decidable(era)
+	return era.Judge(p) == identity.Kept || era.Term != 0 && p.Era.Parent == nil && p.Height <= control.Decidable(era)
 }
 
 // doubtRecoveries says why a folder's latest blocks were left out, if a recovery is the cause. It reports whether it is.

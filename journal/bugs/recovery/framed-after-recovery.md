@@ -68,4 +68,4 @@ A recovery under version 2 is in no list that sources or running clients have, a
 
 ## Closed by eras
 
-Signatures name their era, so honest roots of two histories no longer contradict each other, and true evidence outlasts a recovery. Nothing that was signed in a first era which an earlier release recovered proves anything, whatever its date, and the upgrade opens an era in which roots prove lies again. The three marked tests pass unmarked, and `TestEvidenceOutlastsRecoveriesUnlessItsEraHadSeveralHistories` and `TestAProofStandsOnlyIfItsBlocksWereKept` replace the others above. See [the signed chain](../../decisions/signed-chain.md).
+Signatures name their era, so honest roots of two histories no longer contradict each other, and true evidence outlasts a recovery. In a first era that an earlier release recovered, a proof stands only if it names the last such recovery, whatever its date, and the upgrade opens an era in which roots prove lies again. The three marked tests pass unmarked, and `TestEvidenceOutlastsRecoveriesUnlessItsEraHadSeveralHistories` and `TestAProofStandsOnlyIfItsBlocksWereKept` replace the others above. See [the signed chain](../../decisions/signed-chain.md).

@@ -42,10 +42,10 @@ func (k *Keys) Recover(serial, proven, last uint64) (*wire.Link, *Keys) {
 	return link, k.opened(link.GetEra().Opening)
 }
 
-// Mixed returns the same keys in an era whose opening says that an earlier release recovered the first.
-func (k *Keys) Mixed(serial, last uint64) *Keys {
+// Mixed returns the same keys in an era whose opening says that an earlier release recovered the first, in a term.
+func (k *Keys) Mixed(serial, last, term uint64) *Keys {
 	opening := Opening(k.Cluster, serial, last, last)
-	opening.Mixed = true
+	opening.Term = term
 	return k.opened(wire.Encode(opening))
 }
 
