@@ -31,6 +31,7 @@ func (tb *table) send(member wire.MemberID, id batch.WriterID, first uint32, lan
 	t := &batch.Trailer{Writer: id}
 	for number := range uint32(lanes) {
 		t.Runs = append(t.Runs, batch.Run{Lane: lane.ID{Topic: 1, Number: number}, First: first, Events: 1, Replaces: batch.NoEntry})
+		tb.offsets[number] = 1e6 + 300*uint64(first)
 	}
 	own, result := tb.admit(tb.env, member, &batch.Batch{Terms: batch.Terms{Trailer: t}})
 	if result == nil {
