@@ -238,7 +238,7 @@ func TestANewReadingKeyClosesLaterEventsAndAWorkerWaitsForIt(t *testing.T) {
 			t.Errorf("the old key read %q, %v", shown(records), err)
 		}
 		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
-		r.awaitGroup(c, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "reading.key") })
+		r.awaitGroup(c, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "lacks the member's reading key") })
 		ring, until := news()
 		reader, err := c.OpenReader(t.Context(), tallytest.Topic, ring)
 		must(t, err)

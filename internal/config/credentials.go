@@ -22,7 +22,7 @@ type Credentials struct {
 	Certificate []byte
 	// Signer has the certificate's Ed25519 key, and must be safe for concurrent use.
 	Signer crypto.Signer
-	// ReadingKeys is the text of the member's reading.key. Only reading a private topic needs it.
+	// ReadingKeys is the text of the holder's key file or NAME.reading. Only reading a private topic needs it.
 	ReadingKeys []byte
 }
 

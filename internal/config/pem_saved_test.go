@@ -39,7 +39,7 @@ func TestAKeyFileIsWholeWhateverEachPartWasSavedAs(t *testing.T) {
 			if err := os.WriteFile(path, []byte(saveFirst(string(first))+saveSecond(string(second))), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if err := AddReadingKeys(path, added); err != nil {
+			if _, err := AddReadingKeys(path, added); err != nil {
 				t.Fatal(err)
 			}
 			if keys, err := ReadReadingKeys(path); err != nil || !holds(keys, reading) || !holds(keys, added) {

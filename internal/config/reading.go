@@ -32,11 +32,11 @@ func holds(keys []*ecdh.PrivateKey, key *ecdh.PrivateKey) bool {
 	return slices.ContainsFunc(keys, func(other *ecdh.PrivateKey) bool { return other.Equal(key) })
 }
 
-// AddReadingKeys puts those that a key file lacks at its end, and makes the file if need be.
-func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) error {
+// AddReadingKeys puts those that a key file lacks at its end, and makes the file if need be. It reports whether there were any.
+func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) (added bool, _ error) {
 	text, err := ReadPEM(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return false, err
 	}
 	held := readingKeysIn(text)
 	for _, key := range keys {
@@ -45,10 +45,13 @@ func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) error {
 		}
 		block, err := encodeKey(key)
 		if err != nil {
-			return err
+			return false, err
 		}
 		// The file's last line may lack its end.
-		text = slices.Concat(text, []byte("\n"), block)
+		text, held, added = slices.Concat(text, []byte("\n"), block), append(held, key), true
 	}
-	return Replace(path, text, Secret)
+	if !added {
+		return false, nil
+	}
+	return true, Replace(path, text, Secret)
 }

@@ -73,7 +73,11 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 	case *wire.Request_Withdraw:
 		refusal = s.withdraw(r.Peer.Member, op.Withdraw.GetProposal())
 	case *wire.Request_Revoke:
-		refusal = s.revoke(r.Peer, op.Revoke.GetSerials())
+		if len(op.Revoke.GetPublication()) > 0 {
+			refusal = s.publish(r, op.Revoke)
+		} else {
+			refusal = s.revoke(r.Peer, op.Revoke.GetSerials())
+		}
 	}
 	if p == nil {
 		return &wire.Result{Refusal: refusal}

@@ -50,7 +50,7 @@ func Unchanged(c *identity.Cluster) *wire.Cluster {
 	next := proto.CloneOf(c.Config)
 	next.Version++
 	for _, m := range next.Members {
-		m.Revoked = nil
+		m.Revoked, m.TopicKeys = nil, nil
 	}
 	return next
 }

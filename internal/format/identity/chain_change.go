@@ -93,8 +93,8 @@ func (c *Cluster) OpenKeptRequest(s *wire.SignedRequest) (r *Request, err error)
 	return r, err
 }
 
-// Succeed returns the cluster that a proposed configuration makes of c. Revocations
-// are each member's own: they are no part of a proposal, and last until no certificate of their time counts.
+// Succeed returns the cluster that a proposed configuration makes of c. Topic keys and revocations
+// are each member's own: they are no part of a proposal. Revocations last until no certificate of their time counts.
 func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
 	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > len(c.members)+MaxTopics+MaxGroups {
 		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", MaxTopics, MaxGroups)
@@ -115,6 +115,7 @@ func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	next.inheritTopicKeys(c)
 	return next.Revoking(func(m wire.MemberID) [][]byte {
 		if !next.SharesIssuer(c, m) {
 			return nil

@@ -55,7 +55,7 @@ func (c *Cluster) ReadingKeysUnder(rules Rules, topic *wire.Topic, members []*wi
 		case keys == nil:
 			keys = make([][]byte, len(members))
 		}
-		keys[id] = members[id].GetReadingKey()
+		keys[id] = KeyInForce(members[id], topic.GetName()).Public
 	}
 	return keys
 }
@@ -66,7 +66,8 @@ func (c *Cluster) Readership(topic wire.TopicID) *wire.Readership {
 	if c.beacon == nil && c.Version() > 1 {
 		return nil
 	}
-	return &wire.Readership{Keys: c.ReadingKeys(topic), Beacon: c.beacon, LatestVersion: c.Version()}
+	keys := c.ReadingKeys(topic)
+	return &wire.Readership{Keys: keys, Generations: Generations(keys, c.Topic(topic), c.Config.Members), Beacon: c.beacon, LatestVersion: c.Version()}
 }
 
 // WithBeacon returns the same cluster with the beacon of its version, or with none.

@@ -22,6 +22,9 @@ const lineageStart = len(Serial{}) - len(lineage{})
 
 func (s Serial) lineage() lineage { return lineage(s[lineageStart:]) }
 
+// Lineage is the part that all numbers of one key share.
+func (s Serial) Lineage() []byte { return s[lineageStart:] }
+
 // Serial is a number whose revocation ends every certificate for the key.
 func (k PublicKey) Serial() Serial { return Serial(k[:len(Serial{})]) }
 

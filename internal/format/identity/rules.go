@@ -52,6 +52,7 @@ var fourthRulesFields = map[protoreflect.FullName]bool{
 // fifthRulesFields are those that requests gained with the fifth rules.
 var fifthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true,
+	"tallylog.Member.topic_keys": true, "tallylog.Revoke.publication": true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

@@ -86,9 +86,12 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			g.AllowSkips = false
 		}
 	}
-	if r < FifthRules && (len(config.GetRoster()) > 0 || slices.ContainsFunc(config.GetTopics(), (*wire.Topic).GetPrivate)) {
+	if r < FifthRules && (len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), (*wire.Topic).GetPrivate)) {
 		config = proto.CloneOf(config)
 		config.Roster = nil
+		for _, m := range config.Members {
+			m.TopicKeys = nil
+		}
 		for _, t := range config.Topics {
 			t.Private = false
 		}

@@ -292,9 +292,11 @@ type Member struct {
 	Banned    bool                   `protobuf:"varint,5,opt,name=banned,proto3" json:"banned,omitempty"`  // its clients and relays, not its broker
 	Revoked   [][]byte               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"` // certificate serial numbers
 	// Addresses. As strings, bad UTF-8 would fail to decode here and not where the field is unknown.
-	Stores        [][]byte `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
-	ReadingKey    []byte   `protobuf:"bytes,8,opt,name=reading_key,json=readingKey,proto3" json:"reading_key,omitempty"` // X25519 key to which private topics' events are encrypted
-	FormerCa      []byte   `protobuf:"bytes,9,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"`       // DER certificate of the CA before ca, while what it issued still counts
+	Stores     [][]byte `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
+	ReadingKey []byte   `protobuf:"bytes,8,opt,name=reading_key,json=readingKey,proto3" json:"reading_key,omitempty"` // X25519 key to which private topics' events are encrypted
+	FormerCa   []byte   `protobuf:"bytes,9,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"`       // DER certificate of the CA before ca, while what it issued still counts
+	// From the fifth rules, what the member has published with no vote, as in identity.TopicKey. No proposal decides them.
+	TopicKeys     [][]byte `protobuf:"bytes,10,rep,name=topic_keys,json=topicKeys,proto3" json:"topic_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *Member) GetReadingKey() []byte {
 func (x *Member) GetFormerCa() []byte {
 	if x != nil {
 		return x.FormerCa
+	}
+	return nil
+}
+
+func (x *Member) GetTopicKeys() [][]byte {
+	if x != nil {
+		return x.TopicKeys
 	}
 	return nil
 }
@@ -831,7 +840,7 @@ const file_cluster_proto_rawDesc = "" +
 	"RosterSeat\x12\x1b\n" +
 	"\x06member\x18\x01 \x01(\rH\x00R\x06member\x88\x01\x01\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closedB\t\n" +
-	"\a_member\"\xed\x01\n" +
+	"\a_member\"\x8c\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +
@@ -843,7 +852,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06stores\x18\a \x03(\fR\x06stores\x12\x1f\n" +
 	"\vreading_key\x18\b \x01(\fR\n" +
 	"readingKey\x12\x1b\n" +
-	"\tformer_ca\x18\t \x01(\fR\bformerCa\"\xdd\x01\n" +
+	"\tformer_ca\x18\t \x01(\fR\bformerCa\x12\x1d\n" +
+	"\n" +
+	"topic_keys\x18\n" +
+	" \x03(\fR\ttopicKeys\"\xdd\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -85,7 +85,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18, 0}
+	return file_request_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type BatchResult_Status int32
@@ -137,7 +137,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27, 0}
+	return file_request_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -1045,10 +1045,12 @@ func (x *Withdraw) GetProposal() []byte {
 	return nil
 }
 
-// Revoke names certificates of the member's own CA.
+// Revoke names certificates of the member's own CA, or else replaces its topic keys.
 type Revoke struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serials       [][]byte               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Serials [][]byte               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	// An encoded Publication, from the fifth rules. As a message, a torn one would fail to decode here and not where the field is unknown.
+	Publication   []byte `protobuf:"bytes,2,opt,name=publication,proto3" json:"publication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1092,82 @@ func (x *Revoke) GetSerials() [][]byte {
 	return nil
 }
 
+func (x *Revoke) GetPublication() []byte {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
+}
+
+// Publication is a member's whole list of topic keys.
+type Publication struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the configuration that it makes, so that it cannot be replayed
+	TopicKeys     [][]byte               `protobuf:"bytes,3,rep,name=topic_keys,json=topicKeys,proto3" json:"topic_keys,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"` // by the member's CA, of all the rest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Publication) Reset() {
+	*x = Publication{}
+	mi := &file_request_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publication) ProtoMessage() {}
+
+func (x *Publication) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publication.ProtoReflect.Descriptor instead.
+func (*Publication) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Publication) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Publication) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Publication) GetTopicKeys() [][]byte {
+	if x != nil {
+		return x.TopicKeys
+	}
+	return nil
+}
+
+func (x *Publication) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // MembersChange is a proposal with its approvals. With those of n-f members, and f+1
 // brokers' confirmations that it was carried, it proves a change of keys or addresses to
 // anyone who knew the keys before.
@@ -1107,7 +1185,7 @@ type MembersChange struct {
 
 func (x *MembersChange) Reset() {
 	*x = MembersChange{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1197,7 @@ func (x *MembersChange) String() string {
 func (*MembersChange) ProtoMessage() {}
 
 func (x *MembersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1210,7 @@ func (x *MembersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersChange.ProtoReflect.Descriptor instead.
 func (*MembersChange) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MembersChange) GetVersion() uint64 {
@@ -1186,7 +1264,7 @@ type DescribeCluster struct {
 
 func (x *DescribeCluster) Reset() {
 	*x = DescribeCluster{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1276,7 @@ func (x *DescribeCluster) String() string {
 func (*DescribeCluster) ProtoMessage() {}
 
 func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1289,7 @@ func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCluster.ProtoReflect.Descriptor instead.
 func (*DescribeCluster) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeCluster) GetProposals() bool {
@@ -1265,13 +1343,14 @@ type Readership struct {
 	Beacon        []byte   `protobuf:"bytes,2,opt,name=beacon,proto3" json:"beacon,omitempty"`                                     // as in AppliedChange
 	LatestVersion uint64   `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"` // in force when this was answered
 	Time          int64    `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                                        // of the block that answered it
+	Generations   []uint32 `protobuf:"varint,5,rep,packed,name=generations,proto3" json:"generations,omitempty"`                   // by member, unless none of the keys is a topic's own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Readership) Reset() {
 	*x = Readership{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1362,7 @@ func (x *Readership) String() string {
 func (*Readership) ProtoMessage() {}
 
 func (x *Readership) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1375,7 @@ func (x *Readership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readership.ProtoReflect.Descriptor instead.
 func (*Readership) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Readership) GetKeys() [][]byte {
@@ -1327,6 +1406,13 @@ func (x *Readership) GetTime() int64 {
 	return 0
 }
 
+func (x *Readership) GetGenerations() []uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 type DescribeTopic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -1337,7 +1423,7 @@ type DescribeTopic struct {
 
 func (x *DescribeTopic) Reset() {
 	*x = DescribeTopic{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1435,7 @@ func (x *DescribeTopic) String() string {
 func (*DescribeTopic) ProtoMessage() {}
 
 func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1448,7 @@ func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTopic.ProtoReflect.Descriptor instead.
 func (*DescribeTopic) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeTopic) GetTopic() uint32 {
@@ -1402,7 +1488,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1500,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1513,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetRequest() []byte {
@@ -1585,7 +1671,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1683,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1696,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1640,7 +1726,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1738,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1751,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamInfo) GetId() uint64 {
@@ -1714,7 +1800,7 @@ type OpenedProducer struct {
 
 func (x *OpenedProducer) Reset() {
 	*x = OpenedProducer{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1812,7 @@ func (x *OpenedProducer) String() string {
 func (*OpenedProducer) ProtoMessage() {}
 
 func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1825,7 @@ func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedProducer.ProtoReflect.Descriptor instead.
 func (*OpenedProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenedProducer) GetSession() uint64 {
@@ -1782,7 +1868,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1880,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1893,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterInfo) GetCluster() *Cluster {
@@ -1898,7 +1984,7 @@ type AppliedChange struct {
 
 func (x *AppliedChange) Reset() {
 	*x = AppliedChange{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1996,7 @@ func (x *AppliedChange) String() string {
 func (*AppliedChange) ProtoMessage() {}
 
 func (x *AppliedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2009,7 @@ func (x *AppliedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedChange.ProtoReflect.Descriptor instead.
 func (*AppliedChange) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AppliedChange) GetHeight() uint64 {
@@ -1991,7 +2077,7 @@ type ProposalInfo struct {
 
 func (x *ProposalInfo) Reset() {
 	*x = ProposalInfo{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2089,7 @@ func (x *ProposalInfo) String() string {
 func (*ProposalInfo) ProtoMessage() {}
 
 func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2102,7 @@ func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalInfo.ProtoReflect.Descriptor instead.
 func (*ProposalInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProposalInfo) GetId() []byte {
@@ -2085,7 +2171,7 @@ type ProducerList struct {
 
 func (x *ProducerList) Reset() {
 	*x = ProducerList{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2183,7 @@ func (x *ProducerList) String() string {
 func (*ProducerList) ProtoMessage() {}
 
 func (x *ProducerList) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2196,7 @@ func (x *ProducerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerList.ProtoReflect.Descriptor instead.
 func (*ProducerList) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProducerList) GetProducers() []*ProducerInfo {
@@ -2144,7 +2230,7 @@ type ProducerInfo struct {
 
 func (x *ProducerInfo) Reset() {
 	*x = ProducerInfo{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2242,7 @@ func (x *ProducerInfo) String() string {
 func (*ProducerInfo) ProtoMessage() {}
 
 func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2255,7 @@ func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerInfo.ProtoReflect.Descriptor instead.
 func (*ProducerInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProducerInfo) GetSession() uint64 {
@@ -2240,7 +2326,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2338,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2351,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -2314,7 +2400,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2412,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2425,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -2457,9 +2543,16 @@ const file_request_proto_rawDesc = "" +
 	"\aApprove\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\"&\n" +
 	"\bWithdraw\x12\x1a\n" +
-	"\bproposal\x18\x01 \x01(\fR\bproposal\"\"\n" +
+	"\bproposal\x18\x01 \x01(\fR\bproposal\"D\n" +
 	"\x06Revoke\x12\x18\n" +
-	"\aserials\x18\x01 \x03(\fR\aserials\"\xfa\x01\n" +
+	"\aserials\x18\x01 \x03(\fR\aserials\x12 \n" +
+	"\vpublication\x18\x02 \x01(\fR\vpublication\"|\n" +
+	"\vPublication\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"topic_keys\x18\x03 \x03(\fR\ttopicKeys\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xfa\x01\n" +
 	"\rMembersChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
@@ -2474,13 +2567,14 @@ const file_request_proto_rawDesc = "" +
 	"\bproposal\x18\v \x01(\fH\x00R\bproposal\x88\x01\x01\x12)\n" +
 	"\x10readership_topic\x18\f \x01(\rR\x0freadershipTopic\x12-\n" +
 	"\x12readership_version\x18\r \x01(\x04R\x11readershipVersionB\v\n" +
-	"\t_proposal\"s\n" +
+	"\t_proposal\"\x95\x01\n" +
 	"\n" +
 	"Readership\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06beacon\x18\x02 \x01(\fR\x06beacon\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\";\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12 \n" +
+	"\vgenerations\x18\x05 \x03(\rR\vgenerations\";\n" +
 	"\rDescribeTopic\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xeb\x03\n" +
@@ -2601,7 +2695,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -2618,36 +2712,37 @@ var file_request_proto_goTypes = []any{
 	(*Approve)(nil),         // 12: tallylog.Approve
 	(*Withdraw)(nil),        // 13: tallylog.Withdraw
 	(*Revoke)(nil),          // 14: tallylog.Revoke
-	(*MembersChange)(nil),   // 15: tallylog.MembersChange
-	(*DescribeCluster)(nil), // 16: tallylog.DescribeCluster
-	(*Readership)(nil),      // 17: tallylog.Readership
-	(*DescribeTopic)(nil),   // 18: tallylog.DescribeTopic
-	(*Result)(nil),          // 19: tallylog.Result
-	(*Refusal)(nil),         // 20: tallylog.Refusal
-	(*StreamInfo)(nil),      // 21: tallylog.StreamInfo
-	(*OpenedProducer)(nil),  // 22: tallylog.OpenedProducer
-	(*ClusterInfo)(nil),     // 23: tallylog.ClusterInfo
-	(*AppliedChange)(nil),   // 24: tallylog.AppliedChange
-	(*ProposalInfo)(nil),    // 25: tallylog.ProposalInfo
-	(*ProducerList)(nil),    // 26: tallylog.ProducerList
-	(*ProducerInfo)(nil),    // 27: tallylog.ProducerInfo
-	(*TopicInfo)(nil),       // 28: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 29: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 30: tallylog.GroupRequest
-	(*Cluster)(nil),         // 31: tallylog.Cluster
-	(*Signed)(nil),          // 32: tallylog.Signed
-	(*GroupResult)(nil),     // 33: tallylog.GroupResult
-	(*Recovery)(nil),        // 34: tallylog.Recovery
-	(*TopicRetention)(nil),  // 35: tallylog.TopicRetention
+	(*Publication)(nil),     // 15: tallylog.Publication
+	(*MembersChange)(nil),   // 16: tallylog.MembersChange
+	(*DescribeCluster)(nil), // 17: tallylog.DescribeCluster
+	(*Readership)(nil),      // 18: tallylog.Readership
+	(*DescribeTopic)(nil),   // 19: tallylog.DescribeTopic
+	(*Result)(nil),          // 20: tallylog.Result
+	(*Refusal)(nil),         // 21: tallylog.Refusal
+	(*StreamInfo)(nil),      // 22: tallylog.StreamInfo
+	(*OpenedProducer)(nil),  // 23: tallylog.OpenedProducer
+	(*ClusterInfo)(nil),     // 24: tallylog.ClusterInfo
+	(*AppliedChange)(nil),   // 25: tallylog.AppliedChange
+	(*ProposalInfo)(nil),    // 26: tallylog.ProposalInfo
+	(*ProducerList)(nil),    // 27: tallylog.ProducerList
+	(*ProducerInfo)(nil),    // 28: tallylog.ProducerInfo
+	(*TopicInfo)(nil),       // 29: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 30: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 31: tallylog.GroupRequest
+	(*Cluster)(nil),         // 32: tallylog.Cluster
+	(*Signed)(nil),          // 33: tallylog.Signed
+	(*GroupResult)(nil),     // 34: tallylog.GroupResult
+	(*Recovery)(nil),        // 35: tallylog.Recovery
+	(*TopicRetention)(nil),  // 36: tallylog.TopicRetention
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
 	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	30, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
-	16, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
-	18, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
+	31, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	17, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
+	19, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
 	8,  // 8: tallylog.Request.renew_producer:type_name -> tallylog.RenewProducer
 	10, // 9: tallylog.Request.list_producers:type_name -> tallylog.ListProducers
@@ -2655,35 +2750,35 @@ var file_request_proto_depIdxs = []int32{
 	12, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
 	13, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
 	14, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
-	31, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
+	32, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
 	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
 	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	32, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
-	31, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
-	20, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	21, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	22, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	33, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
-	23, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	28, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	25, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	26, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	33, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	32, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
+	21, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	22, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	23, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	34, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
+	24, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	29, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	26, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	27, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
 	0,  // 27: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	31, // 28: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	21, // 29: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	25, // 30: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
-	15, // 31: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	24, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
-	17, // 33: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
-	34, // 34: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
-	25, // 35: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	31, // 36: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	31, // 37: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	31, // 38: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	27, // 39: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	35, // 40: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	32, // 28: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	22, // 29: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	26, // 30: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	16, // 31: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
+	25, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
+	18, // 33: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
+	35, // 34: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
+	26, // 35: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	32, // 36: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	32, // 37: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	32, // 38: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	28, // 39: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	36, // 40: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
 	1,  // 41: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	20, // 42: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	21, // 42: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
 	43, // [43:43] is the sub-list for method output_type
 	43, // [43:43] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
@@ -2718,8 +2813,8 @@ func file_request_proto_init() {
 	}
 	file_request_proto_msgTypes[6].OneofWrappers = []any{}
 	file_request_proto_msgTypes[7].OneofWrappers = []any{}
-	file_request_proto_msgTypes[14].OneofWrappers = []any{}
-	file_request_proto_msgTypes[17].OneofWrappers = []any{
+	file_request_proto_msgTypes[15].OneofWrappers = []any{}
+	file_request_proto_msgTypes[18].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),
 		(*Result_Group)(nil),
@@ -2734,7 +2829,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

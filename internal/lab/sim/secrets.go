@@ -92,6 +92,7 @@ func (r *run) addSecrets() {
 	r.addTrespasser()
 	r.addAdmins()
 	s.govern()
+	s.addKeyVandal()
 	loop.Every(r.admins[0].Loop, observeEvery, func() {
 		if !r.calm {
 			s.searchDisks()
@@ -112,6 +113,9 @@ func (s *secrets) govern() {
 		for m := range next.Members {
 			s.drawKey(next, m)
 		}
+	case identity.RulesOf(next) >= identity.FifthRules && r.rand.IntN(2) == 0:
+		s.publish()
+		return
 	case r.rand.IntN(2) == 0:
 		s.drawKey(next, r.rand.IntN(len(next.Members)))
 	default:
@@ -124,11 +128,16 @@ func (s *secrets) govern() {
 }
 
 func (s *secrets) drawKey(next *wire.Cluster, m int) {
+	next.Members[m].ReadingKey = s.newKey(wire.MemberID(m)).PublicKey().Bytes()
+}
+
+func (s *secrets) newKey(m wire.MemberID) *ecdh.PrivateKey {
 	key, err := ecdh.X25519().NewPrivateKey(s.run.keys.Key(fmt.Sprint("reading-", m, "-", len(s.keys[m]))).Seed())
 	if err != nil {
 		panic(err)
 	}
-	s.keys[m], next.Members[m].ReadingKey = append(s.keys[m], key), key.PublicKey().Bytes()
+	s.keys[m] = append(s.keys[m], key)
+	return key
 }
 
 // write sends until the calm, in one session after another.
@@ -207,7 +216,7 @@ var forgeries = []forgery{
 	{name: "coming-version", config: func(_ *rand.Rand, c *wire.Cluster) { c.Version++ }},
 	{name: "wrong-key", config: func(r *rand.Rand, c *wire.Cluster) {
 		m := pick(r, c.Topics[secretsTopic-1].Readers)
-		c.Members[m].ReadingKey = c.Members[(int(m)+1)%len(c.Members)].ReadingKey
+		c.Members[m].ReadingKey, c.Members[m].TopicKeys = c.Members[(int(m)+1)%len(c.Members)].ReadingKey, nil
 	}},
 	{name: "reader-left-out", config: func(_ *rand.Rand, c *wire.Cluster) {
 		t := c.Topics[secretsTopic-1]

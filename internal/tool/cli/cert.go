@@ -17,7 +17,7 @@ import (
 
 func (a *app) cert() *cobra.Command {
 	return parent("cert", "Issue, list, renew and revoke a member's own certificates",
-		a.certIssue(), a.certRequest(), a.certSign(), a.certList(), a.certRenew(), a.certRevoke())
+		a.certIssue(), a.certRequest(), a.certSign(), a.certList(), a.certRenew(), a.certRevoke(), a.certReadingKeys())
 }
 
 type certificateView struct {
@@ -91,7 +91,10 @@ func (a *app) certIssue() *cobra.Command {
 		Use:   "issue NAME --dir FOLDER --roles ROLE,...",
 		Short: "Make a key, a certificate and a profile for a client or relay",
 		Long: `Write NAME.key, NAME.crt and NAME.toml in the member's folder. Their holder needs
-those three files and cluster.toml, and must not be given ca.key.`,
+those three files and cluster.toml, and must not be given ca.key.
+
+A reader or worker with limits gets the reading keys of its topics alone, which this
+publishes to the cluster if need be. One without limits gets the key to all of them.`,
 		Example: `  tallylog cert issue outbox --dir bank-a --roles producer
   tallylog cert issue settler --dir bank-a --roles worker --topics payments --groups settlement
   tallylog cert issue relay-1 --dir bank-a --roles relay --advertise r1.a.example:7400`,
@@ -115,6 +118,9 @@ those three files and cluster.toml, and must not be given ca.key.`,
 			return err
 		}
 		note("wrote %s", f.Path(args[0]+".toml"))
+		if err := a.giveTopicKeys(cmd.Context(), f, peer); err != nil {
+			return err
+		}
 		return a.printCertificates(f, nil, peer)
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,8 +72,12 @@ Before you hand the certificate out, compare the key that this prints with the h
 			return err
 		}
 		note("wrote %s, for the key %s", f.Path(f.Identity(peer.Name).Certificate), peer.Key)
-		if peer.Roles.Has(identity.Reader | identity.Worker) {
-			note("to read private topics, its holder must add the member's reading.key to the end of its key file")
+		if err := a.giveTopicKeys(cmd.Context(), f, peer); err != nil {
+			return err
+		}
+		path, _ := f.KeysFile(peer.Name)
+		if _, err := os.Stat(path); err == nil {
+			note("to read private topics, its holder must add %s to the end of its key file", path)
 		}
 		return a.printCertificates(f, nil, peer)
 	})

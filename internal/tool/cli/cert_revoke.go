@@ -24,59 +24,67 @@ import (
 )
 
 func (a *app) certRevoke() *cobra.Command {
-	return &cobra.Command{
+	var dir string
+	cmd := &cobra.Command{
 		Use:   "revoke CERTIFICATE|SERIAL",
 		Short: "End one of your member's keys for good; it needs no vote",
 		Long: `End one of your member's keys for good. It needs an admin's profile, and no vote.
 
 Brokers drop its connections and refuse its requests, under this certificate and under
-any earlier or later renewal of it.`,
+any earlier or later renewal of it.
+
+If it could read, the member's CA then replaces the reading keys that it has, and this names
+the other holders that need the new ones. Earlier events stay open to the old keys.`,
 		Example: "  tallylog cert revoke bank-a/outbox.crt --profile bank-a/ops.toml",
 		Args:    arguments(1),
-		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
-			serials, err := a.serialsOf(args[0])
-			if err != nil {
-				return badInput(err)
-			}
-			if serialPattern.MatchString(args[0]) {
-				if err := sparesBroker(ctx, blocking.Of(c), args[0]); err != nil {
-					return err
-				}
-			}
-			if err := c.Admin().Revoke(ctx, serials...); err != nil {
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the member's `FOLDER`, if neither the certificate nor the profile is in it")
+	cmd.RunE = a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		holder, err := a.holderOf(args[0])
+		if err != nil {
+			return badInput(err)
+		}
+		serials := []string{holder.Serial.String(), holder.Key.Serial().String()}
+		if serialPattern.MatchString(args[0]) {
+			if err := sparesBroker(ctx, blocking.Of(c), holder.Serial); err != nil {
 				return err
 			}
-			return a.report("revoked", serials[0])
-		}),
-	}
+			serials = serials[:1]
+		}
+		if err := c.Admin().Revoke(ctx, serials...); err != nil {
+			return err
+		}
+		if err := a.shutOut(cmd.Context(), blocking.Of(c), holder, args[0], dir); err != nil {
+			return err
+		}
+		return a.report("revoked", serials[0])
+	})
+	return cmd
 }
 
 var serialPattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)
 
-// serialsOf returns a certificate's number and its key's. It refuses another member's
+// holderOf reads a certificate, or just a number. It refuses another member's
 // certificate, whose numbers would revoke nothing.
-func (a *app) serialsOf(arg string) ([]string, error) {
+func (a *app) holderOf(arg string) (peer identity.Peer, err error) {
 	if serialPattern.MatchString(arg) {
-		return []string{arg}, nil
+		_, err = hex.Decode(peer.Serial[:], []byte(arg))
+		return peer, err
 	}
 	der, derErr := config.ReadCertificate(arg)
 	profile, err := config.LoadProfile(a.profilePath())
 	if err := cmp.Or(derErr, err); err != nil {
-		return nil, err
+		return peer, err
 	}
-	peer, err := profile.Cluster.Authenticate(profile.Credential.Member, der)
+	peer, err = profile.Cluster.Authenticate(profile.Credential.Member, der)
 	if err == nil && peer.Roles.Has(identity.Broker) {
 		err = identity.ErrBrokersKey
 	}
-	return []string{peer.Serial.String(), peer.Key.Serial().String()}, err
+	return peer, err
 }
 
 // sparesBroker asks the member's broker for its certificate, and refuses a serial number that would end it.
-func sparesBroker(ctx context.Context, conn *blocking.Conn, number string) error {
-	var serial identity.Serial
-	if _, err := hex.Decode(serial[:], []byte(number)); err != nil {
-		return err
-	}
+func sparesBroker(ctx context.Context, conn *blocking.Conn, serial identity.Serial) error {
 	broker, err := blocking.Await(ctx, conn, func(done func(identity.Peer, error)) func() {
 		conn.Network.Dial(conn.Loop, channel.Request, transport.BrokerOf(conn.Cluster(), conn.Core.Credential.Member), func(c transport.Conn) transport.Handler {
 			c.Close()

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
@@ -20,22 +22,33 @@ func (a *app) setupReadingKey() *cobra.Command {
 		Short: "Make a member a new key for reading private topics",
 		Long: `Make a new reading key, and put its public half on the member's card.
 
-It is added to reading.key, and to the key file of each reader and worker in the folder
-whose certificate the cluster does not list as revoked. Give those files to their holders,
-or add reading.key to the end of the key files that they have. Then propose the card with
-member reading-keys. Older keys stay, since they open older events.`,
+It is added to reading.key. Each reader and worker in the folder that the cluster does not
+list as revoked gets it too or, if it has limits, its topics' next keys. Hand their files
+out, and then put the key in force with cert reading-keys. A member's first key takes a
+vote, with member reading-keys. Older keys stay, since they open older events.`,
 		Example: "  tallylog setup reading-key --dir bank-a",
 		Args:    arguments(0),
 	}
 	return a.inFolder(cmd, func(f *member.Folder, _ []string) error {
-		revoked, err := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
-		if err != nil {
-			note("cannot tell which certificates are revoked, so all get the key: %v", err)
+		revoked, unasked := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
+		if unasked != nil {
+			note("cannot tell which certificates are revoked, so all without limits get the key: %v", unasked)
 			revoked = noneRevoked
 		}
 		updated, err := f.NewReadingKey(revoked)
 		if err != nil {
 			return err
+		}
+		if unasked == nil {
+			done, err := a.settleKeys(cmd.Context(), f, member.Purpose{Adopt: true}, a.timeout, false)
+			if err != nil {
+				return err
+			}
+			for _, holder := range done.Holders {
+				if path, _ := f.KeysFile(holder.Name); !slices.Contains(updated, path) {
+					updated = append(updated, path)
+				}
+			}
 		}
 		for _, path := range updated {
 			note("updated %s", path)
@@ -56,15 +69,37 @@ replaced, later events are closed to the old one. Approvers must compare each ke
 that they got from that member itself.`,
 		Example: "  tallylog member reading-keys cards/*.toml",
 		Args:    cobra.MinimumNArgs(1),
-	}, func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
+	}, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
 		cards := make([]tallylog.Card, len(args))
 		for i, path := range args {
 			if err := config.Read(path, &cards[i]); err != nil {
 				return tallylog.Change{}, badInput(err)
 			}
+			if err := a.publishFirst(ctx, blocking.Of(c), cards[i], filepath.Dir(path)); err != nil {
+				return tallylog.Change{}, err
+			}
 		}
 		return tallylog.SetReadingKeys(cards...), nil
 	})
+}
+
+// publishFirst is for a member that has topic keys. A vote for another reading key would drop them,
+// and its limited holders could never open what was sent until it published others.
+func (a *app) publishFirst(ctx context.Context, conn *blocking.Conn, card tallylog.Card, dir string) error {
+	if _, err := conn.Describe(ctx); err != nil {
+		return unwritten(err)
+	}
+	id, ok := conn.Cluster().MemberNamed(card.Name)
+	if m := conn.Cluster().Member(id); !ok || len(m.TopicKeys) == 0 || slices.Equal(m.ReadingKey, card.ReadingKey) || slices.Equal(identity.KeyInForce(m, "").Public, card.ReadingKey) {
+		return nil
+	}
+	f, err := folderOf(conn.Cluster(), id, dir)
+	if err != nil {
+		return badInputf("%s has topic keys, so it puts a new key in force by itself, with tallylog cert reading-keys", card.Name)
+	}
+	done, err := a.settleKeys(ctx, f, member.Purpose{Adopt: true}, a.timeout, true)
+	done.noteHolders(f)
+	return err
 }
 
 // noteRestricted says what an upgrade to the third rules does to the topics that they make private.

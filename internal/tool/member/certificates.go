@@ -54,7 +54,7 @@ func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings co
 	if err != nil {
 		return identity.Peer{}, errors.Join(err, os.Remove(f.Path(files.Key)))
 	}
-	if err := f.shareReadingKeys(name, holder.Roles); err != nil {
+	if err := f.welcome(peer); err != nil {
 		return identity.Peer{}, err
 	}
 	return peer, config.Create(f.Path(name+".toml"), config.Encode(settings), config.Public)

@@ -68,7 +68,8 @@ func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) 
 		return nil, err
 	}
 	f.Card.CA, f.Card.BrokerKey = f.authority.Certificate, broker.Key[:]
-	if err := cmp.Or(f.drawReadingKey(), createOrigin(dir)); err != nil {
+	_, err = f.drawReadingKey()
+	if err := cmp.Or(err, createOrigin(dir)); err != nil {
 		return nil, err
 	}
 	return f, config.Create(f.Path(CardFile), config.Encode(f.Card), config.Public)

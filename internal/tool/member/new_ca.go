@@ -67,7 +67,7 @@ func (f *Folder) putOnCard(present identity.PublicKey, cluster proof.Hash) error
 		return err
 	}
 	f.Card.CA = next.Certificate
-	return config.Replace(f.Path(CardFile), config.Encode(f.Card), config.Public)
+	return f.writeCard()
 }
 
 func (f *Folder) changingCA() bool { return f.has(formerKeyFile) }

@@ -7,6 +7,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -62,5 +63,12 @@ func (f *Folder) SignRequest(path string, holder identity.Peer, validity time.Du
 	if err := cmp.Or(f.checkFree(holder.Name), checkValidity(validity)); err != nil {
 		return identity.Peer{}, err
 	}
-	return f.certify(f.Path(f.Identity(holder.Name).Certificate), holder, validity)
+	peer, err := f.certify(f.Path(f.Identity(holder.Name).Certificate), holder, validity)
+	if err != nil {
+		return peer, err
+	}
+	if err := f.welcome(peer); !errors.Is(err, fs.ErrNotExist) { // the CA's machine need not have reading.key
+		return peer, err
+	}
+	return peer, nil
 }

@@ -20,7 +20,7 @@ func (s *Server) readership(peer identity.Peer, q *wire.ReadershipQuery) (*wire.
 	}
 	answer := &wire.QueryAnswer{Recovery: last.recovery}
 	if readers := last.versions.Readership(id.Topic, q.Version); q.Version <= readers.LatestVersion {
-		answer.Readership = &wire.Readership{Keys: readers.Keys, Beacon: readers.Beacon, LatestVersion: q.Version}
+		answer.Readership = &wire.Readership{Keys: readers.Keys, Generations: readers.Generations, Beacon: readers.Beacon, LatestVersion: q.Version}
 	}
 	return answer, nil
 }

@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/tool/member"
+)
+
+const (
+	// offlineAfter is how long a new certificate waits for a cluster, which its CA's machine need not reach.
+	offlineAfter = 10 * time.Second
+	// conflictPause follows a publication that another change of the configuration has overtaken.
+	conflictPause = 100 * time.Millisecond
+)
+
+var errOffline = errors.New("the cluster was not reached")
+
+func (a *app) certReadingKeys() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reading-keys --dir FOLDER",
+		Short: "Give a member's readers and workers the keys that they lack; it needs no vote",
+		Long: `Give each reader and worker in the folder the reading keys that it lacks, and publish them.
+
+Run it once a topic is made that a limit such as 'sal*' covers, after a certificate was issued
+out of the cluster's reach, and after a recovery. It also replaces every key that a revoked
+holder has, and puts in force the key that setup reading-key has made.`,
+		Example: "  tallylog cert reading-keys --dir bank-a",
+		Args:    arguments(0),
+	}
+	return a.inFolder(cmd, func(f *member.Folder, _ []string) error {
+		done, err := a.settleKeys(cmd.Context(), f, member.Purpose{Adopt: true}, a.timeout, true)
+		if done.noteHolders(f); err != nil {
+			return err
+		}
+		return a.report("version", fmt.Sprint(done.cluster.Version()))
+	})
+}
+
+// settled is a plan, and the configuration that it led to.
+type settled struct {
+	member.KeysPlan
+	cluster *identity.Cluster
+}
+
+// settleKeys plans a member's reading keys by what the cluster has, and publishes them if told to.
+func (a *app) settleKeys(ctx context.Context, f *member.Folder, why member.Purpose, patience time.Duration, publish bool) (done settled, err error) {
+	defer func() { err = exitWith(exitCode(err), err) }() // or a command of the folder would blame its input
+	credentials, err := f.BriefAdmin()
+	if err != nil {
+		return done, fmt.Errorf("%w: %w", errOffline, err)
+	}
+	c, err := tallylog.DialWith(ctx, tallylog.Credentials(credentials))
+	if err != nil {
+		return done, fmt.Errorf("%w: %w", errOffline, err)
+	}
+	defer func() { _ = c.Close() }()
+	conn := blocking.Of(c)
+	first, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := conn.Describe(first); err != nil {
+		return done, fmt.Errorf("%w: %w", errOffline, unwritten(err))
+	}
+	ctx, cancel = context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	for ; ; time.Sleep(conflictPause) {
+		history, current, err := conn.AppliedChanges(ctx)
+		if err != nil {
+			return done, unwritten(err)
+		}
+		if done.cluster, err = conn.Cluster().Instead(current); err != nil {
+			return done, err
+		}
+		if done.KeysPlan, err = f.PlanKeys(done.cluster, history, why); err != nil || done.Publication == nil || !publish {
+			return done, err
+		}
+		if _, err = conn.Submit(ctx, done.Publication); err == nil {
+			_, _ = conn.Describe(ctx) // only for the version's number
+			done.cluster = conn.Cluster()
+		}
+		if !errors.Is(err, tallylog.ErrConflict) {
+			return done, err
+		}
+	}
+}
+
+func (s settled) noteHolders(f *member.Folder) {
+	for _, holder := range s.Holders {
+		noteHandOut(f, holder)
+	}
+	if len(s.Holders) > 0 {
+		note("until a holder has its new keys, its reads of those private topics fail and its lanes wait. It needs no restart, and misses no event")
+	}
+}
+
+func noteHandOut(f *member.Folder, holder identity.Peer) {
+	if path, isKeyFile := f.KeysFile(holder.Name); isKeyFile {
+		note("%s needs its new reading keys: hand it %s again", holder.Name, path)
+	} else {
+		note("%s needs its new reading keys: add %s to the end of its key file", holder.Name, path)
+	}
+}
+
+// privateTopics names those that a member reads and limits allow.
+func privateTopics(c *identity.Cluster, name string, limits identity.Limits) (topics []string) {
+	self, _ := c.MemberNamed(name)
+	for _, t := range c.Config.Topics {
+		if c.Private(wire.TopicID(t.Id)) && slices.Contains(t.Readers, uint32(self)) && limits.Allow(identity.KindTopic, t.Name) {
+			topics = append(topics, t.Name)
+		}
+	}
+	return topics
+}
+
+// giveTopicKeys gives a new limited holder those of its topics.
+func (a *app) giveTopicKeys(ctx context.Context, f *member.Folder, holder identity.Peer) error {
+	if holder.Limits == "" || !holder.Roles.Has(member.ReadingRoles) {
+		return nil
+	}
+	later := "tallylog cert reading-keys --dir " + f.Dir
+	done, err := a.settleKeys(ctx, f, member.Purpose{Newcomer: &holder}, min(a.timeout, offlineAfter), true)
+	switch {
+	case errors.Is(err, errOffline):
+		note("%s has no key to any private topic yet. If it is to read one, run %s: %v", holder.Name, later, err)
+		return nil
+	case err != nil:
+		return fmt.Errorf("%s was issued, but its topics' keys are not in force. Run %s before it reads a private topic: %w", holder.Name, later, err)
+	case done.cluster.Rules() < identity.FifthRules:
+		note("until tallylog cluster upgrade, topics have no keys of their own, so %s has the one that opens all the member's", holder.Name)
+		return nil
+	}
+	if topics := privateTopics(done.cluster, f.Card.Name, holder.Limits); topics != nil {
+		note("%s has the keys of %s. It cannot open any event that was sent there before the topic had a key of its own", holder.Name, strings.Join(topics, ", "))
+	}
+	if slices.ContainsFunc(holder.Limits.Units(), isTopicPattern) {
+		note("a pattern has the keys only of topics that exist: once another is made, and before it is written to, run %s", later)
+	}
+	return nil
+}
+
+func isTopicPattern(unit string) bool {
+	return strings.HasPrefix(unit, string(identity.KindTopic)) && strings.HasSuffix(unit, "*")
+}
+
+// folderOf finds the member's folder, as the first of some that has its CA.
+func folderOf(c *identity.Cluster, self wire.MemberID, dirs ...string) (*member.Folder, error) {
+	for _, dir := range dirs {
+		if f, err := member.Open(dir); err == nil && f.Serves(c, self) {
+			return f, nil
+		}
+	}
+	return nil, fmt.Errorf("the CA of %s is not in %s", c.Member(self).GetName(), strings.Join(slices.Compact(dirs), " or "))
+}
+
+// shutOut closes later events to a holder that has been revoked. It has only a number unless the certificate was given.
+func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.Peer, arg, dir string) error {
+	byNumber := holder.Roles == 0
+	if !byNumber && !holder.Roles.Has(member.ReadingRoles) {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	_, err := conn.Describe(asking)
+	c, self, dirs := conn.Cluster(), conn.Core.Credential.Member, []string{dir}
+	if err == nil && c.Rules() < identity.FifthRules {
+		note("if it could read, it still has the member's reading key. Replace that with tallylog setup reading-key, or revoke it again after tallylog cluster upgrade")
+		return nil
+	}
+	if dir == "" {
+		dirs = []string{filepath.Dir(arg), filepath.Dir(a.profilePath())}
+	}
+	f, unfound := folderOf(c, self, dirs...)
+	if unfound != nil {
+		unfound = fmt.Errorf("it is revoked, but any reading key that it has still opens later events from a broker's disk. Run this again with --dir, where the member's folder is: %w", unfound)
+		if err == nil && dir == "" && privateTopics(c, c.Member(self).GetName(), "") == nil {
+			note("%v", unfound)
+			return nil
+		}
+		return exitWith(exitFailed, unfound)
+	}
+	if byNumber {
+		if holder, err = f.Holder(holder.Serial); err != nil || !holder.Roles.Has(member.ReadingRoles) {
+			return err
+		}
+	}
+	done, err := a.settleKeys(ctx, f, member.Purpose{Leaver: &holder}, a.timeout, true)
+	if err != nil {
+		done.noteHolders(f)
+		return fmt.Errorf("it is revoked, but its reading keys still open later events from a broker's disk, so run this again: %w", err)
+	}
+	for _, k := range done.Replaced {
+		if k.Topic == "" {
+			note("the member has a new reading key, so back up reading.key in %s again", f.Dir)
+		} else if slices.Contains(privateTopics(done.cluster, f.Card.Name, ""), k.Topic) {
+			note("topic %s has moved to generation %d of its key", k.Topic, k.Generation)
+		}
+	}
+	note("later events of private topics are closed to it. Earlier ones stay open to it if it gets a copy of them, as from a broker's disk")
+	done.noteHolders(f)
+	return nil
+}
