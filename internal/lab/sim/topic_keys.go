@@ -59,12 +59,16 @@ func (s *secrets) submit(c *client.Client, request *wire.Request, applied func()
 // addKeyVandal has one member publish junk, and sound keys as fast as it can, from some time until the calm.
 func (s *secrets) addKeyVandal() {
 	r := s.run
-	m, from, applied := wire.MemberID(pick(r.rand, r.keys.Cluster.Config.Groups[0].Members)), between(r.rand, 0, 10*time.Second), 0
+	m, from, applied := wire.MemberID(pick(r.rand, r.keys.Cluster.Config.Groups[0].Members)), between(r.rand, 0, 3*time.Second), 0
 	r.addClientAs("key-vandal", r.keys.Credential(m, identity.Admin), func(_ *node, c *client.Client) {
 		began := r.Elapsed()
-		loop.Every(c.Loop, 200*time.Millisecond, func() {
+		loop.Every(c.Loop, 100*time.Millisecond, func() {
 			cluster := c.Trust.Cluster()
-			if r.calm || r.Elapsed() < began+from || !identity.NamesReadingKeys(cluster.Config) {
+			if r.calm || r.Elapsed() < began+from {
+				return
+			}
+			if !identity.NamesReadingKeys(cluster.Config) {
+				c.Describe(requestDeadline, func(*wire.ClusterInfo, error) {})
 				return
 			}
 			entries := s.nextKeys(cluster, m)

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-This is open. A holder that was limited to one topic opened another topic's event from a copy of a broker's folder. A revoked holder likewise opened an event that was sent after its revocation.
+A holder that was limited to one topic opened another topic's event from a copy of a broker's folder. A revoked holder likewise opened an event that was sent after its revocation.
 
 ## Cause
 
@@ -10,7 +10,11 @@ A member has one reading key for all its topics, and every reader's key file has
 
 ## Tests
 
-`reading-key-beyond-limits.txtar` and `reading-key-after-revocation.txtar` show the two halves, and are marked as known bugs. `limited-private-reader.txtar` shows what any fix must keep working.
+`reading-key-beyond-limits.txtar` and `reading-key-after-revocation.txtar` show the two halves. `limited-private-reader.txtar` and `topic-keys.txtar` show what must keep working.
+
+## Fix
+
+Under the fifth rules [each topic has its own keys](../../decisions/topic-keys.md). The rest of this file is from before that.
 
 ## Other ways, and what remains
 
