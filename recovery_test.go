@@ -63,9 +63,12 @@ func TestARecoveryThatWasWrittenIntoAFileHidesNoRealOne(t *testing.T) {
 		wantStartFrom(t, cluster.Profile(0), key)
 		copied, err := config.LoadCluster(path + ".newest")
 		must(t, err)
-		if doubts := copied.ClusterFile.Doubts(); len(doubts) != 1 || doubts.Term() == 1<<62 {
-			t.Errorf("the kept copy has the recoveries %v", doubts)
+		if copied.Cluster.Era().Parent == nil {
+			t.Error("the kept copy lacks the real recovery")
 		}
+		kept, err = cluster.Client(1).Prove(t.Context(), tallytest.Topic, 0, 0) // under the keys now in force
+		must(t, err)
+		judge("the kept copy", func(proof []byte) (tallylog.Finding, error) { return tallylog.Verify(path, proof) })
 	})
 }
 
@@ -161,8 +164,8 @@ func TestAClientThatMissedARecoveryTakesNoTopicForAnother(t *testing.T) {
 	})
 }
 
-// The client's file has a given-up change of version 5, and the real ones come below or above that.
-func TestAnExportDropsAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
+// The client's file has a change of version 5 that the recovery's admins never heard of, and the real ones come below or above that.
+func TestAnExportLeadsPastAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
 	t.Parallel()
 	for name, topics := range map[string][]string{"below": nil, "above": {"p", "q", "r", "s"}} {
 		madeup.Run(t, name, func(t *testing.T) {
@@ -181,16 +184,16 @@ func TestAnExportDropsAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
 				must(t, err)
 				return known
 			}
-			if known := exported(); len(known.Chain.Changes()) > 0 {
-				t.Errorf("the export still has version %d", known.Cluster.Version())
+			if known := exported(); known.Cluster.Member(3).Address == "127.0.0.1:1" {
+				t.Errorf("the export still leads to the address of version %d", known.Cluster.Version())
 			}
 
 			for _, topic := range topics {
 				backup.CreateTopic(topic, 1)
 			}
 			key := replaceLastMember(t, cluster)
-			if known := exported(); len(known.Chain.Changes()) != 1 || !bytes.Equal(known.Cluster.Member(3).BrokerKey, key) {
-				t.Errorf("the export has %d changes up to version %d, and should have just the new key", len(known.Chain.Changes()), known.Cluster.Version())
+			if known := exported(); !bytes.Equal(known.Cluster.Member(3).BrokerKey, key) {
+				t.Errorf("the export has %d changes up to version %d, and lacks the new key", len(known.Chain.Changes()), known.Cluster.Version())
 			}
 			wantStartFrom(t, cluster.Profile(0), key)
 		})
