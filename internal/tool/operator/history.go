@@ -47,6 +47,9 @@ func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChan
 			Approvers: config.MemberNames(current.Config, change.Proposal.GetApprovers()),
 			Without:   config.BrokerNames(current, change.Proposal.GetWithout()),
 		}
+		if p.ID == "" && len(p.Approvers) == 0 && len(topicKeyChanges(change)) == 0 { // an era's opening, which no one member proposed
+			p.Proposer = "(recovery)"
+		}
 		p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
 		p.Changes = append(p.Changes, topicKeyChanges(change)...)
 		history = append(history, AppliedChange{p, change.Before.GetVersion(), change.Height, time.Unix(0, change.Time).UTC()})
