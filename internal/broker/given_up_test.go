@@ -33,7 +33,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -45,15 +44,15 @@ import (
 
 // hoarder is a client that keeps by height the roots that come with the results of its pings.
 type hoarder struct {
-	client   *client.Client
-	links    []*transport.Link
-	roots    map[uint64][]*wire.Signed
-	steady   int64
-	recovery uint64
+	client *client.Client
+	links  []*transport.Link
+	roots  map[uint64][]*wire.Signed
+	steady int64
 }
 
 func newHoarder(c *client.Client) *hoarder {
 	h := &hoarder{client: c, roots: map[uint64][]*wire.Signed{}}
+	c.Connect() // to follow eras
 	for id := range c.Trust.Cluster().Seats() {
 		h.links = append(h.links, c.Keep(channel.Request, id, func(transport.Conn) transport.Handler {
 			return transport.Handler{Receive: transport.Decoding(func(r *wire.FrontReply, _ []byte) (func(), error) {
@@ -65,7 +64,7 @@ func newHoarder(c *client.Client) *hoarder {
 }
 
 func (h *hoarder) keep(r *wire.FrontReply) {
-	h.steady, h.recovery = r.Clock, control.Recoveries(r.Recoveries).Signed()
+	h.steady = r.Clock
 	for _, signed := range r.GetResult().GetRoots() {
 		var root wire.Root
 		_ = wire.Decode(signed.Body, &root)
@@ -76,20 +75,30 @@ func (h *hoarder) keep(r *wire.FrontReply) {
 	}
 }
 
-func (h *hoarder) newPing() *wire.SignedRequest {
-	request, _ := h.client.Credential.SignRequest(h.client.Trust.Cluster(), &wire.Request{
-		Nonce: loop.Random(h.client.Loop, identity.NonceSize), Expires: h.steady + int64(control.Lifetime),
-		Recovery: h.recovery, Op: &wire.Request_Ping{Ping: &wire.Ping{}},
-	})
-	return request.Signed
+func (h *hoarder) newPing() *wire.Request {
+	return &wire.Request{Nonce: loop.Random(h.client.Loop, identity.NonceSize), Expires: h.steady + int64(control.Lifetime), Op: &wire.Request_Ping{Ping: &wire.Ping{}}}
 }
 
-func (h *hoarder) submit(request *wire.SignedRequest) {
+// submit signs in the client's era. The request's id is the same in each.
+func (h *hoarder) submit(body *wire.Request) {
+	cluster := h.client.Trust.Cluster()
+	request, _ := h.client.Credential.SignRequest(cluster, body)
 	for _, link := range h.links {
 		if conn := link.Conn(); conn != nil {
-			transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: request}})
+			transport.Send(conn, &wire.FrontCall{Era: cluster.Era().Serial, Call: &wire.FrontCall_Submit{Submit: request.Signed}})
 		}
 	}
+}
+
+// accuse hands in all that looks like evidence in any era that the client knows.
+func accuse(hostile *client.Client, roots []*wire.Signed) (accusations int) {
+	for _, known := range hostile.Trust.Chain().Clusters() {
+		for _, e := range evidence.FalseRoots(known, roots) {
+			hostile.Accuse(wire.Seat(e.Broker), e)
+			accusations++
+		}
+	}
+	return accusations
 }
 
 // hoardSignedRoots pings for ever, and keeps by height the roots that come with the results.
@@ -117,9 +126,14 @@ func couldFrame(c *identity.Cluster, roots []*wire.Signed) bool {
 // No broker lies here. One client of one member keeps what it was sent, and hands it in after a recovery.
 func TestNoHonestBrokerIsCalledALiarAfterARecovery(t *testing.T) {
 	t.Parallel()
-	for name, losesBlocks := range map[string]bool{"that loses nothing": false, "that gives up blocks": true} {
+	for name, test := range map[string]struct {
+		rules       identity.Rules
+		losesBlocks bool
+	}{
+		"that loses nothing": {identity.NewestRules, false}, "that gives up blocks": {identity.NewestRules, true}, "under the third rules": {identity.ThirdRules, true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			l := startLoaded(t, 4, keepAll())
+			l, losesBlocks := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(test.rules) }), test.losesBlocks
 			hostile, _ := l.Client(3, identity.Reader)
 			roots := hoardSignedRoots(hostile)
 			l.RunFor(time.Second)
@@ -152,53 +166,13 @@ func TestNoHonestBrokerIsCalledALiarAfterARecovery(t *testing.T) {
 				t.Fatal("no height has roots of both histories")
 			}
 			for _, ofHeight := range roots {
-				for _, e := range evidence.FalseRoots(l.Keys.Cluster, ofHeight) {
-					hostile.Accuse(wire.Seat(e.Broker), e)
-				}
+				accuse(hostile, ofHeight)
 			}
 			l.RunFor(5 * time.Second)
 			if liars := l.status(0).GetLiars(); len(liars) > 0 {
 				t.Errorf("status marks the honest brokers %v as LIED", liars)
 			}
 		})
-	}
-}
-
-// Before the fourth rules, roots name no history, so the evidence holds and the brokers must decline it.
-func TestNoBrokerKeepsEvidenceFromBothSidesOfARecoveryUnderTheThirdRules(t *testing.T) {
-	t.Parallel()
-	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.ThirdRules) })
-	hostile, _ := l.Client(3, identity.Reader)
-	roots := hoardSignedRoots(hostile)
-	l.RunFor(time.Second)
-	var backups []simhost.Snapshot
-	for _, n := range l.Nodes {
-		backups = append(backups, n.Machine.Disk.Snapshot())
-	}
-	l.RunFor(2 * time.Second)
-	for id, n := range l.Nodes {
-		n.Machine.Disk.Restore(backups[id])
-		folder, err := datadir.Open(n.Machine.Disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
-		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
-			t.Fatal("cannot mark the folder: ", err)
-		}
-		l.Restart(wire.Seat(id))
-	}
-	l.RunFor(2 * time.Second)
-	l.apply(l.plan(3))
-	l.Await("every broker votes", 20*time.Second, l.AllVoting)
-	l.RunFor(5 * time.Second)
-
-	accusations := 0
-	for _, ofHeight := range roots {
-		for _, e := range evidence.FalseRoots(l.Keys.Cluster, ofHeight) {
-			hostile.Accuse(wire.Seat(e.Broker), e)
-			accusations++
-		}
-	}
-	l.RunFor(5 * time.Second)
-	if liars := l.status(0).GetLiars(); accusations == 0 || len(liars) > 0 {
-		t.Errorf("after %d accusations, status marks %v as LIED", accusations, liars)
 	}
 }
 
@@ -539,7 +513,7 @@ func (l *loaded) relayOneBatchAs(member wire.Seat, b *batch.Batch) {
 	relay, _ := l.Client(wire.MemberID(member), identity.Relay)
 	open := &wire.OpenStream{Address: "relay:7400", Key: relay.Credential.Peer.Key[:]}
 	stream := l.request(relay, &wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, 5*time.Second).GetStream().GetId()
-	bundle := batchtest.Bundle(l.Keys.Cluster, relay.Credential, wire.StreamID(stream), 0, b)
+	bundle := batchtest.Bundle(relay.Trust.Cluster(), relay.Credential, wire.StreamID(stream), 0, b)
 	for id := range wire.Seat(len(l.Nodes)) {
 		link := relay.Keep(channel.Stream, id, func(c transport.Conn) transport.Handler {
 			transport.Send(c, &wire.ToIntake{Stream: stream})
@@ -575,7 +549,7 @@ func TestAClosedProducersLostBatchCannotBeAppendedAfterARecovery(t *testing.T) {
 				session := opened.GetProducer().GetSession()
 				before()
 				payment := lane.Fields{Lane: lane.ID{Topic: 1, Number: 1}, Value: []byte("pay 10")}
-				b := batchtest.Batch(l.Keys.Cluster, bank.Credential, batch.Terms{Session: wire.SessionID(session)}, payment)
+				b := batchtest.Batch(bank.Trust.Cluster(), bank.Credential, batch.Terms{Session: wire.SessionID(session)}, payment)
 				l.relayOneBatchAs(0, b)
 				closing := &wire.Request{Op: &wire.Request_CloseProducer{CloseProducer: &wire.CloseProducer{Session: session}}}
 				if l.request(bank, closing, 10*time.Second) == nil || l.endOfSecondLane(bank) != 1 {
@@ -832,7 +806,7 @@ func (c *losingVotesConn) Send(head []byte, body ...[]byte) {
 }
 
 // decideLock has one broker alone lock a block of what fill sends, and the others decide another in its place. A recovery from
-// its disk decides the lock, and stalls before the next block names that recovery. After that, goOn ends the stall, and undo
+// its disk carries the lock, and the cluster stalls just after the opening. After that, goOn ends the stall, and undo
 // has a second recovery go on from the others' disks, which end at that other block unless they went further.
 func (l *loaded) decideLock(t *testing.T, further bool, fill func()) (height uint64, goOn, undo func()) {
 	t.Helper()
@@ -869,10 +843,10 @@ func (l *loaded) decideLock(t *testing.T, further bool, fill func()) (height uin
 	for _, id := range others {
 		l.Nodes[id].Machine.Disk.Wipe()
 	}
-	lose = func(_, _ wire.Seat, claim agree.Claim) bool { return claim.Height > height }
+	lose = func(_, _ wire.Seat, claim agree.Claim) bool { return claim.Height > height+1 }
 	start(0, 1, 2, 3)
 	l.apply(l.plan(3))
-	l.Await("the lock is decided", 10*time.Second, func() bool { return l.status(int(lone)).Height == height })
+	l.Await("the lock is carried", 10*time.Second, func() bool { return l.status(int(lone)).Height == height+1 })
 
 	goOn = func() { lose = func(_, _ wire.Seat, _ agree.Claim) bool { return false } }
 	return height, goOn, func() {
@@ -957,23 +931,19 @@ func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testi
 	l := startLoaded(t, 4, keepAll())
 	hostile, _ := l.Client(3, identity.Reader)
 	h := newHoarder(hostile)
-	height, core := l.undoLock(t, true, func() {
+	height, _ := l.undoLock(t, true, func() {
 		ping := h.newPing()
 		h.submit(ping)
 		loop.Every(hostile.Loop, 200*time.Millisecond, func() { h.submit(ping) })
 		l.RunFor(50 * time.Millisecond)
 	}, func(uint64) { l.RunFor(3 * time.Second) })
 	roots := h.roots[height]
-	if len(roots) < l.Keys.Cluster.Witnesses() {
-		t.Fatalf("the ping brought %d roots of block %d", len(roots), height)
+	if !couldFrame(l.Keys.Cluster, roots) {
+		t.Fatalf("the ping brought %d roots of block %d, and not those of both histories", len(roots), height)
 	}
 
-	// FalseRoots believes the first history that it meets, so this accuses the signers of the lock.
-	for _, e := range slices.Concat(evidence.FalseRoots(l.Keys.Cluster, roots), evidence.FalseRoots(core.Trust.Cluster(), roots)) {
-		if evidence.Stands(e, core.Trust.Cluster(), nil) == nil {
-			t.Errorf("evidence stands that the honest broker %d signed a false root for block %d", e.Broker, height)
-		}
-		hostile.Accuse(wire.Seat(e.Broker), e)
+	if accusations := accuse(hostile, roots); accusations > 0 {
+		t.Errorf("%d pieces of evidence say that honest brokers signed false roots for block %d", accusations, height)
 	}
 	l.RunFor(5 * time.Second)
 	if liars := l.status(0).GetLiars(); len(liars) > 0 {
@@ -981,9 +951,7 @@ func TestNoHonestBrokerIsCalledALiarForALockThatAnUndoneRecoveryDecided(t *testi
 	}
 }
 
-// Nothing lists the recovery until its first block.
 func TestNoHonestBrokerIsCalledALiarWhileARecoveryStallsAfterALock(t *testing.T) {
-	known.Bug(t)
 	l := startLoaded(t, 4, keepAll())
 	hostile, _ := l.Client(3, identity.Reader)
 	h := newHoarder(hostile)
@@ -994,8 +962,8 @@ func TestNoHonestBrokerIsCalledALiarWhileARecoveryStallsAfterALock(t *testing.T)
 		l.RunFor(50 * time.Millisecond)
 	})
 	l.RunFor(3 * time.Second)
-	for _, e := range evidence.FalseRoots(l.Keys.Cluster, h.roots[height]) {
-		hostile.Accuse(wire.Seat(e.Broker), e)
+	if accuse(hostile, h.roots[height]); !couldFrame(l.Keys.Cluster, h.roots[height]) {
+		t.Fatal("the ping did not bring the roots of both histories")
 	}
 	l.RunFor(5 * time.Second)
 	if liars := l.status(0).GetLiars(); len(liars) > 0 {
@@ -1003,7 +971,7 @@ func TestNoHonestBrokerIsCalledALiarWhileARecoveryStallsAfterALock(t *testing.T)
 	}
 }
 
-// The reader never hears of the first recovery, and the second goes on from well above all that it saw.
+// The second recovery goes on from well above all that it saw.
 func TestAReaderThatTookAnEventFromALockThatAnUndoneRecoveryDecidedIsTold(t *testing.T) {
 	l := startLoaded(t, 4, keepAll())
 	var taken []fetch.Event

@@ -222,8 +222,10 @@ func startWithLostFile(t *testing.T, rules identity.Rules) (*loaded, *identity.C
 	}
 	l.Restart(3)
 	l.wipe(0, 1, 2)
+	l.Nodes[3].Machine.Latency = 20 * time.Millisecond // so the others' certificates have a quorum whose keys the file still names
 	l.apply(l.plan(3))
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
+	l.Nodes[3].Machine.Latency = 0
 	l.RunFor(time.Second) // for the recovery's first block
 	for _, node := range l.Nodes {
 		node.File = file
@@ -237,7 +239,10 @@ func TestAGivenUpChangeInAFileHidesNoNewKey(t *testing.T) {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
 			t.Parallel()
 			l, lost := startWithLostFile(t, rules)
-			next, key := control.Unchanged(l.Keys.Cluster), l.Keys.Key("replacement")
+			admin, _ := l.Client(0, identity.Admin)
+			admin.Connect()
+			l.Await("a client knows the era", 10*time.Second, func() bool { return admin.Era().Serial > 0 && !admin.Trust.Cluster().Provisional() })
+			next, key := control.Unchanged(admin.Trust.Cluster()), l.Keys.Key("replacement")
 			next.Members[2].BrokerKey = key.Public().(ed25519.PublicKey)
 			l.Carry(next, 0, 1, 3)
 			l.RunFor(3 * time.Second)
@@ -256,13 +261,12 @@ func TestAGivenUpChangeInAFileHidesNoNewKey(t *testing.T) {
 	}
 }
 
-// Before the third rules, no broker tells of a recovery.
-func TestAGivenUpChangeInAFileIsLeftThoughNoRecoveryIsNamed(t *testing.T) {
+func TestAGivenUpChangeInAFileIsLeftAfterARecoveryFromTheSecondRules(t *testing.T) {
 	t.Parallel()
 	l, lost := startWithLostFile(t, identity.SecondRules)
 	core, _ := l.ClientWith(lost, 0, identity.Reader)
 	core.Connect()
-	l.Await("the client goes back", 10*time.Second, func() bool { return core.Trust.Cluster().Version() == 1 })
+	l.Await("the client goes back", 10*time.Second, func() bool { return identity.SameKeys(core.Trust.Cluster().Member(3), l.Keys.Cluster.Member(3)) })
 }
 
 // No peer is up to tell it.

@@ -85,7 +85,7 @@ func (f forger) tricks(info *tallylog.GroupInfo) map[string]trick {
 	commit := func(worker uint64, l tallylog.GroupLane, epoch, offset uint64, signers []*identity.Notary) *wire.GroupRequest {
 		c := &wire.Commit{Worker: worker, Lanes: []*wire.LaneCommit{{Lane: uint32(l.Lane), Epoch: epoch, Offset: offset, Release: true}}}
 		for _, signer := range signers {
-			c.Vouchers = append(c.Vouchers, signer.Sign(group.DomainVoucher, &wire.Voucher{
+			c.Vouchers = append(c.Vouchers, signer.In(f.conn.Core.Era()).Sign(group.DomainVoucher, &wire.Voucher{
 				Group: devnet.Group, Worker: worker, WorkerKey: f.conn.Core.Credential.Peer.Key[:], Topic: f.conn.Cluster().VouchedTopic(devnet.Group),
 				Ranges: []*wire.VouchedRange{{Lane: uint32(l.Lane), Epoch: epoch, To: offset}},
 			}))

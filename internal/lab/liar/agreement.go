@@ -99,7 +99,7 @@ func (l *liar) gangLeads(term uint64) bool {
 }
 
 // sign makes the ballot's vote say what its claim now does.
-func (l *liar) sign(b ballot) { b.Vote = agree.Sign(l.Notary, b.Claim).Signed }
+func (l *liar) sign(b ballot) { b.Vote = agree.Sign(l.notary(), b.Claim).Signed }
 
 // editBlock changes the block of a proposal that the leader was free to choose, and
 // reports whether it did.
@@ -173,7 +173,7 @@ func (l *liar) censorReports(reports []*wire.Signed, quorum int) []*wire.Signed 
 		}
 	}
 	own.Holdings = slices.DeleteFunc(own.Holdings, func(h *wire.Holding) bool { return h.Stream%2 == 1 })
-	return append(others, l.Notary.Sign(control.DomainReport, &own))
+	return append(others, l.notary().Sign(control.DomainReport, &own))
 }
 
 // replayRequests, as leader, puts the first request that it ever proposed in later blocks too.

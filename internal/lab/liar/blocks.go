@@ -42,7 +42,7 @@ func (l *liar) editOwnReport(signed *wire.Signed, edit func(*wire.Report)) *wire
 		return signed
 	}
 	edit(&report)
-	return l.Notary.Sign(control.DomainReport, &report)
+	return l.notary().Sign(control.DomainReport, &report)
 }
 
 // replayReports, as leader, adds to its blocks the first report that it proposed of each broker.

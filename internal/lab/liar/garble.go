@@ -140,7 +140,7 @@ func (g garbler) signAgain(before, after []byte) []byte {
 		for _, domain := range statementDomains {
 			if body := new(emptypb.Empty); cluster.Open(domain, &was, body) == nil {
 				body.ProtoReflect().SetUnknown(is.Body) // so that it encodes as just those bytes
-				is.Signature = l.Notary.Sign(domain, body).Signature
+				is.Signature = l.notary().Sign(domain, body).Signature
 				return wire.Encode(&is)
 			}
 		}

@@ -149,3 +149,6 @@ func (t *Tally) Counts() map[string]uint64 {
 	defer t.mu.Unlock()
 	return maps.Clone(t.counts)
 }
+
+// notary signs in the era that the broker is in, or its lies would end at a recovery.
+func (c *Config) notary() *identity.Notary { return c.Notary.In(c.Trust.Cluster().Era()) }

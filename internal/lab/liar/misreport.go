@@ -90,7 +90,7 @@ func misreport(l *liar, told func()) {
 				return false
 			}
 			report.Executed, report.Checkpoint = height, height
-			frame.Report = l.Notary.Sign(control.DomainReport, &report)
+			frame.Report = l.notary().Sign(control.DomainReport, &report)
 		default:
 			return false
 		}

@@ -36,7 +36,7 @@ func forgeRepairs(l *liar, told func()) {
 			forged := &wire.OfferedCheckpoint{Height: 1 << 40, Hash: make([]byte, 32), Size: 1 << 40}
 			offer.Checkpoints = append(offer.Checkpoints, forged, forged, forged)
 			offer.Settled = forged.Height
-			m.Offer = l.Notary.Sign(repair.DomainOffer, &offer)
+			m.Offer = l.notary().Sign(repair.DomainOffer, &offer)
 		}
 		if len(*body) == 0 {
 			return true

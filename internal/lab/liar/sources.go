@@ -86,7 +86,7 @@ func vouchForAnyone(l *liar, told func()) {
 				if wire.Decode(f.Head, &up) != nil || up.Receipts == nil {
 					return receive(f)
 				}
-				voucher := l.Notary.Sign(group.DomainVoucher, delivery.Voucher(first.Hello, c.Peer().Key, up.Receipts))
+				voucher := l.notary().Sign(group.DomainVoucher, delivery.Voucher(first.Hello, c.Peer().Key, up.Receipts))
 				transport.Send(c, &wire.FeedDown{Voucher: &wire.FeedVoucher{Id: up.Receipts.Id, Voucher: voucher}})
 				told()
 				return nil, nil
