@@ -181,6 +181,7 @@ type offeringOld struct {
 	transport.Network
 	old    *datadir.View
 	notary *identity.Notary
+	trust  *identity.Trust
 }
 
 func (n offeringOld) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -204,7 +205,7 @@ func (n offeringOld) answer(m *wire.RepairAsk) (answer *wire.RepairAnswer, body 
 		for _, o := range n.old.Offers() {
 			offer.Checkpoints = append(offer.Checkpoints, o.Wire())
 		}
-		answer.Offer = n.notary.Sign(repair.DomainOffer, offer)
+		answer.Offer = n.notary.In(n.trust.Cluster().Era()).Sign(repair.DomainOffer, offer)
 	case wire.RepairAsk_BUNDLES:
 		names, _ := n.old.NamesIn(m.Height, m.Bundles)
 		body, _ = n.old.Bundles.ReadParts(payloads.Wholes(names))
@@ -273,7 +274,7 @@ func TestARefusedCheckpointLeavesNoChaptersBehind(t *testing.T) {
 					t.Fatal(err)
 				}
 				l.Nodes[id].Machine.Disk.Wipe()
-				l.Restart(id, func(cfg *broker.Config) { cfg.Network = offeringOld{cfg.Network, old, cfg.Notary} })
+				l.Restart(id, func(cfg *broker.Config) { cfg.Network = offeringOld{cfg.Network, old, cfg.Notary, cfg.Trust} })
 			}
 			l.Restart(0)
 			l.Nodes[3].Machine.Disk.Wipe()
