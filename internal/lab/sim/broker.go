@@ -26,9 +26,10 @@ type brokerNode struct {
 	broker    *broker.Broker   // nil until it has started
 
 	dieAfterVote bool
-	diskReplaced bool // by a disaster
-	refilling    bool // since one of its stores was wiped in its turn
-	silent       bool // toward other brokers, for good
+	diskReplaced bool   // by a disaster
+	refilling    bool   // since one of its stores was wiped in its turn
+	silent       bool   // toward other brokers, for good
+	sealing      string // one of sealLies, or empty
 
 	jumps     jumpFaults
 	custody   custody

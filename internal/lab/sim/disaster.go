@@ -40,6 +40,9 @@ func disaster(r *run, lasts time.Duration) string {
 	refusing := r.rand.IntN(4) == 0
 	wipe := func() {
 		for _, b := range lost {
+			if b.character == lying {
+				b.sealing = pick(r.rand, sealLies)
+			}
 			if b.silent = refusing && b.character == lying; b.silent {
 				continue
 			}

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
 const (
@@ -63,4 +66,35 @@ func (w *witness) checkUnsealed(b *brokerNode, vote agree.Claim) {
 	if vote.Era < w.sealedBelow[b.id] && !b.diskReplaced {
 		w.run.violate(SealIsFinal, "%s voted in era %d after it sealed for plan %d", b.Address, vote.Era, w.sealedBelow[b.id])
 	}
+}
+
+// sealLies is what a liar may do with a plan that names it.
+var sealLies = []string{"", "withheld-seal", "two-seals", "boastful-seal", "empty-seal", "withheld-era-votes"}
+
+func (b *brokerNode) spoilSitting(to wire.MemberID, head []byte) []byte {
+	var frame wire.OrderFrame
+	if b.sealing == "" || wire.Decode(head, &frame) != nil || frame.GetSitting() == nil {
+		return head
+	}
+	m := frame.GetSitting()
+	if b.sealing == "withheld-era-votes" {
+		b.run.result.Fired[b.sealing] += len(m.Votes)
+		m.Votes = nil
+	}
+	if i := slices.IndexFunc(m.Seals, func(s *wire.Signed) bool { return wire.Seat(s.GetBroker()) == b.id }); i >= 0 {
+		b.run.result.Fired[b.sealing]++
+		forge := func(seal *wire.EraSeal) {
+			plan, _ := proof.ToHash(m.GetPlan())
+			m.Seals[i] = b.notary.In(&identity.Era{ID: plan}).Sign(recovery.DomainSeal, seal)
+		}
+		switch {
+		case b.sealing == "withheld-seal":
+			m.Seals = slices.Delete(m.Seals, i, i+1)
+		case b.sealing == "boastful-seal":
+			forge(&wire.EraSeal{Height: 1 << 40, Executable: 1 << 40})
+		case b.sealing == "empty-seal", b.sealing == "two-seals" && to%2 == 0:
+			forge(&wire.EraSeal{})
+		}
+	}
+	return wire.Encode(&frame)
 }

@@ -12,6 +12,7 @@ type watchedNetwork struct {
 	transport.Network
 	passes func(to wire.MemberID, head []byte) bool
 	opened func(transport.Conn)
+	edit   func(to wire.MemberID, head []byte) []byte
 }
 
 func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -28,17 +29,17 @@ func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transp
 	}
 	return func(c transport.Conn) transport.Handler {
 		n.opened(c)
-		return open(&watchedConn{c, n.passes})
+		return open(&watchedConn{c, n})
 	}
 }
 
 type watchedConn struct {
 	transport.Conn
-	passes func(to wire.MemberID, head []byte) bool
+	network watchedNetwork
 }
 
 func (c *watchedConn) Send(head []byte, body ...[]byte) {
-	if c.passes(c.Peer().Member, head) {
-		c.Conn.Send(head, body...)
+	if to := c.Peer().Member; c.network.passes(to, head) {
+		c.Conn.Send(c.network.edit(to, head), body...)
 	}
 }

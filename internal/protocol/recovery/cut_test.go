@@ -93,7 +93,9 @@ func TestTheCutKeepsWhatTheLatestLockedOpeningCarried(t *testing.T) {
 		}
 		p.seals[0].Opening = &recovery.LockedOpening{Serial: 1, Proven: 10, Carried: []proof.Hash{blockName(11, 1)}}
 		p.seals[1].Opening = &recovery.LockedOpening{Serial: 2, Proven: 10, Carried: p.chain[1:]}
-		p.seals[2].Locks = []agree.Claim{p.lock(11, 7, blockName(11, 3))}
+		if len(p.chain) > 1 {
+			p.seals[2].Locks = []agree.Claim{p.lock(11, 7, blockName(11, 3))}
+		}
 		if got := p.cut(&wire.RecoveryStatement{Height: 10}); !slices.Equal(got, p.chain) {
 			t.Fatalf("seed %d: the cut keeps %d of %d blocks, or other ones", seed, len(got), len(p.chain))
 		}

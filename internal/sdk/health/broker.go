@@ -35,6 +35,7 @@ func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied boo
 	b.BrokerStatus = proto.CloneOf(a)
 	b.Problem, b.Version = Printable(a.Problem), Printable(a.Version)
 	b.MustRejoin = a.MustRejoin && a.State == wire.BrokerStatus_RECOVERING
+	b.Awaited = b.Awaited[:min(len(b.Awaited), int(cluster.Seats()))]
 	b.Stores, b.Links = vetStores(b.Stores), nil
 	for peer := range cluster.Seats() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return wire.Seat(l.Broker) == peer }); i >= 0 && int(peer) != id {

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -61,7 +62,7 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 	case s.Leader == nil:
 		add(ProblemLeader, "the brokers do not agree on a leader")
 	}
-	if advice := s.recoveryAdvice(); advice != "" {
+	if advice := cmp.Or(s.planAdvice(cluster), s.recoveryAdvice(), s.stuckAdvice()); advice != "" {
 		add(ProblemRecovery, "%s", advice)
 	}
 	for _, t := range cluster.Config.GetTopics() {
