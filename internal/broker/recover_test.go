@@ -297,9 +297,8 @@ func (n noRepair) Dial(l loop.Loop, ch transport.Channel, to transport.Target, o
 	}
 }
 
-// Only broker 3 can execute after the recovery. The others order blocks for a while, in which it
-// writes many checkpoints that nobody else signs for, and then all restart and forget the plan.
-func TestBrokersThatOrderAfterARecoveryCatchUpFromTheOnlyOneThatExecutes(t *testing.T) {
+// Only broker 3 can execute, so an era would rest on its one disk. All then restart, and forget the plan.
+func TestNoEraOpensUntilAQuorumCanExecuteUpToIt(t *testing.T) {
 	t.Parallel()
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(4 * time.Second), RetentionBytes: 1 << 30, CheckpointBytes: 20_000})
 	l.appendMany(30, 2000)
@@ -312,17 +311,15 @@ func TestBrokersThatOrderAfterARecoveryCatchUpFromTheOnlyOneThatExecutes(t *test
 	}
 	l.RunFor(2 * time.Second)
 	l.apply(l.plan(3))
-	for range 12 {
-		last := l.status(3).Checkpoint
-		l.Await("the survivor's next checkpoint", time.Minute, func() bool { return l.status(3).Checkpoint > last })
-	}
-	if s := l.status(0); s.Checkpoint > 0 {
-		t.Fatalf("a wiped broker has caught up already: %v", s)
+	if l.RunFor(10 * time.Second); l.status(3).Era != 0 || !l.status(3).Sealed {
+		t.Fatalf("the survivor is %v", l.status(3))
 	}
 	for id := range wire.Seat(4) {
 		l.Nodes[id].Kill()
 		l.Restart(id)
 	}
+	l.RunFor(2 * time.Second)
+	l.apply(l.plan(3))
 	l.Await("every broker votes", 30*time.Second, l.AllVoting)
 	if !l.append(2000, 20*time.Second) {
 		t.Fatal("nothing is acknowledged after the recovery")

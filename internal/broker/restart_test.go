@@ -393,8 +393,9 @@ func TestAPlanIsRefusedByAClusterThatHasMovedOn(t *testing.T) {
 	plan := l.plan(3)
 	l.Restart(3)
 	l.Await("every broker votes", 10*time.Second, l.AllVoting)
+	l.RunFor(3 * time.Second)
 	for _, refusal := range l.apply(plan)[:3] {
-		expectRefusal(t, refusal, "has decided blocks above")
+		expectRefusal(t, refusal, "has executed a request since")
 	}
 	l.appendMany(5, 10)
 }
@@ -449,10 +450,10 @@ func loseAllButOne(t *testing.T, stopped *error) *loaded {
 func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ later, atOnce bool }{
-		"an earlier one":                       {},
-		"an earlier one before any new block":  {atOnce: true},
-		"a later one":                          {later: true},
-		"a later one whose checkpoint is late": {later: true, atOnce: true},
+		"an earlier one":                      {},
+		"an earlier one before any new block": {atOnce: true},
+		"a later one":                         {later: true},
+		"a later one before any vote":         {later: true, atOnce: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -475,12 +476,13 @@ func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
 			}
 			refusals := l.apply(with)
 			l.RunFor(5 * time.Second)
+			overtakes := c.later && c.atOnce // nobody had voted for an opening, so nothing was given up yet
 			for id, refusal := range refusals[:3] {
-				if s := l.status(id); (refusal == nil) != (c.later && c.atOnce) || s.Executed == 0 || s.Executed > 2000 {
+				if s := l.status(id); (refusal == nil) != overtakes || s.Executed == 0 || (s.Executed > 2000) != overtakes {
 					t.Errorf("broker %d gave the refusal %v, and has executed block %d", id, refusal, s.Executed)
 				}
 			}
-			if !errors.Is(stopped, order.ErrGivenUp) {
+			if errors.Is(stopped, order.ErrGivenUp) == overtakes {
 				t.Errorf("the holder of the old history stopped with %v", stopped)
 			}
 		})
@@ -517,7 +519,7 @@ func TestALaterPlanCannotGiveUpTheFirstBlockOfAnEarlierOne(t *testing.T) {
 	l.apply(with)
 	l.RunFor(5 * time.Second)
 	for id := 1; id < 3; id++ {
-		if height := l.status(id).Height; height > 0 {
+		if height := l.status(id).Height; height > 1 {
 			t.Fatalf("broker %d went on to block %d, without the one that it helped to decide", id, height)
 		}
 	}
