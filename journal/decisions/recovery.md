@@ -2,7 +2,7 @@
 
 A broker that is far behind takes a checkpoint on the word of f+1 peers, and first copies any chapter that might otherwise be left with one honest copy.
 
-With [more than f disks lost](#more-than-f-lost-disks), the admins of 2f+1 members sign a plan, which stays outside blocks. Marked brokers then wait for the lock of every whole one, and no id or epoch is used again. The first design had neither of those last two rules, and the sections show how its faults were found.
+[Eras](eras.md) have replaced the procedure that the rest of this file describes, from its third section on. With [more than f disks lost](#more-than-f-lost-disks), the admins of 2f+1 members sign a plan, which stays outside blocks. Marked brokers then wait for the lock of every whole one, and no id or epoch is used again. The first design had neither of those last two rules, and the sections show how its faults were found.
 
 ## Which checkpoint a lagging broker may believe
 

@@ -47,7 +47,7 @@ func (c *cluster) replaceKey(b *broker) {
 	c.must(err)
 	b.order, err = order.New(order.Config{
 		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential,
-		Notary: identity.NewNotary(c.keys.Cluster, wire.MemberID(b.id), key), Votes: folder.Votes, State: state, Log: b.process.Log,
+		Notary: identity.NewNotary(c.keys.Cluster, wire.MemberID(b.id), key), Votes: folder.Votes, State: state, Log: b.process.Log, Bundles: b,
 		Fatal: func(err error) { c.t.Error(err) }, Decided: func(d *control.Decided) { c.decided(b, d) },
 		Reported: func(*control.Report, uint64) {}, Behind: func(uint64) {}, Rejoined: func() {},
 	})
