@@ -57,7 +57,7 @@ func (ch *Chain) Since(s Stage) (links []*wire.Link) {
 // Follow checks untrusted links, oldest first, and skips those that the chain is past.
 // With an error, it returns the chain as far as it got.
 func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {
-	for _, link := range links {
+	for _, link := range ch.cluster.unpassed(links) {
 		next, err := ch.cluster.Follow(link)
 		if err != nil {
 			return ch, err
@@ -66,6 +66,18 @@ func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {
 		}
 	}
 	return ch, nil
+}
+
+// unpassed leaves out all up to the last certificate of an era that c has reached. A change of keys does not name its era.
+func (c *Cluster) unpassed(links []*wire.Link) []*wire.Link {
+	for i, link := range slices.Backward(links) {
+		if certificate := link.GetEra(); certificate != nil {
+			if era, err := c.readOpening(certificate.GetOpening()); err == nil && era.Serial <= c.era.Serial {
+				return links[i+1:]
+			}
+		}
+	}
+	return links
 }
 
 // Outranks reports whether ch is later than other, and other's last keys bear that out. It fails

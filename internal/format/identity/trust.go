@@ -45,7 +45,7 @@ func (t *Trust) Chain() *Chain { return t.chain.Load() }
 func (t *Trust) Follow(links ...*wire.Link) error {
 	t.following.Lock()
 	defer t.following.Unlock()
-	for _, link := range links {
+	for _, link := range t.Chain().cluster.unpassed(links) {
 		// The newest keys decide, since those at the end of the chain may have been replaced.
 		held := t.Cluster()
 		next, err := held.Follow(link)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
@@ -156,5 +157,24 @@ func TestNoAuthorCanUseUpTheSerials(t *testing.T) {
 	honest := mustPlan(t, nil)
 	if p := mustPlan(t, func(all []*wire.RecoveryAccount) { all[3].Plan = forged.Signed(now) }); p.Fingerprint() != honest.Fingerprint() {
 		t.Errorf("a liar's account led to %v", p.Statement)
+	}
+}
+
+func TestAnAdminWhoseFileHasAChangeOfKeysAndThenAnEraReadsTheNextPlan(t *testing.T) {
+	c := controltest.New(keys)
+	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Members[3].Address = "moved:1" })...)
+	links := identity.Links(c.Decide(nil).MembersChanges...)
+	moved := c.State.Cluster()
+	links = append(links, identitytest.Certify(moved, identitytest.Opening(moved, control.SerialStep, 2, 2), keys.Notaries()...))
+	chain, err := identity.NewChain(keys.Cluster).Follow(links...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := planWith(chain, nil)
+	if err == nil {
+		_, err = recovery.ParseFile(chain, p.File())
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }
