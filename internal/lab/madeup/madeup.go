@@ -30,7 +30,9 @@ var networks sync.Map
 // synctest.Test, f must not call t.Run or t.Parallel, and all that it starts must end.
 func Test(t *testing.T, f func(t *testing.T)) {
 	t.Helper()
-	t.Parallel()
+	if t.Parallel(); ranApart(t) {
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
 		networks.Store(t.Context(), new(memnet.Network))
 		t.Cleanup(func() {

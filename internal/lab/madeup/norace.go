@@ -1,0 +1,7 @@
+//go:build !race
+
+package madeup
+
+import "testing"
+
+func ranApart(*testing.T) bool { return false }
