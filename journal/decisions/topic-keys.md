@@ -34,11 +34,16 @@ A publication is signed for exactly one version, so it cannot be replayed. The r
 
 A full list has 320 entries of at most 100 bytes, and the history keeps it before and after. So a hostile member can add 64 KB in ten minutes, or 9 MB a day, until it is banned. `cluster history` shows who does. A batch can name 2²³ versions, which would last one such member 159 years.
 
+## Under load
+
+On a `tallylog dev` cluster, one producer sent 1,200,000 events to a private topic at up to 50,000 a second, while six readers were issued and revoked, three with limits and three without. Each revocation took 0.35 to 0.43 s. A limited worker, whose key file came a second late each time, and a reader without limits each got every event once. In a second run of 700,000, the first revoked holder could not open 610,000 from a broker's folder, and the second 460,000.
+
 ## What went wrong on the way
 
 - A proof of new broker keys leads a client to a version without showing what was published before it. The true configuration of that version then did not "follow" the one held. `Next` now takes one that differs only in topic keys. Nothing is encrypted under a version until an ordered answer has confirmed it.
 - A vote for a new reading key must drop the keys that came from the old one. Events would then go under the member's key until it published again, and its limited holders could never open them. So `member reading-keys` publishes first, and a vote for the key in force drops nothing.
 - A certificate that reused a name inherited the earlier holder's `NAME.reading`. Issuing now removes that file.
+- `recover export` read the key file again for each event that it lacked the key for, and did not finish 1,200,000 in over a minute. It now looks once for each key.
 - The simulator's hostile member at first never published, since an idle client does not learn the configuration. The table of what fired showed it.
 
 ## What remains

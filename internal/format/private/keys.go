@@ -52,14 +52,14 @@ func wanted(c *identity.Cluster, in scope, readers *wire.Readership, member wire
 // key finds the secret half of a reading key. The member may have lost a former key, so the client
 // is at fault only if it lacks the one that writers of the topic now use.
 func (r *Reader) key(c *identity.Cluster, in scope, k identity.TopicKey) (*ecdh.PrivateKey, error) {
-	if former, missed := r.missed.Load(string(k.Public)); missed {
-		return nil, former.(error)
+	if err, missed := r.missed.Load(string(k.Public)); missed {
+		return nil, err.(error)
 	}
 	held := *r.keys.Load()
 	key := SecretOf(k, held)
 	var loaded []*ecdh.PrivateKey
 	var err error
-	if key == nil {
+	if key == nil && r.load != nil {
 		loaded, err = r.load()
 		key = SecretOf(k, loaded)
 	}
@@ -79,5 +79,9 @@ func (r *Reader) key(c *identity.Cluster, in scope, k identity.TopicKey) (*ecdh.
 		r.missed.Store(string(k.Public), former)
 		return nil, former
 	}
-	return nil, fmt.Errorf("%w: this client lacks %v: %w", ErrNoReadingKey, present, cmp.Or(err, errKeyNotInFile))
+	err = fmt.Errorf("%w: this client lacks %v: %w", ErrNoReadingKey, present, cmp.Or(err, errKeyNotInFile))
+	if r.load == nil {
+		r.missed.Store(string(k.Public), err)
+	}
+	return nil, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,7 +62,8 @@ func (a *app) settleKeys(ctx context.Context, f *member.Folder, why member.Purpo
 	if err != nil {
 		return done, fmt.Errorf("%w: %w", errOffline, err)
 	}
-	c, err := tallylog.DialWith(ctx, tallylog.Credentials(credentials))
+	// It would warn that its brief certificate expires soon.
+	c, err := tallylog.DialWith(ctx, tallylog.Credentials(credentials), tallylog.WithLogger(slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return done, fmt.Errorf("%w: %w", errOffline, err)
 	}

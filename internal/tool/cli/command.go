@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -45,9 +46,15 @@ func (a *app) run(do action) func(*cobra.Command, []string) error {
 	}
 }
 
-// local is for commands that only read and write files, so any failure is the input's.
+// local is for commands that only read and write files, so any failure is the input's unless it has a code.
 func (a *app) local(do func(args []string) error) func(*cobra.Command, []string) error {
-	return a.run(func(_ context.Context, args []string) error { return badInput(do(args)) })
+	return a.run(func(_ context.Context, args []string) error {
+		err := do(args)
+		if _, chosen := errors.AsType[exitError](err); chosen {
+			return err
+		}
+		return badInput(err)
+	})
 }
 
 // arguments is cobra.ExactArgs with a message that shows what is wanted.

@@ -77,7 +77,7 @@ func (a *app) offlineReader() (*private.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return profile.Reader(), nil
+	return private.NewReader(profile.Credential.Member, profile.ReadingKeys(), nil), nil
 }
 
 func exportTopic(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
