@@ -305,7 +305,8 @@ func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.
 		}
 		outdated(2)
 		c := r.join("c", group)
-		outdated(2)
+		outdated(2) // it may be the consumer's, with a position that it has kept
+		c.startAgain()
 		for _, offset := range []int64{0, 1, 2, 3, 0, 1} {
 			c.one(offset)
 		}
@@ -313,6 +314,9 @@ func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.
 		c.one(2)
 		c.one(1)
 		wantCode(t, c.commit(4), nil)
+		time.Sleep(15 * time.Second)
+		outdated(3) // kafka-go can begin below the group's offset
+		c.startAgain()
 	})
 }
 

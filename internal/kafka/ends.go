@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
 // The ends of lanes that a consumer holds are asked for again after endsRenewal, and not used after endsMaxAge.
@@ -15,20 +16,33 @@ const (
 
 // ends is what one connection's fetches have asked of one topic's ends. A client takes a fetch's high watermark
 // for the lane's end, so the cluster is asked after the fetch has come. Any fetch may be the start of a read to the
-// end, unless it is of lanes that its caller's consumers hold, and the connection has fetched them before.
+// end, unless it is of lanes that its caller's consumers hold, and goes on from where the connection was in each.
 type ends struct {
 	topic *topic
-	// epochs has those in which it has fetched held lanes, of which it began on the last at heldSince.
-	epochs    map[int]uint64
+	// held has where it is in those, of which it began on the last at heldSince.
+	held      map[int]position
 	heldSince time.Time
 	// due is when a fetch came whose ends have yet to. Until they do, the cluster may be in an outage.
 	due time.Time
 }
 
+type position struct {
+	standing       groups.Standing
+	epochs, offset uint64
+}
+
 // hold notes a fetch of a lane that is held.
-func (e *ends) hold(lane int, epoch uint64, came time.Time) {
-	if e.epochs[lane] != epoch {
-		e.epochs[lane], e.heldSince = epoch, came
+func (e *ends) hold(lane int, at position, came time.Time) {
+	if e.held[lane] != at {
+		e.held[lane], e.heldSince = at, came
+	}
+}
+
+// pass notes that some of a lane's events are being sent.
+func (e *ends) pass(lane, count int) {
+	if at, ok := e.held[lane]; ok {
+		at.offset += uint64(count)
+		e.held[lane] = at
 	}
 }
 

@@ -94,8 +94,8 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fetch
 	held := map[*topic]bool{} // whether all its lanes are
 	for _, w := range asked {
 		claim := c.claim(w)
-		if claim.Standing == groups.Owner {
-			c.fetches.endsOf(w.topic).hold(w.lane, claim.Epochs, came)
+		if claim.Standing != groups.Outside {
+			c.fetches.endsOf(w.topic).hold(w.lane, position{claim.Standing, claim.Epochs, w.offset}, came)
 		}
 		if all, seen := held[w.topic]; all || !seen {
 			held[w.topic] = claim.Standing != groups.Outside
@@ -190,6 +190,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 		if start := len(f.batches); len(events) > 0 && !w.stale && (start == 0 || start < limit) {
 			f.batches, count = records.Append(f.batches, events, min(w.limit, limit-start))
 			w.answer.RecordBatches, served = f.batches[start:], true
+			f.endsOf(w.topic).pass(w.lane, count)
 			c.metrics.served.Add(float64(count))
 		}
 		claim.Send(count)
@@ -212,6 +213,7 @@ func (c call) eventsFor(w wanted, claim consumer.Claim) ([]tallylog.Record, erro
 		claim.Passed.Rewind()
 		return nil, nil
 	case c.onlyWorks:
+		claim.SendBack() // if the fetch is a consumer's, it would wait for ever
 		return nil, errNoReader
 	case !claim.Uncommitted && !c.fetches.hasRoom(w):
 		// A consumer that has gone back must not wait for readers' turns, or it would lose its lane.

@@ -143,6 +143,24 @@ func TestHighWatermarkOutsideGroupsCoversWhatWasJustAcknowledged(t *testing.T) {
 	})
 }
 
+// The same, by a reader that has the client id of the lanes' consumer. Lane 1 has more than a worker has at hand.
+func TestHighWatermarkOfAReadFromTheStartCoversWhatWasJustAcknowledgedThoughItsCallerHoldsTheLane(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2})
+		r.fill(0, tallylog.Event{})
+		r.fill(1, slices.Repeat([]tallylog.Event{{Value: make([]byte, 500<<10)}}, 8)...)
+		r.join("same", group)
+		w := r.dial("same")
+		w.ends(2)
+		for acknowledged := int64(9); acknowledged <= 12; acknowledged++ {
+			r.fill(1, tallylog.Event{})
+			if end := w.ends(2)[1]; end != acknowledged {
+				t.Fatalf("the high watermark is %d after %d records were acknowledged", end, acknowledged)
+			}
+		}
+	})
+}
+
 // A consumer is given a lane over a connection that has fetched before. The lane has more than its worker fetches ahead.
 func TestHighWatermarkOfANewlyAssignedLaneCoversWhatWasJustAcknowledged(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {

@@ -61,7 +61,7 @@ func (f *fetches) wake() {
 
 func (f *fetches) endsOf(t *topic) *ends {
 	if f.ends[t] == nil {
-		f.ends[t] = &ends{topic: t, epochs: map[int]uint64{}}
+		f.ends[t] = &ends{topic: t, held: map[int]position{}}
 	}
 	return f.ends[t]
 }

@@ -31,6 +31,10 @@ A fetch counts as sent to each of its caller's consumers whose worker holds the 
 - **"Second" is judged by the first unsent offset,** and not by the committed one. A program that skips one bad record commits part of the way to it in between.
 - **A member id is known only from its caller.** Another caller's fetches would not count, so it could never commit.
 
+A gateway without the role `reader` has only its workers' streams. It rewinds one for a consumer that goes back. A fetch from anywhere else gets an error that clients retry, and sends the lane's owner back, since it may be that one's.
+
+A consumer's fetches use ends that may be a second old, to save a block of latency each. A reader with its caller cannot be told from it, so every fetch that does not go on from the connection's last gets fresh ones.
+
 A connection still shows two things, neither of which is a guess. If it carried a member id and closes, that consumer has one heartbeat's time to come back. And its questions about offsets keep that consumer alive, since sarama's heartbeats wait behind them.
 
 Two answers had depended on the client's name. A KIP-848 join is now answered at once for all clients, with no lanes. A commit of a lost lane gets `UNKNOWN_MEMBER_ID`, where librdkafka would retry `STALE_MEMBER_EPOCH` for its whole session. Java's client has not been run with that.
@@ -39,7 +43,7 @@ Two answers had depended on the client's name. A KIP-848 join is now answered at
 
 `kafka/groups` takes events and a time, and returns decisions. Its test runs it over real brokers and workers on the simulated host. The model clients are eager, cooperative and KIP-848, share client ids, keep positions, seek, and repeat old commits. Requests are delayed past their timeouts, clients freeze and die, and gateways are killed and cut off. The judge keeps its own record of what each caller was sent under a lease.
 
-Writing the model showed three stalls on paper, which the old code had too. A late JoinGroup and SyncGroup could grant lanes that the client never heard of, so generations are now checked. A KIP-848 client could miss an assignment, so the next waits until it has seen the last. And a consumer that sent heartbeats but never joined again stayed for ever, so it now ends at its rebalance timeout, as in Kafka.
+Thinking through late requests showed three stalls on paper, which the old code had too. A late JoinGroup and SyncGroup could grant lanes that the client never heard of, so generations are now checked. A KIP-848 client could miss an assignment, so the next waits until it has seen the last. And a consumer that sent heartbeats but never joined again stayed for ever, so it now ends at its rebalance timeout, as in Kafka.
 
 No seed of 400 failed. Of 18 planted bugs, 24 seeds caught 13. At first they missed three of those, since the model's reader filled every gap and no client repeated a seek. The other five need races that the seeds did not reach, and have scripted tests.
 

@@ -1,6 +1,8 @@
 package consumer
 
 import (
+	"time"
+
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
@@ -58,6 +60,13 @@ func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 		claim.Passed = l
 	case start <= claim.offset && c.state.Follows(claim.lane, claim.offset) && (claim.Source == nil || start > claim.Source.Start()):
 		claim.Source = l
+	}
+}
+
+// SendBack has the owners start the lane again from its committed offset.
+func (claim *Claim) SendBack() {
+	for _, c := range claim.owners {
+		c.Do(func(state *groups.Consumer, now time.Time) { state.SendBack(now, claim.lane) })
 	}
 }
 

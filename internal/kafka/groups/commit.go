@@ -108,10 +108,15 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	default:
 		return order, nil
 	}
-	if now.Sub(l.sentBackAt) > sendBackPause {
+	c.SendBack(now, number)
+	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, number, why)
+}
+
+// SendBack has the client start a lane again from its committed offset, unless it has just been made to.
+func (c *Consumer) SendBack(now time.Time, number int32) {
+	if l := c.lane(number); l.granted() && now.Sub(l.sentBackAt) > sendBackPause {
 		l.sendBack(now)
 	}
-	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, number, why)
 }
 
 func (l *lane) sendBack(now time.Time) { l.grantedIn, l.withheld, l.sentBackAt = 0, true, now }
