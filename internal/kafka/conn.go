@@ -243,7 +243,7 @@ func (c *conn) nextTurn() (t turn, ok bool) {
 		select {
 		case t, ok = <-c.turns:
 			return t, ok
-		case <-c.fetches.idle.C:
+		case <-c.fetches.idle.Done():
 			c.fetches.close()
 		}
 	}

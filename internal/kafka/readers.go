@@ -17,13 +17,14 @@ type fetches struct {
 	room    *backlogRoom
 	// woken gets a value when a waiting fetch should look again.
 	woken chan struct{}
-	// idle fires when the client has stopped fetching.
-	idle    *time.Timer
-	ends    map[*topic]*ends
-	readers map[*topic]*reader
-	tickets map[*topic]*ticket
-	behind  map[*topic]int64 // how many lanes of the present fetch are
-	batches []byte           // scratch space
+	// idle ends when the client has stopped fetching.
+	idle     context.Context
+	stopIdle func()
+	ends     map[*topic]*ends
+	readers  map[*topic]*reader
+	tickets  map[*topic]*ticket
+	behind   map[*topic]int64 // how many lanes of the present fetch are
+	batches  []byte           // scratch space
 }
 
 // reader serves the lanes that no consumer's worker does. Its opening outlasts any one fetch.
@@ -46,7 +47,7 @@ type stream struct {
 
 func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
 	return &fetches{
-		clients: clients, room: room, woken: make(chan struct{}, 1), idle: time.NewTimer(streamIdle),
+		clients: clients, room: room, woken: make(chan struct{}, 1), idle: context.Background(), stopIdle: func() {},
 		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
 	}
 }
@@ -87,7 +88,8 @@ func (f *fetches) begin(lanes []wanted) (end func()) {
 	began := time.Now()
 	return func() {
 		f.tidy(began)
-		f.idle.Reset(streamIdle)
+		f.stopIdle()
+		f.idle, f.stopIdle = context.WithTimeout(context.Background(), streamIdle)
 	}
 }
 
@@ -188,5 +190,6 @@ func (f *fetches) close() {
 		held.cancel()
 	}
 	clear(f.tickets)
-	f.batches = nil
+	f.stopIdle()
+	f.idle, f.batches = context.Background(), nil
 }

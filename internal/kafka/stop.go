@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -41,9 +42,8 @@ func (c *conn) ignoreRequests() {
 // linger tells the client that no more answers will come, and lets it read the last.
 func (c *conn) linger() {
 	if half, ok := c.tcp().(interface{ CloseWrite() error }); ok && c.orderly.Load() && half.CloseWrite() == nil {
-		select {
-		case <-c.link.Done():
-		case <-time.After(lingerFor - time.Since(c.answered)):
-		}
+		ctx, cancel := context.WithDeadline(c.link, c.answered.Add(lingerFor))
+		defer cancel()
+		<-ctx.Done()
 	}
 }

@@ -11,3 +11,7 @@
 **Cost.** None. No attempt failed.
 
 **Found by** CI, run by a model.
+
+## Again, in the gateway's tests
+
+One run of those crashed so, once they kept made-up time. Which timer did it is not known. A loop's timers and three of the gateway's could be due when they were set or awaited, and none now can. Kafka clients' own timers still may.
