@@ -255,9 +255,9 @@ func TestAFalseRootProvesALieAfterARecoveryUnderTheSecondRules(t *testing.T) {
 
 func proveFalseRootAfterRecovery(t *testing.T, rules identity.Rules) {
 	l := statetest.New(identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) }))
-	run := func(block *control.Block) *state.Outcome {
+	run := func(block *control.Block) {
 		l.State.Apply(block)
-		return l.Machine.Execute(block, nil)
+		l.Machine.Execute(block, nil)
 	}
 	stands := func(o *state.Outcome) bool {
 		lie := proto.CloneOf(o.Root)

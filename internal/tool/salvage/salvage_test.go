@@ -230,9 +230,9 @@ func TestAForgedFolderIsNotBelieved(t *testing.T) {
 }
 
 // recoverFromLast starts the other brokers on empty disks, and applies a plan.
-func (s *stopped) recoverFromLast() *recovery.Plan {
+func (s *stopped) recoverFromLast() {
 	s.restartAroundLast()
-	return s.apply(s.plan())
+	s.apply(s.plan())
 }
 
 func (s *stopped) restartAroundLast() {
