@@ -79,7 +79,7 @@ func (c *Chain) Report(broker wire.Seat, held ...batch.Ref) *control.Report {
 	return control.SignReport(c.Keys.Cluster.In(era), c.Keys.Notary(broker).In(era), body)
 }
 
-// Reports returns such a report from each of the first 2f+1 brokers.
+// Reports returns such a report from each of the first quorum of brokers.
 func (c *Chain) Reports(held ...batch.Ref) []*control.Report {
 	reports := make([]*control.Report, c.Keys.Cluster.Quorum())
 	for broker := range reports {
@@ -93,7 +93,7 @@ func (c *Chain) Block(reports []*control.Report, requests ...*identity.Request) 
 	return c.State.NewBlock(c.State.Term(), reports, requests)
 }
 
-// Decide checks and applies a next block in which 2f+1 brokers hold those bundles.
+// Decide checks and applies a next block in which a quorum of brokers hold those bundles.
 func (c *Chain) Decide(held []batch.Ref, requests ...*identity.Request) *control.Decided {
 	block := c.Block(c.Reports(held...), requests...)
 	if err := c.State.Check(block); err != nil {
@@ -144,7 +144,7 @@ func (c *Chain) Approve(admin *identity.Credential, proposal *identity.Request) 
 	return c.Sign(admin, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposal.ID[:]}}})
 }
 
-// Change returns the requests by which the first 2f+1 members make that next version.
+// Change returns the requests by which the first quorum of members make that next version.
 // If it changes keys or addresses, it takes force with the block after theirs.
 func (c *Chain) Change(edit func(*wire.Cluster)) []*identity.Request {
 	requests := []*identity.Request{c.Propose(c.Keys.Credential(0, identity.Admin), edit)}
