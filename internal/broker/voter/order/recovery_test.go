@@ -248,7 +248,7 @@ func TestASecondPlanAdoptsTheCutOfALockedOpeningAndIgnoresItsCertificate(t *test
 	c, last := lockedAtTwo(t)
 	c.gang = []wire.Seat{3, 4}
 	liars, honest, hidden := c.brokers[3:5], slices.Concat(c.brokers[:3], c.brokers[5:]), true
-	c.also(func(from, to wire.Seat, frame *wire.OrderFrame) {
+	c.also(func(_, to wire.Seat, frame *wire.OrderFrame) {
 		if m := frame.GetSitting(); hidden && !slices.Contains(c.gang, to) && len(m.GetVotes()) > 1 {
 			m.Votes = m.Votes[:1]
 		} else if hidden && frame.GetLink() != nil {
