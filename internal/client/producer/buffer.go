@@ -20,8 +20,6 @@ const (
 	maxBuffered = channel.ProducerBuffer
 	// fullBytes is the size at which a batch goes without waiting for the pace.
 	fullBytes = 128 << 10
-	// maxCorked is the longest that a cork keeps an event back.
-	maxCorked = 5 * time.Millisecond
 	// maxMixed bounds the events of a batch that joins sends to different topics. A topic that outlives
 	// the others keeps a hash of each of their events, and so many take less than a lone event's page.
 	maxMixed = 64
@@ -94,7 +92,6 @@ type buffer struct {
 	newest  *Batch   // which may be sealed or finished by now
 	bytes   int      // of these and those in flight
 	awaited bool     // the producer will look again without being woken
-	corked  bool
 	room    chan struct{}
 	err     error
 	// The last batch's size is the guess for the next one's.
@@ -236,25 +233,6 @@ func (bf *buffer) putBack(batches ...*Batch) {
 	bf.mu.Lock()
 	defer bf.mu.Unlock()
 	bf.batches = slices.Concat(batches, bf.batches)
-}
-
-func (bf *buffer) cork(corked bool) {
-	bf.mu.Lock()
-	defer bf.mu.Unlock()
-	if bf.corked && !corked {
-		bf.wake()
-	}
-	bf.corked = corked
-}
-
-// corkedFor is how much longer a cork may keep the oldest batch back.
-func (bf *buffer) corkedFor() time.Duration {
-	bf.mu.Lock()
-	defer bf.mu.Unlock()
-	if !bf.corked || len(bf.batches) == 0 {
-		return 0
-	}
-	return maxCorked - bf.now().Sub(bf.batches[0].added.Since)
 }
 
 func (bf *buffer) release(b *Batch) {

@@ -275,30 +275,3 @@ func TestAProducerLeavesASlowRelayForAnotherOfItsMembers(t *testing.T) {
 		t.Errorf("%d relays were dialled, want one each and one move", a.dials+b.dials)
 	}
 }
-
-func TestACorkGathersABurstButNotForEver(t *testing.T) {
-	c := start(t)
-	s := open(t, c, 1, "")
-	burst := func(corked bool) (shared bool) {
-		c.RunFor(time.Second)
-		if corked {
-			s.Cork()
-		}
-		first := s.send(nil)
-		c.RunFor(time.Millisecond)
-		last := s.send(nil)
-		s.Uncork()
-		c.RunFor(time.Millisecond)
-		if s.send(nil).Batch == first.Batch {
-			t.Error("a batch stayed open after Uncork")
-		}
-		return first.Batch == last.Batch
-	}
-	if plain, corked := burst(false), burst(true); plain || !corked {
-		t.Errorf("a burst shared a batch: %v with no cork, and %v with one", plain, corked)
-	}
-	c.RunFor(time.Second)
-	s.Cork()
-	s.send(nil)
-	s.expectAllOnceInOrder()
-}

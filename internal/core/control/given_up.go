@@ -15,42 +15,9 @@ func (rs Recoveries) Equal(other Recoveries) bool {
 	return slices.EqualFunc(rs, other, func(a, b *wire.Recovery) bool { return proto.Equal(a, b) })
 }
 
-// After returns the recovery that ended the history which an earlier one's term names, or nil if none has.
-// It reports false if this history does not pass through that one at all.
-func (rs Recoveries) After(term uint64) (_ *wire.Recovery, descends bool) {
-	i := slices.IndexFunc(rs, func(r *wire.Recovery) bool { return r.GetTerm() > term })
-	if i < 0 {
-		return nil, true
-	}
-	return rs[i], rs[:i].Term() == term
-}
-
-// GaveUp reports whether a block of the history that a term names is lost.
-func (rs Recoveries) GaveUp(term, height uint64) bool {
-	next, descends := rs.After(term)
-	return next != nil && (!descends || next.GetHeight() <= height)
-}
-
 // Redecided is how many blocks a recovery may decide again from old locks, ahead of its own first.
 // They name the old history, which may have decided others in their place.
 const Redecided = 2
-
-// MayHaveReplaced is GaveUp, and is true also of the heights just below a recovery.
-func (rs Recoveries) MayHaveReplaced(term, height uint64) bool {
-	return rs.GaveUp(term, height+Redecided)
-}
-
-// Forgets reports whether a history may have ended at a recovery that is no longer listed.
-func (rs Recoveries) Forgets(term uint64) bool {
-	return len(rs) == keptRecoveries && term < rs[0].GetTerm()
-}
-
-// GaveUpVersion reports whether a configuration from the history that a term names may be lost.
-// Only the fourth rules record which was kept.
-func (rs Recoveries) GaveUpVersion(term, version uint64) bool {
-	next, descends := rs.After(term)
-	return version > 0 && next.GetVersion() > 0 && (!descends || next.GetVersion() < version)
-}
 
 // Signed returns the term by which requests name this history. It is 0 unless the
 // latest recovery came under the fourth rules, since earlier builds sign none.

@@ -14,12 +14,6 @@ import (
 // decided only one block at each height. So a recovery's first block may hold their ACCEPTs for a block that it
 // kept, which proves that none was replaced up to there. A leader that leaves them out only leaves those blocks in doubt.
 
-// Confirms reports whether the recovery that ended a term's history is proven to have kept its block of that height.
-func (rs Recoveries) Confirms(term, height uint64) bool {
-	next, descends := rs.After(term)
-	return next != nil && descends && height <= next.GetDecided()
-}
-
 // noteHash takes in a block before it is applied.
 func (s *State) noteHash(b *Block) {
 	if s.cluster.Rules() > identity.FourthRules {

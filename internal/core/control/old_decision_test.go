@@ -66,7 +66,7 @@ func TestARecoveryConfirmsOnlyAKeptBlockThatTheOldTermsDecided(t *testing.T) {
 				t.Fatal(err)
 			}
 			recoveries := state.Apply(opening).Recoveries
-			if recoveries.Confirms(0, claim.Height) != c.confirms || recoveries.Confirms(0, claim.Height+1) {
+			if decided := recoveries[0].GetDecided(); (decided >= claim.Height) != c.confirms || decided > claim.Height {
 				t.Errorf("the recovery is %v", recoveries)
 			}
 		})

@@ -49,7 +49,7 @@ func (s *State) MayBeLostUnlisted(doubts Recoveries) bool {
 	return len(listed) < len(doubts) && (s.cluster.Rules() < identity.ThirdRules || vote != 0 && !listed.WithUnlisted(vote).Equal(doubts))
 }
 
-// WithUnlisted puts a recovery of height 0 first, unless its term is 0 or the list Forgets all that early anyway.
+// WithUnlisted puts a recovery of height 0 first, unless its term is 0 or the list is full.
 // The result is only for judging proofs and evidence.
 func (rs Recoveries) WithUnlisted(term uint64) Recoveries {
 	if term == 0 || len(rs) >= keptRecoveries {

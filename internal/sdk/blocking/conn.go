@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -27,13 +26,8 @@ type Conn struct {
 	done    chan struct{}
 }
 
-// The public package sets these, so that this module's tools can make calls which its users are not offered.
-var (
-	// Of returns the Conn of a *tallylog.Client.
-	Of func(client any) *Conn
-	// ProducerOf returns the core of a *tallylog.Producer.
-	ProducerOf func(p any) *producer.Producer
-)
+// Of returns the Conn of a *tallylog.Client. The public package sets it, so that this module's tools can make calls which its users are not offered.
+var Of func(client any) *Conn
 
 // Dial connects in the background. Both dial and lied may be nil. For forgetful, see client.Config.
 func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.Seat), forgetful bool) *Conn {

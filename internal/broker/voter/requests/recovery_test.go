@@ -98,3 +98,33 @@ func TestAClientTakesARecoveryByAnEarlierReleaseForTheLossOfAllThatItSaw(t *test
 		}
 	}
 }
+
+// The change proves itself for ever, and two liars have kept it.
+func TestAClientFollowsNoChangeThatAnyRecoveryGaveUp(t *testing.T) {
+	for _, era := range []bool{false, true} {
+		r := newRig()
+		var admins []*identity.Credential
+		for m := range wire.MemberID(5) {
+			admins = append(admins, r.keys.Credential(m, identity.Admin))
+		}
+		lost := r.approved(t, identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Members[6].Address = "moved:1" }), admins...)
+		c, _ := r.client()
+		c.Connect()
+		if link, _ := r.keys.Recover(1, 0, 0); era {
+			r.enter(t, link, r.brokers...)
+			if c.Trust.Follow(identity.Links(lost)...) == nil {
+				t.Error("the era takes a change of the one before")
+			}
+		} else {
+			for _, b := range r.brokers {
+				b.front.Executed(&state.Executed{Outcome: &state.Outcome{Recoveries: control.Recoveries{{Height: 1, Term: agree.RecoveryGap, Steady: 1, Version: 1}}}})
+			}
+		}
+		r.RunFor(time.Second)
+		r.brokers[0].changes = []*wire.MembersChange{lost}
+		c.ChainOf(0, c.Trust.Chain(), func(*identity.Chain, error) {})
+		if r.RunFor(3 * time.Second); c.Trust.Cluster().Member(6).Address == "moved:1" {
+			t.Errorf("era %t: the client has followed it", era)
+		}
+	}
+}
