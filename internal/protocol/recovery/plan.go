@@ -113,7 +113,7 @@ func (p *Plan) chooseBlocks() {
 // isCurrent reports whether an account is of the era to end. Releases before eras recovered within the
 // first, by a jump in terms, and there a later recovery's blocks outrank any others.
 func (p *Plan) isCurrent(a *wire.RecoveryAccount) bool {
-	return a != nil && slices.Equal(a.GetOpening(), p.parent.Opening) && !agree.Supersedes(p.Statement.GetTerm(), a.GetTerm())
+	return a != nil && slices.Equal(a.GetOpening(), p.Statement.GetParent()) && !agree.Supersedes(p.Statement.GetTerm(), a.GetTerm())
 }
 
 // Top returns the highest block that any broker claims to have decided or locked.

@@ -9,7 +9,7 @@ import (
 
 func TestADraftCannotTellOfAPast(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "draft.toml")
-	for _, added := range []string{"", "unlisted_recovery = 9", "exported_after_recovery = 9", "[[recovery]]\nterm = 9", "[[change]]"} {
+	for _, added := range []string{"", "unlisted_recovery = 9", "[[recovery]]\nterm = 9", "[[change]]"} {
 		if err := os.WriteFile(path, []byte("format = 1\n"+added), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -11,21 +11,24 @@ import (
 
 func TestAPlanSaysWhenEventsMayBeOnNoDisk(t *testing.T) {
 	const reassurance = "Nothing that was acknowledged is lost"
-	sound, stuck := &wire.RecoveryAccount{Whole: true, Height: 10, Executed: 10}, &wire.RecoveryAccount{Whole: true, Height: 10, Executed: 9}
-	gappy := &wire.RecoveryAccount{Whole: true, Height: 10, Executed: 10, MissingBlocks: 3}
+	sound, stuck := &wire.RecoveryAccount{Whole: true, Height: 10, Executable: 10}, &wire.RecoveryAccount{Whole: true, Height: 10, Executable: 9}
+	gappy := &wire.RecoveryAccount{Whole: true, Height: 10, Executable: 10, MissingBlocks: 3}
 	for _, test := range []struct {
 		first, second *wire.RecoveryAccount
 		want, never   string
 	}{
 		{sound, sound, reassurance, "alone"},
 		{sound, stuck, "No checkpoint is proved", "MAY BE LOST"},
-		{stuck, stuck, "NO BROKER HAS EXECUTED BLOCK 10", reassurance},
+		{stuck, stuck, "no broker can execute block 10", reassurance},
 		{gappy, stuck, "OLDER EVENTS MAY BE LOST", reassurance},
-		{stuck, sound, "the word of bank-1 alone", "NO BROKER"}, // which may be a liar
+		{stuck, sound, "the word of bank-1 alone", "MAY BE LOST"}, // which may be a liar
 	} {
 		plan := &recovery.Plan{
 			Cluster: identitytest.New(4, 1).Cluster, Statement: &wire.RecoveryStatement{Height: 10},
 			Accounts: []*wire.RecoveryAccount{test.first, test.second, {}, {}},
+		}
+		if test.first == stuck && test.second == stuck {
+			plan.Statement = &wire.RecoveryStatement{Height: 9, GiveUp: true}
 		}
 		if got := strings.Join(planRisks(plan), "\n"); !strings.Contains(got, test.want) || strings.Contains(got, test.never) {
 			t.Errorf("want %q and not %q, got:\n%s", test.want, test.never, got)
