@@ -139,7 +139,7 @@ func TestReadersWithAConsumersClientIDAreServedAtOnceAndCostItNothing(t *testing
 		}
 		must(0, c.Close())(t) // without a word, as a static member does
 		read(4)
-		time.Sleep(time.Minute)
+		time.Sleep(10 * time.Second) // until the gateway has ended it
 		read(4)
 		r.crash()
 		read(4)
