@@ -37,8 +37,6 @@ type family struct {
 	consume func(j *journal, name string) (leave, kill func())
 	// dropsOne is set for a client that, as it leaves, may commit one event that it never showed.
 	dropsOne bool
-	// madeUp is set for one that can run in made-up time. Classic groups' clients would stop it, by waiting for a mutex.
-	madeUp bool
 }
 
 // payment has a value that counts up.
@@ -246,13 +244,10 @@ func (j *journal) had(program string, lane int, offset uint64) bool {
 
 // churn runs a family through joins, a leave, a kill and a crash of the gateway, beside
 // a Go worker and with two lying brokers, and has the checker judge what it saw.
+// It keeps real time, since classic groups' clients wait for mutexes, which would stop made-up time.
 func churn(t *testing.T, f family) {
-	if !f.madeUp {
-		t.Parallel()
-		churnNow(t, f)
-	} else {
-		madeup.Test(t, func(t *testing.T) { churnNow(t, f) })
-	}
+	t.Parallel()
+	churnNow(t, f)
 }
 
 func churnNow(t *testing.T, f family) {
@@ -411,12 +406,12 @@ func TestFranzWithOneClientIDKeepsEveryPromise(t *testing.T) {
 
 func TestFranzKIP848KeepsEveryPromise(t *testing.T) {
 	skipIfShort(t)
-	var used heartbeats
-	f := franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used))
-	f.madeUp = true
-	if churn(t, f); used.Load() == 0 {
-		t.Error("the client fell back on the classic protocol")
-	}
+	madeup.Test(t, func(t *testing.T) {
+		var used heartbeats
+		if churnNow(t, franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used))); used.Load() == 0 {
+			t.Error("the client fell back on the classic protocol")
+		}
+	})
 }
 
 // heartbeats counts those of KIP-848.

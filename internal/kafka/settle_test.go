@@ -119,11 +119,11 @@ func (r *rig) startSettler(protocol kgo.Opt, handle func(tallylog.Position, stri
 // Two members each run a gateway and two programs. Programs freeze until their lanes
 // have gone to others and are killed, lanes are taken, and the gateways crash.
 func TestManualsRecipesSettleEachPaymentOnce(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	madeup.Run(t, "KIP-848", func(t *testing.T) { settleThroughFaults(t, kgo.ServerSideBalancer()) })
 	for name, balancer := range map[string]kgo.GroupBalancer{"eager": kgo.RangeBalancer(), "cooperative": kgo.CooperativeStickyBalancer()} {
 		t.Run(name, func(t *testing.T) {
-			skipIfShort(t)
 			t.Parallel()
 			settleThroughFaults(t, kgo.Balancers(balancer))
 		})

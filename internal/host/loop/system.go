@@ -122,8 +122,7 @@ func (s *System) Post(f func()) {
 // After implements Loop.
 func (s *System) After(d time.Duration, f func()) Timer {
 	t := &systemTimer{f: f}
-	// In made-up time, a timer that is due already can crash the race detector.
-	t.timer = time.AfterFunc(max(d, 1), func() { s.Post(t.fire) })
+	t.timer = time.AfterFunc(d, func() { s.Post(t.fire) })
 	return t
 }
 

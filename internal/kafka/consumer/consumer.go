@@ -82,7 +82,7 @@ func (c *Consumer) Do(event func(state *groups.Consumer, now time.Time)) {
 		c.held[int(number)].Release()
 	}
 	if !c.left {
-		c.expiry.Reset(max(time.Until(c.state.Deadline()), 1))
+		c.expiry.Reset(time.Until(c.state.Deadline()))
 	}
 }
 

@@ -14,4 +14,4 @@
 
 ## Again, in the gateway's tests
 
-One run of those crashed so, once they kept made-up time. Which timer did it is not known. A loop's timers and three of the gateway's could be due when they were set or awaited, and none now can. Kafka clients' own timers still may.
+One run of those crashed so, once they kept made-up time. Which timer did it is not known. Setting no timer that is due already was tried, but Kafka clients have timers too. So under the race detector, each test in made-up time now runs on one processor, in a process of its own.
