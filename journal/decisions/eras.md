@@ -46,7 +46,7 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 - One named broker can stall each plan, so f liars cost up to f+1 rounds of signatures.
 - To leave a broker out may give up blocks that only it has. No protocol can tell that from a liar's boast.
 - If liars and forgetful brokers are a quorum, a loss cannot be seen by brokers. Clients that saw the lost blocks are still told.
-- The bundles of given-up blocks are freed like any that were never ordered, so they can be exported only from a copy that was made before.
+- No broker can tell whether a lost block ordered one of its loose bundles. So it sets them all aside, and their export proves nothing. Bundles that a folder had filed in a chapter of the lost blocks are not among them.
 
 ## Wrong guesses
 

@@ -74,6 +74,8 @@ type Config struct {
 	Spare *pull.Spare
 	// Decisions gives done, on any loop, some decided blocks from a height on.
 	Decisions func(from uint64, done func([]*wire.Agreement))
+	// Free takes loose bundles that no block wants. It is the stores' Discard unless it is set.
+	Free func(...batch.Ref)
 	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
 	MembersChanges func() []*wire.MembersChange
 	// Recoveries, if set, returns those that the broker has been through, from any goroutine.

@@ -13,6 +13,7 @@ import (
 // them, so they stay until those gaps are filled or have expired. Later gaps do not hold them.
 type skipped struct {
 	cfg    *Config
+	free   func(...batch.Ref)
 	alarm  *loop.Alarm // set while some are due
 	latest passing
 	due    []passing // by rising height
@@ -28,7 +29,10 @@ type passing struct {
 }
 
 func startSkipped(cfg *Config) *skipped {
-	s := &skipped{cfg: cfg}
+	s := &skipped{cfg: cfg, free: cfg.Free}
+	if s.free == nil {
+		s.free = cfg.Stores.Discard
+	}
 	s.alarm = loop.NewAlarm(cfg.Loop, s.sweep)
 	s.add(passing{cfg.Store.Latest().Height, cfg.Streams, true})
 	return s
@@ -69,7 +73,7 @@ func (s *skipped) discard(p passing, loose []batch.Ref) {
 	case len(passed) == 0:
 		return
 	case p.height <= s.cfg.Store.WholeThrough(): // a store may have gone meanwhile
-		s.cfg.Stores.Discard(passed...)
+		s.free(passed...)
 	}
 	// A store shows only so many at once.
 	s.due = slices.Insert(s.due, 0, p)

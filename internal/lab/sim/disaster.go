@@ -157,7 +157,7 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 		return
 	}
 	for _, b := range r.brokers {
-		if liar := b.id; b.character == lying && plan.Accounts[liar] != nil && len(plan.Awaiting(liar)) > 0 {
+		if liar := b.id; !b.character.honest() && !slices.Contains(s.without, liar) && plan.Accounts[liar] != nil && len(plan.Awaiting(liar)) > 0 {
 			r.result.Fired["recovery-without"]++
 			s.without = append(s.without, liar)
 			survey.Gather(s.admin, s.records, 4*rescueEvery, s.planned, s.without...)

@@ -22,6 +22,7 @@ import (
 
 func (a *app) recoverExport() *cobra.Command {
 	var clusterFile string
+	var givenUp bool
 	cmd := &cobra.Command{
 		Use:   "export TOPIC FOLDER... --cluster FILE",
 		Short: "Print a topic's verified events from stopped brokers' data folders",
@@ -61,10 +62,14 @@ for a private topic: that takes the --profile of one of its readers.`,
 			if err != nil {
 				return err
 			}
+			if givenUp {
+				return exportGivenUp(ctx, history, reader, args[0])
+			}
 			return exportTopic(ctx, history, reader, args[0])
 		}),
 	}
 	requiredFlag(cmd, &clusterFile, "cluster", "the cluster `FILE`")
+	cmd.Flags().BoolVar(&givenUp, "given-up", false, "print the unproved events that brokers set aside after a recovery, and no others")
 	return cmd
 }
 

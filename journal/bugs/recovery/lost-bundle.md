@@ -28,3 +28,7 @@ To execute the bundle as empty was not built. Later blocks' events would get oth
 `TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost` is an expected failure. `TestAClusterGoesOnIfOneCopyOfItsLastBundleIsLeft` takes the same steps with the bundle kept, and passes. `TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported` shows the way out.
 
 **Found by** the models that reviewed the third release.
+
+## Closed by eras
+
+A plan can now give up the block and those after it, and brokers set their other bundles aside. The marked test passes unmarked. [Eras](../../decisions/eras.md) has the design.

@@ -23,3 +23,7 @@ A proof holds the whole configuration, so every change that was approved before 
 **What is left.** The way back by hand is still needed under released rules, whose blocks cannot change, and if a lost change replaced a broker's key, since the first block is decided under the old keys. If more than f members then have nothing of their old CAs, only `recover export` remains.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+An opening keeps the newest keys and addresses, so the way back by hand is gone. [Eras](../../decisions/eras.md) has the design.

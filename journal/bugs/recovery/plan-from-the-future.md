@@ -13,3 +13,7 @@
 **What is left.** If the signers' clocks are as far ahead, and the disks of that history are then lost, nothing knows of its term. `TestALaterRecoveryFromTheSameBackupsUsesLaterTermsThoughAllClocksWereAhead` is marked as a known bug.
 
 **Found by** a tester, a model that did not write the code, as a suspicion that a test then bore out.
+
+## Closed by eras
+
+Each admin records the serial that it signed. See `TestALaterRecoveryFromTheSameBackupsHasAHigherSerialThoughAllClocksWereAhead`. [Eras](../../decisions/eras.md) has the design.

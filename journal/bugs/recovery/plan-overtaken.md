@@ -7,3 +7,7 @@ This bug is open. No fix has been tried, and it has no test.
 **Likely cause.** The first broker's vote completes a pending block before the plan reaches the rest, which have then passed it. That is from the logs and the code, with no control run.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+Seals fix what is kept, so a block that is decided meanwhile is kept too. See `TestAPlanHoldsThoughPendingBlocksAreDecidedAfterItWasMade`. [Eras](../../decisions/eras.md) has the design.

@@ -19,3 +19,7 @@
 **So is the export of such a folder** after a recovery that gave up its later blocks. It exits with 1, and after a second recovery it gave 60 of 386 events, where another member's folder gave all. No fix was tried. `TestAFolderThatWasRecoveredWithAGapAndNoMarkIsExportedWithNoDoubt` is marked.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Closed by eras
+
+An era starts its votes afresh, so a gap holds no plan up. The marked tests pass unmarked. [Eras](../../decisions/eras.md) has the design.

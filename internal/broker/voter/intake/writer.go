@@ -87,7 +87,7 @@ func (w *writer) pending(ref batch.Ref) *batch.Bundle {
 func (w *writer) discard(h *held) {
 	h.lost = true
 	if h.synced {
-		w.cfg.Stores.Discard(h.ref)
+		w.cfg.Free(h.ref)
 	}
 }
 

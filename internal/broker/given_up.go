@@ -1,0 +1,101 @@
+package broker
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// givenUpRetry is how long a copy waits for room.
+const givenUpRetry = 5 * time.Second
+
+// givenUp copies each loose bundle of an era that a recovery ended to the voter's folder, before it is freed. No broker
+// can tell whether a lost block ordered it, and so whether it was acknowledged. It copies one at a time.
+type givenUp struct {
+	*Broker
+	loop   loop.Loop
+	queue  []batch.Ref
+	queued map[batch.Ref]bool
+	last   uint64 // the serial of the era for which the operator was told
+}
+
+// free takes the place of the stores' Discard, from any loop.
+func (g *givenUp) free(refs ...batch.Ref) {
+	era := g.cfg.Trust.Cluster().Era()
+	if era.Parent == nil || era.Upgrade {
+		g.stores.Discard(refs...)
+		return
+	}
+	for _, ref := range refs {
+		if uint64(ref.Stream) > era.Serial { // as are all of its own streams
+			g.stores.Discard(ref)
+		} else {
+			g.loop.Post(func() { g.add(ref) })
+		}
+	}
+}
+
+func (g *givenUp) add(ref batch.Ref) {
+	if g.queued[ref] {
+		return
+	}
+	if g.queued[ref], g.queue = true, append(g.queue, ref); len(g.queue) == 1 {
+		g.copyFirst()
+	}
+}
+
+// copyFirst leaves a bundle that it cannot read where it is. The next checkpoint finds it again.
+func (g *givenUp) copyFirst() {
+	name := payloads.Name{Ref: g.queue[0]}
+	g.stores.Manifest(g.loop, name, func(_ payloads.ID, b *batch.Bundle) {
+		switch {
+		case b == nil:
+			g.next()
+		case b.Whole():
+			g.write(b.Bytes)
+		default:
+			name.Size = uint32(b.Size())
+			g.stores.Read(g.loop, []payloads.Part{name.Whole()}, func(found [][]byte) {
+				if found[0] == nil {
+					g.next()
+				} else {
+					g.write(found[0])
+				}
+			})
+		}
+	})
+}
+
+func (g *givenUp) write(bundle []byte) {
+	ref, err := g.queue[0], error(nil)
+	if g.store.Bundles.IsLow() {
+		g.loop.After(givenUpRetry, g.copyFirst)
+		return
+	}
+	g.loop.Go(func() { err = g.store.KeepGivenUp(ref, bundle) }, func() {
+		switch serial := g.cfg.Trust.Cluster().Era().Serial; {
+		case disk.IsFull(err):
+			g.loop.After(givenUpRetry, g.copyFirst)
+			return
+		case err != nil:
+			g.fatal(fmt.Errorf("keeping a bundle that a recovery left out: %w", err))
+			return
+		case serial != g.last:
+			g.last = serial
+			g.cfg.Log.Warn("the data folder keeps the bundles that a recovery left out as given-up-*, until you remove them: see tallylog recover export --given-up")
+		}
+		g.stores.Discard(ref)
+		g.next()
+	})
+}
+
+func (g *givenUp) next() {
+	delete(g.queued, g.queue[0])
+	if g.queue = g.queue[1:]; len(g.queue) > 0 {
+		g.copyFirst()
+	}
+}

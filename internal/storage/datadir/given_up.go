@@ -1,0 +1,36 @@
+package datadir
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+// givenUpPrefix starts the name of a bundle that a recovery left out. Only an operator removes such a file.
+const givenUpPrefix = "given-up-"
+
+// KeepGivenUp durably writes one whole bundle.
+func (s *Dir) KeepGivenUp(ref batch.Ref, bundle []byte) error {
+	return disk.WriteChecked(s.reserve.FS, fmt.Sprintf("%s%016x-%016x-%x", givenUpPrefix, uint64(ref.Stream), ref.Number, ref.Hash[:8]), bundle, nil)
+}
+
+// GivenUp names the files that KeepGivenUp wrote, in the order of their streams and numbers.
+func (s *Dir) GivenUp() ([]string, error) {
+	names, err := s.reserve.List()
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, givenUpPrefix) || strings.HasSuffix(name, disk.TempSuffix)
+	}), err
+}
+
+// ReadGivenUp reads one of those, and checks no signature.
+func (s *Dir) ReadGivenUp(name string) (*batch.Bundle, error) {
+	encoded, _, err := disk.ReadChecked(s.reserve, name)
+	if err != nil {
+		return nil, err
+	}
+	return batch.ParseBundle(encoded)
+}
