@@ -262,11 +262,11 @@ func (s *stopped) plan() (plan *recovery.Plan) {
 	return plan
 }
 
-func (s *stopped) apply(p *recovery.Plan) (plan *recovery.Plan) {
+func (s *stopped) apply(p *recovery.Plan) {
+	var plan *recovery.Plan
 	admin, _ := s.Client(0, identity.Admin)
 	survey.Deliver(admin, p, time.Second, func([]error) { plan = p })
 	s.Await("the plan is applied", 5*time.Second, func() bool { return plan != nil })
-	return plan
 }
 
 func TestAHistoryThatARecoveryGaveUpIsExportedOnlyByItself(t *testing.T) {
