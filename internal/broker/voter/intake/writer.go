@@ -86,8 +86,10 @@ func (w *writer) pending(ref batch.Ref) *batch.Bundle {
 // discard frees a bundle that will never be ordered, now or once it is written.
 func (w *writer) discard(h *held) {
 	h.lost = true
-	if h.synced {
+	if h.synced && w.cfg.Free != nil {
 		w.cfg.Free(h.ref)
+	} else if h.synced {
+		w.cfg.Stores.Discard(h.ref)
 	}
 }
 
