@@ -11,6 +11,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [agreement](decisions/agreement.md) | Brokers decide one height at a time, overlap its syncs, and propose ahead only across sites |
 | [leader-timing](decisions/leader-timing.md) | Followers time the leader against limits that follow their pings |
 | [time-without-calendars](decisions/time-without-calendars.md) | Durations come from monotonic clocks |
+| [seats](decisions/seats.md) | A member's id is not its seat, and a quorum is all but f |
 | **Speed** | |
 | [flow-of-appends](decisions/flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
 | [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
@@ -24,13 +25,21 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
 | [settling](decisions/settling.md) | Outboxes go by position, and books are fenced by epoch |
 | [kafka](decisions/kafka.md) | The gateway keeps no event or offset on disk |
+| [kafka-runs](decisions/kafka-runs.md) | Execution numbers Kafka's batches, and a gateway remembers nothing |
+| [kafka-callers](decisions/kafka-callers.md) | A fetch counts for its caller, records have no epoch, and the operator accepts each recovery |
 | **Disks** | |
 | [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
 | [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
 | [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
+| [eras](decisions/eras.md) | A recovery seals the old era and certifies a cut, with no leader |
+| [signed-chain](decisions/signed-chain.md) | One chain of certificates carries eras and changes of keys, and one function judges every position |
+| [backups](decisions/backups.md) | A backup is taken by a follower that never votes |
+| [seals](decisions/seals.md) | Running hashes cover heights, and seals are numbered trees |
+| [lost-data](decisions/lost-data.md) | Members vote a payload lost, and its digest stands for it |
 | **Trust** | |
 | [trust](decisions/trust.md) | Each member has its own CA, and shared changes take a vote |
 | [private-topics](decisions/private-topics.md) | Producers encrypt events for a topic's readers |
+| [topic-keys](decisions/topic-keys.md) | Each private topic has reading keys of its own |
 | [connections](decisions/connections.md) | Connections are bounded by member, and listen for signs of life |
 | [hostile-costs](decisions/hostile-costs.md) | A member pays for every frame that is read from it |
 | [upgrades](decisions/upgrades.md) | New rules take force by a vote, once every broker has them |
@@ -38,5 +47,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [monitoring](decisions/monitoring.md) | A broker's word counts only against itself |
 | [simulator](decisions/simulator.md) | All code runs on loops, so that a seed replays exactly |
 | [lab](decisions/lab.md) | Two independent checkers judge real processes |
+| [lab-network](decisions/lab-network.md) | The lab plays sites and slow machines on one machine |
+| [quick-ci](decisions/quick-ci.md) | CI runs its steps side by side, and clusters in made-up time |
+| [limits](decisions/limits.md) | What no design can promise, and who checked each argument |
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |
