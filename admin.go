@@ -232,6 +232,9 @@ func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 	if err := a.checkStarts(ctx, a.client.conn.Cluster(), p.next); err != nil {
 		return nil, err
 	}
+	if err := a.checkLost(ctx, p.next); err != nil {
+		return nil, err
+	}
 	return p, a.approve(ctx, p)
 }
 

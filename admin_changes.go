@@ -38,8 +38,9 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 		topic := config.TopicOf(c, c.Topics[i])
 		edit((*TopicConfig)(&topic))
 		was := c.Topics[i]
-		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil && slices.Equal(c.Topics[i].Readers, was.Readers) {
-			c.Topics[i].Private = was.Private // only new readers can open it
+		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil {
+			c.Topics[i].Private = was.Private && slices.Equal(c.Topics[i].Readers, was.Readers) // only new readers can open it
+			c.Topics[i].Lost = was.Lost
 		}
 		return err
 	})

@@ -42,6 +42,8 @@ var (
 	ErrNoReadingKey = private.ErrNoReadingKey
 	// ErrUnreadable is what every [Record.Err] matches.
 	ErrUnreadable = private.ErrUnreadable
+	// ErrLost is the [Record.Err] of an event that no broker has any more, and that the members have voted lost.
+	ErrLost = fmt.Errorf("%w: it is lost, as the members have voted", ErrUnreadable)
 	// ErrClosed means that Close was called.
 	ErrClosed = client.ErrClosed
 )

@@ -224,7 +224,7 @@ func (c *Client) askReadership(ctx context.Context, topic wire.TopicID, version 
 }
 
 func anyEncrypted(events []fetch.Event) bool {
-	return slices.ContainsFunc(events, func(e fetch.Event) bool { return private.Encrypted(e.Event) })
+	return slices.ContainsFunc(events, func(e fetch.Event) bool { return !e.Lost() && private.Encrypted(e.Event) })
 }
 
 // checkReadingKeys refuses a change that would stop a private topic's writes.

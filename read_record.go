@@ -36,6 +36,7 @@ type Record struct {
 	Timestamp, Appended time.Time
 	// Err is set if the event is encrypted and cannot be opened. It then has no Key, Value or Headers.
 	// No reader can open such an event, unless Err matches [ErrForOthers].
+	// With [ErrLost] the record has only its Lane and Offset, and both times are the start of 1970.
 	Err error
 }
 
@@ -54,6 +55,10 @@ func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, e
 	records := make([]Record, len(events))
 	for i, e := range events {
 		r := &records[i]
+		if e.Lost() {
+			*r = Record{Lane: int(laneNumber), Offset: first + uint64(i), Timestamp: time.Unix(0, 0), Appended: time.Unix(0, 0), Err: ErrLost}
+			continue
+		}
 		*r = newRecord(cluster, laneNumber, first+uint64(i), e.Event, e.Origin)
 		plain, _, err := c.open(ctx, e, r.Offset)
 		r.fill(plain, err)

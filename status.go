@@ -49,6 +49,7 @@ const (
 	ProblemRecovery      ProblemKind = health.ProblemRecovery
 	ProblemLeader        ProblemKind = health.ProblemLeader
 	ProblemRetention     ProblemKind = health.ProblemRetention
+	ProblemLost          ProblemKind = health.ProblemLost
 	ProblemRules         ProblemKind = health.ProblemRules
 	ProblemReadingKey    ProblemKind = health.ProblemReadingKey
 	ProblemLate          ProblemKind = health.ProblemLate

@@ -20,7 +20,7 @@
 | | The same for a snapshot of the whole machine, or a restore with no trace beside an earlier release | Cannot be closed | Such a broker has the same disks and messages as one that only restarted while f others are silent. That one must vote, so this one does too ([the proof](bugs/recovery/unmarked-disk-fork.md#what-cannot-be-closed)). An eighth member covers one: `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing`, `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` |
 | G10 | With stores and no standalone relay, producers depended on their own voter | Closed | [The bug](bugs/brokers/dead-voter-no-appends.md), `TestProducersOutliveTheirOwnVoterWhenAllMembersHaveStores` |
 | G11 | Recovery fails if every copy of a bundle is lost | Open | `TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost` ([the bug](bugs/recovery/lost-bundle.md)) |
-| | A lost event keeps later history on the disks | Open | `TestAnEventThatEveryBrokerHasLostHoldsNoDisk` ([the bug](bugs/disks/lost-event-holds-disks.md)) |
+| | A lost event kept later history on the disks | Closed, by a vote | `TestAnEventThatEveryBrokerHasLostHoldsNoDisk` ([the bug](bugs/disks/lost-event-holds-disks.md)) |
 | | Recovery fails with neither a signed checkpoint nor the first blocks | Cannot be closed | Nothing is then left from which to work out the state. One that fewer than f+1 have signed may be a liar's. One copy of a signed one is enough: `TestEmptyDisksTakeAProvenCheckpointFromItsOnlyHolder` |
 | | Hostile sources could hide a loss | Closed | [The bug](bugs/recovery/untold-loss.md), `TestLostEventsAreDatedPastAllThatWasKeptThoughTheClocksStandStill`, `TestASourceCannotHideALossAfterBlockTimeSteppedBack` |
 | G12 | Proofs of given-up blocks verified, and could accuse an honest broker | Closed, given a cluster file that lists the recovery | [The bug](bugs/recovery/framed-after-recovery.md), `TestAProofStandsOnlyIfItsBlocksWereKept`, `TestNoHonestBrokerIsCalledALiarAfterARecovery` |

@@ -1,7 +1,6 @@
 package broker_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +23,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -371,16 +369,14 @@ func fillPastALostEvent(t *testing.T, damaged int) {
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
 	l.appendBoth(value)
 	l.appendMany(40, 100_000)
-	for id, n := range l.Nodes[:damaged] {
-		n.Kill()
-		names, _ := n.Machine.Disk.Mount().List()
-		for _, name := range names {
-			data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
-			if at := bytes.Index(data, []byte(value)); at >= 0 && strings.HasPrefix(name, "bundles-") {
-				n.Machine.Disk.FlipBit(name, int64(at))
-			}
+	l.damage(l.Nodes[:damaged], "bundles-", value)
+	if damaged == len(l.Nodes) {
+		for l.append(100_000, 2*time.Second) { // the vote comes only once the disks are full
 		}
-		l.Restart(wire.Seat(id))
+		l.voteLost(1)
+		if !l.append(100_000, time.Minute) {
+			t.Fatalf("appends still wait: %v", l.status(0))
+		}
 	}
 	l.appendMany(smallDisk/100_000, 100_000)
 }
@@ -394,7 +390,10 @@ func TestAnEventThatOneBrokerStillHasHoldsNoDisk(t *testing.T) {
 }
 
 func TestAnEventThatEveryBrokerHasLostHoldsNoDisk(t *testing.T) {
-	known.Bug(t)
+	if testing.Short() {
+		t.Skip("it runs on one thread, and is slow under the race detector")
+	}
+	t.Parallel()
 	fillPastALostEvent(t, 4)
 }
 

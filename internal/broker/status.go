@@ -26,6 +26,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
+		Lacking: b.repair.Lacking(),
 	}
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Member)
 	if doubts := b.lastRecoveries(); status.Rules >= uint32(identity.FourthRules) && len(doubts.Listed()) < len(doubts) {

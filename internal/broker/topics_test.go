@@ -51,7 +51,7 @@ func (l *loaded) appendBoth(value string) {
 	l.appendMany(1, 1)
 }
 
-// readOther returns the values of the second topic's first events.
+// readOther returns the values of the second topic's first events, with "lost" for each that is.
 func (l *loaded) readOther(count uint64) (values []string, err error) {
 	core, _ := l.Client(1, identity.Reader)
 	reader := fetch.NewReader(core, otherTopic, []fetch.Span{{To: count}})
@@ -60,7 +60,10 @@ func (l *loaded) readOther(count uint64) (values []string, err error) {
 		reader.Next(func(batches []fetch.Batch, failure error) {
 			for _, b := range batches {
 				for _, e := range b.Events {
-					_, value := e.Event.KeyValue()
+					value := []byte("lost")
+					if !e.Lost() {
+						_, value = e.Event.KeyValue()
+					}
 					values = append(values, string(value))
 				}
 			}

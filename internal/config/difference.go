@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -51,6 +52,8 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	}
 	for _, t := range c.Topics {
 		all["topic "+t.Name] = fields(TopicOf(whole, t))
+		gone, _ := lost.Parse(t.Lost) // the configuration is valid
+		all["topic "+t.Name]["lost"] = listLost(gone)
 	}
 	for _, g := range c.Groups {
 		all["group "+g.Name] = fields(struct {

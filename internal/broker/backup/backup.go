@@ -211,7 +211,8 @@ func (r *run) begin(t *tail, newer *datadir.Snapshot) {
 		r.end(errRecovered)
 		return
 	}
-	t.Opening, t.Chain = era.Opening, r.Client.Trust.Chain().Links()
+	t.Opening, t.Chain, t.Lost = era.Opening, r.Client.Trust.Chain().Links(), t.ordering.Cluster().Lost()
+	r.folder.History.Follow(t.Lost)
 	var lacking []batch.Ref
 	r.work(func() (err error) {
 		if err = r.folder.Begin(t.Opening, t.Term); err == nil && newer != nil {

@@ -17,7 +17,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add(wire.Encode(&wire.RepairAnswer{Sizes: []uint32{uint32(len(bundle.Bytes))}}), bundle.Bytes)
 	f.Add([]byte{}, wire.Encode(&wire.CheckpointContent{Summary: wire.Encode(&wire.ChapterSummary{Height: 1})}))
 	f.Fuzz(func(t *testing.T, head, body []byte) {
-		a := answer{&wire.RepairAnswer{}, body}
+		a := answer{head: &wire.RepairAnswer{}, body: body}
 		if wire.Decode(head, a.head) != nil {
 			return
 		}

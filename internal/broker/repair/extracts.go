@@ -1,8 +1,12 @@
 package repair
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -28,7 +32,7 @@ func (k *keeper) keepExtracts(pause time.Duration) {
 				pause = loop.Backoff(pause, minRetry, maxRetry)
 				wait = pause
 			}
-			k.cfg.Loop.After(wait, func() { k.keepExtracts(pause) })
+			k.noteLackedExtracts(pause > 0, func() { k.cfg.Loop.After(wait, func() { k.keepExtracts(pause) }) })
 		})
 	})
 }
@@ -39,7 +43,7 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 		done(progress)
 		return
 	}
-	d, since := &extractDownload{gap: gaps[0]}, k.cfg.Loop.Now()
+	d, since := &extractDownload{gap: gaps[0], witnesses: k.cfg.Trust.Cluster().Witnesses()}, k.cfg.Loop.Now()
 	next := func(err error) {
 		k.warn(datadir.Gap{Height: d.gap.Height}, err)
 		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
@@ -58,6 +62,20 @@ type extractDownload struct {
 	gap     datadir.ExtractGap
 	summary *chapter.Summary
 	body    []byte
+
+	witnesses int
+	offers    map[wire.Seat]proof.Hash // of unsealed summaries
+}
+
+// believes reports whether a peer's summary is worth a download. An unsealed one takes f+1 peers.
+func (d *extractDownload) believes(from wire.Seat) bool {
+	if !d.summary.Unsealed {
+		return true
+	} else if d.offers == nil {
+		d.offers = map[wire.Seat]proof.Hash{}
+	}
+	d.offers[from] = d.summary.Hash
+	return quorum.Count(slices.Collect(maps.Values(d.offers)), func(h proof.Hash) bool { return h == d.summary.Hash }) >= d.witnesses
 }
 
 func (d *extractDownload) next() *wire.RepairAsk {
@@ -72,7 +90,7 @@ func (d *extractDownload) take(a answer) verdict {
 	var err error
 	switch {
 	case d.summary == nil:
-		if d.summary, err = chapter.ParseExtractSummary(a.body, d.gap.Topic, d.gap.Link); err == nil {
+		if d.summary, err = chapter.ParseExtractSummary(a.body, d.gap.Topic, d.gap.Link); err == nil && d.believes(a.from) {
 			d.body = make([]byte, 0, d.summary.BodySize)
 			return askAgain
 		}

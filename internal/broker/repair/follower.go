@@ -89,21 +89,23 @@ func (f *Follower) Bundles(refs []batch.Ref, done func(error)) {
 }
 
 // Fill fetches all that it can of the history below the folder's latest checkpoint. Its error is nil if none is
-// missing, and may be datadir.ErrFull.
+// missing but what is voted lost, and may be datadir.ErrFull.
 func (f *Follower) Fill(done func(error)) {
 	k, st := f.keeper, f.cfg.Store
 	k.refused = nil
+	finish := func() {
+		switch {
+		case st.Usage().MissingBlocks == 0:
+			done(nil)
+		case st.IsFull() || k.refused != nil:
+			done(datadir.ErrFull)
+		default:
+			done(errNotSupplied)
+		}
+	}
 	k.fillBelow(math.MaxUint64, func(bool) {
-		f.fillExtracts(func() {
-			switch {
-			case st.Usage().MissingBlocks == 0:
-				done(nil)
-			case st.IsFull() || k.refused != nil:
-				done(datadir.ErrFull)
-			default:
-				done(errNotSupplied)
-			}
-		})
+		askedAll := k.refused == nil && !st.IsFull() && f.Reached() >= f.cfg.Trust.Cluster().Quorum()
+		k.assess(askedAll, func() { f.fillExtracts(finish) })
 	})
 }
 

@@ -24,6 +24,7 @@ const (
 type answer struct {
 	head *wire.RepairAnswer
 	body []byte
+	from wire.Seat
 }
 
 // peer is a broker that can be asked.
@@ -63,7 +64,7 @@ func dialPeers(cfg *Config, ch transport.Channel, connected func(*peer)) []*peer
 func (p *peer) open(c transport.Conn) transport.Handler {
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
-			a := answer{&wire.RepairAnswer{}, f.Body}
+			a := answer{&wire.RepairAnswer{}, f.Body, p.id}
 			return func() {
 				if len(p.waiting) == 0 {
 					c.Close()

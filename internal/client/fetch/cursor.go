@@ -160,6 +160,7 @@ func (c *cursor) advance() {
 	}
 	c.retireTracks()
 	c.mendTracks()
+	c.passLost()
 	c.repay() // the last copy may come after the event was taken
 	c.grant()
 	if c.disputed {

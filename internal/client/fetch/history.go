@@ -70,6 +70,9 @@ func (h *History) noteVerified(c *cursor) {
 			r.at.Height = max(r.at.Height, t.source.height)
 		}
 	}
+	if c.ready[len(c.ready)-1].Lost() {
+		r.Chain = incomparable
+	}
 	h.lanes[c.number] = r
 }
 

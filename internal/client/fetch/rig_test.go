@@ -21,6 +21,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -60,6 +61,8 @@ type rig struct {
 	starts    map[uint32]uint64   // of the lanes, for queries
 	serial    uint64              // of the last recovery
 	lying     bool
+	lost      lost.Set // that the members have voted
+	toldLost  int
 	tally     liar.Tally
 	accused   map[wire.Seat]int // evidence handed in
 	clients   []*simhost.Process
@@ -347,6 +350,10 @@ func (c *consumer) take(n uint32) {
 	}
 	for i, e := range events {
 		offset := int(first) + i
+		if _, voted := r.lost.At(lane.ID{Topic: identitytest.TopicID, Number: n}, uint64(offset)); voted && e.Lost() {
+			r.toldLost++
+			continue
+		}
 		if want := r.truth[n][offset]; !bytes.Equal(e.Event, want.Event) || e.Origin != want.Origin {
 			r.t.Fatalf("lane %d has a false event at %d", n, offset)
 		}

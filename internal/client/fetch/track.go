@@ -31,6 +31,7 @@ type track struct {
 	headsOnly bool   // it was asked for no more bytes
 	retired   bool   // it is kept only for its receipt
 	trimmedTo uint64 // where its source says that the lane now starts
+	skipTo    uint64 // as in wire.FeedSubscription
 	window
 
 	progress progress
@@ -64,7 +65,7 @@ func (t *track) subscription() *wire.FeedSubscription {
 	// The first credit waits until here, so that lanes opened together share the budget.
 	t.credit = max(t.credit, t.deserved())
 	c := t.cursor
-	return &wire.FeedSubscription{Lane: c.number, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly}
+	return &wire.FeedSubscription{Lane: c.number, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo}
 }
 
 func (t *track) receive(p *verify.Part) error {
@@ -92,9 +93,19 @@ func (t *track) notice(n *wire.FeedNotice) error {
 		return nil
 	case *wire.FeedNotice_Trimmed:
 		t.trimmedTo = reason.Trimmed
+	case *wire.FeedNotice_Lost:
+		t.SaysLost(reason.Lost)
+	case *wire.FeedNotice_Skipped:
+		if err := t.Skip(reason.Skipped, n.Seal); err != nil {
+			return err
+		}
+		t.resume()
+		c.advance()
+		return nil
 	}
 	t.fallBehind(denied, c.fetcher.loop.Now())
 	c.checkTrimmed()
+	c.passLost()
 	c.fetcher.reviewUrgently()
 	return nil
 }

@@ -86,14 +86,15 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			g.AllowSkips = false
 		}
 	}
-	if r < FifthRules && (len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), (*wire.Topic).GetPrivate)) {
+	usesFifthRules := func(t *wire.Topic) bool { return t.Private || len(t.Lost) > 0 }
+	if r < FifthRules && (len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
 		config.Roster = nil
 		for _, m := range config.Members {
 			m.TopicKeys = nil
 		}
 		for _, t := range config.Topics {
-			t.Private = false
+			t.Private, t.Lost = false, nil
 		}
 	}
 	return config

@@ -411,6 +411,7 @@ type Topic struct {
 	RetentionAge   int64                  `protobuf:"varint,6,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`       // 0 for the cluster's
 	RetentionBytes uint64                 `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"` // 0 to share what other topics do not reserve
 	Private        bool                   `protobuf:"varint,8,opt,name=private,proto3" json:"private,omitempty"`                                     // from the fifth rules: producers encrypt its events
+	Lost           []byte                 `protobuf:"bytes,9,opt,name=lost,proto3" json:"lost,omitempty"`                                            // likewise: an encoded Lost, with what the members have voted lost
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -499,6 +500,13 @@ func (x *Topic) GetPrivate() bool {
 		return x.Private
 	}
 	return false
+}
+
+func (x *Topic) GetLost() []byte {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 type Group struct {
@@ -855,7 +863,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tformer_ca\x18\t \x01(\fR\bformerCa\x12\x1d\n" +
 	"\n" +
 	"topic_keys\x18\n" +
-	" \x03(\fR\ttopicKeys\"\xdd\x01\n" +
+	" \x03(\fR\ttopicKeys\"\xf1\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -864,7 +872,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\areaders\x18\x05 \x03(\rR\areaders\x12#\n" +
 	"\rretention_age\x18\x06 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\x12\x18\n" +
-	"\aprivate\x18\b \x01(\bR\aprivate\"\x9d\x02\n" +
+	"\aprivate\x18\b \x01(\bR\aprivate\x12\x12\n" +
+	"\x04lost\x18\t \x01(\fR\x04lost\"\x9d\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +

@@ -486,6 +486,7 @@ type BrokerStatus struct {
 	StuckAt            uint64                 `protobuf:"varint,113,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`    // a decided block with a bundle that it has sought in vain at all its stores and peers
 	Marked             bool                   `protobuf:"varint,102,opt,name=marked,proto3" json:"marked,omitempty"`                     // its disk has the must-rejoin mark
 	Unlisted           uint64                 `protobuf:"varint,103,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                 // as in ClusterInfo
+	Lacking            []byte                 `protobuf:"bytes,120,opt,name=lacking,proto3" json:"lacking,omitempty"`                    // an encoded Lost: what it has failed to get, with what is voted lost already. Only admins get it
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -803,6 +804,13 @@ func (x *BrokerStatus) GetUnlisted() uint64 {
 	return 0
 }
 
+func (x *BrokerStatus) GetLacking() []byte {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -1110,7 +1118,7 @@ const file_front_proto_rawDesc = "" +
 	"\x03era\x18\x1a \x01(\x04R\x03era\x12\"\n" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xc2\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xdc\n" +
 	"\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
@@ -1158,7 +1166,8 @@ const file_front_proto_rawDesc = "" +
 	"\x03era\x18p \x01(\x04R\x03era\x12\x19\n" +
 	"\bstuck_at\x18q \x01(\x04R\astuckAt\x12\x16\n" +
 	"\x06marked\x18f \x01(\bR\x06marked\x12\x1a\n" +
-	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x1d\n" +
+	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x18\n" +
+	"\alacking\x18x \x01(\fR\alacking\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

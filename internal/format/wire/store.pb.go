@@ -48,6 +48,8 @@ type ChapterSummary struct {
 	SkippedCount  uint64 `protobuf:"varint,17,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`   // of those batches
 	SkippedPlaces []byte `protobuf:"bytes,18,opt,name=skipped_places,json=skippedPlaces,proto3" json:"skipped_places,omitempty"` // of the events that its first batch lacks
 	Digests       uint32 `protobuf:"varint,19,opt,name=digests,proto3" json:"digests,omitempty"`                                 // in a chapter's body
+	// An extract whose seal has no trees has lost a batch, so that the seal cannot prove the others.
+	Unsealed      bool `protobuf:"varint,20,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *ChapterSummary) GetDigests() uint32 {
 		return x.Digests
 	}
 	return 0
+}
+
+func (x *ChapterSummary) GetUnsealed() bool {
+	if x != nil {
+		return x.Unsealed
+	}
+	return false
 }
 
 // ChapterRecords is the group records of some whole blocks.
@@ -809,6 +818,7 @@ type StoredBackup struct {
 	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`          // of the last block
 	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"`     // of the era of that history; empty for the first
 	Chain         []*Link                `protobuf:"bytes,7,rep,name=chain,proto3" json:"chain,omitempty"`         // the certificates up to the last block, and perhaps later ones
+	Lost          []byte                 `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`           // an encoded Lost, with what the members had voted by the last block
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,11 +902,18 @@ func (x *StoredBackup) GetChain() []*Link {
 	return nil
 }
 
+func (x *StoredBackup) GetLost() []byte {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\vchain.proto\x1a\x0fretention.proto\"\xd0\x04\n" +
+	"\vstore.proto\x12\btallylog\x1a\vagree.proto\x1a\vchain.proto\x1a\x0fretention.proto\"\xec\x04\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -919,7 +936,8 @@ const file_store_proto_rawDesc = "" +
 	"\askipped\x18\x10 \x01(\fR\askipped\x12#\n" +
 	"\rskipped_count\x18\x11 \x01(\x04R\fskippedCount\x12%\n" +
 	"\x0eskipped_places\x18\x12 \x01(\fR\rskippedPlaces\x12\x18\n" +
-	"\adigests\x18\x13 \x01(\rR\adigests\">\n" +
+	"\adigests\x18\x13 \x01(\rR\adigests\x12\x1a\n" +
+	"\bunsealed\x18\x14 \x01(\bR\bunsealed\">\n" +
 	"\x0eChapterRecords\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"\xa2\x01\n" +
@@ -965,7 +983,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\rR\x04size\"\xf1\x01\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"\x85\x02\n" +
 	"\fStoredBackup\x12\x17\n" +
 	"\x04term\x18\x01 \x01(\x04H\x00R\x04term\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -975,7 +993,8 @@ const file_store_proto_rawDesc = "" +
 	"\abundles\x18\x04 \x03(\fR\abundles\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x18\n" +
 	"\aopening\x18\x06 \x01(\fR\aopening\x12$\n" +
-	"\x05chain\x18\a \x03(\v2\x0e.tallylog.LinkR\x05chainB\a\n" +
+	"\x05chain\x18\a \x03(\v2\x0e.tallylog.LinkR\x05chain\x12\x12\n" +
+	"\x04lost\x18\b \x01(\fR\x04lostB\a\n" +
 	"\x05_termB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (

@@ -26,6 +26,7 @@ const (
 	ProblemRecovery      = "recovery"
 	ProblemLeader        = "leader"
 	ProblemRetention     = "retention"
+	ProblemLost          = "lost"
 	ProblemRules         = "rules"
 	ProblemReadingKey    = "reading_key"
 	ProblemLate          = "late"
@@ -79,6 +80,9 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 	for _, group := range s.HeldBy {
 		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))
 		add(ProblemRetention, "group %s keeps expired events of topic %s on the disks: run its workers, or delete it", group, topic.GetName())
+	}
+	if advice := s.lostAdvice(cluster); advice != "" {
+		add(ProblemLost, "%s", advice)
 	}
 	if advice := s.rulesAdvice(); advice != "" {
 		add(ProblemRules, "%s", advice)

@@ -103,7 +103,30 @@ func CutExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error
 			x.AddBatch(b)
 		} else {
 			x.seal(b)
-			x.draft.skipped = skipped{batches: slices.Clone(x.got.Batches), count: x.got.BatchCount}
+			x.noteSkipped()
 		}
-	})
+	}, func(h hole) { x.cutHole(h, cut) })
+}
+
+func (x *Extractor) noteSkipped() {
+	x.draft.skipped = skipped{batches: slices.Clone(x.got.Batches), count: x.got.BatchCount}
+}
+
+func (x *Extractor) cutHole(h hole, cut *wire.Cut) {
+	var kept []Stretch
+	for _, s := range h.events {
+		if l, below := x.draft.lane(s.Lane), int(s.From(StartOf(cut, s.Lane)).From-s.Before.End); l.count() == 0 && below > 0 {
+			l.end = lane.Head{End: l.end.End + uint64(below), Chain: s.Rows.At(below - 1).Chain}
+			l.start, s.Rows = l.end, s.Rows[below*RowSize:]
+		}
+		if len(s.Rows) > 0 {
+			kept = append(kept, s)
+		}
+	}
+	if h.events = kept; len(kept) > 0 || x.draft.Table.Len() > 0 {
+		x.addHole(h)
+	} else {
+		x.sealHole(h)
+		x.noteSkipped()
+	}
 }

@@ -46,6 +46,7 @@ type Draft struct {
 	seals      []*wire.ExtractSeal
 	floors     *wire.Floors
 	cut        bool // as in the summary of an extract
+	unsealed   bool
 	skipped    skipped
 }
 
@@ -187,7 +188,7 @@ func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summa
 		After: d.After, Height: d.Height, Since: d.Since, Time: d.Time, Bundles: uint32(d.Table.Len()),
 		Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic, Unfinished: d.Unfinished,
 		Cut: d.cut, Skipped: d.skipped.batches, SkippedCount: d.skipped.count, SkippedPlaces: d.skipped.places,
-		Digests: uint32(len(d.digests) / digestSize),
+		Digests: uint32(len(d.digests) / digestSize), Unsealed: d.unsealed,
 	}
 	if d.After > 0 {
 		m.Previous = previous[:]

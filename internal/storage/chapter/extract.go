@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -47,7 +48,7 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 	if extract.HasTrees(seal) {
 		x.got.Number, x.got.Earlier = seal.Number, extract.Earlier(seal).OrNil()
 	}
-	if starts.Cut {
+	if x.draft.unsealed = starts.Unsealed && !extract.HasTrees(seal); starts.Cut {
 		x.resume(starts.skipped)
 	}
 	for number := range seal.Lanes {
@@ -104,7 +105,9 @@ func (x *Extractor) Finish() (*Summary, []byte, error) {
 	for id, l := range x.draft.lanes {
 		heads[id.Number] = l.end
 	}
-	extract.CloseTrees(x.got)
+	if extract.CloseTrees(x.got); x.draft.unsealed {
+		x.got.Batches = x.want.Batches
+	}
 	root := extract.HeadsTree(wire.TopicID(x.want.Topic), heads).Root()
 	if x.got.Heads = root[:]; x.broken || extract.Last(x.got) != extract.Last(x.want) {
 		return nil, nil, ErrUnsealed
@@ -133,23 +136,28 @@ func ParseExtractSummary(b []byte, topic wire.TopicID, link extract.Link) (*Summ
 }
 
 // CheckExtract builds again a peer's extract, whose summary ParseExtractSummary returned.
-// It may lack only events below the cut, which is nil unless the topic's floor lies in this step.
-func CheckExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error) {
+// It may lack only events below the cut, which is nil unless the topic's floor lies in this step,
+// and those that are voted lost. If the summary is Unsealed, the caller must have had it from f+1 brokers.
+func CheckExtract(s *Summary, body []byte, cut *wire.Cut, voted lost.Set) (*Summary, []byte, error) {
 	x := NewExtractor(s.Seals[0], s)
-	summary, body, err := x.rebuild(s, body, x.AddBatch)
-	if err == nil && !summary.hasAllAbove(cut) {
+	summary, body, err := x.rebuild(s, body, x.AddBatch, x.addHole)
+	if err == nil && (summary.Unsealed != s.Unsealed || !summary.hasAllAbove(cut) || !summary.holesWereVoted(body, cut, voted)) {
 		return nil, nil, ErrUnsealed
 	}
 	return summary, body, err
 }
 
-// rebuild passes an extract's batches to add, takes its records, and finishes.
-func (x *Extractor) rebuild(s *Summary, body []byte, add func(extract.Appended)) (*Summary, []byte, error) {
+// rebuild passes an extract's batches to add or addHole, takes its records, and finishes.
+func (x *Extractor) rebuild(s *Summary, body []byte, add func(extract.Appended), addHole func(hole)) (*Summary, []byte, error) {
 	if int64(len(body)) != s.BodySize {
 		return nil, nil, ErrMalformed
 	}
-	table := Table(s.Table.in(body))
+	table, holes := Table(s.Table.in(body)), s.holes(body)
 	for i, span := range table.Batches() {
+		if entry := table.At(i); entry.IsLost() {
+			addHole(hole{entry.Block, entry.Hash, holes[uint32(i)]})
+			continue
+		}
 		if span.Offset+span.Length > s.Table.Offset {
 			return nil, nil, ErrMalformed
 		}

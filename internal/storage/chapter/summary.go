@@ -54,6 +54,8 @@ type Summary struct {
 	Unfinished bool
 	// Cut is set if an extract lacks the first events of its step.
 	Cut bool
+	// Unsealed is set if an extract's seal cannot prove it, so that a peer's takes the word of f+1.
+	Unsealed bool
 
 	skipped skipped
 	lanes   []laneSummary
@@ -77,7 +79,7 @@ func ParseSummary(b []byte) (*Summary, error) {
 	}
 	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
 	s.Topic, s.Seals, s.Floors, s.BodySize = wire.TopicID(m.Topic), m.Seals, m.Floors, int64(m.Batches)
-	s.Unfinished, s.Cut = m.Unfinished, m.Cut
+	s.Unfinished, s.Cut, s.Unsealed = m.Unfinished, m.Cut, m.Unsealed
 	s.skipped = skipped{m.Skipped, m.SkippedCount, m.SkippedPlaces}
 	copy(s.Previous[:], m.Previous)
 	s.Table = s.extend(int64(m.Bundles) * bundleSize)

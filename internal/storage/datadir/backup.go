@@ -76,6 +76,12 @@ func (b *Backup) LooksDamaged() (bool, error) {
 	if m == nil || m.Height() == 0 || b.Latest().Height > m.Checkpoint { // an unfinished run has gaps of its own
 		return false, nil
 	}
+	b.History.Follow(m.Lost)
+	for _, height := range b.Incomplete() {
+		if b.needsNoMore(height) {
+			b.elsewhere.locked(func() { b.elsewhere.whole[height] = true })
+		}
+	}
 	lacking, err := b.Unreadable(m.Bundles)
 	return len(lacking) > 0 || b.Latest().Height < m.Checkpoint || b.missingBlocks() > 0, err
 }

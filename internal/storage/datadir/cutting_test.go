@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -87,15 +88,15 @@ func TestAPeersExtractMayLackOnlyWhatIsBelowTheFloor(t *testing.T) {
 	sound, summaryErr := st.Summary(2, cut.GetHeight())
 	body, bodyErr := st.ReadPiece(2, cut.GetHeight(), 0)
 	must(t, errors.Join(summaryErr, bodyErr))
-	if _, got, err := chapter.CheckExtract(sound, body, cut); !bytes.Equal(got, body) {
+	if _, got, err := chapter.CheckExtract(sound, body, cut, lost.Set{}); !bytes.Equal(got, body) {
 		t.Fatalf("a sound extract gives another, or %v", err)
 	}
 	short, shortBody, err := chapter.CutExtract(sound, body, &wire.Cut{Starts: []uint64{cut.Starts[0] + 1, cut.Starts[1]}})
 	must(t, err)
-	if _, _, err := chapter.CheckExtract(short, shortBody, cut); err == nil {
+	if _, _, err := chapter.CheckExtract(short, shortBody, cut, lost.Set{}); err == nil {
 		t.Error("an extract that lacks a kept event passes")
 	}
-	if _, _, err := chapter.CheckExtract(sound, body, nil); err == nil {
+	if _, _, err := chapter.CheckExtract(sound, body, nil, lost.Set{}); err == nil {
 		t.Error("a cut extract passes for a whole one")
 	}
 }
@@ -133,7 +134,7 @@ func TestAnExtractWithoutItsEventsIsRefused(t *testing.T) {
 	body, bodyErr := st.ReadPiece(2, script.Blocks[first].Height, 0)
 	must(t, errors.Join(summaryErr, bodyErr))
 	hollow, hollowBody := hollowOut(t, sound, body)
-	if _, _, err := chapter.CheckExtract(hollow, hollowBody, nil); err == nil {
+	if _, _, err := chapter.CheckExtract(hollow, hollowBody, nil, lost.Set{}); err == nil {
 		t.Errorf("an extract with %d of its %d events passes", hollow.Events(), sound.Events())
 	}
 }

@@ -149,6 +149,7 @@ func load(folder disk.FS, names []string) (*Dir, error) {
 	}
 	s.Bundles = newBundles(own, s.catalog, s.Proven)
 	s.History = &History{bundles: s.Bundles, catalog: s.catalog, extracts: newExtracts(s.catalog, names), open: chapter.NewDraft(summary)}
+	s.History.extracts.voted = s.History.Voted
 	s.elsewhere.stores = stored.GetStores()
 	s.History.floor.Store(stored.GetFloor())
 	if summary != nil {

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -184,6 +185,9 @@ type building struct {
 	appended  map[uint32]map[uint32]wire.MemberID
 	left      []uint32 // the bundles still to add
 	failed    error    // in this try
+	// These are read once a bundle is missing.
+	events  map[uint32][]chapter.Stretch
+	digests chapter.Digests
 
 	summary *chapter.Summary // once it needs only room
 	body    []byte
@@ -201,11 +205,17 @@ func (s *Dir) buildExtract(f *filed, b *building) (err error) {
 		return err
 	}
 	for len(b.left) > 0 {
-		bundle, err := s.bundleToExtract(v, b.left)
-		if err != nil {
+		entry := v.table.At(int(b.left[0]))
+		switch bundle, err := s.bundleToExtract(v, b.left); {
+		case err == nil:
+			b.add(bundle, entry, b.appended[b.left[0]])
+		case !IsAbsent(err) || errors.Is(err, errAwaiting):
 			return err
+		default:
+			if passed, readErr := s.passLost(f, b, entry); !passed {
+				return cmp.Or(readErr, err)
+			}
 		}
-		b.add(bundle, v.table.At(int(b.left[0])), b.appended[b.left[0]])
 		b.left = b.left[1:]
 	}
 	if b.summary == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 )
@@ -20,6 +21,7 @@ type extracts struct {
 	floors   atomic.Pointer[wire.Floors] // nil under the first rules
 	newest   atomic.Pointer[newestExtracts]
 	starts   atomic.Pointer[laneStarts] // nil until a block is added
+	voted    func() lost.Set
 
 	unchecked map[wire.TopicID]keys // may be hollow; used with the lock for writing extracts
 
@@ -110,6 +112,9 @@ func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p 
 		if oldest.After <= floor && x.noneBetween(id.Topic, kept.top(), floor) {
 			return oldest, ErrTrimmed
 		}
+		if oldest.After <= floor {
+			return x.absent(id, floor)
+		}
 		return laneSpan{}, ErrMissing
 	}
 	topicFloor, _ := x.floor(id.Topic)
@@ -120,7 +125,7 @@ func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p 
 	case p.After <= topicFloor:
 		return p, ErrTrimmed
 	}
-	return laneSpan{}, ErrMissing
+	return x.absent(id, p.After)
 }
 
 // visitCatalogs calls visit with each topic that should have extracts, its floor and its newest.
@@ -143,7 +148,9 @@ func lacksNothing(key) bool { return false }
 func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
 	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
 		x.catalog(topic).visitGaps(floor, newest.Height, lacksNothing, func(top, bottom uint64, _ bool, _ *key) bool {
-			visit(topic, top, bottom)
+			if top = x.pastLost(topic, extract.Link{Height: top}).Height; top > bottom {
+				visit(topic, top, bottom)
+			}
 			return true
 		})
 	})
@@ -165,11 +172,12 @@ type ExtractGap struct {
 	extract.Link
 	Floors *wire.Floors // which say how much of it may be absent
 	begins beginning
+	voted  lost.Set
 }
 
 // Check builds again a peer's extract, whose summary chapter.ParseExtractSummary returned. It does not block.
 func (g ExtractGap) Check(s *chapter.Summary, body []byte) (*chapter.Summary, []byte, error) {
-	s, body, err := chapter.CheckExtract(s, body, s.CutIn(g.Floors))
+	s, body, err := chapter.CheckExtract(s, body, s.CutIn(g.Floors), g.voted)
 	if err == nil && g.begins.isHollow(s) {
 		return nil, nil, chapter.ErrUnsealed
 	}
@@ -189,11 +197,16 @@ func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, lacksNothing, below); !found {
 				break
 			}
+			link := x.pastLost(topic, extract.Link{Height: gap.Height, Hash: gap.Hash})
+			_, here := x.kept(topic).at(link.Height)
+			if below = gap.Height; here || link.Height <= floor {
+				continue
+			}
 			var b beginning
-			if b, err = x.beginningOf(topic, gap.Height); IsAbsent(err) {
+			if b, err = x.beginningOf(topic, link.Height); IsAbsent(err) {
 				err = nil // the one below is a gap too
 			}
-			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}, x.floors.Load(), b}), gap.Height
+			gaps = append(gaps, ExtractGap{topic, link, x.floors.Load(), b, x.voted()})
 		}
 	})
 	return gaps, err

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -156,7 +157,7 @@ func TestALaneThatSpansTheUpgradeIsExtractedAndCheckedWhole(t *testing.T) {
 				summary, summaryErr := st.Summary(2, o.Height)
 				body, bodyErr := st.ReadPiece(2, o.Height, 0)
 				must(t, errors.Join(summaryErr, bodyErr))
-				_, _, err := chapter.CheckExtract(summary, body, nil)
+				_, _, err := chapter.CheckExtract(summary, body, nil, lost.Set{})
 				must(t, err)
 				trees[extract.HasTrees(o.Seals[1])] = true
 			}
@@ -189,7 +190,7 @@ func changeEachBitOfAnExtract(t *testing.T, rules identity.Rules) {
 		if err != nil {
 			return nil, err
 		}
-		summary, body, err := chapter.CheckExtract(summary, file[len(sound.Bytes):], nil)
+		summary, body, err := chapter.CheckExtract(summary, file[len(sound.Bytes):], nil, lost.Set{})
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 )
@@ -25,6 +26,7 @@ type History struct {
 	floor    atomic.Uint64 // of the chapters here; raised with mu held
 
 	cluster atomic.Pointer[identity.Cluster] // nil until a block is added
+	voted   atomic.Pointer[lost.Set]
 
 	mu    sync.Mutex      // never held during a disk call
 	added []chapter.Block // and not yet indexed
@@ -42,6 +44,7 @@ func (h *History) Add(o *state.Outcome) {
 	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Digests: o.Digests, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
 	h.steps = o.Steps
 	h.cluster.Store(o.Cluster)
+	h.Follow(o.Cluster.Lost())
 	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes})
 	h.follow(o.Floor, o.Floors)
 }
@@ -170,7 +173,13 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 	}
 	i := among.above(height)
 	if i == len(among) || among[i].after > height {
-		return nil, 0, ErrMissing
+		if height >= floor {
+			return nil, 0, ErrMissing
+		} else if i < len(among) {
+			floor = among[i].after
+		}
+		_, err := h.extracts.absent(lane.ID{Topic: topic}, floor)
+		return nil, 0, err
 	}
 	f, err := from.summary(among[i])
 	if err != nil {

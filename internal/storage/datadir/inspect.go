@@ -28,7 +28,7 @@ type Inspection struct {
 	Loose                     int
 	// Elsewhere counts those of the Bundles that a voter leaves to its stores.
 	Elsewhere int64
-	// Extracts counts what topics keep at or below Floor, and ExtractedEvents their events.
+	// Extracts counts what topics keep at or below Floor, and ExtractedEvents their offsets.
 	Extracts, ExtractedEvents int64
 	// Bytes is the pages that all of that history takes, in its own files and in segments.
 	Bytes int64
@@ -69,6 +69,9 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if err != nil {
 		return nil, err
 	}
+	if err := s.followStored(in.Backup); err != nil && !IsAbsent(err) {
+		return nil, err
+	}
 	// Chapters may have gone since the checkpoint that names the floor.
 	oldest, _, err := s.oldestChapter(s.History.Floor())
 	if oldest != nil {
@@ -93,7 +96,7 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	s.catalog.visitGaps(in.Floor, s.latest().chapter.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
 		if absent {
 			in.problem("the index of blocks %d to %d is missing or damaged", bottom+1, top)
-		} else {
+		} else if !s.needsNoMore(top) {
 			in.problem("bundles of blocks %d to %d are missing or damaged", bottom+1, top)
 		}
 		return true

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -31,13 +32,14 @@ type Manifest struct {
 	Decisions []*wire.Agreement
 	Bundles   []batch.Ref // that those order
 	Time      int64       // of the last
+	Lost      lost.Set    // by the members' votes up to then
 }
 
 // Height is that of the last block, or 0 if the backup is unfinished.
 func (m *Manifest) Height() uint64 { return m.Checkpoint + uint64(len(m.Decisions)) }
 
 func (m *Manifest) write(folder disk.FS) error {
-	stored := &wire.StoredBackup{Opening: m.Opening, Term: new(m.Term), Chain: m.Chain, Checkpoint: m.Checkpoint, Decisions: m.Decisions, Time: m.Time}
+	stored := &wire.StoredBackup{Opening: m.Opening, Term: new(m.Term), Chain: m.Chain, Checkpoint: m.Checkpoint, Decisions: m.Decisions, Time: m.Time, Lost: m.Lost.Encode()}
 	for _, ref := range m.Bundles {
 		stored.Bundles = append(stored.Bundles, chapter.AppendRef(nil, ref))
 	}
@@ -58,6 +60,7 @@ func readManifest(folder disk.FS, names []string) (*Manifest, error) {
 		return nil, fmt.Errorf("%w: its manifest, the file named %s, is missing or damaged, so take a new one in another folder", ErrBackup, manifestName)
 	}
 	m := &Manifest{Opening: stored.Opening, Term: stored.GetTerm(), Chain: stored.Chain, Checkpoint: stored.Checkpoint, Decisions: stored.Decisions, Time: stored.Time}
+	m.Lost, _ = lost.Parse(stored.Lost) // without it, holes only count as damage
 	for _, ref := range stored.Bundles {
 		m.Bundles = append(m.Bundles, chapter.RefAt(ref))
 	}

@@ -73,6 +73,17 @@ func (s *catalog) nextGap(floor uint64, latest Gap, lacks func(key) bool, below 
 	return gap, found, err
 }
 
+// Incomplete returns the heights of the chapters that lack some of their bundles, newest first. It does not block.
+func (s *Dir) Incomplete() (heights []uint64) {
+	s.visitGaps(func(top, _ uint64, absent bool, _ *key) bool {
+		if !absent {
+			heights = append(heights, top)
+		}
+		return true
+	})
+	return heights
+}
+
 // WholeThrough returns the height at and below which no kept chapter lacks anything.
 // It does not block.
 func (s *Dir) WholeThrough() uint64 {

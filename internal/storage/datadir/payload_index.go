@@ -144,6 +144,9 @@ func (v *payloadIndex) parseBundle(from *Bundles, index int) (*batch.Bundle, err
 		}
 		return parseStored(stored, v.table.At(index).Ref)
 	}
+	if v.table.At(index).IsLost() {
+		return nil, ErrMissing
+	}
 	stored, err := v.filed.readChecked(v.batches[index])
 	if err != nil {
 		return nil, err

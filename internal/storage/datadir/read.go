@@ -167,7 +167,7 @@ func (h *History) spanOf(id lane.ID, offset uint64) (laneSpan, error) {
 // time, or the lane's end if there is none.
 func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
 	offset, err := h.firstOffset(id, h.Since(time))
-	if errors.Is(err, ErrTrimmed) {
+	if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) { // nothing dates those, so the reader is told of them all
 		return offset, nil
 	}
 	return offset, err

@@ -11,7 +11,7 @@ import (
 
 func (a *app) cluster() *cobra.Command {
 	return parent("cluster", "Show and change the settings that all members share",
-		a.clusterDescribe(), a.clusterHistory(), a.clusterUpdate(), a.clusterUpgrade(), a.clusterExport())
+		a.clusterDescribe(), a.clusterHistory(), a.clusterUpdate(), a.clusterUpgrade(), a.clusterDeclareLost(), a.clusterExport())
 }
 
 func (a *app) clusterDescribe() *cobra.Command {

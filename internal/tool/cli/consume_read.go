@@ -185,7 +185,10 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 	var text bytes.Buffer
 	for i := range records {
 		record := &records[i]
-		if record.Err != nil {
+		if errors.Is(record.Err, tallylog.ErrLost) {
+			note("lane %d, offset %d: %v", record.Lane, record.Offset, record.Err)
+			continue
+		} else if record.Err != nil {
 			note("lane %d, offset %d, from %s: %v", record.Lane, record.Offset, record.Member, record.Err)
 			continue
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -30,6 +31,8 @@ type recordLine struct {
 	Pinned bool `json:"pinned,omitempty"`
 	// Error says why the event cannot be opened. The line then has no key or value.
 	Error string `json:"error,omitempty"`
+	// Lost says that this is because the members have voted it lost.
+	Lost bool `json:"lost,omitempty"`
 }
 
 type headerLine struct {
@@ -42,7 +45,7 @@ type headerLine struct {
 func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
 	line := &recordLine{Lane: r.Lane, Offset: r.Offset, Epoch: epoch, Member: r.Member, Timestamp: r.Timestamp.UTC(), Appended: r.Appended.UTC()}
 	if r.Err != nil {
-		line.Error = r.Err.Error()
+		line.Error, line.Lost = r.Err.Error(), errors.Is(r.Err, tallylog.ErrLost)
 		return line
 	}
 	line.Key, line.KeyBase64 = textOrBinary(r.Key)

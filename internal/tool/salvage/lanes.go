@@ -124,8 +124,13 @@ func leadingTo(scanned [][]piece, id lane.ID, head lane.Head) (piece, bool) {
 	return piece{}, false
 }
 
-// witnessedBelow returns the last head before a gap that f+1 witnesses have, or that of an empty lane.
+// witnessedBelow returns the last head before a gap that f+1 witnesses have or a vote on lost events names, or that of an empty lane.
 func (h *History) witnessedBelow(scanned [][]piece, id lane.ID, gap uint64) (last lane.Head) {
+	for _, r := range h.Cluster.Lost().Ranges {
+		if r.Lane == id && r.From < gap {
+			last = lane.Head{End: r.From, Chain: r.Before}
+		}
+	}
 	for _, pieces := range scanned {
 		for _, p := range slices.Backward(pieces[:reaching(pieces, gap)]) {
 			if p.after.End > last.End && quorum.Count(h.witnesses, func(f *datadir.View) bool {

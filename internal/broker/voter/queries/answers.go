@@ -77,6 +77,9 @@ func (s *Server) event(peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*
 	if denial := s.deny(peer, id.Topic, identity.Reader); denial != nil {
 		return denial, nil
 	}
+	if _, gone := s.cfg.Trust.Cluster().Lost().At(id, q.Offset); gone {
+		return nil, datadir.ErrLost
+	}
 	source, err := s.cfg.History.SourceOf(id, q.Offset)
 	if errors.Is(err, datadir.ErrElsewhere) && bundle.found == nil {
 		bundle.wanted = []payloads.Part{source.Elsewhere}

@@ -162,6 +162,8 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	switch {
 	case errors.Is(err, datadir.ErrTrimmed):
 		answer = &wire.QueryAnswer{Trimmed: true}
+	case errors.Is(err, datadir.ErrLost):
+		answer = refuse(wire.Refusal_NOT_FOUND, "that part of the history is lost, as the members have voted")
 	case err != nil:
 		return &wire.QueryReply{Id: j.call.Id}
 	}

@@ -175,7 +175,7 @@ func (s *Server) receive(c transport.Conn, call *wire.FrontCall) (func(), error)
 	}
 	signed := call.GetSubmit()
 	if signed == nil {
-		return func() { s.reply(c, s.answer(call)) }, nil
+		return func() { s.reply(c, s.answer(c, call)) }, nil
 	}
 	cluster := s.config.Trust.Cluster()
 	if call.Era != cluster.Era().Serial { // the client signs it again, or sends it again, once the two are in one era
@@ -193,9 +193,13 @@ func (s *Server) receive(c transport.Conn, call *wire.FrontCall) (func(), error)
 }
 
 // answer replies to a call that is not a request.
-func (s *Server) answer(call *wire.FrontCall) *wire.FrontReply {
+func (s *Server) answer(c transport.Conn, call *wire.FrontCall) *wire.FrontReply {
 	if call.GetStatus() > 0 {
-		return &wire.FrontReply{Asked: call.GetStatus(), Status: s.config.Status()}
+		status := s.config.Status()
+		if !c.Peer().Roles.Has(identity.Admin) {
+			status.Lacking = nil // it can be long, and tells of every topic
+		}
+		return &wire.FrontReply{Asked: call.GetStatus(), Status: status}
 	}
 	link := s.linkAfter(identity.Stage{Serial: call.Era, Version: call.GetMembersAfter()})
 	if link != nil && link.GetChange() == nil {

@@ -1,6 +1,8 @@
 // Package verify is the rule by which a consumer trusts an event: f+1 distinct brokers have
 // signed heads that the same events lead to. One of those brokers is honest.
 //
+// An event counts as lost by the same rule: f+1 brokers say that the members have voted so.
+//
 // Nothing else makes an event trusted, and nothing here depends on time, credit or which brokers
 // are asked. OpenParts checks signatures, Copy.Receive checks that events lead to a signed head,
 // and Lane.Advance counts the copies that agree.
@@ -22,6 +24,9 @@ type Event struct {
 	// Arrived is set once the event is verified.
 	Arrived private.Arrival
 }
+
+// Lost reports whether the members have voted the event lost. It then has nothing but its offset.
+func (e *Event) Lost() bool { return e.Event == nil }
 
 // Lane compares brokers' copies of one lane.
 type Lane struct {
@@ -45,7 +50,7 @@ func (l *Lane) Verified() lane.Head { return l.verified }
 func (l *Lane) Add(broker wire.Seat, from uint64, receipt *delivery.Receipt) *Copy {
 	l.Remove(broker)
 	from = min(from, l.verified.End)
-	c := &Copy{lane: l, broker: broker, from: from, claimed: lane.Head{End: from}, known: from, receipt: receipt}
+	c := &Copy{lane: l, broker: broker, from: from, resumed: from, claimed: lane.Head{End: from}, known: from, receipt: receipt}
 	l.copies = append(l.copies, c)
 	return c
 }

@@ -1,0 +1,235 @@
+package broker_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/sdk/health"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+)
+
+// damage flips a bit of some values in the files of one kind, while their servers are down.
+func (l *loaded) damage(nodes []*brokertest.Node, kind string, values ...string) {
+	spoil := func(p *simhost.Process) {
+		p.Kill()
+		names, _ := p.Machine.Disk.Mount().List()
+		for _, name := range names {
+			data, _ := disk.ReadFile(p.Machine.Disk.Mount(), name)
+			for _, value := range values {
+				if at := bytes.Index(data, []byte(value)); at >= 0 && strings.HasPrefix(name, kind) {
+					p.Machine.Disk.FlipBit(name, int64(at))
+				}
+			}
+		}
+	}
+	for id, n := range nodes {
+		spoil(n.Process)
+		l.Restart(wire.Seat(id))
+		for k, store := range n.Stores {
+			spoil(store)
+			l.RestartStore(wire.Seat(id), k)
+		}
+	}
+}
+
+func (l *loaded) inForce() *identity.Cluster {
+	admin, _ := l.Client(0, identity.Admin)
+	info := l.request(admin, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}}, 10*time.Second).GetCluster()
+	c, err := l.Keys.Cluster.Instead(info.GetCluster())
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return c
+}
+
+// voteLost waits until the brokers all lack so many more events of the second topic, and has the members vote as the command does.
+func (l *loaded) voteLost(events uint64) {
+	l.t.Helper()
+	c, next := l.inForce(), (*wire.Cluster)(nil)
+	for waited := 0; next == nil; waited++ {
+		answers := make([]*wire.BrokerStatus, len(l.Nodes))
+		for id := range l.Nodes {
+			answers[id] = l.status(id)
+		}
+		report := health.Judge(c, answers, make([]bool, len(answers)), l.Now())
+		if gone, err := report.Lost(c, nil); err == nil && gone.Beyond(c.Lost()).Of(otherTopic).Events() == events && report.BearsOut(c, gone) == nil {
+			next = control.Unchanged(c)
+			identity.SetLost(next, gone)
+		} else if l.RunFor(time.Second); waited == 60 {
+			l.t.Fatalf("the brokers lack %v (%v), with the problems %v", gone, err, report.Problems)
+		}
+	}
+	l.Carry(next, 0, 1, 2)
+}
+
+func (l *loaded) expectOther(want []string) {
+	l.t.Helper()
+	if got, err := l.readOther(uint64(len(want))); err != nil || !slices.Equal(got, want) {
+		l.t.Fatalf("a reader gets %q and %v, not %q", got, err, want)
+	}
+}
+
+func (l *loaded) awaitNoGaps() {
+	l.t.Helper()
+	l.Await("no broker has a gap", time.Minute, func() bool {
+		return !slices.ContainsFunc(l.Nodes, func(n *brokertest.Node) bool { return n.Broker.Status().MissingBlocks > 0 })
+	})
+}
+
+func (l *loaded) sendOther(value string) {
+	if _, _, err := l.producer.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: otherTopic}, Value: []byte(value)}}); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+// appendOthers gives the second topic some values, each in a bundle with one event of the first.
+func (l *loaded) appendOthers(values []string) {
+	for _, value := range values {
+		l.sendOther(value)
+		l.appendMany(1, 1)
+	}
+}
+
+func numbered(count int) (values []string) {
+	for i := range count {
+		values = append(values, fmt.Sprintf("the event numbered %02d", i))
+	}
+	return values
+}
+
+func (l *loaded) expectSound(m *simhost.Machine) {
+	l.t.Helper()
+	if found, err := datadir.Inspect(m.Disk.Mount(), func(_, _ int) error { return nil }); err != nil || len(found.Problems) > 0 {
+		l.t.Errorf("the folder has %+v, %v", found, err)
+	}
+}
+
+// restoreFrom leaves only a backup, at the last broker.
+func (l *loaded) restoreFrom(backup *simhost.Machine) {
+	for _, n := range l.Nodes {
+		n.Kill()
+	}
+	l.Nodes[3].Machine.Disk.Restore(backup.Disk.Snapshot())
+	l.Restart(3)
+	l.wipe(0, 1, 2)
+	l.RunFor(10 * time.Second)
+	l.apply(l.plan(3))
+	l.Await("every broker votes", time.Minute, l.AllVoting)
+	l.awaitNoGaps()
+}
+
+// One step has two holes in a lane, so no hash of the seal's leads to the events between them.
+func TestTheEventsAroundHolesOutliveTheirChapterAndEveryDisk(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rules  identity.Rules
+		stores int
+	}{"plain": {identity.FifthRules, 0}, "with stores": {identity.FifthRules, 1}, "sealed before the upgrade": {identity.FourthRules, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startTwoTopics(t, func(config *wire.Cluster) {
+				config.Groups, config.Rules = nil, uint32(c.rules)
+				identitytest.Stores(c.stores)(config)
+			})
+			want := numbered(8)
+			l.appendOthers(want)
+			l.appendMany(40, 100_000)
+			if c.rules < identity.FifthRules {
+				l.Carry(control.Upgraded(l.Keys.Cluster, identity.FifthRules), 0, 1, 2)
+			}
+			l.damage(l.Nodes, "bundles-", want[2], want[5], want[7])
+			want[2], want[5], want[7] = "lost", "lost", "lost"
+			l.voteLost(3)
+			l.expectOther(want)
+			l.awaitNoGaps()
+			backup := l.Machine("backup")
+			l.Backup(backup)
+			if l.Backup(backup).Mended {
+				t.Error("the backup took its holes for damage")
+			}
+			l.expectSound(backup)
+
+			l.appendMany(150, 100_000)
+			if l.awaitNoGaps(); len(l.extracts()) == 0 {
+				t.Fatal("the chapter is still there")
+			}
+			l.expectExtracted(8)
+			l.replaceEveryDisk()
+			l.expectOther(want)
+			l.Backup(backup)
+			if c.stores == 0 && c.rules == identity.FifthRules {
+				l.restoreFrom(backup)
+				l.expectOther(want)
+			}
+		})
+	}
+}
+
+// The second of three extracts is damaged everywhere, and with it the hash that proves the first.
+func TestTheExtractsAroundALostOneOutliveEveryDisk(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
+	want, times := numbered(6), []int64{}
+	for values := range slices.Chunk(want, 2) {
+		times = append(times, l.Now().UnixNano())
+		l.appendOthers(values)
+		l.appendMany(30, 100_000)
+	}
+	l.appendMany(120, 100_000)
+	if len(l.extracts()) != 3 {
+		t.Fatalf("the extracts are %v", l.extracts())
+	}
+	l.damage(l.Nodes, "extract-", want[3])
+	want[2], want[3] = "lost", "lost"
+	l.voteLost(2)
+	l.awaitNoGaps()
+	l.replaceEveryDisk()
+	l.expectOther(want)
+	for i, at := range times {
+		q := &wire.OffsetsQuery{Topic: otherTopic, Time: at, Lanes: []*wire.LaneRange{{To: 6}}}
+		// Nothing dates the lost events, so a read from just after them may begin with them.
+		if got := l.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: q}}).Offsets[0]; got != uint64(2*i) {
+			t.Errorf("the time of step %d gives offset %d", i, got)
+		}
+	}
+	ledger := &wire.Query{Question: &wire.Query_Records{Records: &wire.RecordsQuery{Topic: otherTopic, Group: "audit"}}}
+	if answer := l.ask(ledger); !strings.Contains(answer.GetRefusal().GetReason(), "lost") {
+		t.Errorf("a ledger with a hole is given as %v", answer)
+	}
+	backup := l.Machine("backup")
+	l.Backup(backup)
+	l.expectSound(backup)
+	l.appendMany(30, 100_000) // so that a checkpoint has the vote
+	l.expectSound(l.Nodes[0].Machine)
+	l.Backup(backup)
+	l.restoreFrom(backup)
+	l.expectOther(want)
+}
+
+// No vote can name a bundle whose events have all expired, though its chapter stays for another topic.
+func TestALostBundleWithNoKeptEventNeedsNoVote(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups, c.Topics[1].RetentionAge = nil, int64(2*time.Second) })
+	values := numbered(1)
+	l.appendMany(3, 100_000)
+	l.sendOther(values[0])
+	l.RunFor(50 * time.Millisecond)
+	l.appendMany(20, 100_000)
+	l.RunFor(10 * time.Second)
+	l.damage(l.Nodes, "bundles-", values[0])
+	l.Await("the damage is found", time.Minute, func() bool { return l.status(0).MissingBlocks > 0 })
+	l.Backup(l.Machine("backup"))
+	l.awaitNoGaps()
+}

@@ -1,0 +1,100 @@
+package health
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+)
+
+// lacking returns what each broker says it lacks, but for those of some members. A broker that lacks
+// something also lists what is voted lost and has not expired.
+func (s *Report) lacking(without ...string) (sets []lost.Set, members []string) {
+	for _, b := range s.Brokers {
+		if b.Member != "" && !slices.Contains(without, b.Member) {
+			set, _ := lost.Parse(b.Lacking) // only a liar's is malformed
+			sets, members = append(sets, set), append(members, b.Member)
+		}
+	}
+	return sets, members
+}
+
+// lostAdvice says what to do if a quorum lack the same events.
+func (s *Report) lostAdvice(cluster *identity.Cluster) string {
+	sets, members := s.lacking()
+	gone := lost.Common(sets, s.Quorum, s.witnesses).Beyond(cluster.Lost())
+	if gone.Len() == 0 {
+		return ""
+	}
+	what, command := config.DescribeLost(cluster.Config, gone), "tallylog cluster declare-lost"
+	if !cluster.Rules().HaveLosses() {
+		command = "tallylog cluster upgrade, and then " + command
+	}
+	if everywhere := lost.Common(sets, len(sets), s.witnesses).Beyond(cluster.Lost()); everywhere.Len() > 0 {
+		return fmt.Sprintf("no broker has %s. Restore one from a backup, or else run %s", config.DescribeLost(cluster.Config, everywhere), command)
+	}
+	var others []string
+	for i, set := range sets {
+		if gone.Beyond(set).Len() > 0 {
+			others = append(others, members[i])
+		}
+	}
+	return fmt.Sprintf("the brokers cannot get %s, which only %s may still have. If none of those can supply it, run %s --without %[2]s",
+		what, strings.Join(others, ","), command)
+}
+
+// Lost returns the list to vote for: what all brokers lack but for those of some members, and what is voted already and has not expired.
+func (s *Report) Lost(cluster *identity.Cluster, without []string) (lost.Set, error) {
+	sets, _ := s.lacking(without...)
+	switch {
+	case !cluster.Rules().HaveLosses():
+		return lost.Set{}, errors.New("these rules have no vote on lost events: run tallylog cluster upgrade first")
+	case len(sets) < s.Quorum:
+		return lost.Set{}, fmt.Errorf("it can go without at most %d of the cluster's brokers", cluster.Faulty())
+	}
+	gone := lost.Common(sets, len(sets), s.witnesses)
+	if gone.Beyond(cluster.Lost()).Len() > 0 {
+		return lost.Union(listedBy(1, cluster.Lost(), sets), gone), nil
+	}
+	if advice := s.lostAdvice(cluster); advice != "" {
+		return lost.Set{}, errors.New(advice)
+	}
+	return lost.Set{}, errors.New("there is no event that every broker says it lacks, other than those voted lost already")
+}
+
+// listedBy returns the entries of a set that so many brokers list.
+func listedBy(least int, s lost.Set, sets []lost.Set) lost.Set {
+	few := func(entry lost.Set) bool {
+		return quorum.Count(sets, func(theirs lost.Set) bool { return entry.Beyond(theirs).Len() == 0 }) < least
+	}
+	return lost.Set{
+		Ranges: slices.DeleteFunc(slices.Clone(s.Ranges), func(r lost.Range) bool { return few(lost.Set{Ranges: []lost.Range{r}}) }),
+		Steps:  slices.DeleteFunc(slices.Clone(s.Steps), func(st lost.Steps) bool { return few(lost.Set{Steps: []lost.Steps{st}}) }),
+	}
+}
+
+// BearsOut returns nil if a quorum of brokers lack all that a proposal adds to the lost events, f+1 give its hashes, and
+// it drops only what has expired.
+func (s *Report) BearsOut(cluster *identity.Cluster, next lost.Set) error {
+	const again = "so have it withdrawn, and run tallylog status"
+	sets, _ := s.lacking()
+	voted := cluster.Lost()
+	if next.Beyond(voted).Len() == 0 {
+		return errors.New("the proposal changes the list of lost events, and adds nothing to it, " + again)
+	}
+	if unfounded := next.Beyond(lost.Union(voted, lost.Common(sets, s.Quorum, s.witnesses))); unfounded.Len() > 0 {
+		return fmt.Errorf("fewer than %d brokers say that they lack %s, %s", s.Quorum, config.DescribeLost(cluster.Config, unfounded), again)
+	}
+	if dropped := listedBy(s.witnesses, voted, sets).Beyond(next); dropped.Len() > 0 {
+		return fmt.Errorf("the proposal no longer lists %s as lost, %s", config.DescribeLost(cluster.Config, dropped), again)
+	}
+	if !next.Witnessed(voted, sets, s.witnesses) {
+		return errors.New("the proposal has other running hashes or seals than the brokers, " + again)
+	}
+	return nil
+}

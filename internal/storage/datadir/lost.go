@@ -1,0 +1,208 @@
+package datadir
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+// What the members have voted lost is no gap. Nothing is deleted for the vote: it only lets a folder do without what it lacks.
+
+// ErrLost means that the index and ledger of some blocks went with their events, and that the members have voted so.
+var ErrLost = errors.New("voted lost")
+
+// Follow gives a folder that executes no blocks what its history has voted lost. It does not block.
+func (h *History) Follow(voted lost.Set) { h.voted.Store(&voted) }
+
+// Voted returns what the members have voted lost, as of the last block. It does not block.
+func (h *History) Voted() lost.Set { return *cmp.Or(h.voted.Load(), &lost.Set{}) }
+
+// followStored is Follow for a folder that is looked at by itself, and so has no cluster file to read its state by. m may be nil.
+func (s *Dir) followStored(m *Manifest) error {
+	if m != nil {
+		s.History.Follow(m.Lost)
+		return nil
+	}
+	_, encoded, err := s.LatestCheckpoint()
+	var snapshot wire.StateSnapshot
+	if err == nil && wire.Decode(encoded, &snapshot) == nil {
+		voted, _ := identity.LostOf(snapshot.GetControl().GetCluster()) // it was valid when it was written
+		s.History.Follow(voted)
+	}
+	return err
+}
+
+// needsNoMore reports whether the chapter at a height lacks bundles in this folder, but no event that is kept and not voted lost.
+func (s *Dir) needsNoMore(height uint64) bool {
+	v, err := s.payloadIndexAt(height)
+	if err != nil {
+		return false
+	}
+	places, err := s.Bundles.places.of(v.chapter())
+	var absent []uint32
+	for i := range v.table.Len() {
+		if i >= len(places) || !places[i].Exists() {
+			absent = append(absent, uint32(i))
+		}
+	}
+	lacked, readErr := s.Lacked(height, absent)
+	return err == nil && readErr == nil && len(absent) > 0 && lacked.Beyond(s.History.Voted()).Len() == 0
+}
+
+// Lacked returns the kept events of some bundles of the chapter at a height.
+func (s *Dir) Lacked(height uint64, bundles []uint32) (lacked lost.Set, _ error) {
+	f, err := s.filedAt(0, height)
+	if err != nil {
+		return lacked, err
+	}
+	rows, err := f.readChecked(f.AllRows())
+	if err != nil {
+		return lacked, err
+	}
+	for _, events := range f.Stretches(f.AllRows(), rows, among(bundles)) {
+		for _, e := range events {
+			if height > s.History.FloorOf(e.Lane.Topic) {
+				lacked.Ranges = append(lacked.Ranges, keptPart(e, s.History.extracts.floors.Load()))
+			}
+		}
+	}
+	return lost.Union(lacked), nil
+}
+
+// among takes a list in order.
+func among(entries []uint32) func(uint32) bool {
+	return func(entry uint32) bool {
+		_, found := slices.BinarySearch(entries, entry)
+		return found
+	}
+}
+
+func keptPart(e chapter.Stretch, floors *wire.Floors) lost.Range {
+	return e.From(chapter.StartOf(chapter.CutOf(floors, e.Lane.Topic), e.Lane))
+}
+
+// passLost adds a hole for the next bundle of an extract, if its events of the topic are all voted lost or expired.
+func (s *Dir) passLost(f *filed, b *building, entry chapter.Bundle) (passed bool, err error) {
+	topic, voted, floors := wire.TopicID(b.seal.Topic), s.History.Voted(), s.latest().floors
+	if len(voted.Ranges) == 0 && chapter.CutOf(floors, topic) == nil {
+		return false, nil
+	}
+	if b.events == nil {
+		rows, err := f.readChecked(f.RowsOf(topic))
+		if err == nil {
+			b.digests, err = f.readChecked(f.Digests)
+		}
+		if err != nil {
+			return false, err
+		}
+		b.events = f.Stretches(f.RowsOf(topic), rows, among(b.left))
+	}
+	// Without trees, the extract would be unsealed, which only a vote is worth.
+	passed = extract.HasTrees(b.seal)
+	for _, e := range b.events[b.left[0]] {
+		r := keptPart(e, floors)
+		if passed = passed || r.From < r.To; !voted.Covers(r) {
+			return false, nil
+		}
+	}
+	if passed {
+		b.extractor.AddLost(entry.Block, b.digests.Of(b.left[0], topic), b.events[b.left[0]])
+	}
+	return passed, nil
+}
+
+// pastLost returns the newest of a topic's extracts, from one on down, that is not voted lost.
+func (x *extracts) pastLost(topic wire.TopicID, link extract.Link) extract.Link {
+	for {
+		steps, voted := x.voted().StepsAt(topic, link.Height)
+		if _, here := x.kept(topic).at(link.Height); !voted || here {
+			return link
+		}
+		link = extract.Link{Height: steps.After, Hash: steps.Previous}
+	}
+}
+
+// absent is the error for what lies in the extracts just below a height, which are not here. With ErrLost
+// comes the lane's end before them.
+func (x *extracts) absent(id lane.ID, below uint64) (p laneSpan, err error) {
+	if newest := x.newest.Load(); newest != nil && int(id.Topic) <= len(newest.links) {
+		below = min(below, newest.links[id.Topic-1].Height)
+	}
+	older := x.pastLost(id.Topic, extract.Link{Height: below}).Height
+	if older == below {
+		return p, ErrMissing
+	}
+	if p.Start, err = x.endAt(id, older); err == nil {
+		p.After, err = older, ErrLost
+	}
+	return p, err
+}
+
+// endAt returns a lane's head after the extract at a height, or only its first offset if that extract has expired.
+func (x *extracts) endAt(id lane.ID, height uint64) (lane.Head, error) {
+	if starts := x.starts.Load(); starts.follows(id.Topic, height) {
+		return lane.Head{End: starts.lanes.Start(id)}, nil
+	}
+	f, err := x.filedAt(id.Topic, height)
+	if err != nil {
+		return lane.Head{}, err
+	}
+	extent, _ := f.Lane(id)
+	return extent.End, nil
+}
+
+// LackedExtracts returns the absent extracts whose chapters have gone, and their events.
+func (s *Dir) LackedExtracts() (lacked lost.Set, err error) {
+	s.History.extracts.visitGaps(func(topic wire.TopicID, top, bottom uint64) {
+		if err == nil && top <= s.History.Floor() {
+			var run lost.Set
+			if run, err = s.lackedBetween(topic, bottom, top); IsAbsent(err) || errors.Is(err, ErrTrimmed) {
+				run, err = lost.Set{}, nil // a neighbour is absent too, or has just expired
+			}
+			lacked = lost.Union(lacked, run)
+		}
+	})
+	return lacked, err
+}
+
+func (s *Dir) lackedBetween(topic wire.TopicID, bottom, top uint64) (lost.Set, error) {
+	h, x := s.History, s.History.extracts
+	steps, next := lost.Steps{Topic: topic, Height: top}, h.Floor()
+	if bottom > h.FloorOf(topic) {
+		older, err := x.filedAt(topic, bottom)
+		if err != nil {
+			return lost.Set{}, err
+		}
+		steps.After, steps.Previous = bottom, extract.Last(older.Seals[0]).Hash
+	}
+	if kept := x.kept(topic); kept.above(top) < len(kept) {
+		next = kept[kept.above(top)].after
+	}
+	lacked := lost.Set{Steps: []lost.Steps{steps}}
+	for number := range h.cluster.Load().Topic(topic).GetLanes() {
+		id := lane.ID{Topic: topic, Number: number}
+		from, fromErr := x.endAt(id, bottom)
+		newer, err := h.find(id, reaching(func(height uint64, _ int64) bool { return height > next }))
+		if err = errors.Join(fromErr, err); err != nil {
+			return lost.Set{}, err
+		}
+		lacked.Ranges = append(lacked.Ranges, lost.Range{Lane: id, From: from.End, To: newer.Start.End, Before: from.Chain})
+	}
+	return lost.Union(lacked), nil
+}
+
+// StillVoted returns the entries of Voted that retention has not passed. It does not block.
+func (h *History) StillVoted() lost.Set {
+	voted, starts := h.Voted(), h.extracts.starts.Load()
+	return lost.Set{
+		Ranges: slices.DeleteFunc(slices.Clone(voted.Ranges), func(r lost.Range) bool { return starts != nil && r.To <= starts.lanes.Start(r.Lane) }),
+		Steps:  slices.DeleteFunc(slices.Clone(voted.Steps), func(s lost.Steps) bool { return starts.follows(s.Topic, s.Height) }),
+	}
+}
