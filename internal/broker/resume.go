@@ -18,8 +18,12 @@ func (b *Broker) serveRecovery(l loop.Loop) {
 // bundles is an order.Bundles. The intake is started after agreement.
 type bundles struct{ *Broker }
 
-func (b bundles) Survey(l loop.Loop, others []batch.Ref, done func(uint64, bool, bool)) {
+func (b bundles) Survey(l loop.Loop, others []batch.Ref, done func(uint64, bool, bool, *batch.Ref)) {
 	b.intake.Survey(l, others, done)
+}
+
+func (b bundles) Lacks(l loop.Loop, height uint64, ref batch.Ref, done func(bool)) {
+	b.intake.Lacks(l, height, ref, done)
 }
 
 func (b bundles) Limit(l loop.Loop, height uint64, done func(uint64)) {

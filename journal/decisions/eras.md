@@ -35,7 +35,7 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 
 **4. An opened era can be executed.** An honest broker WRITEs only with every kept block and bundle synced, so f+1 honest disks have them.
 
-**5. Blocks are given up only if the admins signed that.** The plan says so only if no account claims that it can execute them, and the cut still keeps all that any sealer can. An honest broker counts a bundle as missing only once all its stores and reachable peers have answered. It syncs the limit of its execution before it seals, and the cut is never below a named honest broker's limit. So none of those has signed a root for a block that is given up. A broker that was left out may have, and it stops.
+**5. Blocks are given up only if the admins signed that.** The plan says so only if no account claims that it can execute them, and the cut still keeps all that any sealer can. An honest broker counts a bundle as missing only once every named broker has said that all its disks lack it. A quorum held each ordered bundle, so on the condition of 2 a sound broker never says that, and even such a plan loses nothing. It syncs the limit of its execution before it seals, and the cut is never below a named honest broker's limit. So none of those has signed a root for a block that is given up. A broker that was left out may have, and it stops.
 
 **6. Serials rise, with no disk or clock.** Two plans' signers share an honest admin, who signs only a serial 2³² above its last. That is more than the ids and epochs that an era uses, and those start above the serial. A hostile author cannot use serials up: an admin refuses one that is over 2⁴⁰ above both its own date and every plan with f+1 signatures. If the shared admins have all lost their records too, only the date is left, at 2²⁰ a second.
 
@@ -44,6 +44,7 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 ## What it cannot do
 
 - One named broker can stall each plan, so f liars cost up to f+1 rounds of signatures.
+- Under a plan that gives up blocks, a liar can withhold its word on a bundle from one broker. The others then name that broker, and only it names the liar.
 - To leave a broker out may give up blocks that only it has. No protocol can tell that from a liar's boast.
 - If liars and forgetful brokers are a quorum, a loss cannot be seen by brokers. Clients that saw the lost blocks are still told.
 - No broker can tell whether a lost block ordered one of its loose bundles. So it sets them all aside, and their export proves nothing. Bundles that a folder had filed in a chapter of the lost blocks are not among them.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -40,6 +42,9 @@ type Sitting struct {
 	seals  [][]seal // by broker. The first counts, and a second shows a liar
 	votes  [2][]*agree.Vote
 	blocks map[proof.Hash][]byte
+
+	sought  *wire.MissingBundle // nil unless the broker's seal waits to learn that it is lost
+	lacking []bool              // by broker
 
 	cut     []Sealed // once it has been worked out
 	carried []proof.Hash
@@ -147,11 +152,32 @@ func (s *Sitting) reached(at Standing) bool {
 	return at.Era.ID == s.Parent.ID && at.Height >= s.Plan.GetHeight() && !agree.Supersedes(s.Plan.GetTerm(), at.Term)
 }
 
+// Lost reports whether every named broker, this one too, has said that it lacks a bundle, and has them asked until
+// then. No wait could tell a lost bundle from a slow or cut link, and its only holder may know nothing of its block.
+func (s *Sitting) Lost(bundle *wire.MissingBundle) bool {
+	if !proto.Equal(bundle, s.sought) {
+		s.sought, s.lacking = bundle, make([]bool, s.keys.Seats())
+	}
+	return len(s.mayHold()) == 0
+}
+
+// Lacks takes a broker's word that it does.
+func (s *Sitting) Lacks(broker wire.Seat, bundle *wire.MissingBundle) {
+	if s.sought != nil && proto.Equal(bundle, s.sought) {
+		s.lacking[broker] = true
+	}
+}
+
+func (s *Sitting) mayHold() []wire.Seat {
+	return s.named(func(b wire.Seat) bool { return s.sought != nil && !s.lacking[b] })
+}
+
 // Seal signs the broker's own, and keeps the blocks of its locks for whoever asks.
 func (s *Sitting) Seal(own *wire.EraSeal, blocks ...[]byte) {
 	for _, block := range blocks {
 		s.blocks[control.HashOf(block)] = block
 	}
+	s.sought = nil
 	s.takeSeal(s.notary.Sign(DomainSeal, own))
 }
 
@@ -320,6 +346,9 @@ func (s *Sitting) Round(now time.Duration, send func(wire.Seat, *wire.Sitting)) 
 		if wanted := s.wanted(); len(wanted) > 0 && i == s.rounds%len(peers) { // a block is large, so peers are asked in turn
 			m.Wanted = wanted[0][:]
 		}
+		if slices.Contains(s.mayHold(), peer) {
+			m.Sought = s.sought
+		}
 		send(peer, m)
 	}
 }
@@ -332,6 +361,7 @@ func (s *Sitting) Take(from wire.Seat, m *wire.Sitting) *wire.Sitting {
 	for _, signed := range m.GetSeals() {
 		s.takeSeal(signed)
 	}
+	s.Lacks(from, m.GetLacked())
 	for round, signed := range m.GetVotes() {
 		if s.votes[round][from] == nil && wire.Seat(signed.GetBroker()) == from {
 			s.votes[round][from], _ = agree.OpenVote(s.keys, signed)
@@ -366,6 +396,8 @@ func (s *Sitting) Awaited(at Standing) []wire.Seat {
 		return liars
 	}
 	switch proven := s.Proven(); {
+	case s.sought != nil:
+		return others(func(b wire.Seat) bool { return !s.lacking[b] })
 	case s.seals[self] == nil:
 		return others(func(b wire.Seat) bool {
 			claim := s.Run(b).GetHeight()

@@ -80,7 +80,7 @@ func planRisks(p *recovery.Plan) []string {
 	}
 	switch liars := p.LiarsToLose(); {
 	case p.Statement.GetGiveUp():
-		add("ACKNOWLEDGED EVENTS MAY BE LOST: no broker can execute block %d, since some of its events are on no disk that was heard.", height+1)
+		add("ACKNOWLEDGED EVENTS MAY BE LOST: no broker can execute block %d, since some of its events have not been found.", height+1)
 	case liars == 0:
 		add("ACKNOWLEDGED EVENTS MAY BE LOST: the brokers that must rejoin or were not heard are a quorum, and may have decided later blocks by themselves.")
 	case liars > p.Cluster.Faulty():

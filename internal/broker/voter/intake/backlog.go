@@ -258,6 +258,18 @@ func (bl *backlog) firstLacking() *waitingBlock {
 	return nil
 }
 
+// firstWants returns what firstLacking lacks, in order.
+func (bl *backlog) firstWants() (refs []batch.Ref) {
+	first := bl.firstLacking()
+	for ref, w := range bl.wanted {
+		if w.block == first {
+			refs = append(refs, ref)
+		}
+	}
+	slices.SortFunc(refs, batch.Ref.Compare)
+	return refs
+}
+
 // forgetWants follows the dropping of the blocks at some heights.
 func (bl *backlog) forgetWants(dropped func(height uint64) bool) {
 	var covered []*want

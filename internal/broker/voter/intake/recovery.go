@@ -23,17 +23,39 @@ type seeker struct {
 }
 
 // Survey is that of order.Bundles.
-func (in *Intake) Survey(l loop.Loop, others []batch.Ref, done func(gathered uint64, hasOthers, settled bool)) {
+func (in *Intake) Survey(l loop.Loop, others []batch.Ref, done func(gathered uint64, hasOthers, settled bool, missing *batch.Ref)) {
 	in.cfg.Loop.Post(func() {
 		in.seeker.surveyed = in.cfg.Loop.Now()
-		hasOthers := true
-		for _, ref := range others {
-			hasOthers = in.seek(ref) && hasOthers
+		absent := slices.DeleteFunc(slices.Clone(others), in.seek)
+		hasOthers := len(absent) == 0
+		var missing *batch.Ref
+		if absent = append(in.backlog.firstWants(), absent...); len(absent) > 0 {
+			missing = &absent[0]
 		}
 		gathered, settled := in.gathered()
-		l.Post(func() { done(gathered, hasOthers, settled) })
+		l.Post(func() { done(gathered, hasOthers, settled, missing) })
 	})
 }
+
+// Lacks is that of order.Bundles.
+func (in *Intake) Lacks(l loop.Loop, height uint64, ref batch.Ref, done func(bool)) {
+	mayHave := func() bool {
+		gathered, _ := in.gathered()
+		return gathered >= height || in.writer.pending(ref) != nil || slices.ContainsFunc(in.cfg.Stores.Conditions(), isUnreachable)
+	}
+	in.cfg.Loop.Post(func() {
+		if mayHave() {
+			l.Post(func() { done(false) })
+			return
+		}
+		in.cfg.Stores.Manifest(in.cfg.Loop, payloads.Name{Ref: ref}, func(_ payloads.ID, b *batch.Bundle) {
+			lacks := b == nil && !mayHave()
+			l.Post(func() { done(lacks) })
+		})
+	})
+}
+
+func isUnreachable(c *wire.StoreCondition) bool { return c.State == wire.StoreCondition_UNREACHABLE }
 
 // gathered returns the last block up to which every bundle is here, and whether the search has long gained nothing.
 func (in *Intake) gathered() (height uint64, settled bool) {
@@ -81,7 +103,7 @@ func (k *seeker) found(h *held, now time.Time) { k.sought[h.ref], k.gained = h, 
 
 func (in *Intake) tendSeeker() {
 	k, now := &in.seeker, in.cfg.Loop.Now()
-	if slices.ContainsFunc(in.custody.Load().stores, func(c *wire.StoreCondition) bool { return c.State == wire.StoreCondition_UNREACHABLE }) {
+	if slices.ContainsFunc(in.custody.Load().stores, isUnreachable) {
 		k.gained = now
 	}
 	var stuck uint64

@@ -59,7 +59,7 @@ func (o *Order) Account(done func(*wire.RecoveryAccount)) {
 		if before := o.rejoin.past; before.era == o.era().Serial {
 			account.Traces = max(before.reached-1, o.rejoin.traces)
 		}
-		o.survey(func(executable uint64, searching bool) {
+		o.survey(func(executable uint64, searching bool, _ *batch.Ref) {
 			account.Executable, account.Searching = executable, searching
 			o.log.afterDecision(account.Height, func() { done(account) }) // so that the chain has its changes of keys
 			o.settle()
@@ -81,8 +81,8 @@ func (o *Order) undecided() [][]byte {
 	return nil
 }
 
-// survey gives the last block, decided or not, up to which the broker has every bundle, and whether it may yet find more.
-func (o *Order) survey(done func(executable uint64, searching bool)) {
+// survey gives the last block, decided or not, up to which the broker has every bundle, whether it may yet find more, and one that it lacks.
+func (o *Order) survey(done func(executable uint64, searching bool, missing *batch.Ref)) {
 	decided, state := o.state.Height(), o.state.Clone()
 	var refs []batch.Ref
 	for _, encoded := range o.undecided() {
@@ -92,11 +92,11 @@ func (o *Order) survey(done func(executable uint64, searching bool)) {
 		}
 		refs = append(refs, state.Apply(block).Bundles...)
 	}
-	o.cfg.Bundles.Survey(o.cfg.Loop, refs, func(gathered uint64, hasOthers, settled bool) {
+	o.cfg.Bundles.Survey(o.cfg.Loop, refs, func(gathered uint64, hasOthers, settled bool, missing *batch.Ref) {
 		if gathered >= decided && hasOthers {
-			done(state.Height(), !settled) // it may have only just started, and hold the bundles of blocks that it has yet to fetch
+			done(state.Height(), !settled, nil) // it may have only just started, and hold the bundles of blocks that it has yet to fetch
 		} else {
-			done(min(gathered, decided), !settled)
+			done(min(gathered, decided), !settled, missing)
 		}
 	})
 }

@@ -22,8 +22,18 @@ func (b *broker) gathered() uint64 {
 	return b.height
 }
 
-func (b *broker) Survey(l loop.Loop, _ []batch.Ref, done func(uint64, bool, bool)) {
-	l.Post(func() { done(b.gathered(), true, true) })
+func (b *broker) Survey(l loop.Loop, _ []batch.Ref, done func(uint64, bool, bool, *batch.Ref)) {
+	l.Post(func() {
+		var missing *batch.Ref
+		if b.gathered() < b.height {
+			missing = &batch.Ref{Number: b.lacks}
+		}
+		done(b.gathered(), true, true, missing)
+	})
+}
+
+func (b *broker) Lacks(l loop.Loop, height uint64, _ batch.Ref, done func(bool)) {
+	l.Post(func() { done(b.gathered() < height) })
 }
 
 func (b *broker) Limit(l loop.Loop, height uint64, done func(uint64)) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
@@ -21,7 +22,10 @@ import (
 type Bundles interface {
 	// Survey gives the last decided block up to which every bundle is here, and whether some others are too, which
 	// it goes on to seek and keep. Settled says that what it lacks has long been sought at all its stores and peers.
-	Survey(l loop.Loop, others []batch.Ref, done func(gathered uint64, hasOthers, settled bool))
+	// Missing is the first bundle that it lacks of either kind, or nil.
+	Survey(l loop.Loop, others []batch.Ref, done func(gathered uint64, hasOthers, settled bool, missing *batch.Ref))
+	// Lacks says whether the broker can execute no block at a height, and all its disks have answered that they lack a bundle.
+	Lacks(l loop.Loop, height uint64, ref batch.Ref, done func(bool))
 	// Limit holds later blocks back from execution, and gives the last that has gone there.
 	Limit(l loop.Loop, height uint64, done func(passed uint64))
 	// Rewind forgets the blocks above a height, which the limit has held back.
@@ -38,6 +42,7 @@ type sitting struct {
 	next       time.Duration // when to try a step again
 	gathered   uint64        // by the last survey
 	carried    []batch.Ref   // the bundles of the blocks that the cut carries
+	looking    []bool        // by broker: for the bundle that it has asked about
 }
 
 // TakePlan tells done whether the broker has pledged itself to a plan, and so votes in no earlier era again.
@@ -61,7 +66,7 @@ func (o *Order) TakePlan(plan *wire.SignedRecovery, authorised func(*identity.Cl
 			return
 		}
 		o.cfg.Log.Warn("the members' admins have ended this era", "serial", s.Plan.GetSerial(), "keeps", s.Plan.GetHeight())
-		o.sitting = &sitting{Sitting: s, authorised: authorised, gathered: math.MaxUint64}
+		o.sitting = &sitting{Sitting: s, authorised: authorised, gathered: math.MaxUint64, looking: make([]bool, len(o.peers))}
 		o.keepPledge(o.applyLimit, func() { done(nil) })
 		o.settle()
 	})
@@ -145,7 +150,25 @@ func (o *Order) takeSitting(from *peer, m *wire.Sitting) {
 		from.meter.Charge(proto.Size(answer) / bytesPerWork)
 		o.sendSitting(from.id, answer)
 	}
+	if s := o.sitting; m.GetSought() != nil && bytes.Equal(m.GetPlan(), s.Name()) && o.pledged() {
+		from.meter.Charge(scanWork)
+		o.ifLacks(s, from.id, m.GetSought(), func() { o.sendSitting(from.id, &wire.Sitting{Plan: s.Name(), Lacked: m.GetSought()}) })
+	}
 	o.tendSitting()
+}
+
+// ifLacks looks for one bundle at a time for each asker, who asks again if it hears nothing.
+func (o *Order) ifLacks(s *sitting, asker wire.Seat, b *wire.MissingBundle, then func()) {
+	hash, ok := proof.ToHash(b.GetHash())
+	if !ok || s.looking[asker] {
+		return
+	}
+	s.looking[asker] = true
+	o.cfg.Bundles.Lacks(o.cfg.Loop, b.GetHeight(), batch.Ref{Stream: wire.StreamID(b.GetStream()), Number: b.GetNumber(), Hash: hash}, func(lacks bool) {
+		if s.looking[asker] = false; lacks {
+			then()
+		}
+	})
 }
 
 // retry has a step taken again in a moment.
@@ -170,9 +193,9 @@ func (o *Order) seal(s *sitting) {
 		o.sealAt(s, o.state.Height())
 	default:
 		s.busy = true
-		o.survey(func(executable uint64, searching bool) {
+		o.survey(func(executable uint64, searching bool, missing *batch.Ref) {
 			o.resumeSitting(s, func() {
-				if s.gathered = executable; searching || executable < s.Plan.GetHeight() {
+				if s.gathered = executable; searching || executable < s.Plan.GetHeight() || missing != nil && !o.isLost(s, executable+1, *missing) {
 					o.retry(s)
 				} else {
 					o.sealAt(s, max(executable, o.eras.landing))
@@ -180,6 +203,12 @@ func (o *Order) seal(s *sitting) {
 			})
 		})
 	}
+}
+
+func (o *Order) isLost(s *sitting, height uint64, ref batch.Ref) bool {
+	bundle := &wire.MissingBundle{Height: height, Stream: uint64(ref.Stream), Number: ref.Number, Hash: ref.Hash[:]}
+	o.ifLacks(s, o.self, bundle, func() { s.Lacks(o.self, bundle) })
+	return s.Lost(bundle)
 }
 
 func (o *Order) sealAt(s *sitting, executable uint64) {
@@ -220,7 +249,7 @@ func (o *Order) cutFor(s *sitting) {
 // gatherFor votes for the opening only once the broker could execute up to it with no help, even after a crash.
 func (o *Order) gatherFor(s *sitting) {
 	s.busy = true
-	o.cfg.Bundles.Survey(o.cfg.Loop, s.carried, func(gathered uint64, hasCarried, _ bool) {
+	o.cfg.Bundles.Survey(o.cfg.Loop, s.carried, func(gathered uint64, hasCarried, _ bool, _ *batch.Ref) {
 		if s.gathered = gathered; gathered < s.Proven() || !hasCarried {
 			o.resumeSitting(s, func() { o.retry(s) })
 			return
