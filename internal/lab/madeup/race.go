@@ -20,7 +20,7 @@ func ranApart(t *testing.T) bool {
 		return false
 	}
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	args := []string{"-n", "19", os.Args[0], "-test.v", "-test.run=" + only}
+	args := []string{"-n", "10", os.Args[0], "-test.v", "-test.run=" + only}
 	if testing.Short() {
 		args = append(args, "-test.short")
 	}
