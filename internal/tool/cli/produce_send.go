@@ -125,10 +125,10 @@ func (p *production) close(ctx context.Context) error {
 }
 
 func failedFrom(line uint64, err error) error {
-	if err = fmt.Errorf("line %d and all after it: %w", line, err); errors.Is(err, tallylog.ErrHistoryLost) {
-		return linesLost(err)
+	if errors.Is(err, tallylog.ErrHistoryLost) {
+		return linesLost(fmt.Errorf("look for those before line %d in the log. That line and all after it: %w", line, err))
 	}
-	return err
+	return fmt.Errorf("line %d and all after it: %w", line, err)
 }
 
 func linesLost(err error) error {
