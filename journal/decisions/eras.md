@@ -37,7 +37,7 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 
 **5. Blocks are given up only if the admins signed that.** The plan says so only if no account claims that it can execute them, and the cut still keeps all that any sealer can. An honest broker counts a bundle as missing only once every named broker has said that all its disks lack it. A quorum held each ordered bundle, so on the condition of 2 a sound broker never says that, and even such a plan loses nothing. It syncs the limit of its execution before it seals, and the cut is never below a named honest broker's limit. So none of those has signed a root for a block that is given up. A broker that was left out may have, and it stops.
 
-**6. Serials rise, with no disk or clock.** Two plans' signers share an honest admin, who signs only a serial 2³² above its last. That is more than the ids and epochs that an era uses, and those start above the serial. A hostile author cannot use serials up: an admin refuses one that is over 2⁴⁰ above both its own date and every plan with f+1 signatures. If the shared admins have all lost their records too, only the date is left, at 2²⁰ a second.
+**6. Serials rise, with no disk or clock.** Two plans' signers share an honest member, whose admins pass their record on. Such an admin signs only a serial 2³² above its last. That is more than the ids and epochs that an era uses, and those start above the serial. A hostile author cannot use serials up: an admin refuses one that is over 2⁴⁰ above both its own date and every plan with f+1 signatures. If the shared admins have all lost their records too, only the date is left, at 2²⁰ a second.
 
 **7. A kept plan cannot stop a sound cluster.** After each account a broker submits a request with a fresh nonce, and refuses plans from that account once it has executed it. A plan that is applied before then opens an era that loses nothing, by 2. The exception is a plan whose accounts show a sealed broker in a running cluster, which is meant for just that.
 
