@@ -20,7 +20,7 @@ type firstEra struct {
 	strayed  atomic.Bool
 }
 
-// FirstEraRecoveries returns the latest list that f+1 brokers have named. It is safe from any goroutine.
+// FirstEraRecoveries returns the latest list that f+1 brokers named while the client was in the first era. It is safe from any goroutine.
 func (c *Client) FirstEraRecoveries() control.Recoveries {
 	if known := c.history.first.recoveries.Load(); known != nil {
 		return *known
@@ -35,11 +35,11 @@ func (c *Client) FirstEraDoubts() control.Recoveries {
 
 func (c *Client) heardOfRecoveries(named control.Recoveries) {
 	agrees := func(b *broker) bool { return b.recoveries.Equal(named) }
-	if named.Term() <= c.FirstEraRecoveries().Term() || quorum.Count(c.brokers, agrees) < c.Trust.Cluster().Witnesses() {
+	if c.history.era.Parent != nil || named.Term() <= c.FirstEraRecoveries().Term() || quorum.Count(c.brokers, agrees) < c.Trust.Cluster().Witnesses() {
 		return
 	}
 	f := &c.history.first
-	if f.recoveries.Store(&named); f.answered && c.history.era.Parent == nil {
+	if f.recoveries.Store(&named); f.answered {
 		f.strayed.Store(true)
 		c.history.tell(fmt.Errorf("%w: an earlier release recovered the cluster, and nothing proves what it kept", ErrHistoryLost))
 	}

@@ -99,6 +99,30 @@ func TestAClientTakesARecoveryByAnEarlierReleaseForTheLossOfAllThatItSaw(t *test
 	}
 }
 
+// An earlier release recovered the cluster before the client started. An era may go on from that history,
+// from backups that are older, or from a second such recovery that the client missed.
+func TestAnEraKeepsOnlyWhatAClientSawInTheHistoryThatItGoesOnFrom(t *testing.T) {
+	for last, want := range map[uint64]identity.Fate{0: identity.Doubted, agree.RecoveryGap: identity.Kept, 2 * agree.RecoveryGap: identity.Doubted} {
+		r := newRig()
+		c, _ := r.client()
+		list := func(term uint64) {
+			for _, b := range r.brokers {
+				b.front.Executed(&state.Executed{Outcome: &state.Outcome{Recoveries: control.Recoveries{{Height: 1, Term: term, Steady: 1}}}})
+			}
+			r.RunFor(time.Second)
+			r.submit(c)
+		}
+		list(agree.RecoveryGap)
+		seen := identity.Position{Era: c.Era(), Height: 50}
+		opening := identitytest.Opening(r.keys.Cluster, 3*agree.RecoveryGap, 100, 100)
+		opening.Term = last
+		r.enter(t, identitytest.Certify(r.keys.Cluster, opening, r.keys.Notaries()...), r.brokers[6])
+		if list(last); c.Era().Parent == nil || c.Judge(seen) != want { // the others have yet to enter the era
+			t.Errorf("in era %d, which follows the recovery of term %d, the block's fate is %d", c.Era().Serial, last, c.Judge(seen))
+		}
+	}
+}
+
 // The change proves itself for ever, and two liars have kept it.
 func TestAClientFollowsNoChangeThatAnyRecoveryGaveUp(t *testing.T) {
 	for _, era := range []bool{false, true} {
