@@ -60,8 +60,16 @@ func (r *run) awaitDescription(ctx context.Context) (group *tallylog.GroupInfo, 
 	return group, err
 }
 
-func (n *node) freeze() error { return n.process.Signal(syscall.SIGSTOP) }
-func (n *node) thaw() error   { return n.process.Signal(syscall.SIGCONT) }
+func (n *node) freeze() error { return n.signal(syscall.SIGSTOP) }
+func (n *node) thaw() error   { return n.signal(syscall.SIGCONT) }
+
+// signal spares a node that a failed operation has left stopped, so that the run ends with that failure.
+func (n *node) signal(s syscall.Signal) error {
+	if n.process == nil {
+		return nil
+	}
+	return n.process.Signal(s)
+}
 
 // who is the name under which the node's present process writes.
 func (n *node) who() string { return fmt.Sprint(n.name(), ".", n.process.PID()) }

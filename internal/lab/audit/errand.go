@@ -73,7 +73,7 @@ func (u user) openOutbox(ctx context.Context) (*outbox, error) {
 	})
 }
 
-// send makes rows of one event each, padded by so many bytes, and waits for their outcomes. It returns the last one's.
+// send makes rows of one event each, padded by so many bytes, unless the user makes its own. It waits for their outcomes, and returns the last one's.
 func (o *outbox) send(ctx context.Context, rows, padding int) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -81,7 +81,11 @@ func (o *outbox) send(ctx context.Context, rows, padding int) (err error) {
 	for range rows {
 		o.number++
 		value := append(fmt.Append(nil, o.session, "#", o.number), make([]byte, padding)...)
-		pending, err := o.sendRow(ctx, o.producer, o.session, o.number, []tallylog.Event{stamped(o.topic, fmt.Append(nil, "account-", o.number), value)})
+		events := []tallylog.Event{stamped(o.topic, fmt.Append(nil, "account-", o.number), value)}
+		if o.rows != nil {
+			events = o.rows(nil, string(value))
+		}
+		pending, err := o.sendRow(ctx, o.producer, o.session, o.number, events)
 		if err != nil {
 			return err
 		}

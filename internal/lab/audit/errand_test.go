@@ -38,6 +38,10 @@ func newErrandStory(o Operation) *story {
 		s.add("taken", Entry{Kind: Fetched, Note: "--group", Events: []Event{{Sum: 11}, {Sum: 12}, {Sum: 13}}})
 	case Kcat:
 		s.add("exit", Entry{Kind: Exited, Number: 1})
+	case Holders:
+		s.add("revoked", Entry{Kind: Viewed, Lanes: []int{0}, Events: []Event{{0, 0, 11}}, Number: 1})
+		s.entries["revoked"].Began = s.entries["send 2"].At - 1
+		s.add("limited", Entry{Kind: Viewed, Lanes: []int{1}, Outcome: Refused, Number: 1})
 	case Narrow:
 		delete(s.entries, "answer 3")
 	}
@@ -89,6 +93,12 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 			"a record is stored twice":    twice,
 			"records change places":       func(r record) { r["stored"].Events = []Event{{0, 0, 13}, {1, 0, 12}, {0, 1, 11}} },
 			"a record is lost in silence": func(r record) { r["exit"].Number = 0 },
+		},
+		"keys-open-no-more": {
+			"a revoked key opens a later row":   func(r record) { r["revoked"].Events, r["revoked"].Number = []Event{{0, 0, 11}, {0, 1, 13}}, 0 },
+			"a limited one opens another topic": func(r record) { r["limited"].Events, r["limited"].Number = []Event{{1, 0, 12}}, 0 },
+			"a key opens nothing":               func(r record) { r["revoked"].Events, r["revoked"].Number = nil, 2 },
+			"the copy has no events":            func(r record) { r["limited"].Number = 0 },
 		},
 		"narrow-links-pass": {
 			"a send never ends":      func(r record) { r["answer 2"].Outcome = Unknown },

@@ -39,13 +39,14 @@ const (
 	awaitedWork
 	flowed
 	weathered
+	backedUp
 )
 
 // signs are the entries that show an operation to have been done.
 var signs = map[Kind]runs{
 	Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade,
 	Forged: forged, Stepped: clocksStepped, Closed: closed, Rekeyed: rekeyed, Bridged: bridged,
-	Stripped: stripped, Paused: paused, Awaited: awaitedWork, Flowed: flowed, Weathered: weathered,
+	Stripped: stripped, Paused: paused, Awaited: awaitedWork, Flowed: flowed, Weathered: weathered, BackedUp: backedUp,
 }
 
 var checks = []struct {
@@ -90,6 +91,7 @@ var checks = []struct {
 	{"clients-come-back", (*judge).clientsComeBack, awaitedWork},
 	{"lanes-keep-flowing", (*judge).lanesKeepFlowing, flowed},
 	{"outages-cost-no-lane", (*judge).outagesCostNoLane, weathered},
+	{"backups-are-whole", (*judge).backupsAreWhole, backedUp},
 }
 
 // errandChecks need only the entries of their errand.
@@ -106,6 +108,7 @@ var errandChecks = []struct {
 	{"commands-keep-lines-whole", (*judge).commandsKeepLinesWhole, Commands},
 	{"kafka-stores-once", (*judge).kafkaStoresOnce, Kcat},
 	{"narrow-links-pass", (*judge).narrowLinksPass, Narrow},
+	{"keys-open-no-more", (*judge).keysOpenNoMore, Holders},
 }
 
 type position struct {

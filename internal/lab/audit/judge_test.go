@@ -143,6 +143,7 @@ func newOperatedStory() *story {
 	s.add("fetch", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
 	s.add("Kafka's ledger", Entry{Kind: Bridged, Ledger: []tallylog.LedgerEntry{{To: 2}}})
 	s.add("cut proof", Entry{Kind: Stripped})
+	s.add("backup", Entry{Kind: BackedUp, Outcome: Done, Events: []Event{{0, 0, 11}, {0, 1, 13}, {1, 0, 12}}})
 	s.addCalm()
 	for i, name := range []string{"deleted", "remade"} {
 		id := uint64(i + 1)
@@ -317,6 +318,12 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"the search is blind":  func(r record) { delete(r, "find") },
 		},
 		"old-keys-are-shut-out": {"one opens a session": func(r record) { r["new CA"].Outcome = Done }},
+		"backups-are-whole": {
+			"its export fails":             func(r record) { r["backup"].Outcome = Failed },
+			"it lacks an acknowledged one": func(r record) { r["backup"].Events = r["backup"].Events[:2] },
+			"it has another event":         func(r record) { r["backup"].Events = append(r["backup"].Events, Event{0, 2, 14}) },
+			"it has a gap":                 func(r record) { r["backup"].Began, r["backup"].Events = 0, r["backup"].Events[1:] },
+		},
 		"kafka-gets-the-log": {
 			"another event":            func(r record) { r["fetch"].Events[0].Sum = 12 },
 			"a commit passes an event": func(r record) { r["fetch"].Events = r["fetch"].Events[1:] },

@@ -11,10 +11,28 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// loseHistory takes every voter back to a marked backup, so that a recovery must give up acknowledged events. Stores, relays and
-// the errand's clients are left running. The audit's own topic is at rest meanwhile, so it loses nothing.
-func (e *errand) loseHistory(ctx context.Context) error {
-	voters := e.nodes[broker]
+// wayBack is how a state of the cluster is saved, how its servers are stopped later, and how they start on that state.
+type wayBack struct{ save, lose, restore step }
+
+// fromCopies takes each voter back to a marked copy of its own folder, and leaves the stores running.
+func (r *run) fromCopies() wayBack {
+	voters := r.nodes[broker]
+	return wayBack{
+		save: func(ctx context.Context) error {
+			return inTurn(ctx, toEach(voters, (*node).kill), toEach(voters, func(n *node) error { return n.withConfig(backUp) }), toEach(voters, (*node).start), r.awaitWhole)
+		},
+		lose:    toEach(voters, (*node).kill),
+		restore: toEach(voters, func(n *node) error { return errors.Join(n.withConfig(restore(true)), n.start()) }),
+	}
+}
+
+func lossBy(way func(*run) wayBack) func(*run, context.Context) error {
+	return inCalm(asErrand(Loss, func(e *errand, ctx context.Context) error { return e.loseHistory(ctx, way(e.run)) }))
+}
+
+// loseHistory takes every voter back, so that a recovery must give up acknowledged events. Relays and the errand's
+// clients are left running. The audit's own topic is at rest meanwhile, so it loses nothing.
+func (e *errand) loseHistory(ctx context.Context, back wayBack) error {
 	if err := errors.Join(e.setUp(ctx, 2), e.windDown(ctx), await(ctx, "the workers to have left", func(ctx context.Context) bool {
 		group := e.describe(ctx)
 		return group != nil && len(group.Workers) == 0
@@ -41,19 +59,19 @@ func (e *errand) loseHistory(ctx context.Context) error {
 		return errors.Join(outboxes[0].send(ctx, rowsEachTime, 0), outboxes[1].send(ctx, rowsEachTime, 0), e.awaitCommitted(ctx, users[2].client, e.topic))
 	}
 	e.begin(ctx, users[3], user.read)
-	if err := inTurn(ctx, open, flow, toEach(voters, (*node).kill)); err != nil {
+	if err := inTurn(ctx, open, flow, back.save); err != nil {
 		return err
 	}
 	doomed := Entry{Kind: GivenUp, Began: now()}
-	if err := inTurn(ctx, toEach(voters, func(n *node) error { return n.withConfig(backUp) }), toEach(voters, (*node).start), e.awaitWhole, flow, func(ctx context.Context) error {
+	if err := inTurn(ctx, flow, func(ctx context.Context) error {
 		return await(ctx, "the reader to get an event that will be lost", func(context.Context) bool {
 			return e.hasNoted(func(n Entry) bool { return n.Kind == Read && n.At > doomed.Began })
 		})
-	}, toEach(voters, (*node).kill)); err != nil {
+	}, back.lose); err != nil {
 		return err
 	}
 	began := now()
-	if err := errors.Join(each(voters, func(n *node) error { return errors.Join(n.withConfig(restore(true)), n.start()) }), e.recoverFrom(ctx, voters, began)); err != nil {
+	if err := errors.Join(back.restore(ctx), e.recoverFrom(ctx, e.nodes[broker], began)); err != nil {
 		return err
 	}
 	if said, _ := os.ReadFile(part{Dir: e.Dir, Role: admin}.flag(".log")); bytes.Contains(bytes.ToLower(said), []byte("acknowledged events may be lost")) {

@@ -37,6 +37,9 @@ const (
 	Kcat       Operation = "kcat"
 	Siblings   Operation = "siblings"
 	Narrow     Operation = "narrow"
+	Backups    Operation = "backups"
+	Restore    Operation = "restore"
+	Holders    Operation = "holders"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -45,11 +48,14 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Readers: asErrand(Readers, (*errand).changeReaders), Topics: asErrand(Topics, (*errand).spanTopics),
 	Ledgers: asErrand(Ledgers, (*errand).searchLedgers), Commands: asErrand(Commands, (*errand).interruptCommands),
 	Pauses: inCalm((*run).pauseClients), Outages: inCalm((*run).weatherOutages), Siblings: inCalm((*run).partSiblings),
-	Loss: inCalm(asErrand(Loss, (*errand).loseHistory)), Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
+	Backups: (*run).keepBackups, Holders: asErrand(Holders, (*errand).revokeHolders), Loss: lossBy((*run).fromCopies), Restore: lossBy((*run).fromBackup),
+	Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
-var apartFrom = map[Operation][]Operation{Loss: {Recovery}, Readers: {Keys, Privacy}}
+var apartFrom = map[Operation][]Operation{
+	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers},
+}
 
 // Operations lists them all.
 func Operations() []Operation { return slices.Sorted(maps.Keys(operations)) }

@@ -62,6 +62,9 @@ func (n *node) misled() bool { return n.Role == broker && slices.Contains(n.Lies
 // stop ends the process in good order, and fails if it crashed, then or before. One that is still starting dies of the signal.
 func (n *node) stop() error {
 	process := n.process
+	if process == nil {
+		return nil
+	}
 	n.process = nil
 	devnet.Stop(process)
 	if err := process.Wait(); err != nil {

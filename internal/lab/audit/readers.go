@@ -57,7 +57,7 @@ func (e *errand) changeReaders(ctx context.Context) error {
 			_, err := c.OpenProducer(ctx, "banned")
 			return err
 		}),
-		ban("unban", false), send, copyProfile(folder, oldKeys), e.command("setup", "reading-key", "--dir", folder), e.proposeReadingKey(newcomer),
+		ban("unban", false), send, copyProfile(folder, "client", oldKeys), e.command("setup", "reading-key", "--dir", folder), e.proposeReadingKey(newcomer),
 	); err != nil {
 		return err
 	}
@@ -95,10 +95,10 @@ func (r *run) proposeReadingKey(m int) step {
 	}
 }
 
-func copyProfile(from, to string) step {
+func copyProfile(from, holder, to string) step {
 	return func(context.Context) error {
 		err := os.Mkdir(to, 0o700)
-		for _, name := range []string{"client.toml", "client.crt", "client.key", member.ClusterFile} {
+		for _, name := range []string{holder + ".toml", holder + ".crt", holder + ".key", member.ClusterFile} {
 			err = errors.Join(err, copyFile(filepath.Join(from, name), to))
 		}
 		return err

@@ -68,7 +68,7 @@ const (
 	Drained     Kind = "drained"     // the store in Note was unlisted after Began, and was safe to stop by At
 	Ended       Kind = "ended"       // a client of the role in Producer stopped unasked, with Outcome and the error as Note
 	Stripped    Kind = "stripped"    // Ledger and Rejections that the proof of the rejected event at Fence still showed, once it was cut down
-	Viewed      Kind = "viewed"      // Events that a reading key opened, which was replaced at Began
+	Viewed      Kind = "viewed"      // Events that a reading key opened, which was replaced at any Began. Of a holder, Number more in Lanes stayed closed, and Outcome is Refused if its limits exclude them
 	Overstepped Kind = "overstepped" // Outcome of the send in Note, which is past a limit
 	Begun       Kind = "begun"       // the group in Note was to start at Number, and is Group if it began
 	Recalled    Kind = "recalled"    // Ledger from the search in Note, Refused for ErrTrimmed; the lane then started at Number
@@ -79,6 +79,7 @@ const (
 	GivenUp     Kind = "given up"    // what was decided from Began to At is lost; Outcome is Done if the plan warned
 	Exited      Kind = "exited"      // the command in Note exited with 0, having been asked for Number lines; of kcat, Number had failed
 	Operated    Kind = "operated"    // the operation in Note took from Began to At
+	BackedUp    Kind = "backed up"   // Events that the backup in Note exported, whose last whole run Began then; Outcome, and any Complaint
 	Examined    Kind = "examined"    // Status, after a wait in vain
 	Hung        Kind = "hung"        // Note says what never happened
 )
@@ -131,6 +132,7 @@ type Entry struct {
 	Unsigned   []tallylog.HistoryEntry  `json:",omitzero"`
 	Moves      []tallylog.LaneMove      `json:",omitzero"`
 	Rejections []tallylog.RejectedEvent `json:",omitzero"`
+	Complaint  string                   `json:",omitzero"`
 	Note       string                   `json:",omitzero"`
 }
 
