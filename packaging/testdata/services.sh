@@ -3,7 +3,7 @@
 set -euo pipefail
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 broker=$ROOT/etc/tallylog/broker store=$ROOT/etc/tallylog/store relay=$ROOT/etc/tallylog/relay
-start() { exec $(sed -n "/^ExecStart=/ { s/^ExecStart=//; s/\${LISTEN}/127.0.0.1:$((PORT + 6))/; s/\${AFTER_RECOVERY}//; s#\(^\| \)/#\1$ROOT/#g; p }" "$ROOT/lib/systemd/system/$1"); }
+start() { exec $(sed -n "/^ExecStart=/ { s/^ExecStart=//; s/\${LISTEN}/127.0.0.1:$((PORT + 6))/; s/ \$AFTER_RECOVERY//; s#\(^\| \)/#\1$ROOT/#g; p }" "$ROOT/lib/systemd/system/$1"); }
 
 cat > terms.toml <<'END'
 name = "packaged"
