@@ -83,6 +83,16 @@ func play(t testing.TB, stall func(*clock.Clock), change func(*tallylog.Record),
 }
 
 func playWith(t testing.TB, edit func(*Config), stall func(*clock.Clock), change func(*tallylog.Record), changes ...string) *report.Report {
+	var s *scenario.Scenario
+	result := playLoad(t, func(cfg *Config) { edit(cfg); s = cfg.Scenario }, stall, change, changes...)
+	r, err := report.New(s, []string{""}, &record.Run{Loads: []*record.Load{result}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func playLoad(t testing.TB, edit func(*Config), stall func(*clock.Clock), change func(*tallylog.Record), changes ...string) *record.Load {
 	s, err := scenario.Parse("test", []byte(`setup = "100ms"
 		duration = "4s"
 		warm_up = "0s"
@@ -97,12 +107,7 @@ func playWith(t testing.TB, edit func(*Config), stall func(*clock.Clock), change
 	log := &memoryLog{before: func() { stall(c) }, change: change}
 	cfg := Config{Share: Share{Producers: all, Workers: all}, Scenario: s, Clock: c, Origin: origin, Peer: log}
 	edit(&cfg)
-	result := Run(t.Context(), cfg)
-	r, err := report.New(s, []string{""}, &record.Run{Loads: []*record.Load{result}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return r
+	return Run(t.Context(), cfg)
 }
 
 func never(*clock.Clock)         {}
@@ -181,6 +186,15 @@ func TestAProcessAtASiteRunsOnlyItsMembersClients(t *testing.T) {
 		}, `network.sites=["B","A","C","D","B","A","C"]`, "load.values=payments")
 		if !r.Passed || r.Matched < 3700 || r.Matched > 4300 {
 			t.Errorf("got %+v", r)
+		}
+	})
+}
+
+func TestPayloadCountsOnlyWhatWasAcknowledgedWhileTheLoadLasted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := playLoad(t, func(*Config) {}, stallBetween(3*time.Second, 4010*time.Millisecond), unchanged, "warm_up=1s", "load.min_size=1000", "load.max_size=1000")
+		if got := l.Sent.Payload; got < 3_800_000 || got > 4_300_000 {
+			t.Errorf("two seconds of 2 MB/s count as %d bytes", got)
 		}
 	})
 }

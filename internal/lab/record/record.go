@@ -42,7 +42,7 @@ type Sent struct {
 	AckLatency Histogram
 	// AcksLeftOut counts what AckLatency lacks because its producer's site had fallen silent.
 	AcksLeftOut uint64
-	// Payload is the bytes of the keys and values that were due after the warm-up, and sent.
+	// Payload is the bytes of the keys and values that were acknowledged between the warm-up and the end of the load.
 	Payload uint64
 	// WaitBySecond is the longest that one producer had gone without an
 	// acknowledgement that it was owed, when it got one in that second.

@@ -15,7 +15,7 @@ type Costs struct {
 	// stores do their work too. Load processes are "producers" or "workers" if they run only those, or else "clients".
 	CPUByRole map[string]float64 `json:"cpu_us_per_event_by_role"`
 	CPU       float64            `json:"cpu_us_per_event"`
-	// Crossed is the bytes between members, with TLS's, for each byte of the keys and values that were sent.
+	// Crossed is the bytes between members, with TLS's, for each byte of the keys and values that were acknowledged.
 	// CrossedByClients is the part of it between one member's clients or gateway and another's servers.
 	Crossed          float64 `json:"bytes_between_members_per_payload_byte"`
 	CrossedByClients float64 `json:"bytes_to_other_members_clients_per_payload_byte"`
