@@ -264,7 +264,7 @@ The gateway used 4.0 cores at 20,000 events/s and 4.8 at 100,000, with franz-go 
 
 ## What the fixes cost on a quiet host
 
-Build `0e6029f`, which has most of the fixes, and the third release ran three times each, in turn, by [the manual's method](../../docs/performance.md#what-this-releases-fixes-cost). Every run kept every promise and lost no lane. **With stores, p99 rose by about 3 ms when healthy, and by 10 ms beside liars.** The healthy p99.9 with stores was 456, 192 and 527, against 100, 136 and 213. Without stores the two differ by less than their runs do.
+Build `0e6029f`, which has most of the fixes, and the third release ran three times each, in turn, by [the manual's method](../../docs/performance.md#what-the-fourth-releases-fixes-cost). Every run kept every promise and lost no lane. **With stores, p99 rose by about 3 ms when healthy, and by 10 ms beside liars.** The healthy p99.9 with stores was 456, 192 and 527, against 100, 136 and 213. Without stores the two differ by less than their runs do.
 
 | Run | p50 | p99 | The third release's p50 | Its p99 |
 |---|---|---|---|---|
