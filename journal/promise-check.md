@@ -1,6 +1,6 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges the first 103 of [the promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 

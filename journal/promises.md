@@ -1,13 +1,14 @@
-# What Tallylog promises at 4f05465
+# What Tallylog promises
 
 One checkable promise a row, from the brief (the requirements that the project began with), README.md, SECURITY.md, CHANGELOG.md, docs/ and the public package's comments.
 "Audit" names the check of `tallylab audit` (docs/testing.md, `internal/lab/audit`) that would see a breach, or "none".
-"Part" means that the check covers only what follows it. That column is as of 4f05465 too, and [the results](promise-check.md) have today's checks.
+"Part" means that the check covers only what follows it. That column is as of 4f05465, or of a row's adding, and [the results](promise-check.md) have today's checks.
 
-Unless a row says otherwise, it holds with default settings, with or without stores, while up to f = 2 of the 7 members are wholly
+Unless a row says otherwise, it holds with default settings, with or without stores, while up to f of the n members are wholly
 hostile (brokers, stores, relays and clients together) and any other process is killed, paused or cut off at any moment. Rows on
-progress or time apply once 2f+1 honest brokers can reach each other. Words in quotes are the brief's own. **Where the docs promise
-less than the brief, the brief's version is the promise,** and a note G1-G12 at the end gives the difference.
+progress or time apply once a quorum of honest brokers can reach each other. A quorum is n-f, so read that for 2f+1 where n is not 3f+1.
+No row covers [what no design can promise](../docs/guarantees.md#what-no-design-can-promise), but for the bounds stated there. Words in quotes are the brief's own. **Where the docs promise
+less than the brief, the brief's version is the promise,** and a note G1-G13 at the end gives the difference.
 
 ## Appending
 
@@ -110,9 +111,9 @@ less than the brief, the brief's version is the promise,** and a note G1-G12 at 
 |---|---|---|---|---|
 | P66 | With more than f brokers marked, the cluster stops and `status` shows `recovery`. The admins of 2f+1 members can bring it back, and no fewer. Making a plan changes nothing | guarantees.md, More than f lost disks; recovery.md | Writes go on; fewer signers succeed; the documented steps do not bring it back (G11) | Part, `recovery-is-called-for` |
 | P67 | Nothing acknowledged is lost if hostile, lost and unheard brokers number at most 2f. Where more may be lost, the plan warns | guarantees.md, same; recovery.md, Reading a plan | A lost event or commit within that bound; a loss with no warning | `recovery-is-called-for` with the ordinary checks |
-| P68 | A recovery never forks the log, and no second plan, laggard or liar brings back what it gave up. A broker that holds such blocks stops and says so. A restart withdraws a plan | recovery.md; CHANGELOG.md, Fixed | Two histories served; a left-out broker that serves or votes on given-up blocks | none |
+| P68 | A recovery never forks the log, and no second plan, laggard or liar brings back what it gave up. A broker that holds such blocks stops and says so. One that restarts before it has taken a plan refuses it | recovery.md; CHANGELOG.md, Fixed | Two histories served; a left-out broker that serves or votes on given-up blocks | none |
 | P69 | Workers and relays that were left running come back by themselves. No worker id or epoch is used again | recovery.md, Clients that were left running | A client that hangs; a repeated id or epoch | Part, `one-owner`, `progress`: with no loss |
-| P70 | A reader, worker or producer that saw anything that was lost stops with `ErrHistoryLost`, and no other does | guarantees.md, same; `ErrHistoryLost` | A client that goes on over offsets that are used again | none |
+| P70 | A reader, worker or producer that saw anything that was lost stops with `ErrHistoryLost`, and no other does (G13) | guarantees.md, same; `ErrHistoryLost` | A client that goes on over offsets that are used again | none |
 | P71 | `recover export` prints the verified events of stopped folders, in a form that `produce` reads | recovery.md, When recovery cannot work | Missing, reordered or false events | none |
 
 ## Retention and clocks
@@ -139,14 +140,14 @@ less than the brief, the brief's version is the promise,** and a note G1-G12 at 
 | P84 | All the readers that an event is for find the same contents, or none can open it. An unopenable event keeps its offset, names its writer, holds up no lane beyond half a second, and is listed as rejected | private-topics.md, Events that cannot be opened, Cost | Readers that differ; a silent skip; a stuck lane | none |
 | P85 | A change of readers or reading keys closes later events to the old ones (for certain after `DescribeCluster`), and alters no earlier event. With a key missing, writes and reads wait or fail with `ErrNoReadingKey`, and nothing goes in the clear or is skipped | private-topics.md, Reading keys, When the readers change | A removed key that opens a later event; clear text; a skip | Part, `only-readers-read` |
 | P86 | What a member can make others spend is bounded as listed, and while it is in debt other members do not wait. Its limits on workers, joins, producers and streams hold | costs.md; SECURITY.md; settings.md | A flood that delays, starves or fills honest members, or moves their lanes | none |
-| P87 | Without TLS the gateway, and by default the console, admit only their own user or root, on loopback. So do Go's profiles. The console is read-only, fetches no payload, and is closed to other web sites. A key file that others can read is refused | kafka.md, Running it; console.md; monitoring.md; keys.md | Access by another user or site | none |
+| P87 | Without TLS the gateway, and by default the console, admit only their own user or root, on loopback. So do Go's profiles. The console is read-only, fetches no payload, and is closed to other web sites. A key file that others can read is refused, unless root owns it with mode 0440 | kafka.md, Running it; console.md; monitoring.md; keys.md | Access by another user or site | none |
 
 ## Proofs and status
 
 | # | Promise | Source | A record that breaks it | Audit |
 |---|---|---|---|---|
 | P88 | Any kept event can be proved, with its writer, place, time and commit. The proof verifies offline, also after retention or a change of keys, and discloses no other event | disputes.md, Proving an event; `Prove` | A true proof that fails, or cannot be made | `proofs-hold` |
-| P89 | No false proof passes `verify`, and no f members can frame an honest broker (G12) | SECURITY.md; disputes.md, Proving a lie | A forged proof that verifies; `LIED` or `OnLie` for an honest broker | Part, `only-liars-accused` |
+| P89 | No false proof passes `verify`, and no f members can frame an honest broker | SECURITY.md; disputes.md, Proving a lie | A forged proof that verifies; `LIED` or `OnLie` for an honest broker | Part, `only-liars-accused` |
 | P90 | A false lane history, a false root or a double vote that is caught leaves evidence, and `status` marks the liar | disputes.md, Proving a lie | A caught lie with no proof | Part, `only-liars-accused` |
 | P91 | `status` works without a quorum, and `--check` exits with 1 at any listed problem. Liars can neither hide an honest broker's problem nor invent one. `/alive`, `/ready`, metrics and alerts mean what the page says | monitoring.md; `Status` | "Healthy", or a spare fault, that is not so | none |
 
@@ -155,7 +156,7 @@ less than the brief, the brief's version is the promise,** and a note G1-G12 at 
 | # | Promise | Source | A record that breaks it | Audit |
 |---|---|---|---|---|
 | P92 | The rules change only by the vote of 2f+1, at one block, and never back. Events, offsets, sessions and ledgers carry over, and the cluster does not stop | guarantees.md, An upgrade keeps everything; CHANGELOG.md, Upgrading | A loss, stall or divergence at the switch | `upgrade-carries-over` |
-| P93 | This release and the last work side by side, and earlier folders, files and proofs are kept. Until the vote one can go back. A program that lacks the rules stops before it signs, and its folder stays whole | CHANGELOG.md; operations.md, An upgrade | A mixed cluster that fails; an unreadable folder | none |
+| P93 | This release and the last work side by side, and earlier folders, files and proofs are kept (G12). Under rules 1 to 3, sends and joins are refused with the step to take. Until the vote one can go back. A program that lacks the rules stops before it signs, and its folder stays whole | CHANGELOG.md; operations.md, An upgrade | A mixed cluster that fails; an unreadable folder | none |
 
 ## Commands and Kafka clients
 
@@ -166,8 +167,8 @@ less than the brief, the brief's version is the promise,** and a note G1-G12 at 
 | P96 | `consume --group` commits only what has left the pipe, or with `--exec` only after exit 0. SIGTERM hands over in good order | commands.md, consume | A commit of lines that were never taken | none |
 | P97 | The documented commands and recipes (set-up, stores, backups, keys, the outbox) work as written | docs/, each page | A step that fails, or that loses data when followed | Part: it follows those for stores, recovery and keys |
 | P98 | Kafka clients get the log's events at their true offsets, and an acknowledged record has P1 and P2 (`acks=1` too). A keyed record outside its lane is refused. The `tallylog-` headers cannot be forged | kafka.md, Client settings, What is supported, Groups | Another event or offset; a lost record; a forged header | `kafka-gets-the-log` |
-| P99 | An idempotent Kafka producer's retry is stored once and in order, even after an outage or a kill of the gateway. If the gateway cannot tell, it stores nothing | kafka.md, Retries; CHANGELOG.md, Fixed | A doubled, lost or reordered record | none |
-| P100 | A Kafka consumer cannot commit past what it fetched, nor skip without `allow_skips`, and skips are listed. No answer makes it reset its offset, and no two consumers get one epoch (G3) | kafka.md, Groups; CHANGELOG.md | A silent skip; a shared epoch | Part, `kafka-gets-the-log` |
+| P99 | An idempotent Kafka producer's retry is stored once and in order, even after an outage or a kill of the gateway | kafka.md, Retries; CHANGELOG.md, Fixed | A doubled, lost or reordered record | none |
+| P100 | A Kafka consumer cannot commit past what it fetched, nor skip without `allow_skips`, and skips are listed. No answer makes it reset its offset. Either recipe settles each payment once, with no epoch (G3) | kafka.md, Groups, Settling each payment once | A silent skip; a recipe, followed as written, that doubles or misses a payment | Part, `kafka-gets-the-log` |
 
 ## Scale and design
 
@@ -175,21 +176,46 @@ less than the brief, the brief's version is the promise,** and a note G1-G12 at 
 |---|---|---|---|---|
 | P101 | It carries "about 400,000 signed payment events per second, each around 1 KB" through 512 lanes to 300 churning workers. The stated goals are a p99 of 50 ms, or 100 ms with two bad members; stalls and handoffs of 100 ms; takeovers of 1 s | The brief; README.md, Speed; performance.md | A run at that size that falls behind. The docs say that the 50 ms goal was met in one run of three, on an earlier build | none |
 | P102 | Agreement is "used only for the control path". Payloads travel apart, and signatures are batched "per lane range" | The brief, design; architecture.md | Agreement's bytes grow with payloads; f+1 checks for each event | none |
-| P103 | It runs 3f+1 brokers, is written in Go, and is tried with many processes on up to 1,000 machines, with "injected delay, partitions and Byzantine behavior" | The brief, last paragraphs | By inspection. The largest reported run had 376 machines | none |
+| P103 | It runs 3f+1 brokers (or more, P104), is written in Go, and is tried with many processes on up to 1,000 machines, with "injected delay, partitions and Byzantine behavior" | The brief, last paragraphs | By inspection. The largest reported run had 376 machines | none |
+
+## Sizes, backups, topics' keys, Kafka's runs, eras and lost events
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P104 | A cluster has any size from 4 to 31. It goes on with f members dead or hostile, and acknowledges nothing with f+1 dead | guarantees.md, opening | A size at which any row fails | none |
+| P105 | The log does not fork while liars and unmarked rollbacks together number under n-2f | guarantees.md, Machines that are rolled back | A fork within that bound | none |
+| P106 | A backup has every kept event that was acknowledged before it began, with groups' offsets and the configuration, under load and beside f liars | operations.md, Taking a backup | Exit code 0 with an event missing or false | none |
+| P107 | A run that fails or is killed leaves the earlier backup whole. The next fetches only what is new or damaged. A folder that is no backup of this cluster, or has blocks that may have been given up, is refused unchanged | The same | A spoilt backup or other folder | none |
+| P108 | Any broker starts on a copy of a backup, marked, and a cluster is recovered from backups alone. A backup has no key, no private event in the clear, and no topic that its certificate may not have | operations.md, Restoring from a backup | A vote before a rejoin; an event that the backup had and the recovery lacks | none |
+| P109 | A limited certificate's keys open no other topic, even from a disk. They open every event of its own since each first had a key. No group passes an earlier one, and a read names each | private-topics.md, Reading keys | Another topic opened; a silent skip | none |
+| P110 | Once `cert revoke` has succeeded, the holder's keys open no event that is appended later. The command names who needs new keys. Those wait, miss nothing and need no restart | private-topics.md, Revoking a reader | A later event opened; another holder that skips one | none |
+| P111 | Only a member's CA publishes its topics' keys, once in ten minutes after a burst of 16, and that voids no proposal | private-topics.md, Reading keys | Another's key in force; a voided proposal | none |
+| P112 | Any of a member's gateways answers a retry of a partition's last five batches with its true offset, with no file, for a day (15 minutes past 131,072 pairs). A gap, other records under used sequences, or an earlier epoch is refused | kafka.md, Retries | A wrong offset; such a batch stored | `kafka-stores-once` |
+| P113 | A Kafka commit comes from the lane's owner, and passes only events that were sent to its caller (certificate, host and client id) while it held the lane. One below the group's offset is logged and counted | kafka.md, Groups | A commit of what only another caller was sent | Part, `kafka-gets-the-log` |
+| P114 | A high watermark covers all that was acknowledged before the fetch, or a second before in lanes that its caller holds | kafka.md, Reading | An older end | none |
+| P115 | One era has one block at a height. Nothing that was signed in one era counts in the next, and a broker that has taken a plan never votes in the old one | protocol.md, Eras; recovery.md | A vote, request, batch or root that crosses eras | none |
+| P116 | A client enters an era only on a quorum's certificate, and never goes back. It signs unanswered work again, and none is executed twice | guarantees.md, More than f lost disks; go-client.md | A client in an abandoned era; a doubled send | Part, `loss-is-told` |
+| P117 | A later recovery outranks an earlier one, even from the same backups or with wrong clocks. None gives up a change of keys that its plan's file or a broker has. A stalled plan names who holds it up, and another can follow | recovery.md | A repeated id or epoch; a replaced key that works again | none |
+| P118 | With a later export, `verify` refuses a lost event's proof and takes that of a decided one, through any recoveries. Evidence of a lie outlasts them | disputes.md, After a recovery | A wrong verdict; an honest broker accused | none |
+| P119 | After any recovery a gateway refuses all Kafka programs, until it is started with that recovery's id | kafka.md, After a recovery | A record served or stored before that | none |
+| P120 | If every copy of an ordered bundle is lost, a recovery goes on from the block before it. It warns, and sets aside the later bundles that are in no chapter | recovery.md, Reading a plan, Events that were given up | A cluster that cannot go on; a loss with no warning | none |
+| P121 | Only a quorum can declare events lost. Every reader then gets the true event or `ErrLost` at each offset, and no f members can make it skip another. No offset moves, the ledger lists them, and retention and backups go on | guarantees.md 1; operations.md, Events that no broker has | A silent gap; `ErrLost` outside the vote; disks that stay held | none |
+| P122 | Each limit keeps its stated bound | guarantees.md, What no design can promise | A run past a bound | none |
 
 ## Where the docs promise less than the brief, or than their own headline
 
 | # | Row | The difference |
 |---|---|---|
-| G1 | P2 | guarantees.md 1 loses an event if its f+1 honest disks are destroyed, which is beyond the brief's crashes and restarts. stores.md lets the cluster or a lane wait while those f+1 stores are down, though each member may have a quorum's voter and a live sibling |
+| G1 | P2 | guarantees.md 1 loses an event if its f+1 honest disks are destroyed, or later all its copies, which is beyond the brief's crashes and restarts. stores.md lets the cluster or a lane wait while those f+1 stores are down, though each member may have a quorum's voter and a live sibling |
 | G2 | P9 | guarantees.md 2 lets a leader or relay delay one producer and favour another, with no bound |
-| G3 | P27, P100 | The brief has no exception. The docs make three: `allow_skips`; `copies = digest`; and Kafka consumers, whose commit shows only that the gateway sent the events (on SIGTERM kcat can commit one that it never printed). The last needs no setting. A hostile worker may also fetch, commit and do nothing, or reject; the ledger then names it |
+| G3 | P27, P100 | The brief has no exception. The docs make three: `allow_skips`; `copies = digest`; and Kafka consumers, whose commit shows only that the gateway sent the events to their caller (on SIGTERM kcat can commit one that it never printed). The last needs no setting. A hostile worker may also fetch, commit and do nothing, or reject; the ledger then names it |
 | G4 | P36 | guarantees.md 6 adds that the rules against stalling also move lanes and can leave counts uneven, that a begun handoff is never called off, and that a worker short of processors counts as gone |
 | G5 | P41 | testing.md says that `crowd-without-quorum` has never passed, as healthy workers lose lanes. performance.md has 103 lanes lost after a power loss, and 11 and 18 under overload |
 | G6 | P43 | The brief says that the network fails if a bad worker can stall or skip. The docs allow delays of 5 s, 40 s, 80 s, 60 s and over 120 s at the default stall age |
 | G7 | P46 | performance.md has deliveries that stayed 6 to 14 s late after a power loss, a simulated group that was still falling behind after 22 s, and 15.1 s to catch up against a goal of 5 |
 | G8 | P48 | The brief says "refused". In the docs, a write that had left the client fails as unknown and may be appended later, and `Wait`, `Flush` and `Close` wait until their context ends |
-| G9 | P53 | An old disk that was not marked as restored may count as one of the f faults |
+| G9 | P53 | A rollback that leaves no trace may vote twice, which is [a limit](decisions/limits.md). P105 is its bound |
 | G10 | P61 | stores.md says that a member with stores needs a standalone relay, since the embedded one then carries only its own member's producers. Nothing enforces that, and without such relays a member's producers depend on its own voter, against P9 |
-| G11 | P66 | recovery.md: recovery fails if all 2f+1 disks of an ordered bundle are lost or hostile, or no checkpoint remains. After a loss, later history may stay on the disks until the members act. Hostile sources can hide a loss from a client while block time stands still |
-| G12 | P89 | disputes.md: after a recovery that gave up blocks, proofs that rest on them still verify, and can accuse an honest broker |
+| G11 | P66 | recovery.md: recovery fails if no checkpoint is proved and the first blocks are gone. A lost bundle costs its block and all later ones |
+| G12 | P88, P93 | disputes.md: the proof of an event in a block that a recovery carried from a lock, or from before an earlier release's recovery, must be made again |
+| G13 | P70 | go-client.md: what cannot be compared within 10 s counts as lost. kafka.md: the gateway stops after any recovery (P119) |

@@ -15,7 +15,7 @@ import (
 
 const confirmDeadline = 10 * time.Second
 
-var errUnconfirmed = errors.New("this client can keep no file of changed keys, so n-f brokers must confirm its keys at each start")
+var errUnconfirmed = errors.New("this client can keep no file of changed keys, so a quorum of brokers must confirm its keys at each start")
 
 // Unconfirmed returns why the client believes no broker yet, if it does not.
 func (c *Client) Unconfirmed() error {

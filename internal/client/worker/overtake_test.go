@@ -86,6 +86,7 @@ func TestAWorkerThatGetsNoEventsLosesOnlyItsLanesAndNoEvent(t *testing.T) {
 	}
 	late = false
 	c.RunFor(time.Minute)
+	c.Await("it has lanes again", 2*time.Minute, func() bool { return len(members[0].held) == lanes/2 })
 	if skipped, _ := c.drain(); skipped > 0 {
 		t.Errorf("%d events were skipped", skipped)
 	}

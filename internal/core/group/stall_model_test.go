@@ -165,9 +165,9 @@ func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing
 	}
 }
 
-// flood floods one, a few or a quarter of the lanes. Honest workers have room for three times
+// startFlood floods one, a few or a quarter of the lanes. Honest workers have room for three times
 // what comes otherwise, and any one of them would fall behind in a flooded lane.
-func (c *contest) flood(t *testing.T, few int) {
+func (c *contest) startFlood(few int) {
 	c.setHabit(atMost(6 * usualRate))
 	for _, a := range c.of(c.hostile...) {
 		a.habit = oneOf(c.rand, honest, a.habit)
@@ -175,6 +175,10 @@ func (c *contest) flood(t *testing.T, few int) {
 	for range oneOf(c.rand, 1, few, len(c.rates)/4) {
 		c.rates[c.rand.IntN(len(c.rates))] = 20 * usualRate
 	}
+}
+
+func (c *contest) flood(t *testing.T, few int) {
+	c.startFlood(few)
 	for since := time.Duration(0); since < 3*time.Minute; since += blockPeriod {
 		if c.step(); c.blamesAnHonestMember() || since == patience*c.stallAge && c.honestLosses() > 0 {
 			t.Fatalf("after %v, honest workers have lost %d lanes, and the penalties are %v", since, c.honestLosses(), c.describe().Penalties)
@@ -187,6 +191,24 @@ func (c *contest) flood(t *testing.T, few int) {
 func TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, c *contest) { c.flood(t, min(12, len(c.rates)/4)) })
+}
+
+// Over half the lanes may be flooded. An honest member can then look like a slow hostile one.
+func TestAWideFloodHoldsNoMemberBackForOverAMinuteAfterItsBacklog(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, func(t *testing.T, c *contest) {
+		for range 2 {
+			c.startFlood(len(c.rates) / 2)
+		}
+		c.run(time.Minute)
+		t.Logf("an honest member is blamed: %t", c.blamesAnHonestMember())
+		c.setRates(usualRate)
+		c.setHabit(honest)
+		c.run(time.Minute + c.stallAge)
+		if lag := c.worstLag(); lag >= c.stallAge || len(c.describe().Penalties) > 0 {
+			t.Errorf("the worst lag is %v, and the penalties are %v", lag, c.describe().Penalties)
+		}
+	})
 }
 
 // From outside, this is an owner that pads its lane and holds it back.

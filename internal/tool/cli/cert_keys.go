@@ -102,7 +102,12 @@ func (s settled) noteHolders(f *member.Folder) {
 		noteHandOut(f, holder)
 	}
 	if len(s.Holders) > 0 {
-		note("until a holder has its new keys, its reads of those private topics fail and its lanes wait. It needs no restart, and misses no event")
+		note("until a holder has its new keys, its reads of those private topics fail and its lanes wait. It needs no restart")
+	}
+	for _, topic := range s.First {
+		if slices.Contains(privateTopics(s.cluster, f.Card.Name, ""), topic) {
+			note("topic %s had no key of its own, so its limited holders cannot open any event that it has so far. To let one, add reading.key to its key file in %s, which opens all the member's topics", topic, f.Dir)
+		}
 	}
 }
 

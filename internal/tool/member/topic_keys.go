@@ -35,6 +35,8 @@ type KeysPlan struct {
 	Publication *wire.Request
 	// New lists the keys that it brings, and Replaced those of them that take the place of one that a revoked holder has.
 	New, Replaced []identity.TopicKey
+	// First names the topics that get their first key, and that a limited holder may read. It cannot open their earlier events.
+	First []string
 	// Holders need their files again.
 	Holders []identity.Peer
 }
@@ -70,6 +72,9 @@ func (f *Folder) PlanKeys(c *identity.Cluster, history []*wire.AppliedChange, wh
 		if now := p.inForce(k.Topic); !bytes.Equal(k.Public, now.Public) {
 			if plan.New = append(plan.New, k); why.Newcomer == nil && p.leaks(now) {
 				plan.Replaced = append(plan.Replaced, k)
+			}
+			if k.Generation > 0 && now.Generation == 0 && slices.ContainsFunc(p.live, func(h identity.Peer) bool { return needs(h, k) }) {
+				plan.First = append(plan.First, k.Topic)
 			}
 		}
 	}
