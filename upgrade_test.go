@@ -117,6 +117,25 @@ func TestNoWorkerJoinsAGroupWhoseStartWasMoved(t *testing.T) {
 	}
 }
 
+// To execution, the group has begun: a worker of the time joined it, saw the move, and stopped.
+func TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c := foundedWith(t, identity.ThirdRules)
+		appendPayments(t, c, 2, 0, 3)
+		remakeAt(t, c, 8)
+		join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: tallytest.Group}}}
+		_, err := sdk.Of(c).Submit(t.Context(), &wire.Request{Op: &wire.Request_Group{Group: join}})
+		must(t, err)
+		upgrade(t, c)
+		if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
+			t.Errorf("joining gave %v", err)
+		}
+		remakeAt(t, c, 0)
+		settle(t, c, 3)
+		must(t, joinAndLeave(t, c))
+	})
+}
+
 // The group inherits epochs, and no ledger is left to show whether it has had a worker.
 func TestNoWorkerJoinsAMovedGroupOfAUsedNameWhoseLedgerIsGone(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {

@@ -34,4 +34,4 @@ The README listed as bugs some things that no design avoids. They moved to [the 
 ## Two things that are not on the page
 
 - A limited certificate cannot open what its topic got before it had a key. That is a cost of [the design](topic-keys.md#what-remains), and not impossible. `cert reading-keys` used to say that such a holder "misses no event", which was false on real processes. It now names those topics.
-- [A group whose start an earlier release moved](../bugs/groups/group-start-moved.md), and which a worker joined under rules 1 to 3, counts as begun. The fourth release's client refused some of those until their first commit, and that check went with its test. The harm was the earlier release's, and no state tells that offset from a commit, so the changelog's step stands in for it.
+- [A group whose start an earlier release moved](../bugs/groups/group-start-moved.md), and which a worker joined under rules 1 to 3, is refused only while its ledger is whole and has no commit. That check had been deleted with its test, and is back. Past that no state tells its first offset from a commit, so the changelog has a step for it.

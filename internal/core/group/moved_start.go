@@ -15,14 +15,14 @@ func (g *group) movedStart(env Env) *wire.Refusal {
 	}
 	for number, l := range g.Lanes {
 		if l.Committed != start[number] {
-			return startMoved(g.Name, number, start[number], l.Committed)
+			return StartMoved(g.Name, number, start[number], l.Committed)
 		}
 	}
 	return nil
 }
 
-// startMoved is the refusal of a group that would begin a lane at another offset than was approved.
-func startMoved(name string, lane int, approved, actual uint64) *wire.Refusal {
+// StartMoved is the refusal of a group that would begin a lane at another offset than was approved.
+func StartMoved(name string, lane int, approved, actual uint64) *wire.Refusal {
 	return wire.Refuse(wire.Refusal_NOT_FOUND,
 		"the start of group %q was not found: it was to begin at offset %d of lane %d, and would at %d: delete it, and create it with another", name, approved, lane, actual)
 }

@@ -68,6 +68,8 @@ A moved group that was joined also counts as begun if it was made under the firs
 
 All of the last four sections served joins under the first three rules, and [those are now refused](../../decisions/upgrades.md#retiring-the-first-three-rules). So the client's looks, the brokers' list of moved groups and their tests are gone. A group with a start cannot be proposed or approved under those rules either, so this build moves none. One that an earlier release moved, and that has had no worker, is refused after the vote (`TestNoWorkerJoinsAGroupWhoseStartWasMoved`).
 
-A moved group that was joined under the old rules still counts as begun, since no state tells its first offset from a commit. That takes an earlier release's broker, or a hostile one together with a worker that does not ask first. The changelog therefore says to compare such groups with their approved starts before the upgrade.
+One of those looks had to come back. A model that checked the deleted tests saw that the fourth release also made it after the vote, so this build would have worked in a group which that release refused. A worker again refuses a group whose offsets are not its start while its ledger is whole and has no commit (`TestAMovedGroupThatWasJoinedIsRefusedUntilItHasACommit`). That costs a description and a page of the ledger, as a worker of a group with a start begins.
+
+Otherwise a moved group that was joined under the old rules still counts as begun, since no state tells its first offset from a commit. That takes an earlier release's broker, or a hostile one together with a worker that does not ask first. The changelog therefore says to compare such groups with their approved starts before the upgrade.
 
 **Found by** the models that reviewed the third release.
