@@ -196,3 +196,17 @@ func TestATopicNameThatIsNotUTF8FailsARead(t *testing.T) {
 		}
 	})
 }
+
+func TestNoAdminApprovesTheLossOfAnEventThatBrokersDoNotLack(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{})
+		p, err := cluster.Client(3).Admin().Propose(t.Context(), "only a note", tallylog.LoseFirst())
+		must(t, err)
+		if want := (tallylog.Difference{Subject: "topic " + tallytest.Topic, Setting: "lost", New: "lane 0 offset 0"}); !slices.Contains(p.Changes, want) {
+			t.Errorf("the proposal shows %v", p.Changes)
+		}
+		if _, err := cluster.Client(0).Admin().Approve(t.Context(), p.ID); !errors.Is(err, tallylog.ErrConflict) {
+			t.Errorf("approving gave %v", err)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -252,7 +253,8 @@ func (s *Stream) add(records []Record, events []fetch.Event) {
 		records, events = records[1:], events[1:]
 	}
 	for _, e := range events[:len(records)] {
-		s.sizes, s.bytes = append(s.sizes, len(e.Event)), s.bytes+len(e.Event)
+		size := max(len(e.Event), lane.EventOverhead) // lost ones must count too
+		s.sizes, s.bytes = append(s.sizes, size), s.bytes+size
 	}
 	if len(records) == 0 {
 		return // even an empty slice would keep the payloads

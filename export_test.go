@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -67,4 +69,12 @@ func (c *Client) PauseForAnHour() {
 		last.pause = time.Hour
 		turn <- last
 	}
+}
+
+// LoseFirst is a hostile admin's change, which has the first topic's first event lost.
+func LoseFirst() Change {
+	return Change{apply: func(c *wire.Cluster) error {
+		identity.SetLost(c, lost.Set{Ranges: []lost.Range{{Lane: lane.ID{Topic: 1}, To: 1}}})
+		return nil
+	}}
 }

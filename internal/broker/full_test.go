@@ -371,7 +371,10 @@ func fillPastALostEvent(t *testing.T, damaged int) {
 	l.appendMany(40, 100_000)
 	l.damage(l.Nodes[:damaged], "bundles-", value)
 	if damaged == len(l.Nodes) {
-		for l.append(100_000, 2*time.Second) { // the vote comes only once the disks are full
+		for sent := 0; l.append(100_000, 2*time.Second); sent += 100_000 {
+			if sent > smallDisk {
+				t.Fatal("the chapter has gone without a vote")
+			}
 		}
 		l.voteLost(1)
 		if !l.append(100_000, time.Minute) {
