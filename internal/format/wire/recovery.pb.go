@@ -521,8 +521,9 @@ type RecoveryRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
 	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // of its account
-	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"` // that it claims, or 0 if that is of an earlier era or history
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`         // of its account
+	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`         // that it claims, or 0 if that is of an earlier era or history
+	Executable    uint64                 `protobuf:"varint,5,opt,name=executable,proto3" json:"executable,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +582,13 @@ func (x *RecoveryRun) GetNumber() uint64 {
 func (x *RecoveryRun) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *RecoveryRun) GetExecutable() uint64 {
+	if x != nil {
+		return x.Executable
 	}
 	return 0
 }
@@ -887,12 +895,15 @@ const file_recovery_proto_rawDesc = "" +
 	"\vcheckpoints\x18\t \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12*\n" +
 	"\amembers\x18\n" +
 	" \x03(\v2\x10.tallylog.MemberR\amembers\x12(\n" +
-	"\x04keys\x18\v \x01(\v2\x14.tallylog.ChainStageR\x04keys\"k\n" +
+	"\x04keys\x18\v \x01(\v2\x14.tallylog.ChainStageR\x04keys\"\x8b\x01\n" +
 	"\vRecoveryRun\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"k\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1e\n" +
+	"\n" +
+	"executable\x18\x05 \x01(\x04R\n" +
+	"executable\"k\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +

@@ -94,18 +94,21 @@ func (p *Plan) chooseBlocks() {
 			s.Term = max(s.Term, a.GetTerm())
 		}
 	}
+	var first uint64 // to claim an era or history is to claim a block of it
+	if p.parent.Parent != nil || agree.Supersedes(s.Term, 0) {
+		first = p.parent.Last + 1
+	}
 	var executable uint64
 	if p.parent.Parent != nil {
-		executable = p.parent.Last + 1 // an era keeps its own opening
+		executable = first // an era keeps its own opening
 	}
-	s.Height = executable
 	for _, id := range p.heard() {
 		a := p.Accounts[id]
 		run := &wire.RecoveryRun{Broker: uint32(id), Nonce: a.GetNonce(), Number: a.GetNumber()}
 		if p.isCurrent(a) {
-			run.Height, executable = a.GetHeight(), max(executable, a.GetExecutable())
+			run.Height, run.Executable = max(a.GetHeight(), first), a.GetExecutable()
 		}
-		s.Runs, s.Height = append(s.Runs, run), max(s.Height, run.Height)
+		s.Runs, s.Height, executable = append(s.Runs, run), max(s.Height, run.Height), max(executable, run.Executable)
 	}
 	s.GiveUp, s.Height = executable < p.Top(), min(s.Height, executable)
 }
@@ -124,9 +127,10 @@ func (p *Plan) Top() (top uint64) {
 	return top
 }
 
-// Needed reports whether there is anything to recover from.
+// Needed reports whether there is anything to recover from. No liar's boast hides a block that f+1 brokers cannot execute.
 func (p *Plan) Needed() bool {
-	return len(p.Marked()) > 0 || len(p.Sealed()) > 0 || p.Statement.GetGiveUp() && len(p.Searching()) == 0
+	stuck := p.brokers(func(a *wire.RecoveryAccount) bool { return a.GetExecutable() < a.GetHeight() && !a.GetSearching() })
+	return len(p.Marked()) > 0 || len(p.Sealed()) > 0 || len(stuck) >= p.Cluster.Witnesses() || p.Statement.GetGiveUp() && len(p.Searching()) == 0
 }
 
 // Searching lists the brokers that may yet find the bundles of blocks which the plan would give up.

@@ -398,11 +398,12 @@ func (s *Sitting) Awaited(at Standing) []wire.Seat {
 	switch proven := s.Proven(); {
 	case s.sought != nil:
 		return others(func(b wire.Seat) bool { return !s.lacking[b] })
+	case s.seals[self] == nil && !s.reached(at):
+		return others(func(b wire.Seat) bool { return s.Run(b).GetHeight() >= max(s.Plan.GetHeight(), 1) })
+	case at.Executable < s.Plan.GetHeight():
+		return others(func(b wire.Seat) bool { return s.Run(b).GetExecutable() >= s.Plan.GetHeight() })
 	case s.seals[self] == nil:
-		return others(func(b wire.Seat) bool {
-			claim := s.Run(b).GetHeight()
-			return claim > 0 && claim >= s.Plan.GetHeight() && (!s.reached(at) || at.Executable < s.Plan.GetHeight())
-		})
+		return nil
 	case len(s.unsealed()) > 0:
 		return s.unsealed()
 	case min(at.Height, at.Executable) < proven:

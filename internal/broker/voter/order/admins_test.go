@@ -60,6 +60,9 @@ func (c *cluster) plan(brokers ...*broker) *recovery.Plan {
 	known := identity.NewTrust(c.keys.Cluster)
 	for _, b := range brokers {
 		b.order.Account(func(account *wire.RecoveryAccount) {
+			if b.boast != nil {
+				b.boast(account)
+			}
 			accounts = append(accounts, c.keys.Notary(b.id).Sign(recovery.DomainAccount, account))
 			c.must(known.Follow(b.order.Trust().Chain().Links()...))
 		})

@@ -58,8 +58,9 @@ type broker struct {
 	behind     bool
 	hasty      bool // it leads with no regard to the pace
 	failure    error
-	lacks      uint64 // the first block, if any, whose bundles it cannot find
-	limit      uint64 // of execution
+	lacks      uint64                      // the first block, if any, whose bundles it cannot find
+	boast      func(*wire.RecoveryAccount) // changes what it tells admins
+	limit      uint64                      // of execution
 	// state is set for a broker that was set up from a copy of its keys, and so anchors a log that nothing vouches for.
 	state *simhost.Disk
 	// stateFull has that disk refuse every write, as a full one does that copies on write.

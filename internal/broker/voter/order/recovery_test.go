@@ -351,6 +351,39 @@ func TestAPlanGivesUpDecidedBlocksThatNoBrokerCanExecute(t *testing.T) {
 	c.awaitVoting(5*time.Second, c.brokers[0])
 }
 
+// Broker 3 claims what nobody has, and as little else as it can. If it were not named, admins could only guess whom to leave out.
+func TestABrokerWhoseFalseAccountHoldsUpAPlanIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, boast := range map[string]func(a *wire.RecoveryAccount, lost uint64){
+		"a later history":    func(a *wire.RecoveryAccount, _ uint64) { a.Height, a.Executable, a.Term = 1, 0, 1<<40 },
+		"one with no blocks": func(a *wire.RecoveryAccount, _ uint64) { a.Height, a.Undecided, a.Executable, a.Term = 0, 0, 0, 1<<40 },
+		"the lost bundle":    func(a *wire.RecoveryAccount, lost uint64) { a.Height, a.Executable = 0, lost },
+		"every bundle":       func(a *wire.RecoveryAccount, _ uint64) { a.Height, a.Executable = 0, 1<<40 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := running(t, 4, 1)
+			honest, lost := c.brokers[:3], uint64(len(c.chain))+1
+			for _, b := range c.brokers {
+				b.lacks = lost
+			}
+			c.RunFor(2 * time.Second)
+			c.holdBack(agree.Write)
+			c.brokers[3].boast = func(a *wire.RecoveryAccount) { boast(a, lost) }
+			if !c.recover(c.brokers...).Needed() {
+				t.Error("admins are told that there is nothing to recover from")
+			}
+			c.RunFor(3 * time.Second)
+			c.requireAwaited(honest, 3)
+			c.kill(c.brokers[3])
+			plan := c.plan(honest...)
+			c.chain, c.edit = c.chain[:lost-1], nil
+			c.apply(plan, honest...)
+			c.awaitProgress(20*time.Second, honest...)
+		})
+	}
+}
+
 func (c *cluster) backUp() (backups []simhost.Snapshot) {
 	for _, b := range c.brokers {
 		backups = append(backups, b.Disk.Snapshot())
