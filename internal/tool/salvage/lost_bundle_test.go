@@ -74,6 +74,7 @@ func TestTheEventsAfterALostBundleAreSetAsideForGood(t *testing.T) {
 			s.values = s.values[:1]
 			s.RunFor(10 * time.Second)
 			s.produce("later-", firstLane)(1)
+			s.Nodes[3].Kill()
 			s.Restart(3)
 			s.RunFor(3 * time.Minute)
 			s.stop()
