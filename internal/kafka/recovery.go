@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/tallyway/tallylog"
 )
 
 // A recovery may put other events at offsets that clients have had, and Kafka's clients carry their positions
@@ -14,6 +12,9 @@ import (
 
 // errRecovering is trouble that clients retry.
 var errRecovering = errors.New("the gateway has yet to learn which recovery was the cluster's last")
+
+// errUnaccepted does not say that anything was lost, which the gateway cannot know.
+var errUnaccepted = errors.New("the operator has not accepted this history")
 
 // accepted returns nil if all that the cluster has told the gateway so far is of the accepted history.
 // It must succeed after an offset or an event has been got, and before a client is told of it. It does not wait.
@@ -41,8 +42,8 @@ func (c *catalog) follow(ctx context.Context) error {
 
 func (c *catalog) unaccepted(v *view) error {
 	if v.recovery == "" {
-		return fmt.Errorf("%w: the gateway was started with --after-recovery %s, but this cluster has had no recovery", tallylog.ErrHistoryLost, c.afterRecovery)
+		return fmt.Errorf("%w: the gateway was started with --after-recovery %s, but this cluster has had no recovery", errUnaccepted, c.afterRecovery)
 	}
 	return fmt.Errorf("%w: the cluster has been through a recovery. Stop the Kafka programs, compare what they sent and handled last "+
-		"with the log, and then start the gateway with --after-recovery %s", tallylog.ErrHistoryLost, v.recovery)
+		"with the log, and then start the gateway with --after-recovery %s", errUnaccepted, v.recovery)
 }

@@ -136,6 +136,9 @@ func TestGatewayServesOnlyAfterTheVeryRecoveryThatItWasGiven(t *testing.T) {
 		r.backUp().Recover()
 		r.start()
 		r.wantAllRefused()
+		if problem := r.gateway.Problem(); strings.Contains(problem, tallylog.ErrHistoryLost.Error()) {
+			t.Errorf("nothing was lost, and it says: %s", problem)
+		}
 		r.stop()
 		r.start()
 		r.wantAllRefused()

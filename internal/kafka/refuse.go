@@ -35,7 +35,7 @@ func (t translation) of(err error) *kerr.Error {
 		return t.denied
 	case errors.Is(err, tallylog.ErrNotFound) && !errors.Is(err, client.ErrSessionIdled):
 		return t.notFound
-	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost):
+	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, errUnaccepted):
 		return unreadable
 	}
 	return t.trouble

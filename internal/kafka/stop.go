@@ -12,7 +12,7 @@ import (
 const lingerFor = time.Second
 
 // stopReading leaves a producer's connection open for the batches that have been read. Unanswered, they
-// would come again, and the next process must refuse a retry that it cannot compare with the log.
+// would come again, and be stored twice unless their producer is idempotent.
 func (c *conn) stopReading(hangUp func()) {
 	if c.produces.Load() {
 		_ = c.socket.SetReadDeadline(time.Now()) // it fails only if the read does
