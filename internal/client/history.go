@@ -48,13 +48,19 @@ func (c *Client) Judge(p identity.Position) identity.Fate {
 }
 
 // Recovery returns the id of the last one, or is empty if there has been none.
+// An earlier release's is its term, which the era of the upgrade keeps.
 func (c *Client) Recovery() string {
-	if era := c.Era().LastRecovery(); era.Parent != nil {
-		return fmt.Sprintf("%.8x", era.ID[:])
-	} else if c.history.first.strayed.Load() {
-		return fmt.Sprint(c.FirstEraRecoveries().Term())
+	era, term := c.Era(), c.FirstEraDoubts().Term()
+	if last := era.LastRecovery(); last.Parent != nil {
+		return fmt.Sprintf("%.8x", last.ID[:])
 	}
-	return ""
+	for ; era.Parent != nil; era = era.Parent {
+		term = era.Term
+	}
+	if term == 0 {
+		return ""
+	}
+	return fmt.Sprint(term)
 }
 
 // Basis returns that of whatever is looked up in the configuration now.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
@@ -46,8 +47,12 @@ func TestFoldersThatWentThroughARecoveryOpenWhole(t *testing.T) {
 				c.wantProved(dir.Cluster(), c.readFile(dir, "kept.pem"), "early0")
 			}
 			c.wantContents(dir)
+			recovery := c.lastRecovery()
 			c.upgrade()
 			c.wantContents(dir)
+			if after := c.lastRecovery(); after != recovery {
+				t.Errorf("the upgrade renamed the recovery %s to %s", recovery, after)
+			}
 			c.wantProofsOfWhatWasKept(dir)
 			c.stop()
 			if fixture.listed {
@@ -55,6 +60,9 @@ func TestFoldersThatWentThroughARecoveryOpenWhole(t *testing.T) {
 			}
 
 			c = start(t, dir)
+			if anew := c.lastRecovery(); anew != recovery {
+				t.Errorf("a new client names the recovery %s as %s", recovery, anew)
+			}
 			c.wantToGoOnFrom(dir)
 			c.wantProofsOfWhatWasKept(dir)
 			audit, err := c.DescribeGroup(c.ctx, "audit")
@@ -82,6 +90,18 @@ func TestAClusterFileFromBeforeAnEarlierBuildsChangeOfKeysFollowsIt(t *testing.T
 	own, _, _ := strings.Cut(string(c.readFile(dir, "client.toml")), "[[approver]]")
 	check(t, os.WriteFile(dir.Profile(), []byte(own), 0o644))
 	start(t, dir).wantToGoOnFrom(dir) // which waits to hear from the broker with the new key
+}
+
+// lastRecovery returns the id that a Kafka gateway's operator must accept.
+func (c *cluster) lastRecovery() string {
+	c.t.Helper()
+	_, err := c.DescribeCluster(c.ctx)
+	check(c.t, err)
+	id := blocking.Of(c.Client).Core.Recovery()
+	if id == "" {
+		c.t.Error("the client names no recovery")
+	}
+	return id
 }
 
 // wantProofsOfWhatWasKept judges by a cluster file that is exported now.

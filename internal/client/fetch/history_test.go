@@ -326,7 +326,7 @@ func TestAnUpgradeStopsNoConsumerEvenIfItsPlaceHasExpired(t *testing.T) {
 	opening := identitytest.Opening(r.keys.Cluster, 1, 0, r.height())
 	opening.Plan, opening.Term = nil, 5
 	r.open(opening)
-	if c.wantOutcome("an upgrade", 2*time.Second, nil); c.cfg.Client.Recovery() != "" {
+	if c.wantOutcome("an upgrade", 2*time.Second, nil); c.cfg.Client.Recovery() != "5" {
 		t.Errorf("the client names the recovery %s", c.cfg.Client.Recovery())
 	}
 }
