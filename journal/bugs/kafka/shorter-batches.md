@@ -1,0 +1,28 @@
+# librdkafka can have records stored twice in a new epoch's shorter batches
+
+**It stays,** in the manual's table of clients. Kafka compares nothing across epochs, so by its rules it stores these again too. That was not run.
+
+**How it showed.** librdkafka 2.14.1 had its defaults and `enable.idempotence=true`, and reached real processes through a proxy. Both of two runs went like this:
+
+| Time | The client sends | What happens |
+|---|---|---|
+| 0 to 300 s | `[1 2] [3] [4]` in epoch 0 | Nothing arrives |
+| 300 s, when record 1 expires | `[2 3 4]` in epoch 1 | It is stored, and its answer is lost |
+| 315 s, when record 2 expires | `[3] [4]` in epoch 2 | Both are stored again, and reported as delivered |
+
+Version 2.0.2 sent the same batches to the release before [numbered runs](../../decisions/kafka-runs.md), which refused the last two. In three runs against the new gateway, its timing gave other batches. Three runs of two or three minutes with random faults and a timeout of 5 s doubled nothing in either version.
+
+**Cause.** A record that once began a batch remembers where that ended, even after it has been sent inside a longer one. So a new epoch's first batch can lie wholly inside a stored one, whose note marks only its last record.
+
+**Options,** all on paper.
+
+| Option | Verdict |
+|---|---|
+| Mark the first record too | The batch can be any one of 65,536 records |
+| Mark every record | The state would grow with the records, and not with the batches |
+| Refuse what is dated within a kept batch | It is a guess, and a program with fixed timestamps would be refused for ever |
+| Read the five kept batches, whose offsets are known | It is exact, but only with the role `reader` and while retention keeps them. Each new epoch would wait for a read of each lane, and librdkafka opens one every second while records expire |
+
+**Remedy.** With `message.timeout.ms=0` no record expires, so no outage opens an epoch.
+
+**Found by** a model that did not write the code, from the client's source and then on real processes.
