@@ -78,4 +78,4 @@ The third, sixth and seventh were missed at first. The gateways noticed every ha
 
 At 30,000 events a second through franz-go, the two builds ran in turn on nine crowded cores. The gateway used 1.57, 1.53 and 0.97 cores before, and 1.43, 1.08 and 1.23 after. Acknowledgements took 96, 220 and 686 ms at the median before, and 189, 315 and 294 after. The noise is far above any difference, so the figures in the manual must be measured again on a quiet machine.
 
-Three things that the old gateway sometimes did are given up, and Kafka does none of them. It compared a new producer id's records with abandoned ones. It found copies further back than five batches, or in a new epoch's batch that was cut short of a stored one's last record. And it gave such copies their offsets, where they are now refused.
+Three things that the old gateway sometimes did are given up, and Kafka does none of them. It compared a new producer id's records with abandoned ones. It found copies further back than five batches, or in a new epoch's batch that was [cut short](../bugs/kafka/shorter-batches.md) of a stored one's last record. And it gave such copies their offsets, where they are now refused.
