@@ -12,7 +12,7 @@ The README listed as bugs some things that no design avoids. They moved to [the 
 | UTF-16 | | `TestUTF16ThatReadsAsOtherTextIsStoredByteForByte` |
 | A Kafka retry after a day | | `TestAWriterIsKeptForADayAfterItsLastBatch`, `TestAFullMemberDropsOnlyTheWritersThatHaveBeenIdleLongest` |
 | A twin that opens an epoch | One of the two runs must get the wrong answer, and a refusal is the one that is told | `TestANewEpochIsRefusedOnlyATwinOfOneOfFiveRecordsToTheMillisecond` |
-| A slow poll | | `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline` |
+| A slow poll | The first argument, that no answer makes a client commit sooner, overlooked smaller answers. Another checker replaced it: one record can take that long | `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline` |
 | One caller | | `TestCommitNeverPassesWhatWasSentToItsCaller` |
 | A flooded lane | The wide flood had neither a bound nor a test, and now has both | `TestALastingFloodMovesItsLaneAtMostOnceInEightStallAges`, `TestAWideFloodHoldsNoMemberBackForOverAMinuteAfterItsBacklog` |
 | A starved worker | Only one of the two tests looked for its lanes' return. Both do now | `TestAWorkerThatIsShortOfProcessorsCostsNoEventAndNoOtherWorkerALane`, `TestAWorkerThatGetsNoEventsLosesOnlyItsLanesAndNoEvent` |
