@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -33,13 +34,14 @@ func (p *Plan) chooseSerial() {
 	p.Statement.Serial = max(passed+control.SerialStep, agree.TermAt(p.Made()))
 }
 
-// vouchedSerial returns the highest that an honest admin is known to have signed.
+// vouchedSerial returns the highest that an honest admin is known to have signed. For an earlier release's recovery, that is its term.
 func (p *Plan) vouchedSerial() uint64 {
-	serial := p.Cluster.Era().Serial
+	var terms []uint64
 	shown := append([]*wire.SignedRecovery{}, p.source.GetEarlier()...)
 	for _, a := range p.Accounts {
-		shown = append(shown, a.GetPlan())
+		shown, terms = append(shown, a.GetPlan()), append(terms, a.GetTerm())
 	}
+	serial := max(p.Cluster.Era().Serial, quorum.Reached(p.Cluster.Witnesses(), terms))
 	for _, plan := range shown {
 		if SerialOf(plan) > serial && len(goodSignatures(p.Cluster, plan, p.Made())) >= p.Cluster.Witnesses() {
 			serial = SerialOf(plan)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -144,6 +145,21 @@ func TestALaterRecoveryFromTheSameBackupsHasAHigherSerialThoughAllClocksWereAhea
 	second := planAt(t, now, record)
 	if err := errors.Join(second.Sign(admin(2), now, record), second.Sign(admin(3), now)); err != nil || second.Statement.Serial < first.Statement.Serial+control.SerialStep {
 		t.Errorf("the plans have the serials %d and %d (error %v)", first.Statement.Serial, second.Statement.Serial, err)
+	}
+}
+
+// That release kept no record. Ids start above its term, and so does the era that an upgrade may have opened unseen.
+func TestAPlanPassesTheTermOfAnEarlierReleasesRecoveryThoughItsClocksWereAhead(t *testing.T) {
+	term := agree.TermAt(now.AddDate(0, 2, 0))
+	for claims, passes := range []bool{false, false, true} {
+		p := signedBy(t, mustPlan(t, func(all []*wire.RecoveryAccount) {
+			for _, a := range all[:claims] {
+				a.Term = term
+			}
+		}), 0)
+		if serial := p.Statement.Serial; serial >= term+control.SerialStep != passes {
+			t.Errorf("%d brokers claim the term %d, and the serial is %d", claims, term, serial)
+		}
 	}
 }
 
