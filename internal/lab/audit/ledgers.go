@@ -76,8 +76,9 @@ func (e *errand) searchLedgers(ctx context.Context) error {
 	return errors.Join(err, unanswered, e.beginAt(ctx, admin, "tardy", 0))
 }
 
+// deleteGroup does not wait for workers to go.
 func (r *run) deleteGroup(ctx context.Context, name string) error {
-	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return !hasGroup(c, name) }, "group", "delete", name)
+	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return !hasGroup(c, name) }, "group", "delete", name, "--force")
 }
 
 // final reports whether an error is the cluster's answer, and not the want of one. A conflict

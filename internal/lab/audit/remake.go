@@ -22,7 +22,7 @@ func (r *run) remake(ctx context.Context) error {
 	var first <-chan error
 	for range 2 {
 		if first != nil {
-			if err := r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return !hasGroup(c, remadeGroup) }, "group", "delete", remadeGroup, "--force"); err != nil {
+			if err := r.deleteGroup(ctx, remadeGroup); err != nil {
 				return err
 			}
 		}
