@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -203,6 +204,14 @@ func TestAFullBrokersCheckpointLetsNobodySkipItsChapter(t *testing.T) {
 // docs/sizing.md asks for 39 MiB here. The disks of 12 MiB above have no room for a burst.
 func TestDisksOfTheSizeThatTheManualAsksForOutlastBursts(t *testing.T) {
 	if l := afterBurst(t, 39<<20); !l.outlastsBursts(2 * time.Minute) {
+		t.Errorf("appends still wait: %v", l.status(0))
+	}
+}
+
+// They have the size, a quarter more and twice checkpoint_bytes, with 5 MiB to spare.
+func TestSmallDisksWithNoRoomForABurstGoOnTakingAppends(t *testing.T) {
+	known.Bug(t)
+	if l := afterBurst(t, 12<<20); !l.outlastsBursts(2 * time.Minute) {
 		t.Errorf("appends still wait: %v", l.status(0))
 	}
 }

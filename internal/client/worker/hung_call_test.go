@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
@@ -22,4 +23,12 @@ func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
 	if other.held[stuck] == nil || len(victim.held) != len(other.held) || len(c.describe().Penalties) > 0 {
 		t.Errorf("a minute later, the group stands at %v", c.describe())
 	}
+}
+
+func TestAWorkerThatHangsInAllItsLanesLosesThemToAColleague(t *testing.T) {
+	known.Bug(t)
+	c := start(t, 4, seldom)
+	victim, other, _ := c.colleagues()
+	victim.handle = func(worker.Call) (time.Duration, error) { return time.Hour, nil }
+	c.Await("the lanes move", 5*time.Minute, func() bool { return len(other.held) == lanes })
 }

@@ -10,4 +10,6 @@
 
 **Why it is open.** It is the dead weight that [earlier attempts](cut-below-size.md) failed to copy out, since the copy needs the room that it has taken.
 
+**Test.** `TestSmallDisksWithNoRoomForABurstGoOnTakingAppends` is marked, and shows the stop that calls for the vote.
+
 **Found by** a model that was looking for tests that fail by chance.
