@@ -124,7 +124,7 @@ func (h *History) doubtRecoveries(f *datadir.View) bool {
 
 // doubtFile tells of the recoveries that only the cluster file knows of.
 func (h *History) doubtFile(filed *identity.Era, doubts control.Recoveries) {
-	reached := identity.Position{Era: h.Cluster.Era(), Height: h.Height}
+	reached := identity.Position{Era: h.Cluster.Era(), Height: h.Height, Term: h.ordering.Doubts().Term()}
 	missed := reached.Era.Parent == nil && doubts.Listed().Term() > h.ordering.Recoveries().Term()
 	if len(h.folders) == 1 && (missed || filed.Serial > h.course.End().Serial && !leadsTo(filed, reached)) {
 		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, or may have, so the cluster may no longer have all of these events")
