@@ -6,14 +6,25 @@
 
 The budget was 32 cores for 9 minutes, or 17,000 processor seconds. Others used the machine throughout, so the figures here are processor seconds unless they say otherwise, and most are of one run.
 
-RESULT
+With cold build and module caches, the whole run takes 12,800 s, which is 400 s of 32 cores. It took 749 s of wall time while others had 39% of the machine, and 883 s before that under more load. It has not been timed on an idle machine, nor with the Debian packages missing.
+
+| Step | Processor seconds |
+|---|---|
+| Simulated packages, the simulator's own, and 300 seeds | 2,060, 1,290 and 830 |
+| The race detector on commands, on simulated packages, and on the rest | 1,240, 390 and 1,590 |
+| Commands and the rest without it | 640 and 550 |
+| Compiling, with and without the detector, and four releases | 1,160 |
+| Upgrades | 910 |
+| Linters and `go vet` | 860 |
+| The release build | 750 |
+| The example, stock clients, the browser, the demo and generated code | 690 |
 
 ## Each change
 
 | Change | What it gained by itself |
 |---|---|
 | Steps run side by side | The run is bound by processors and by its longest test, and no longer by the sum of its waits |
-| No race detector for simulated packages whose tests start no goroutine | They take about 3,300 s without it. It made `tool/salvage` seven times as slow. The old total under it was not measured |
+| No race detector for simulated packages whose tests start no goroutine | They take about 3,300 s without it. It made `tool/salvage` take 404 s of wall time, against 54. The old total under it was not measured |
 | The public package's tests run in made-up time | They cannot time out on a busy machine, and a wait of 42 s costs a few. The package passes in 58 s of wall time on nine shared cores, and in 161 s on two |
 | The race detector leaves out the arithmetic of signatures and handshakes | Five cluster tests took 22 to 24 s, against 32 to 33, in three alternate runs |
 | The simulator keeps no backups of liars | The longest test went from 756 s to 385, with the next two. Each liar's disks were copied every second and never restored, and the collector walked every copy |
@@ -21,11 +32,11 @@ RESULT
 | A write that changes no byte makes no page, and the queue of events is typed | 41.5 s to 39.8 on narrow links. Every seed plays as it did |
 | About 120 slow simulated tests call `t.Parallel` | No processor time. `internal/broker` no longer has a chain of five minutes |
 | Clusters in made-up time make no spare files | Making them took 9% of the public package's profile |
-| Known bugs run from one binary for each package | The step takes 50 s |
+| Known bugs run from one binary for each package | The step took 50 s for 15 tests |
 
 ## Who gets a processor
 
-Tests that keep real time run at the normal priority, one step for each eight cores. The simulator's package comes next, since its worst day is five minutes on one thread. Compilers run under `nice`, through `-toolexec`. The other simulated tests, the seeds and the linters run under `SCHED_IDLE`, which any other thread displaces at once. Reserved cores would have stood idle whenever those tests slept.
+Tests that keep real time run at the normal priority, one step for each eight cores. So does the simulator's package, since its worst day is five minutes on one thread. Compilers run under `nice`, through `-toolexec`. The other simulated tests, the seeds and the linters run under `SCHED_IDLE`, which any other thread displaces at once. Reserved cores would have stood idle whenever those tests slept.
 
 ## A network in memory
 
@@ -38,6 +49,7 @@ These keep real time: scripts, stock clients, floods, large events, tests that l
 ## What failed, and wrong guesses
 
 - **The race detector crashed in made-up time,** in the first full run. Go 1.26 gives all timers of a bubble one context in the detector, and two threads can use it at once ([issue 78156](https://github.com/golang/go/issues/78156)). With one processor they cannot. So under the detector, each such test runs in a process of its own with `GOMAXPROCS=1`. Races are still found there, since the detector goes by ordering and not by overlap. Small tests that call `synctest.Test` themselves are not covered, and have not been seen to crash.
+- **A download under `SCHED_IDLE` timed out** in the third full run, when the machine had no idle time for minutes. Every download now comes before the idle work.
 - **Made-up time is not free.** An idle cluster still signs and checks votes, so a test that polls for a minute pays for a minute of blocks.
 - **The simulator had no hot spot.** Its profile is flat but for the collector. `GOGC=400` saved 6% and more than doubled the memory, and was not kept. `GOMAXPROCS=1` saved 16%, but would need a process for each test.
 - **One test fails by chance of timing, not of load.** It shows [a weakness of the product](../bugs/disks/vote-frees-too-little.md), so it was left as it is.
