@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -216,6 +217,36 @@ func TestTheExtractsAroundALostOneOutliveEveryDisk(t *testing.T) {
 	l.Backup(backup)
 	l.restoreFrom(backup)
 	l.expectOther(want)
+}
+
+// A proposal takes what every broker lacks, so one that names the extract and not its events keeps those out of it.
+func TestAVoteOnAnExtractThatLeavesOutItsEventsCanBeFollowedByAnother(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
+	want := numbered(6)
+	for values := range slices.Chunk(want, 2) {
+		l.appendOthers(values)
+		l.appendMany(30, 100_000)
+	}
+	l.appendMany(120, 100_000)
+	l.damage(l.Nodes, "extract-", want[3])
+	var lacked lost.Set
+	l.Await("a broker lacks the extract", time.Minute, func() bool {
+		lacked, _ = lost.Parse(l.Nodes[0].Broker.Status().Lacking)
+		return len(lacked.Steps) > 0
+	})
+	next := control.Unchanged(l.inForce())
+	identity.SetLost(next, lost.Set{Steps: lacked.Steps})
+	l.Carry(next, 0, 1, 2)
+	l.awaitNoGaps()
+	l.RunFor(time.Minute)
+
+	want[2], want[3] = "lost", "lost"
+	l.voteLost(2)
+	l.expectOther(want)
+	l.Await("no broker lacks anything", time.Minute, func() bool {
+		return !slices.ContainsFunc(l.Nodes, func(n *brokertest.Node) bool { return len(n.Broker.Status().Lacking) > 0 })
+	})
 }
 
 // No vote can name a bundle whose events have all expired, though its chapter stays for another topic.

@@ -135,15 +135,13 @@ func (k *keeper) lookInto(height uint64, done func(datadir.Filing, *lackedChapte
 
 // noteLackedExtracts follows a try at each gap.
 func (k *keeper) noteLackedExtracts(inVain bool, done func()) {
-	if !inVain && k.lacking.extracts.Len() == 0 {
+	if !inVain && k.lacking.extracts.Len() == 0 && len(k.cfg.Store.History.Voted().Steps) == 0 {
 		done()
 		return
 	}
 	var lacked lost.Set
 	k.onDisk(func() (err error) {
-		if inVain {
-			lacked, err = k.cfg.Store.LackedExtracts()
-		}
+		lacked, err = k.cfg.Store.LackedExtracts(inVain)
 		return err
 	}, func(error) {
 		k.lacking.extracts = lacked

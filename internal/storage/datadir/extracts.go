@@ -144,15 +144,22 @@ func (x *extracts) visitCatalogs(visit func(topic wire.TopicID, floor uint64, ne
 // lacksNothing is the test for extracts, which have their own payloads.
 func lacksNothing(key) bool { return false }
 
-// visitGaps calls visit with each run of absent extracts.
-func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
+// visitAbsent calls visit with each run of absent extracts. If the newest of them are voted lost, top is below those.
+func (x *extracts) visitAbsent(visit func(topic wire.TopicID, top, bottom uint64)) {
 	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
 		x.catalog(topic).visitGaps(floor, newest.Height, lacksNothing, func(top, bottom uint64, _ bool, _ *key) bool {
-			if top = x.pastLost(topic, extract.Link{Height: top}).Height; top > bottom {
-				visit(topic, top, bottom)
-			}
+			visit(topic, max(x.pastLost(topic, extract.Link{Height: top}).Height, bottom), bottom)
 			return true
 		})
+	})
+}
+
+// visitGaps calls visit with each run of absent extracts that are not voted lost.
+func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
+	x.visitAbsent(func(topic wire.TopicID, top, bottom uint64) {
+		if top > bottom {
+			visit(topic, top, bottom)
+		}
 	})
 }
 

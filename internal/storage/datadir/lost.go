@@ -158,15 +158,21 @@ func (x *extracts) endAt(id lane.ID, height uint64) (lane.Head, error) {
 	return extent.End, nil
 }
 
-// LackedExtracts returns the absent extracts whose chapters have gone, and their events.
-func (s *Dir) LackedExtracts() (lacked lost.Set, err error) {
-	s.History.extracts.visitGaps(func(topic wire.TopicID, top, bottom uint64) {
-		if err == nil && top <= s.History.Floor() {
+// LackedExtracts returns the absent extracts whose chapters have gone, and their events, if they were sought in vain.
+// Nobody seeks an extract that is voted lost, so its events are returned for as long as the vote leaves any out.
+func (s *Dir) LackedExtracts(inVain bool) (lacked lost.Set, err error) {
+	s.History.extracts.visitAbsent(func(topic wire.TopicID, top, bottom uint64) {
+		if err == nil && top <= s.History.Floor() && (inVain || top == bottom) {
 			var run lost.Set
 			if run, err = s.lackedBetween(topic, bottom, top); IsAbsent(err) || errors.Is(err, ErrTrimmed) {
 				run, err = lost.Set{}, nil // a neighbour is absent too, or has just expired
 			}
-			lacked = lost.Union(lacked, run)
+			if top == bottom {
+				run.Steps = nil
+			}
+			if run.Beyond(s.History.Voted()).Len() > 0 {
+				lacked = lost.Union(lacked, run)
+			}
 		}
 	})
 	return lacked, err
