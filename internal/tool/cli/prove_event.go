@@ -85,6 +85,8 @@ func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string)
 		}
 	}
 	switch {
+	case count == 0 && unopened != nil && errors.Is(unopened.Err, tallylog.ErrLost):
+		return badInputf("found no such event with the key %q in lane %d, but at offset %d %v", at.key, at.lane, unopened.Offset, unopened.Err)
 	case count == 0 && unopened != nil:
 		return badInputf("found no such event with the key %q in lane %d, but at offset %d, from %s, %v", at.key, at.lane, unopened.Offset, unopened.Member, unopened.Err)
 	case count == 0:
