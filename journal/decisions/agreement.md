@@ -291,7 +291,7 @@ The shares vary from 0.73 to 1.04 between seeds, so only the lost lanes clearly 
 
 ### Proposing at the lock lost on real processes
 
-Commit `8aeb671` has that variant. No separate machines could be had, so I ran [the small shape with stores](../../docs/performance.md#with-stores) on one machine, only to see that nothing had got worse. It had: the p99 was 62, 63 and 63, against 51, 48 and 49 for `ab363bc`.
+Commit `8aeb671` has that variant. No separate machines could be had, so I ran [the small shape with stores](measurement.md#the-third-release-with-stores) on one machine, only to see that nothing had got worse. It had: the p99 was 62, 63 and 63, against 51, 48 and 49 for `ab363bc`.
 
 I first blamed the slower growth of segments, since the longest stall had nearly doubled too. One short run of each of eleven builds showed the waits for cores growing just after `8110d21`, but by too little to be sure. These variants then ran in turn, for 18 s each, on a host that was busy at times:
 

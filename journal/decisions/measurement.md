@@ -262,9 +262,56 @@ When the leader lost power beside two liars, one second had a p99 of 294 ms. Aft
 
 The gateway used 4.0 cores at 20,000 events/s and 4.8 at 100,000, with franz-go idempotent, and no linger or compression.
 
+## The third release beside the second
+
+One AMD EPYC virtual machine of 32 cores ran 21 servers without stores, and 510 clients. The third release, `4f05465`, and the second, `9d8c7ae`, ran three times each, in turn.
+
+```sh
+go run ./cmd/tallylab run scenarios/clearing.toml --rate 100000 --duration 15s \
+    --set setup=4s --set drain=2s --set settings.retention_bytes=512MiB
+```
+
+| `--rate` | p50 | p99 | The second release's p50 | Its p99 |
+|---|---|---|---|---|
+| 100,000 | 77, 74, 93 | **131, 119, 156** | 88, 77, 74 | 161, 148, 140 |
+| 150,000 | 97, 88, 105 | **212, 156, 220** | 102, 95, 114 | 184, 182, 202 |
+| 200,000 | 115, 111, 125 | 276, 246, 532 | 124, 115, 166 | 225, 225, 737 |
+
+**The goal of half the second release's p99 is missed**, and the two differ by less than their runs do. [The manual](../../docs/performance.md#one-machine) says why.
+
+The first working version, `853549b`, had a p99 of 2,867, 1,761 and 1,884 at 100,000 events/s, in turn with 127, 111 and 109 for the third release.
+
+## The third release with stores
+
+This smaller shape has two stores for each member. The third release and `ab363bc` ran three times each, in turn. They are level when healthy, and **the third release is about 5 ms slower at p99 beside liars**.
+
+```sh
+go run ./cmd/tallylab run scenarios/clearing.toml --rate 40000 --duration 18s --set setup=4s --set drain=2s \
+    --set cluster.stores=2 --set cluster.relays=7 --set load.producers=21 --set groups.0.workers=30 \
+    --set settings.retention_bytes=512MiB   # or scenarios/liars/two-liars.toml
+```
+
+| Run | p50 | p99 | `ab363bc`'s p50 | Its p99 |
+|---|---|---|---|---|
+| Healthy | 30, 30, 30 | 55, 55, 51 | 30, 32, 31 | 50, 58, 51 |
+| Two liars | 31, 31, 30 | 55, 57, 58 | 32, 31, 30 | 53, 52, 49 |
+
+## What the fourth release's fixes cost
+
+Build `5e634e5` and the third release ran three times each, in turn, on a machine of that kind. They ran the two commands above, the first at 100,000 events/s, each for 15 s. No run broke a promise or lost a lane. The host was busy in the third release's first two runs. **Against its quiet third run, p50 was 3 to 17 ms higher.**
+
+| Run | p50 | p99 | The third release's p50 | Its p99 |
+|---|---|---|---|---|
+| Healthy | 92, 91, 84 | 155, 141, 132 | 113, 76, 75 | 404, 132, 122 |
+| Two liars | 93, 88, 83 | 152, 140, 133 | 106, 88, 78 | 302, 161, 129 |
+| With stores, healthy | 36, 35, 36 | 56, 57, 61 | 32, 50, 30 | 51, 79, 52 |
+| With stores, two liars | 37, 36, 35 | 58, 58, 91 | 34, 36, 32 | 59, 58, 63 |
+
+[Earlier builds](#what-the-fixes-cost-on-a-busy-host) did worse beside liars on a busy host.
+
 ## What the fixes cost on a quiet host
 
-Build `0e6029f`, which has most of the fixes, and the third release ran three times each, in turn, by [the manual's method](../../docs/performance.md#what-the-fourth-releases-fixes-cost). Every run kept every promise and lost no lane. **With stores, p99 rose by about 3 ms when healthy, and by 10 ms beside liars.** The healthy p99.9 with stores was 456, 192 and 527, against 100, 136 and 213. Without stores the two differ by less than their runs do.
+Build `0e6029f`, which has most of the fixes, and the third release ran three times each, in turn, by [the method above](#what-the-fourth-releases-fixes-cost). Every run kept every promise and lost no lane. **With stores, p99 rose by about 3 ms when healthy, and by 10 ms beside liars.** The healthy p99.9 with stores was 456, 192 and 527, against 100, 136 and 213. Without stores the two differ by less than their runs do.
 
 | Run | p50 | p99 | The third release's p50 | Its p99 |
 |---|---|---|---|---|

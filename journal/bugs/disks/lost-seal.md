@@ -22,6 +22,6 @@ The seal after a synced frame was not itself synced. If a power loss took it, an
 
 ## Cost
 
-Each vote waits for two syncs in turn, one of them on the state folder's disk. It was timed only [together with the other fixes](../../../docs/performance.md#what-the-fourth-releases-fixes-cost). Simulated brokers have no state folder, so their timings leave the second out.
+Each vote waits for two syncs in turn, one of them on the state folder's disk. It was timed only [together with the other fixes](../../decisions/measurement.md#what-the-fourth-releases-fixes-cost). Simulated brokers have no state folder, so their timings leave the second out.
 
 **Found by** the models that reviewed the third release.
