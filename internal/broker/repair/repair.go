@@ -112,7 +112,7 @@ func New(cfg Config) *Repair {
 	})
 	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	r.transfer.keeper = r.keeper
-	r.skipped = startSkipped(&r.cfg)
+	r.skipped = startSkipped(&r.cfg, r.keeper.scrubber.startOver)
 	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.keeper.storesChanged() }, r.damaged)
 	serve(&r.cfg, Channel, 1)
 	serve(&r.cfg, FollowerChannel, maxFollowers)
@@ -149,6 +149,7 @@ func (r *Repair) Proven(offers []control.Offer) {
 // once the writes of the bundles behind them are over.
 func (r *Repair) Installed(height uint64, streams control.Streams) {
 	r.cfg.Loop.Post(func() {
+		r.skipped.jumped = true
 		r.skipped.add(passing{height, streams, true})
 		r.keeper.retrySoon()
 	})

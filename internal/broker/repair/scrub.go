@@ -22,7 +22,11 @@ type scrubber struct {
 	fatal func(error)
 	rest  time.Time
 	took  time.Duration // in this pass
+	again bool          // no rest follows this pass
 }
+
+// startOver has a whole pass begin as soon as it can.
+func (s *scrubber) startOver() { s.again, s.rest = !s.loop.Now().Before(s.rest), time.Time{} }
 
 // KeepScrubbing checks a store's folder for as long as l runs. Call it on l.
 func KeepScrubbing(l loop.Loop, store *datadir.Store, fatal func(error)) {
@@ -45,7 +49,9 @@ func (s *scrubber) step(next *loop.Alarm, wait time.Duration) {
 			s.fatal(fmt.Errorf("checking history: %w", err))
 			return
 		}
-		if s.took += keepPeriod; passed {
+		if s.took += keepPeriod; passed && s.again {
+			s.took, s.again = 0, false
+		} else if passed {
 			s.rest, s.took = s.loop.Now().Add(min(max(10*s.took, minRest), maxRest)), 0
 		}
 		next.Within(keepPeriod)

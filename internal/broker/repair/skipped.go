@@ -17,6 +17,10 @@ type skipped struct {
 	alarm  *loop.Alarm // set while some are due
 	latest passing
 	due    []passing // by rising height
+	// check follows each jump. A copied folder may have had places above its checkpoint, which name bundles that
+	// it lacks, and no read shows that while there are loose copies.
+	check  func()
+	jumped bool // since the last check
 }
 
 // passing is the streams as of a checkpoint.
@@ -28,8 +32,8 @@ type passing struct {
 	jump bool
 }
 
-func startSkipped(cfg *Config) *skipped {
-	s := &skipped{cfg: cfg, free: cfg.Free}
+func startSkipped(cfg *Config, check func()) *skipped {
+	s := &skipped{cfg: cfg, check: check, free: cfg.Free}
 	if s.free == nil {
 		s.free = cfg.Stores.Discard
 	}
@@ -71,6 +75,10 @@ func (s *skipped) discard(p passing, loose []batch.Ref) {
 	passed := slices.DeleteFunc(loose, func(ref batch.Ref) bool { return !p.streams.Passed(ref) })
 	switch {
 	case len(passed) == 0:
+		if s.jumped {
+			s.jumped = false
+			s.check()
+		}
 		return
 	case p.height <= s.cfg.Store.WholeThrough(): // a store may have gone meanwhile
 		s.free(passed...)
