@@ -182,6 +182,18 @@ func TestADamagedExtractIsFetchedAgainAndGoesAtItsTopicsAge(t *testing.T) {
 	}
 }
 
+func TestABackupCountsTheExtractsThatItFetches(t *testing.T) {
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups, c.Topics[0].RetentionAge = nil, int64(2*time.Second) })
+	const size = 200_000
+	l.appendBoth(strings.Repeat("x", size))
+	l.appendMany(30, 100_000)
+	l.Await("only the extract has the event", time.Minute, func() bool { return len(l.extracts()) == 1 })
+	l.RunFor(time.Minute)
+	if fetched := l.Backup(l.Machine("backup")).Fetched; fetched < size {
+		t.Errorf("a first backup fetched %d bytes", fetched)
+	}
+}
+
 func TestSpaceComesBackOnceABurstExpires(t *testing.T) {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(10 * time.Second), RetentionBytes: 1 << 30})
 	// The ballast grows with time, and shrinks by what the vote log takes, so it would hide a leak.

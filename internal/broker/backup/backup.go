@@ -61,7 +61,7 @@ type Progress struct {
 	Checking bool
 	// Done of Total blocks are fetched, or checked. The total grows if a round must be repeated.
 	Done, Total uint64
-	Fetched     int64 // bytes of bundles
+	Fetched     int64 // bytes of history
 }
 
 // Result is a finished backup.
@@ -69,7 +69,7 @@ type Result struct {
 	// Height and Time are those of the last block. Previous is the height before this run, or 0.
 	Height, Previous, Checkpoint uint64
 	Time                         time.Time
-	Fetched                      int64 // bytes of bundles
+	Fetched                      int64 // bytes of history
 	// Mended says that files of the folder were damaged or missing, and were fetched again.
 	Mended bool
 }

@@ -50,6 +50,7 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 	}
 	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
 		if ok {
+			k.fetched += d.summary.BodySize
 			k.onDisk(func() error { return k.cfg.Store.PutExtract(d.summary, d.body) }, next)
 		} else {
 			next(errNotSupplied)

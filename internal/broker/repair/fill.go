@@ -37,6 +37,7 @@ func (k *keeper) fillPieces(d *summaryDownload, done func(error)) {
 		})
 	}, func() {
 		if whole {
+			k.fetched += summary.BodySize
 			k.onDisk(func() error { return put(summary, body) }, done)
 		} else {
 			done(errNotSupplied)

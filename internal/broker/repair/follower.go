@@ -56,8 +56,8 @@ func Follow(cfg FollowerConfig) *Follower {
 // Reached returns how many brokers it is connected to.
 func (f *Follower) Reached() int { return quorum.Count(f.keeper.peers, (*peer).ready) }
 
-// Fetched returns the bytes of the bundles that it has stored.
-func (f *Follower) Fetched() int64 { return f.folder.stored }
+// Fetched returns the bytes of the bundles, chapters and extracts that it has got.
+func (f *Follower) Fetched() int64 { return f.folder.stored + f.keeper.fetched }
 
 // Checkpoint gives done the newest that f+1 brokers offer above the folder's latest, or nil.
 func (f *Follower) Checkpoint(done func(*datadir.Snapshot)) {
