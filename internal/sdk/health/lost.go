@@ -31,21 +31,25 @@ func (s *Report) lostAdvice(cluster *identity.Cluster) string {
 	if gone.Len() == 0 {
 		return ""
 	}
-	what, command := config.DescribeLost(cluster.Config, gone), "tallylog cluster declare-lost"
+	command := "tallylog cluster declare-lost"
 	if !cluster.Rules().HaveLosses() {
 		command = "tallylog cluster upgrade, and then " + command
 	}
-	if everywhere := lost.Common(sets, len(sets), s.witnesses).Beyond(cluster.Lost()); everywhere.Len() > 0 {
-		return fmt.Sprintf("no broker has %s. Restore one from a backup, or else run %s", config.DescribeLost(cluster.Config, everywhere), command)
+	var advice, others []string
+	everywhere := lost.Common(sets, len(sets), s.witnesses).Beyond(cluster.Lost())
+	if everywhere.Len() > 0 {
+		advice = append(advice, fmt.Sprintf("no broker has %s. Restore one from a backup, or else run %s", config.DescribeLost(cluster.Config, everywhere), command))
 	}
-	var others []string
-	for i, set := range sets {
-		if gone.Beyond(set).Len() > 0 {
-			others = append(others, members[i])
+	if rest := gone.Beyond(everywhere); rest.Len() > 0 {
+		for i, set := range sets {
+			if rest.Beyond(set).Len() > 0 {
+				others = append(others, members[i])
+			}
 		}
+		advice = append(advice, fmt.Sprintf("the brokers cannot get %s, which only %s may still have. If none of those can supply it, run %s --without %[2]s",
+			config.DescribeLost(cluster.Config, rest), strings.Join(others, ","), command))
 	}
-	return fmt.Sprintf("the brokers cannot get %s, which only %s may still have. If none of those can supply it, run %s --without %[2]s",
-		what, strings.Join(others, ","), command)
+	return strings.Join(advice, ". Also, ")
 }
 
 // Lost returns the list to vote for: what all brokers lack but for those of some members, and what is voted already and has not expired.

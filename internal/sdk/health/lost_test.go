@@ -46,6 +46,17 @@ func TestOnlyWhatEveryBrokerLacksIsProposedUnlessOneIsLeftOut(t *testing.T) {
 	}
 }
 
+// It could otherwise have the members vote once for each offset, and never be named.
+func TestABrokerThatOwnsToLackingOnlyAPartIsNamed(t *testing.T) {
+	c, gone := identitytest.New(4, 1).Cluster, offsets(10, 20)
+	advice := judgeLacking(c, gone, gone, gone, offsets(10, 11)).lostAdvice(c)
+	for _, want := range []string{"no broker has 1 event ", "offsets 11 to 19", "--without " + c.Member(3).Name} {
+		if !strings.Contains(advice, want) {
+			t.Errorf("%q lacks %q", advice, want)
+		}
+	}
+}
+
 func TestAnAdminApprovesOnlyALossThatTheBrokersBearOut(t *testing.T) {
 	first := identitytest.New(4, 1).Cluster
 	expired, voted, gone, config := offsets(0, 2), offsets(4, 6), offsets(10, 20), control.Unchanged(first)

@@ -14,10 +14,12 @@ A broker listed the events of an absent extract only while it was seeking that e
 
 A broker lists the events of an absent extract until the vote covers them, whether or not it covers the extract. `status` then names the liar, and a second vote goes without it.
 
+`status` also said nothing of a broker that owned to lacking only a part, so a liar could have had the members vote once for each offset. It now gives both what no broker has, and who claims the rest.
+
 Refusing such a proposal at approval would not do. Brokers' runs of absent extracts can differ, since a refill stops at the first hole, so honest lists can share an extract and lack f+1 witnesses for its offsets.
 
-## Test
+## Tests
 
-`TestAVoteOnAnExtractThatLeavesOutItsEventsCanBeFollowedByAnother` failed before the fix. It was never released.
+`TestAVoteOnAnExtractThatLeavesOutItsEventsCanBeFollowedByAnother` and `TestABrokerThatOwnsToLackingOnlyAPartIsNamed` failed before their fixes. Neither fault was released.
 
 **Found by** a model that did not write the code, by reading it.
