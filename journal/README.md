@@ -51,5 +51,4 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [quick-ci](decisions/quick-ci.md) | CI runs its steps side by side, and clusters in made-up time |
 | [limits](decisions/limits.md) | What no design can promise, and who checked each argument |
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
-| [limits](decisions/limits.md) | What no design can promise was judged one argument at a time, and one failed |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |

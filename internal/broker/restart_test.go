@@ -72,7 +72,7 @@ func TestRestartingEachBrokerInTurnStallsNoEventForLong(t *testing.T) {
 	t.Logf("the slowest of %d events took %v", l.acked, longest)
 }
 
-// The producer is member 0's, and 2f+1 honest members are sound. There is no standalone relay.
+// The producer is member 0's, and a quorum of honest members is sound. There is no standalone relay.
 func TestAMembersProducersAppendWhileItsVoterIsDown(t *testing.T) {
 	for name, stores := range map[string][]int{"no stores": {0}, "one other member has none": {2, 2, 2, 0}, "all have stores": {2}} {
 		t.Run(name, func(t *testing.T) {

@@ -34,7 +34,7 @@ for n in 1 2 3; do tallylog broker --config bank-$n/broker.toml & done
 tallylog cert issue ops --dir bank-0 --roles producer,reader
 export TALLYLOG_PROFILE=bank-0/ops.toml
 
-# A broker that is set up from a copy of its keys first needs 2f+1 others. Once bank-3 is down
+# A broker that is set up from a copy of its keys first needs n-f others. Once bank-3 is down
 # again, nothing is appended unless the units' broker votes and their store keeps it.
 until [ "$(tallylog status | grep -c ' voting ')" = 4 ]; do sleep 0.2; done
 kill $!

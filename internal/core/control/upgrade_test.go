@@ -18,7 +18,7 @@ func proposeRules(c *controltest.Chain, rules identity.Rules, without ...uint32)
 	return c.Sign(c.Keys.Credential(0, identity.Admin), &wire.Request{Op: &wire.Request_Propose{Propose: op}})
 }
 
-// carryUpgrade has 2f+1 members approve laterRules, in blocks whose reports claim no such rules.
+// carryUpgrade has a quorum approve laterRules, in blocks whose reports claim no such rules.
 func carryUpgrade(c *controltest.Chain, without ...uint32) *identity.Request {
 	p := proposeRules(c, laterRules, without...)
 	do(c, p)

@@ -56,7 +56,7 @@ func (g *group) takeStalledLanesUnderEarlierRules(env Env, advanced []bool) {
 	}
 }
 
-// widelyBehind reports whether 2f+1 members each have more than a few lanes past the stall age, as when
+// widelyBehind reports whether n-f members each have more than a few lanes past the stall age, as when
 // brokers serve a backlog unevenly. Lanes that came to a member late do not count, since anyone can pass those on,
 // and nor do flooded ones, or the others of a worker that a flood keeps busy.
 func (g *group) widelyBehind(env Env, stallAge int64, pace uint64, flooded func(*wire.GroupLaneState) bool) bool {

@@ -21,9 +21,6 @@ const (
 // MaxRuns bounds the runs of one batch, and so the entries in its result if it is turned back.
 const MaxRuns = 1024
 
-// MaxRunsBytes is the most that a trailer with nothing but runs takes.
-const MaxRunsBytes = trailerHeadSize + MaxRuns*runSize
-
 // Trailer is what a producer may sign beside its events from the fifth rules on.
 type Trailer struct {
 	// Writer numbers its Runs in an Epoch. They are all the batch's events, in order, unless there are none.

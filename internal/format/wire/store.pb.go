@@ -569,7 +569,7 @@ type StoredCheckpoint struct {
 	Floor         uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	Scrubbed      uint64                 `protobuf:"varint,4,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"` // height that the scrub has reached
 	Stable        uint64                 `protobuf:"varint,5,opt,name=stable,proto3" json:"stable,omitempty"`     // the highest checkpoint then known to be stable
-	Copied        uint64                 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`     // the highest up to which 2f+1 brokers had all chapters
+	Copied        uint64                 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`     // the highest up to which n-f brokers had all chapters
 	Proven        uint64                 `protobuf:"varint,7,opt,name=proven,proto3" json:"proven,omitempty"`     // the highest that f+1 reports in a decided block name
 	Stores        bool                   `protobuf:"varint,8,opt,name=stores,proto3" json:"stores,omitempty"`     // the member had stores, so bundles may be in their folders
 	unknownFields protoimpl.UnknownFields

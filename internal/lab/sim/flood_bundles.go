@@ -108,7 +108,7 @@ func withholdBundles(f *flooder) func() {
 		for _, s := range streams {
 			checks += int(s.executed) * (1 + batchesEach)
 		}
-		// f+1 of the 2f+1 honest brokers have charged for each.
+		// f+1 of the n-f honest brokers have charged for each.
 		perSecond, burst := f.signatures()
 		burst += len(streams) * streamAhead * (1 + batchesEach)
 		f.mustCostAtMost(perSecond, burst, checks*cluster.Witnesses()/cluster.Quorum(), "signatures in ordered bundles")
