@@ -351,6 +351,41 @@ func TestAPlanGivesUpDecidedBlocksThatNoBrokerCanExecute(t *testing.T) {
 	c.awaitVoting(5*time.Second, c.brokers[0])
 }
 
+// Only the chain says which of the log's blocks were given up, and no checkpoint is of the new era yet.
+func TestABrokerWhoseChainIsDamagedAfterARecoveryReplaysOnlyWhatWasKept(t *testing.T) {
+	t.Parallel()
+	for _, giveUp := range []bool{false, true} {
+		c := running(t, 4, 1)
+		lost := uint64(len(c.chain)) + 1
+		if giveUp {
+			for _, b := range c.brokers {
+				b.lacks = lost
+			}
+		} else {
+			c.loseDisks(c.brokers[2:]...)
+		}
+		if c.RunFor(3 * time.Second); giveUp {
+			c.holdBack(agree.Write)
+		}
+		plan, before := c.plan(c.brokers...), uint64(len(c.chain))
+		if giveUp {
+			c.chain, c.edit = c.chain[:lost-1], nil
+		}
+		c.apply(plan, c.brokers...)
+		c.await(20*time.Second, "the opening", func() bool { return c.era().Parent != nil })
+		for _, b := range c.brokers {
+			b.lacks = 0
+		}
+		c.await(time.Minute, "later blocks", func() bool { return c.brokers[0].height > before+20 })
+		c.kill(c.brokers[:2]...)
+		if !c.brokers[0].Disk.FlipBit("chain", 40) {
+			t.Fatal("the folder has no chain")
+		}
+		c.start(c.brokers[0])
+		c.awaitProgress(10*time.Second, c.brokers[0]) // which takes its votes
+	}
+}
+
 // Broker 3 claims what nobody has, and as little else as it can. If it were not named, admins could only guess whom to leave out.
 func TestABrokerWhoseFalseAccountHoldsUpAPlanIsNamed(t *testing.T) {
 	t.Parallel()

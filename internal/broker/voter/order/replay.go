@@ -111,6 +111,9 @@ func readLog(votes *datadir.Votes, course control.Course, era, from, term uint64
 		l.past.add(e)
 		switch {
 		case !e.isDecision() || len(e.record.Block) == 0:
+		case e.record.Carried != nil && e.claim.Era > course.End().Serial && from <= e.height && e.height < next:
+			// The chain was damaged, so only this record shows that a recovery gave up the blocks from here on.
+			l.decisions = append(l.decisions[:e.height-from], e.record)
 		case e.height == next:
 			l.decisions = append(l.decisions, e.record)
 		case e.height > next:
