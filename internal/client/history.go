@@ -42,7 +42,7 @@ func (c *Client) Judge(p identity.Position) identity.Fate {
 	case p.Era != nil && p.Era.LastRecovery().ID == era.LastRecovery().ID:
 		return identity.Kept
 	default:
-		p.Term = c.FirstEraRecoveries().Term() // or it would have strayed
+		p.Term = c.FirstEraDoubts().Term() // or it would have strayed
 		return era.Judge(p)
 	}
 }

@@ -123,6 +123,24 @@ func TestAnEraKeepsOnlyWhatAClientSawInTheHistoryThatItGoesOnFrom(t *testing.T) 
 	}
 }
 
+// A recovery under the first two rules is in no list, and only an ordered read tells of it.
+func TestAnEraKeepsWhatAClientSawAfterAnUnlistedRecoveryOnlyIfItGoesOnFromThat(t *testing.T) {
+	for last, want := range map[uint64]identity.Fate{0: identity.Doubted, agree.RecoveryGap: identity.Kept} {
+		r := newRig()
+		c, _ := r.client()
+		c.Describe(5*time.Second, func(*wire.ClusterInfo, error) {})
+		r.RunFor(100 * time.Millisecond)
+		r.execute(&wire.Result{Value: &wire.Result_Cluster{Cluster: &wire.ClusterInfo{Cluster: r.keys.Cluster.Config, Unlisted: agree.RecoveryGap}}}, 0, 1, 2)
+		seen := identity.Position{Era: c.Era(), Height: 50}
+		opening := identitytest.Opening(r.keys.Cluster, 3*agree.RecoveryGap, 100, 100)
+		opening.Term = last
+		r.enter(t, identitytest.Certify(r.keys.Cluster, opening, r.keys.Notaries()...), r.brokers...)
+		if c.Era().Parent == nil || c.Judge(seen) != want {
+			t.Errorf("in era %d, which follows the recovery of term %d, the block's fate is %d", c.Era().Serial, last, c.Judge(seen))
+		}
+	}
+}
+
 // The change proves itself for ever, and two liars have kept it.
 func TestAClientFollowsNoChangeThatAnyRecoveryGaveUp(t *testing.T) {
 	for _, era := range []bool{false, true} {
