@@ -1,12 +1,13 @@
 package broker
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
@@ -20,7 +21,8 @@ type givenUp struct {
 	loop   loop.Loop
 	queue  []batch.Ref
 	queued map[batch.Ref]bool
-	last   uint64 // the serial of the era for which the operator was told
+	// These are the serials of the eras for which the operator was told of the files, and of a want of room.
+	last, cramped uint64
 }
 
 // free takes the place of the stores' Discard, from any loop.
@@ -55,6 +57,9 @@ func (g *givenUp) copyFirst() {
 		switch {
 		case b == nil:
 			g.next()
+		case len(b.Batches) == 0: // an idle relay's
+			g.stores.Discard(name.Ref)
+			g.next()
 		case b.Whole():
 			g.write(b.Bytes)
 		default:
@@ -72,13 +77,13 @@ func (g *givenUp) copyFirst() {
 
 func (g *givenUp) write(bundle []byte) {
 	ref, err := g.queue[0], error(nil)
-	if g.store.Bundles.IsLow() {
-		g.loop.After(givenUpRetry, g.copyFirst)
-		return
-	}
 	g.loop.Go(func() { err = g.store.KeepGivenUp(ref, bundle) }, func() {
 		switch serial := g.cfg.Trust.Cluster().Era().Serial; {
-		case disk.IsFull(err):
+		case errors.Is(err, datadir.ErrFull):
+			if g.cramped != serial {
+				g.cramped = serial
+				g.cfg.Log.Warn("the data folder has no room for the bundles that a recovery left out, so they wait where they are: export and remove any given-up-* files, or add space")
+			}
 			g.loop.After(givenUpRetry, g.copyFirst)
 			return
 		case err != nil:

@@ -47,7 +47,7 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 - Under a plan that gives up blocks, a liar can withhold its word on a bundle from one broker. The others then name that broker, and only it names the liar.
 - To leave a broker out may give up blocks that only it has. No protocol can tell that from a liar's boast.
 - If liars and forgetful brokers are a quorum, a loss cannot be seen by brokers. Clients that saw the lost blocks are still told.
-- No broker can tell whether a lost block ordered one of its loose bundles. So it sets them all aside, and their export proves nothing. Bundles that a folder had filed in a chapter of the lost blocks are not among them.
+- No broker can tell whether a lost block ordered one of its loose bundles. So it sets them all aside, and their export proves nothing. [Stores make their filed ones loose again](../bugs/recovery/filed-and-given-up.md).
 
 ## Wrong guesses
 

@@ -176,6 +176,15 @@ func (l *Log) File(refs []batch.Ref, height uint64) []Place {
 	return places
 }
 
+// Loosen makes filed bundles loose again. It does not block.
+func (l *Log) Loosen(filed map[batch.Ref]Place) {
+	for ref, p := range filed {
+		l.mu.Lock()
+		l.hold(ref, p)
+		l.mu.Unlock()
+	}
+}
+
 // Trim releases the segments that no loose bundle and no chapter above floor needs.
 // It does not block.
 func (l *Log) Trim(floor uint64) {

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,9 +13,13 @@ import (
 // givenUpPrefix starts the name of a bundle that a recovery left out. Only an operator removes such a file.
 const givenUpPrefix = "given-up-"
 
-// KeepGivenUp durably writes one whole bundle.
+// KeepGivenUp durably writes one whole bundle. It returns ErrFull well before the disk is low, since
+// stores may have far more than fits here, and a low voter takes no new events.
 func (s *Dir) KeepGivenUp(ref batch.Ref, bundle []byte) error {
-	return disk.WriteChecked(s.reserve.FS, fmt.Sprintf("%s%016x-%016x-%x", givenUpPrefix, uint64(ref.Stream), ref.Number, ref.Hash[:8]), bundle, nil)
+	if space, err := s.reserve.measure(); err != nil || space.forNew()-int64(len(bundle)) < space.reserved()/2 {
+		return cmp.Or(err, ErrFull)
+	}
+	return asFull(disk.WriteChecked(s.reserve.FS, fmt.Sprintf("%s%016x-%016x-%x", givenUpPrefix, uint64(ref.Stream), ref.Number, ref.Hash[:8]), bundle, nil))
 }
 
 // GivenUp names the files that KeepGivenUp wrote, in the order of their streams and numbers.

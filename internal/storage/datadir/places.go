@@ -287,6 +287,16 @@ func (s *placeFiles) trim(floor uint64) (err error) {
 	return err
 }
 
+// forget removes one chapter's file. It must not overlap with put or trim.
+func (s *placeFiles) forget(k key) error {
+	s.locked(func() {
+		s.known, s.sound, s.incomplete = s.known.without(k), s.sound.without(k), s.incomplete.without(k)
+		maps.DeleteFunc(s.lost, func(l loss, _ bool) bool { return l.chapter == k })
+		s.puts++
+	})
+	return errors.Join(s.remove(k), s.fs.SyncDir())
+}
+
 // takeChanged returns a few of the chapters whose places are new or gone, at first all, and whether there are more.
 func (s *placeFiles) takeChanged(most int) (ks []key, more bool) {
 	s.locked(func() {

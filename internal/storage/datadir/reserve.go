@@ -152,7 +152,7 @@ func (s *Dir) Tend() error {
 
 // Tend is like that of a Dir.
 func (s *Store) Tend() error {
-	return errors.Join(s.writeLabel(), s.compact(), s.log.Tend(), s.keepReserve(0))
+	return errors.Join(s.writeLabel(), s.unfileAhead(), s.compact(), s.log.Tend(), s.keepReserve(0))
 }
 
 func (s *Store) keepReserve(votes int64) error {

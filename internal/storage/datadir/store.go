@@ -35,6 +35,7 @@ type Store struct {
 	unwritten *Label // until there is room for it
 
 	filing sync.Mutex               // held while places are written or removed
+	forked bool                     // under filing: the chapters ahead of the voter followed one that a recovery gave up
 	newest atomic.Pointer[contents] // for readers that name a bundle just as its chapter is written
 
 	mu      sync.Mutex
@@ -167,6 +168,12 @@ func (s *Store) Discard(refs ...batch.Ref) { s.log.Discard(refs...) }
 // now filed here. The chapter's checkpoint must be durable. With a nil table it only asks, and the
 // answer is empty if none is here. The answer holds even with ErrFull.
 func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err error) {
+	// An unfinished chapter has an empty table, and a name that no file has.
+	if s.places.alone && (table == nil || table.Len() > 0) {
+		if err := s.unfileRivals(c); err != nil {
+			return nil, asFull(err)
+		}
+	}
 	if s.ahead.passed(c.Height); table != nil {
 		var adopted []batch.Ref
 		if adopted, err = s.place(c, table); err == nil && len(adopted) > 0 {
@@ -227,16 +234,20 @@ func (s *Store) forgetLost(c payloads.Chapter) error {
 	return s.places.write(k, &placed{s.places.withoutLost(k, file.places), c.Hash[:], file.marks})
 }
 
-// saveRestart only shortens the next start. Without it, filed bundles would be loose again.
+// saveRestart shortens the next start. Without it, filed bundles would be loose again.
 func (s *Store) saveRestart() error {
 	if !s.places.alone {
 		return nil
 	}
 	s.filing.Lock()
 	defer s.filing.Unlock()
+	return s.writeRestart(s.places.present())
+}
+
+func (s *Store) writeRestart(filed keys) error {
 	// Damage is noted only in memory, so after a restart the scrub must come to it again.
 	restart := &wire.StoredRestart{Manifest: s.log.Manifest(nil), Scrubbed: s.places.beforeLoss(s.scrub.done.Load())}
-	restart.Filed = s.places.present().top()
+	restart.Filed = filed.top()
 	return disk.WriteChecked(s.reserve, restartName, wire.Encode(restart), nil)
 }
 

@@ -411,3 +411,74 @@ func TestAStoreTellsOfDamageAgainUntilItsVoterHasAsked(t *testing.T) {
 		t.Errorf("once asked, it still told of %v", third)
 	}
 }
+
+// The voter goes back to height 5, and its next chapter ends at 9 where the store's ends at 10.
+func TestAStoreLosesNoBundleOfAGivenUpChapterAtAnyOperation(t *testing.T) {
+	script := newScript(20, 1000)
+	voter, filed := createVoter(t, simhost.NewDisk(0)), simhost.NewDisk(0)
+	_, err := playThrough(script, script.Blocks, voter, openStore(t, filed))
+	must(t, err)
+	kept, err := voter.Filing(5)
+	must(t, err)
+	var want []*batch.Bundle
+	for _, o := range script.Blocks[5:] {
+		want = append(want, o.Bundles...)
+	}
+	fork := func(s *datadir.Store) error {
+		s.VoterAt(5)
+		for _, c := range []payloads.Chapter{{After: 5, Height: 9}, {After: 9, Height: 20}} {
+			if _, err := s.File(c, nil); err != nil {
+				return err
+			}
+			if err := s.Tend(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for n, ended := 0, false; !ended; n++ {
+		d := simhost.NewDisk(uint64(n))
+		d.Restore(filed.Snapshot())
+		s := openStore(t, d)
+		if n > 0 {
+			d.PowerLossAt(n)
+			ended = fork(s) == nil
+		} else {
+			// With no room even in the reserve, the chapters stay.
+			must(t, errors.Join(d.Mount().Remove("ballast"), d.Mount().SyncDir()))
+			s = openStore(t, d)
+			d.SetCapacity(1)
+			if err := fork(s); !errors.Is(err, datadir.ErrFull) {
+				t.Fatalf("on a full disk, the error was %v", err)
+			}
+			d.SetCapacity(1 << 30)
+		}
+		d.PowerLoss()
+		must(t, fork(openStore(t, d)))
+		d.PowerLoss()
+
+		s = openStore(t, d)
+		for _, b := range want {
+			if got, err := s.ReadBundle(payloads.Name{Ref: b.Ref}); !s.Has(b.Ref) || !bytes.Equal(got, b.Bytes) {
+				t.Fatalf("operation %d: bundle %d is not loose and whole: %v", n, b.Number, err)
+			}
+		}
+		if held, err := s.File(kept.Chapter, nil); err != nil || len(kept.Lacking(held)) > 0 || len(s.Loose()) != len(want) {
+			t.Fatalf("operation %d: the kept chapter has %v, and %d bundles are loose: %v", n, held, len(s.Loose()), err)
+		}
+	}
+}
+
+func TestGivenUpBundlesLeaveRoomForNewOnes(t *testing.T) {
+	d := simhost.NewDisk(0)
+	d.SetCapacity(64 << 20)
+	voter, written := create(t, d.Mount()), uint64(0)
+	var err error
+	for ; err == nil; written++ {
+		err = voter.KeepGivenUp(batch.Ref{Number: written}, make([]byte, 1<<20))
+	}
+	must(t, voter.Tend())
+	if !errors.Is(err, datadir.ErrFull) || written < 16 || voter.Usage().Room < 4<<20 {
+		t.Errorf("file %d gave %v, and left %+v", written, err, voter.Usage())
+	}
+}

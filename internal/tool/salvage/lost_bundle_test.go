@@ -2,20 +2,22 @@ package salvage_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
-
-	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // The next test takes the same steps with the bundle kept, so its loss alone stops the cluster.
@@ -79,21 +81,8 @@ func TestTheEventsAfterALostBundleAreSetAsideForGood(t *testing.T) {
 			s.RunFor(3 * time.Minute)
 			s.stop()
 
-			view, err := datadir.OpenView(s.disk(3).Mount())
-			if err != nil {
-				t.Fatal(err)
-			}
-			var got []string
-			h, err := salvage.Open(identity.NewChain(s.Keys.Cluster), nil, []*datadir.View{view}, "")
-			if err == nil {
-				err = h.GivenUp(func(b *batch.Batch) error {
-					_, value := b.Events[0].Event.KeyValue()
-					got = append(got, string(value))
-					return nil
-				})
-			}
-			if err != nil || !slices.Equal(got, givenUp) {
-				t.Errorf("got %q, want %q (error %v)", got, givenUp, err)
+			if got := s.setAside(s.disk(3)); !slices.Equal(got, givenUp) {
+				t.Errorf("got %q, want %q", got, givenUp)
 			}
 			if stores == 0 {
 				s.expectAll(s.disk(3))
@@ -112,4 +101,160 @@ func (s *stopped) spoil(d *simhost.Disk, value string) {
 			}
 		}
 	}
+}
+
+// setAside returns the first value of each batch in a stopped broker's given-up files.
+func (s *stopped) setAside(d *simhost.Disk) (values []string) {
+	s.t.Helper()
+	view, err := datadir.OpenView(d.Mount())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	h, err := salvage.Open(identity.NewChain(s.Keys.Cluster), nil, []*datadir.View{view}, "")
+	if err == nil {
+		err = h.GivenUp(func(b *batch.Batch) error {
+			_, value := b.Events[0].Event.KeyValue()
+			values = append(values, string(value))
+			return nil
+		})
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return values
+}
+
+// disks returns a member's, with the voter's first.
+func (s *stopped) disks(id int) []*simhost.Disk {
+	all := []*simhost.Disk{s.disk(id)}
+	for _, store := range s.Nodes[id].Stores {
+		all = append(all, store.Machine.Disk)
+	}
+	return all
+}
+
+func (s *stopped) stopWithStores() {
+	s.stop()
+	for _, n := range s.Nodes {
+		for _, store := range n.Stores {
+			store.Kill()
+		}
+	}
+}
+
+func (s *stopped) restartWithStores(ids ...wire.Seat) {
+	for _, id := range ids {
+		for k := range s.Nodes[id].Stores {
+			s.RestartStore(id, k)
+		}
+		s.Restart(id)
+	}
+}
+
+// backUp stops the cluster, and returns what restores a disk to this moment, and marks it if it is a voter's.
+func (s *stopped) backUp() (restore func(id int, storesToo bool)) {
+	s.RunFor(time.Second)
+	s.stopWithStores()
+	backups := map[*simhost.Disk]simhost.Snapshot{}
+	for id := range s.Nodes {
+		for _, d := range s.disks(id) {
+			backups[d] = d.Snapshot()
+		}
+	}
+	return func(id int, storesToo bool) {
+		for i, d := range s.disks(id) {
+			if i == 0 || storesToo {
+				d.Restore(backups[d])
+			}
+		}
+		folder, err := datadir.Open(s.disk(id).Mount(), s.Keys.Cluster.ID, wire.MemberID(id))
+		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
+			s.t.Fatal("cannot mark the folder: ", err)
+		}
+	}
+}
+
+// pastBackup returns a stopped cluster that has filed several chapters since its backups, and the values in those alone.
+func pastBackup(t *testing.T, stores int) (s *stopped, restore func(int, bool), givenUp []string) {
+	s = start(t, uint32(identity.NewestRules), identitytest.Stores(stores))
+	appendMany := func(prefix string, count int) {
+		add := s.produce(prefix, firstLane)
+		for range count {
+			add(40_000)
+		}
+	}
+	appendMany("kept-", 7)
+	restore = s.backUp()
+	s.restartWithStores(0, 1, 2, 3)
+	s.Await("every broker votes", time.Minute, s.AllVoting)
+	appendMany("lost-", 30)
+	s.RunFor(time.Second)
+	s.stopWithStores()
+	givenUp, s.values = slices.Clone(s.values[7:]), s.values[:7]
+	return s, restore, givenUp
+}
+
+// Member 3 is out of reach while the others go back to their backups. It then does as its broker's last words say.
+func TestGivenUpBundlesThatAnAbsentMemberHadFiledAreKept(t *testing.T) {
+	t.Parallel()
+	for stores := range 3 {
+		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {
+			t.Parallel()
+			s, restore, givenUp := pastBackup(t, stores)
+			for id := range 3 {
+				restore(id, true)
+			}
+			s.restartWithStores(0, 1, 2)
+			s.RunFor(10 * time.Second)
+			s.apply(s.plan())
+			s.RunFor(10 * time.Second)
+			s.produce("later-", firstLane)(1)
+
+			var cause error
+			for k := range stores {
+				s.RestartStore(3, k)
+			}
+			s.Restart(3, func(c *broker.Config) { c.Fatal = func(err error) { cause = err } })
+			s.Await("the broker stops", time.Minute, func() bool { return cause != nil })
+			if !errors.Is(cause, order.ErrGivenUp) {
+				t.Fatal(cause)
+			}
+			s.Nodes[3].Kill()
+			moved := s.without(s.disk(3))
+			s.disk(3).Wipe()
+			s.Restart(3)
+			s.RunFor(3 * time.Minute)
+			s.stopWithStores()
+
+			got := s.setAside(s.disk(3))
+			if stores == 0 {
+				got, _ = s.export(moved)
+				got = got[7:]
+			}
+			if !slices.Equal(got, givenUp) {
+				t.Errorf("got %d events of %d: %.8q", len(got), len(givenUp), got)
+			}
+			s.expectAll(s.disks(3)...)
+		})
+	}
+}
+
+// The stores have both the kept and the given-up bundles only in chapters that the new era lacks.
+func TestStoresThatWentOnBesideRestoredVotersLoseNoBundle(t *testing.T) {
+	t.Parallel()
+	s, restore, givenUp := pastBackup(t, 1)
+	for id := range s.Nodes {
+		restore(id, false)
+	}
+	s.restartWithStores(0, 1, 2, 3)
+	s.RunFor(10 * time.Second)
+	s.apply(s.plan())
+	s.RunFor(10 * time.Second)
+	s.produce("later-", firstLane)(1)
+	s.RunFor(3 * time.Minute)
+	s.stopWithStores()
+	if got := s.setAside(s.disk(3)); !slices.Equal(got, givenUp) {
+		t.Errorf("got %d events of %d: %.8q", len(got), len(givenUp), got)
+	}
+	s.expectAll(s.disks(3)...)
 }
