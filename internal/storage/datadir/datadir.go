@@ -114,6 +114,10 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Dir, error
 	if err != nil {
 		return nil, err
 	}
+	if latest := s.Latest().Height; latest > 0 {
+		// In a slow copy, later places may name bundles that it lacks. The scan has found those that it has.
+		s.Bundles.places.distrustAbove(latest)
+	}
 	if err := errors.Join(s.reserve.resume(names), s.Bundles.log.Resync()); err != nil {
 		return nil, err
 	}

@@ -92,6 +92,11 @@ func (s *placeFiles) present() (ks keys) {
 	return ks
 }
 
+// distrustAbove takes the files above a height for damaged, until they are written again.
+func (s *placeFiles) distrustAbove(height uint64) {
+	s.locked(func() { s.sound = s.sound[:s.sound.above(height)] })
+}
+
 // wholeness returns a test of whether a chapter has all its bundles here, as of now.
 func (s *placeFiles) wholeness() func(key) bool {
 	var sound, incomplete keys

@@ -482,3 +482,22 @@ func TestGivenUpBundlesLeaveRoomForNewOnes(t *testing.T) {
 		t.Errorf("file %d gave %v, and left %+v", written, err, voter.Usage())
 	}
 }
+
+// A slow copy has the places of a chapter whose bundles were written after it had taken their file.
+func TestAVoterClaimsNoBundleByPlacesAboveItsCheckpoint(t *testing.T) {
+	script, d := newScript(10, 1000), simhost.NewDisk(0)
+	voter := create(t, d.Mount())
+	must(t, script.Play(voter, 0, 5))
+	copied := simhost.NewDisk(0)
+	copied.Restore(d.Snapshot())
+	must(t, script.Play(voter, 5, 10))
+	for _, name := range named(t, d.Mount(), "places") {
+		content, err := disk.ReadFile(d.Mount(), name)
+		must(t, errors.Join(err, disk.WriteFile(copied.Mount(), name, content)))
+	}
+	f, err := voter.Filing(10)
+	must(t, err)
+	if held, err := open(t, copied.Mount()).Bundles.File(f.Chapter, f.Table); err != nil || slices.Contains(held, true) {
+		t.Errorf("it claims %v, with the error %v", held, err)
+	}
+}
