@@ -1,18 +1,25 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges the first 103 of [the promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 122 promises](promises.md) on real processes. In its last runs 15 held, 77 held in the part that a check judges, none broke, and 30 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
 
-They were made three at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated. CI ran beside them, and the load average was 47 to 276.
+They were made by a model that did not write the code, at most two at a time on 9 cores, at the default 1,000 events a second (9,000 for `full-disks`). CI and other tests shared those cores, and the machine's load average was 85 to 460.
 
 | Commit | Command | Result |
 |---|---|---|
-| 5e634e5b | `JOBS=3 .ci/promises`, 389 s | All 14 runs held |
+| 710f136d | `JOBS=2 .ci/promises`, 852 s | 14 runs held, and `readers` broke `progress` by a fault of the audit |
+| 8d364da1 | `.ci/promises readers`, 109 s | It held, with the same seed and the mended audit |
+| 8d364da1 | `SEED=100 .ci/promises recovery loss backups`, 236 s | All held |
+| 34483675 | `JOBS=2 SEED=200 .ci/promises recovery loss stores backups`, 216 s | All held |
 
-Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `full-disks`, `loss`, `stores` and `siblings`, and `catch-up-first` in `loss` and `kcat`.
+`readers` waited in vain to delete a group whose worker it had left running, which `group delete` now refuses without `--force`. No other run was repeated with its seed. The later ones followed changes to recovery and storage.
+
+The 15 runs of 710f136d add up to 1,675 s, so four at a time should take about seven minutes. The earlier 14 took 389 s at 5e634e5b, three at a time on 32 cores, and all held. Two waits were long, though no check bounds them. In `outages` the group took about 85 s of the 90 allowed to come to rest before the pause, at a load average over 300. In `readers` a lane stayed for 52 s, amid outages, with a worker that could not open its events, though another member's worker had joined. Neither was traced further.
+
+Three checks had nothing to judge in some runs of 710f136d, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `kcat`, `loss`, `full-disks` and `stores`, `catch-up-first` in `kcat` and `loss`, and `no-quorum-no-write` in `upgrade` and `siblings`.
 
 At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bugs/kafka/franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
@@ -97,7 +104,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P20 | held in part | `never-stale` | all | `DescribeGroup` only |
 | P21 | held | `one-owner` | all |  |
 | P22 | held | `one-owner`, `remade-group-is-another`, `loss-is-told` | all, `recovery`, `loss` |  |
-| P23 | held in part | `one-map` | all | Under the newest rules |
+| P23 | held | `one-map` | all |  |
 | P24 | held | `one-owner`, `forgeries-fail` | all, `keys` |  |
 | P25 | held | `one-owner`, `forgeries-fail` | all, `keys` |  |
 | P26 | held in part | `never-stale`, `commit-was-handled` | all | No power loss |
@@ -140,12 +147,12 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P63 | held in part | `progress`, `acknowledged-is-stored` | `stores` | Adding a store, with no bound on a stall. No change of address |
 | P64 | held in part | `acknowledged-is-stored` | `stores` | Repair from peers would hide a loss |
 | P65 | held in part | `only-liars-accused` | all | Only that no honest member is accused |
-| P66 | held in part | `recovery-is-called-for` | `recovery`, `loss` | Not that fewer signers fail |
+| P66 | held in part | `recovery-is-called-for` | `recovery`, `loss`, `backups` | Not that fewer signers fail |
 | P67 | held in part | `recovery-is-called-for`, `acknowledged-is-stored`, `loss-is-told` | `recovery`, `loss` | One loss within the bound, and one beyond it |
 | P68 | held in part | `one-order`, `loss-is-told` | `loss` | Only that stores, relays and clients bring back nothing. No broker keeps the given-up blocks |
 | P69 | held | `one-owner`, `progress`, `loss-is-told` | `recovery`, `loss` |  |
 | P70 | held in part | `loss-is-told`, `clients-go-on` | `loss` | Seeing a lost block counts as seeing the loss, so a running reader of a topic that lost no event may stop, and does |
-| P71 | not exercised | | | No export |
+| P71 | held in part | `backups-are-whole` | `backups` | Backups, but not brokers' folders. The output is not given to `produce` |
 | P72 | held | `topics-kept-apart`, `full-disks-drain`, `sends-span-topics` | `retention`, `full-disks`, `commands` |  |
 | P73 | held in part | `topics-kept-apart`, `sends-span-topics` | `retention`, `commands` | The stuck group holds one event, and fills no disk |
 | P74 | held in part | `topics-kept-apart` | `retention` | By the topic's count of kept bytes, and not the folders' sizes |
@@ -166,18 +173,37 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P89 | held in part | `proofs-hold`, `rejections-stay-proved`, `only-liars-accused` | all | Proofs with a flipped bit or without their rejection |
 | P90 | held in part | `only-liars-accused` | all | That evidence holds, but not that every caught lie leaves some |
 | P91 | not exercised | | | Only the problem `recovery` is looked for, under P66 |
-| P92 | held in part | `upgrade-carries-over` | `upgrade` | One build, from the first rules to the newest |
+| P92 | held in part | `upgrade-carries-over` | `upgrade` | One build, from the fourth rules to the fifth |
 | P93 | not exercised | | | One build only |
 | P94 | held in part | `commands-keep-lines-whole` | `commands` | Exit code 0, order and acknowledgements. Not 3 and 4 |
 | P95 | held in part | `commands-keep-lines-whole` | `commands` | Each line once across kills. Not other input, or JSON |
 | P96 | held in part | `commands-keep-lines-whole` | `commands` | A pipe, but not `--exec` |
-| P97 | held in part | `progress` | `stores`, `keys`, `recovery` | The steps for stores, keys and recovery |
+| P97 | held in part | `progress` | `stores`, `keys`, `recovery`, `backups` | The steps for stores, keys, backups and recovery |
 | P98 | held in part | `kafka-gets-the-log`, `acknowledged-is-stored` | `kafka` | franz-go's offsets and acknowledgements. No stray key or forged header |
 | P99 | held in part | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | franz-go and librdkafka, through one gateway |
 | P100 | held in part | `kafka-gets-the-log` | `kafka` | That commits pass only what was fetched. No seeks or epochs |
 | P101 | not exercised | | | At most 9,000 events a second |
 | P102 | not exercised | | | Bytes and signatures are not counted |
 | P103 | not exercised | | | It is a matter of inspection |
+| P104 | not exercised | | | Seven members only |
+| P105 | not exercised | | | No whole machine is rolled back |
+| P106 | held in part | `backups-are-whole`, `commit-was-handled` | `backups` | No retention. Offsets and the configuration are judged only after the restore |
+| P107 | held in part | `backups-are-whole` | `backups` | Four killed runs, some of which may have ended first. No damage or foreign folder |
+| P108 | held in part | `recovery-is-called-for`, `acknowledged-is-stored`, `loss-is-told` | `backups` | Every voter starts on one backup, and every store empty. The backup is not searched for keys |
+| P109 | held in part | `keys-open-no-more` | `backups` | Certificates that were issued before the first event. No group |
+| P110 | held in part | `keys-open-no-more` | `backups` | A limited holder and one without limits, on a backup. No running holder waits for keys |
+| P111 | not exercised | | | No hostile publication |
+| P112 | held in part | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | Retries through one gateway that is killed. Not the bounds or the refusals |
+| P113 | held in part | `kafka-gets-the-log` | `kafka` | That commits pass only what some consumer fetched |
+| P114 | not exercised | | | Ends are not judged |
+| P115 | held in part | `one-order`, `loss-is-told` | `recovery`, `loss`, `backups` | By what clients see, over one recovery. No signature is replayed on purpose |
+| P116 | held in part | `loss-is-told`, `stored-once-in-order` | `recovery`, `loss`, `backups` | No false certificate |
+| P117 | not exercised | | | One recovery in a run |
+| P118 | not exercised | | | No lost event's proof is verified |
+| P119 | not exercised | | | No run has both a gateway and a recovery |
+| P120 | not exercised | | | No bundle loses every copy alone |
+| P121 | not exercised | | | No vote on lost events |
+| P122 | not exercised | | | The limits are not approached |
 
 ## What the check found
 
@@ -196,6 +222,14 @@ Each was judged again against the wording of its row. None of the three rows was
   - The audit allows 2.5 s, so it cannot show "under a second". `TestOneFrozenStoreCostsUnderASecond` holds each single store to that in simulated time, and it also passed under rules 3.
   - Until the vote for rules 4, freezing a store at each of five members at once still pauses lanes for 1.5 s. That is beyond the row's one store, and no marked test shows it.
 - **P70: the excuse stays, but is narrower.** The row says "anything that was lost", and its source, the comment on `ErrHistoryLost`, says blocks, as it did at 4f05465. So a reader that was told of a lost block may stop, though its topic lost no event. But the check excused every reader that ended after such a recovery, even one that began later and saw nothing. It now excuses only a process that had read before the recovery ended, which `TestOnlyAReaderThatRanBeforeALossMayBeToldOfIt` shows. Seed 8 of `--with loss --duration 20s --rate 500` held with it, and its one excused reader had seen block 202 where the cluster went on from 189. The check does not require such a reader to stop.
+
+## The edits since d94c1eb loosened no check
+
+A model that did not make them read them all.
+
+- `one-map` is stricter, since it no longer skips what came before an upgrade.
+- `upgrade` now goes from the fourth rules to the fifth, with stores from the start, since the first three take no sends. So the audit no longer tries an upgrade from the first rules, nor a member's first reading key.
+- The lab's checker excuses moves from workers that a scenario makes slow or cuts off, and no earlier scenario does either. A doubt after a read that was cut short is now a problem in place of a violation, which fails the run too.
 
 ## The newer checks can fail
 
@@ -219,3 +253,5 @@ Each has doctored records in the audit's tests, and each failed on real processe
 | `clients-go-on` | A planted fault | `Run` gave up once |
 | `lane-by-key` | A planted fault | Another seed for murmur2 |
 | `one-map` | A planted fault | Descriptions gave an eighth of the version |
+| `backups-are-whole` | A planted fault | A later run of `backup` succeeded without fetching. With the same fault, `restore` broke `progress`, as its topic was gone |
+| `keys-open-no-more` | Two planted faults | `cert revoke` replaced no key, and every topic had the same key |
