@@ -249,6 +249,34 @@ func TestAVoteOnAnExtractThatLeavesOutItsEventsCanBeFollowedByAnother(t *testing
 	})
 }
 
+// Its first block waits for the store, and meanwhile it seeks the extract in vain.
+func TestABrokerThatLacksAnExtractStartsBeforeItsStoreAndItsPeers(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) {
+		c.Groups = nil
+		identitytest.Stores(1)(c)
+	})
+	l.appendOthers(numbered(2))
+	l.appendMany(150, 100_000)
+	for _, n := range l.Nodes {
+		n.Kill()
+		n.Stores[0].Kill()
+	}
+	if err := disk.Discard(l.Nodes[3].Machine.Disk.Mount(), l.extracts()[0]); err != nil {
+		t.Fatal(err)
+	}
+	l.Restart(3)
+	l.RunFor(time.Minute)
+
+	for id := range wire.Seat(4) {
+		if l.RestartStore(id, 0); id != 3 {
+			l.Restart(id)
+		}
+	}
+	l.Await("it has the extract again", time.Minute, func() bool { return l.AllVoting() && len(l.extracts()) == 1 })
+	l.expectOther(numbered(2))
+}
+
 // No vote can name a bundle whose events have all expired, though its chapter stays for another topic.
 func TestALostBundleWithNoKeptEventNeedsNoVote(t *testing.T) {
 	t.Parallel()

@@ -161,6 +161,9 @@ func (x *extracts) endAt(id lane.ID, height uint64) (lane.Head, error) {
 // LackedExtracts returns the absent extracts whose chapters have gone, and their events, if they were sought in vain.
 // Nobody seeks an extract that is voted lost, so its events are returned for as long as the vote leaves any out.
 func (s *Dir) LackedExtracts(inVain bool) (lacked lost.Set, err error) {
+	if s.History.cluster.Load() == nil { // only an executed block tells the topics' lanes, and what is voted
+		return lacked, nil
+	}
 	s.History.extracts.visitAbsent(func(topic wire.TopicID, top, bottom uint64) {
 		if err == nil && top <= s.History.Floor() && (inVain || top == bottom) {
 			var run lost.Set
