@@ -15,6 +15,7 @@ import (
 type firstEra struct {
 	recoveries atomic.Pointer[control.Recoveries]
 	unlisted   atomic.Uint64
+	read       atomic.Bool // an ordered read has said whether there is an unlisted one
 	// strayed is set if one came after the client's first result. All that it has seen then counts as lost.
 	answered bool
 	strayed  atomic.Bool
@@ -31,6 +32,11 @@ func (c *Client) FirstEraRecoveries() control.Recoveries {
 // FirstEraDoubts is FirstEraRecoveries, with any that an ordered read has said to be missing from the list.
 func (c *Client) FirstEraDoubts() control.Recoveries {
 	return c.FirstEraRecoveries().WithUnlisted(c.history.first.unlisted.Load())
+}
+
+// knowsFirstHistory reports whether the client can name the history in which it saw the first era's blocks.
+func (c *Client) knowsFirstHistory() bool {
+	return c.history.first.read.Load() || c.Trust.Chain().Start().Rules().ListRecoveries()
 }
 
 func (c *Client) heardOfRecoveries(named control.Recoveries) {

@@ -43,7 +43,11 @@ func (c *Client) Judge(p identity.Position) identity.Fate {
 		return identity.Kept
 	default:
 		p.Term = c.FirstEraDoubts().Term() // or it would have strayed
-		return era.Judge(p)
+		fate := era.Judge(p)
+		if fate == identity.Kept && p.Height > 0 && p.Era != nil && p.Era.Parent == nil && !c.knowsFirstHistory() {
+			return identity.Doubted
+		}
+		return fate
 	}
 }
 
@@ -121,6 +125,9 @@ func (c *Client) confirm(asked *identity.Cluster, before *seenConfig, result *wi
 	if mixed := h.first.confirm(info); (lost || mixed) && asked.Era().ID == h.era.ID {
 		inForce, err := asked.Instead(info.GetCluster())
 		replaced = err == nil && c.Trust.Replace(asked, inForce.WithBeacon(info.GetBeacon()))
+	}
+	if h.era.Parent == nil {
+		h.first.read.Store(true)
 	}
 	if !replaced {
 		c.Trust.Confirm(h.era, info)

@@ -21,6 +21,14 @@ type Chain struct {
 // NewChain starts at c.
 func NewChain(c *Cluster) *Chain { return &Chain{cluster: c} }
 
+// Start returns the cluster that the first link follows.
+func (c *Chain) Start() *Cluster {
+	for c.before != nil {
+		c = c.before
+	}
+	return c.cluster
+}
+
 // Cluster returns what the chain leads to.
 func (ch *Chain) Cluster() *Cluster { return ch.cluster }
 

@@ -23,6 +23,9 @@ func (r Rules) KeepHistory() bool { return r > FirstRules }
 // HavePrivateTopics reports whether members have reading keys, and a topic with a list of readers is encrypted.
 func (r Rules) HavePrivateTopics() bool { return r >= ThirdRules }
 
+// ListRecoveries reports whether every recovery is in a list, which brokers tell all clients.
+func (r Rules) ListRecoveries() bool { return r >= ThirdRules }
+
 // OverlapHeights reports whether a block may be proposed before its parent is decided.
 func (r Rules) OverlapHeights() bool { return r >= ThirdRules }
 

@@ -4,7 +4,7 @@
 
 **Cause.** `Era.Judge` compares the history that an opening names with the one that a position names. Only proofs named theirs, so all else counted as being from before any such recovery.
 
-**Fix.** A client names the last recovery that the brokers listed while it was in the first era, or else an unlisted one that an ordered read told of, which the first fix missed. A backup names the history of its last block's term. An export of one folder names that folder's, and so warns of it.
+**Fix.** A client names the last recovery that the brokers listed while it was in the first era, or else an unlisted one that an ordered read told of, which the first fix missed. If it has made no such read, and its cluster was founded under rules 1 or 2, it cannot name its history, and so compares hashes. `TestAClientThatMadeNoOrderedReadDoubtsAHistoryThatItCannotName` shows that. A backup names the history of its last block's term. An export of one folder names that folder's, and so warns of it.
 
 **Tests.** `TestAnEraKeepsOnlyWhatAClientSawInTheHistoryThatItGoesOnFrom`, `TestAnEraKeepsWhatAClientSawAfterAnUnlistedRecoveryOnlyIfItGoesOnFromThat`, `TestAFolderOfAnotherHistoryThanTheFilesEraIsDoubted`, and the script `previous-recovered`.
 

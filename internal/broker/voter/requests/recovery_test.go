@@ -141,6 +141,22 @@ func TestAnEraKeepsWhatAClientSawAfterAnUnlistedRecoveryOnlyIfItGoesOnFromThat(t
 	}
 }
 
+// Only a cluster that was founded under the first two rules can have had a recovery that such a client has not heard of.
+func TestAClientThatMadeNoOrderedReadDoubtsAHistoryThatItCannotName(t *testing.T) {
+	for founded, want := range map[identity.Rules]identity.Fate{identity.SecondRules: identity.Doubted, identity.FourthRules: identity.Kept} {
+		r := newRig(func(c *wire.Cluster) { c.Rules = uint32(founded) })
+		c, _ := r.client()
+		c.Connect()
+		r.RunFor(100 * time.Millisecond)
+		seen := identity.Position{Era: c.Era(), Height: 50}
+		opening := identitytest.Opening(r.keys.Cluster, 3*agree.RecoveryGap, 100, 100)
+		r.enter(t, identitytest.Certify(r.keys.Cluster, opening, r.keys.Notaries()...), r.brokers...)
+		if c.Era().Parent == nil || c.Judge(seen) != want {
+			t.Errorf("in era %d of a cluster that began under rules %d, the block's fate is %d", c.Era().Serial, founded, c.Judge(seen))
+		}
+	}
+}
+
 // The change proves itself for ever, and two liars have kept it.
 func TestAClientFollowsNoChangeThatAnyRecoveryGaveUp(t *testing.T) {
 	for _, era := range []bool{false, true} {

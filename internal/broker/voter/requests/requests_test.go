@@ -46,8 +46,8 @@ type broker struct {
 
 func wallOf(l loop.Loop) func() int64 { return func() int64 { return l.Wall().UnixNano() } }
 
-func newRig() *rig {
-	r := &rig{World: simhost.New(1), keys: identitytest.New(7, 1).Cheap(), latest: map[identity.RequestID]*identity.Request{}}
+func newRig(edits ...func(*wire.Cluster)) *rig {
+	r := &rig{World: simhost.New(1), keys: identitytest.New(7, 1, edits...).Cheap(), latest: map[identity.RequestID]*identity.Request{}}
 	for id := range wire.MemberID(7) {
 		b := &broker{trust: identity.NewTrust(r.keys.Cluster), notary: r.keys.Notary(wire.Seat(id)), calls: map[wire.MemberID]int{}}
 		b.Process = r.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
