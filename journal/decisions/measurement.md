@@ -341,3 +341,12 @@ Build `fd7cfe2` and the third release ran three times each, in turn, in the same
 | Two liars | 88, 88, 84 | 148, 141, 136 | 90, 81, 75 | 157, 152, 125 |
 | With stores, healthy | 37, 37, 38 | 63, 60, 61 | 34, 30, 30 | 55, 50, 51 |
 | With stores, two liars | 37, 36, 39 | 59, 59, 65 | 35, 32, 31 | 58, 56, 52 |
+
+## What the fifth rules cost
+
+Build `710f136` took turns with `d94c1eb` on one machine of 32 cores, with `clearing.toml` at 100,000 events/s for 33 s. Every promise held in all six runs. The host was busy in the first two pairs, and the builds differ by less than their runs do.
+
+| Build | p50, ms | p99, ms | Seconds stolen | µs an event at one broker |
+|---|---|---|---|---|
+| `d94c1eb` | 116, 142, 96 | 384, 461, 225 | 43, 113, 11 | 17.9, 17.0, 16.9 |
+| `710f136` | 118, 152, 95 | 294, 492, 169 | 68, 123, 9 | 17.4, 17.2, 17.0 |
