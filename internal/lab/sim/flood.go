@@ -60,6 +60,9 @@ var floods = []flood{
 
 var hoard = flood{name: "flood-last-results", settings: rareCheckpoints, start: hoardResults}
 
+// withoutBroker reports whether the flooder's broker never runs. The hoard then costs a quarter less.
+func (f *flood) withoutBroker() bool { return f.asBroker || f == &hoard }
+
 func budget(batchesPerSecond uint32) func(*wire.Cluster) {
 	return func(c *wire.Cluster) { c.Settings.BatchesPerSecond = batchesPerSecond }
 }
@@ -110,7 +113,7 @@ func (r *run) addFlooder() {
 	if r.plan.flood.asBroker {
 		machine, credential = own.Machine, own.credential
 	}
-	own.gone = r.plan.flood.asBroker || r.plan.flood == &hoard // which then costs a quarter less
+	own.gone = r.plan.flood.withoutBroker()
 	trust := identity.NewTrust(r.keys.Cluster)
 	p := machine.Start(trust, credential)
 	f := &flooder{

@@ -54,7 +54,7 @@ func (u *upgrade) begin() {
 			u.without = append(u.without, uint32(id))
 		}
 	}
-	if flood := r.plan.flood; flood != nil && flood.asBroker {
+	if flood := r.plan.flood; flood != nil && flood.withoutBroker() {
 		u.without = []uint32{uint32(len(r.brokers) - 1)}
 	}
 	for _, b := range r.brokers {
