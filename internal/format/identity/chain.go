@@ -22,11 +22,11 @@ type Chain struct {
 func NewChain(c *Cluster) *Chain { return &Chain{cluster: c} }
 
 // Start returns the cluster that the first link follows.
-func (c *Chain) Start() *Cluster {
-	for c.before != nil {
-		c = c.before
+func (ch *Chain) Start() *Cluster {
+	for ch.before != nil {
+		ch = ch.before
 	}
-	return c.cluster
+	return ch.cluster
 }
 
 // Cluster returns what the chain leads to.
