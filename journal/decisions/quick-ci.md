@@ -6,7 +6,7 @@
 
 The budget was 32 cores for 9 minutes, or 17,000 processor seconds. Others used the machine throughout, so the figures here are processor seconds unless they say otherwise, and most are of one run.
 
-With cold build and module caches, the whole run takes 12,800 s, which is 400 s of 32 cores. Three runs took 883, 749 and 829 s of wall time. Others had 39% of the machine in the second, and 49% in the third. It has not been timed on an idle machine, nor with the Debian packages missing.
+With cold build and module caches, the whole run takes 12,800 s, which is 400 s of 32 cores. Three runs took 883, 749 and 829 s of wall time. Others had 39% of the machine in the second, and 49% in the third. On a nearly idle machine, with a cold build cache and the modules at hand, it took 511 s, of which the simulator's package took 483. It has not been timed with the Debian packages missing. `go test ./...` alone took 190 s, with a warm cache.
 
 | Step | Processor seconds |
 |---|---|

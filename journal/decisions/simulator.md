@@ -289,3 +289,14 @@ Later, the first 3,000 seeds missed a follower that never complains while liars 
 All three are in the list again. Seed 609 caught the votes in old terms. With every inherited lock forgotten, 341 seeds with liars and a disaster passed. So that bug, and the one of the checkpoints, name the tests that must fail with them.
 
 That search also found a fault of the simulator. In seed 507 a liar went on saying that it was marked, so the admins made a plan every second or two beside a slow disk, and no round ended. They now make none during that ordeal.
+
+## Fresh seeds after eras
+
+Seeds 700000 to 702199 ran at `0c8e3c5`, and five failed. None showed a loss or a wrong answer.
+
+| Seed | Cause | State |
+|---|---|---|
+| 700349 | [A broker enters an era that was given up](../bugs/recovery/enters-given-up-era.md) | Open |
+| 700826 | [Only a liar executed a change of keys](../bugs/recovery/change-only-a-liar-executed.md) | Open |
+| 701024 | A broker that lacked an extract panicked at its start | Fixed |
+| 701728, 701928 | [Two faults of the simulator](../bugs/testing/flood-during-upgrade.md) | The first is fixed |

@@ -2,8 +2,6 @@
 
 **Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. No gateway reads a lane for its producers. An upgrade needs the old gateway's orderly stop.
 
-This bug is open.
-
 **How it showed.** The third release's gateway got SIGTERM under 100 records a second from each producer, and this build's took its place. franz-go failed 432 records, of which 386 were stored, librdkafka 669 and sarama 5.
 
 **Cause.** That release [leaves its last batches unanswered](gateway-stop.md) at a stop, and this build [refuses a retry that it cannot compare](reused-sequences.md).

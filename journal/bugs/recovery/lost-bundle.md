@@ -1,6 +1,6 @@
 # One wholly lost bundle forces a new cluster
 
-This bug is open.
+This bug is [closed by eras](#closed-by-eras).
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # `recover apply` can defeat its own plan
 
-This bug is open. No fix has been tried, and it has no test.
+This bug is [closed by eras](#closed-by-eras).
 
 **How it showed.** In 2 of about 16 recoveries under load, one marked broker took the plan, and the other three refused it as below their height. The cluster stayed stopped until a second plan was signed, and nothing was lost.
 
