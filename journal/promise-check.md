@@ -6,7 +6,7 @@
 
 ## The last runs
 
-They were made by a model that did not write the code, at most two at a time on 9 cores, at the default 1,000 events a second (9,000 for `full-disks`). CI and other tests shared those cores, and the machine's load average was 85 to 460.
+They were made by a model that did not write the code. All but the last ran at most two at a time on 9 cores, at the default 1,000 events a second (9,000 for `full-disks`). CI and other tests shared those cores, and the machine's load average was 85 to 460.
 
 | Commit | Command | Result |
 |---|---|---|
@@ -14,12 +14,15 @@ They were made by a model that did not write the code, at most two at a time on 
 | 8d364da1 | `.ci/promises readers`, 109 s | It held, with the same seed and the mended audit |
 | 8d364da1 | `SEED=100 .ci/promises recovery loss backups`, 236 s | All held |
 | 34483675 | `JOBS=2 SEED=200 .ci/promises recovery loss stores backups`, 216 s | All held |
+| 6853ffb4 | `JOBS=5 .ci/promises`, 256 s | All 15 held |
 
-`readers` waited in vain to delete a group whose worker it had left running, which `group delete` now refuses without `--force`. No other run was repeated with its seed. The later ones followed changes to recovery and storage.
+`readers` waited in vain to delete a group whose worker it had left running, which `group delete` now refuses without `--force`. No other run was repeated with its seed until 6853ffb4. The later ones followed changes to recovery and storage.
 
 The 15 runs of 710f136d add up to 1,675 s, so four at a time should take about seven minutes. The earlier 14 took 389 s at 5e634e5b, three at a time on 32 cores, and all held. Two waits were long, though no check bounds them. In `outages` the group took about 85 s of the 90 allowed to come to rest before the pause, at a load average over 300. In `readers` a lane stayed for 52 s, amid outages, with a worker that could not open its events, though another member's worker had joined. Neither was traced further.
 
 Three checks had nothing to judge in some runs of 710f136d, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `kcat`, `loss`, `full-disks` and `stores`, `catch-up-first` in `kcat` and `loss`, and `no-quorum-no-write` in `upgrade` and `siblings`.
+
+At 6853ffb4 the whole script ran once, five at a time on 32 cores, with its default seeds and rates. `keys`, `upgrade`, `recovery`, `kafka`, `outages`, `readers`, `commands`, `kcat`, `loss`, `retention`, `full-disks`, `stores`, `no-stores`, `siblings` and `backups` all held, with no breach. Three checks had nothing to judge in some runs: `only-liars-accused` in `kafka`, `commands`, `loss`, `full-disks`, `stores` and `siblings`, `catch-up-first` in `kcat` and `loss`, and `no-quorum-no-write` in `upgrade`.
 
 At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bugs/kafka/franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
