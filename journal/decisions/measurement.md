@@ -350,3 +350,10 @@ Build `710f136` took turns with `d94c1eb` on one machine of 32 cores, with `clea
 |---|---|---|---|---|
 | `d94c1eb` | 116, 142, 96 | 384, 461, 225 | 43, 113, 11 | 17.9, 17.0, 16.9 |
 | `710f136` | 118, 152, 95 | 294, 492, 169 | 68, 123, 9 | 17.4, 17.2, 17.0 |
+
+Build `438ce47` then took turns with the first working version, `853549b`, for 25 s a run. That host stole up to a quarter of the machine, so only the second pair says much about speed.
+
+| Build | Passed | p50, ms | p99, ms | Seconds stolen |
+|---|---|---|---|---|
+| `853549b` | None of three | Never, 860, 3,277 | Never, in all three | 307, 22, 53 |
+| `438ce47` | All three | 102, 86, 261 | 4,260, 137, 4,301 | 205, 2, 176 |
