@@ -412,6 +412,7 @@ type Topic struct {
 	RetentionBytes uint64                 `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"` // 0 to share what other topics do not reserve
 	Private        bool                   `protobuf:"varint,8,opt,name=private,proto3" json:"private,omitempty"`                                     // from the fifth rules: producers encrypt its events
 	Lost           []byte                 `protobuf:"bytes,9,opt,name=lost,proto3" json:"lost,omitempty"`                                            // likewise: an encoded Lost, with what the members have voted lost
+	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -509,6 +510,58 @@ func (x *Topic) GetLost() []byte {
 	return nil
 }
 
+func (x *Topic) GetFirstLanes() uint32 {
+	if x != nil {
+		return x.FirstLanes
+	}
+	return 0
+}
+
+// Split is one multiplying of a topic's lanes.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ends          []uint64               `protobuf:"varint,1,rep,packed,name=ends,proto3" json:"ends,omitempty"` // of all the lanes that it had until then
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Split) GetEnds() []uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 type Group struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -520,13 +573,14 @@ type Group struct {
 	StallAge        int64                  `protobuf:"varint,7,opt,name=stall_age,json=stallAge,proto3" json:"stall_age,omitempty"`
 	Start           []uint64               `protobuf:"varint,8,rep,packed,name=start,proto3" json:"start,omitempty"`                      // first offset of each lane; empty for the oldest kept
 	AllowSkips      bool                   `protobuf:"varint,9,opt,name=allow_skips,json=allowSkips,proto3" json:"allow_skips,omitempty"` // gateways let Kafka consumers seek past uncommitted events
+	Paused          []byte                 `protobuf:"bytes,12,opt,name=paused,proto3" json:"paused,omitempty"`                           // from the fifth rules: a lane.Set, by vote
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +592,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +605,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Group) GetName() string {
@@ -617,6 +671,13 @@ func (x *Group) GetAllowSkips() bool {
 	return false
 }
 
+func (x *Group) GetPaused() []byte {
+	if x != nil {
+		return x.Paused
+	}
+	return nil
+}
+
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RetentionAge      int64                  `protobuf:"varint,1,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
@@ -633,7 +694,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +706,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +719,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetRetentionAge() int64 {
@@ -735,7 +796,7 @@ type CertifiedPeer struct {
 
 func (x *CertifiedPeer) Reset() {
 	*x = CertifiedPeer{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +808,7 @@ func (x *CertifiedPeer) String() string {
 func (*CertifiedPeer) ProtoMessage() {}
 
 func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +821,7 @@ func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedPeer.ProtoReflect.Descriptor instead.
 func (*CertifiedPeer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertifiedPeer) GetMember() uint32 {
@@ -863,7 +924,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tformer_ca\x18\t \x01(\fR\bformerCa\x12\x1d\n" +
 	"\n" +
 	"topic_keys\x18\n" +
-	" \x03(\fR\ttopicKeys\"\xf1\x01\n" +
+	" \x03(\fR\ttopicKeys\"\x92\x02\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -873,7 +934,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\rretention_age\x18\x06 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\x12\x18\n" +
 	"\aprivate\x18\b \x01(\bR\aprivate\x12\x12\n" +
-	"\x04lost\x18\t \x01(\fR\x04lost\"\x9d\x02\n" +
+	"\x04lost\x18\t \x01(\fR\x04lost\x12\x1f\n" +
+	"\vfirst_lanes\x18\f \x01(\rR\n" +
+	"firstLanes\"\x1b\n" +
+	"\x05Split\x12\x12\n" +
+	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xb5\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
@@ -884,7 +949,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tstall_age\x18\a \x01(\x03R\bstallAge\x12\x14\n" +
 	"\x05start\x18\b \x03(\x04R\x05start\x12\x1f\n" +
 	"\vallow_skips\x18\t \x01(\bR\n" +
-	"allowSkips\"\xc9\x02\n" +
+	"allowSkips\x12\x16\n" +
+	"\x06paused\x18\f \x01(\fR\x06paused\"\xc9\x02\n" +
 	"\bSettings\x12#\n" +
 	"\rretention_age\x18\x01 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12)\n" +
@@ -924,7 +990,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cluster_proto_goTypes = []any{
 	(Copies)(0),           // 0: tallylog.Copies
 	(*Cluster)(nil),       // 1: tallylog.Cluster
@@ -932,15 +998,16 @@ var file_cluster_proto_goTypes = []any{
 	(*RosterSeat)(nil),    // 3: tallylog.RosterSeat
 	(*Member)(nil),        // 4: tallylog.Member
 	(*Topic)(nil),         // 5: tallylog.Topic
-	(*Group)(nil),         // 6: tallylog.Group
-	(*Settings)(nil),      // 7: tallylog.Settings
-	(*CertifiedPeer)(nil), // 8: tallylog.CertifiedPeer
+	(*Split)(nil),         // 6: tallylog.Split
+	(*Group)(nil),         // 7: tallylog.Group
+	(*Settings)(nil),      // 8: tallylog.Settings
+	(*CertifiedPeer)(nil), // 9: tallylog.CertifiedPeer
 }
 var file_cluster_proto_depIdxs = []int32{
 	4, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
 	5, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
-	6, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
-	7, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
+	7, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
+	8, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
 	3, // 4: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
 	0, // 5: tallylog.Group.copies:type_name -> tallylog.Copies
 	6, // [6:6] is the sub-list for method output_type
@@ -962,7 +1029,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2320,6 +2320,7 @@ type TopicInfo struct {
 	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	Retention     *TopicRetention        `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	RemovedSince  bool                   `protobuf:"varint,4,opt,name=removed_since,json=removedSince,proto3" json:"removed_since,omitempty"` // retention has removed history from the time asked about, or later
+	Splits        []*Split               `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                  // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2381,13 @@ func (x *TopicInfo) GetRemovedSince() bool {
 		return x.RemovedSince
 	}
 	return false
+}
+
+func (x *TopicInfo) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
 }
 
 // BatchResult is the leaf that answers one batch.
@@ -2662,12 +2670,13 @@ const file_request_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x18\n" +
 	"\abatches\x18\x06 \x01(\x04R\abatches\x12\x12\n" +
 	"\x04idle\x18\a \x01(\x03R\x04idle\x12\x12\n" +
-	"\x04away\x18\b \x01(\bR\x04away\"\x94\x01\n" +
+	"\x04away\x18\b \x01(\bR\x04away\"\xbd\x01\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
 	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
-	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\"\xb0\x02\n" +
+	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\x12'\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\xb0\x02\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
@@ -2734,6 +2743,7 @@ var file_request_proto_goTypes = []any{
 	(*GroupResult)(nil),     // 34: tallylog.GroupResult
 	(*Recovery)(nil),        // 35: tallylog.Recovery
 	(*TopicRetention)(nil),  // 36: tallylog.TopicRetention
+	(*Split)(nil),           // 37: tallylog.Split
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
@@ -2777,13 +2787,14 @@ var file_request_proto_depIdxs = []int32{
 	32, // 38: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
 	28, // 39: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
 	36, // 40: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	1,  // 41: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	21, // 42: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	37, // 41: tallylog.TopicInfo.splits:type_name -> tallylog.Split
+	1,  // 42: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	21, // 43: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

@@ -877,6 +877,7 @@ type TopicSnapshot struct {
 	Starts        []uint64               `protobuf:"varint,1,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	Chains        []byte                 `protobuf:"bytes,3,opt,name=chains,proto3" json:"chains,omitempty"` // 32 bytes each
+	Splits        []*Split               `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"` // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +929,13 @@ func (x *TopicSnapshot) GetEnds() []uint64 {
 func (x *TopicSnapshot) GetChains() []byte {
 	if x != nil {
 		return x.Chains
+	}
+	return nil
+}
+
+func (x *TopicSnapshot) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
 	}
 	return nil
 }
@@ -1680,11 +1688,12 @@ const file_snapshot_proto_rawDesc = "" +
 	"\fUsedRequests\x12\x16\n" +
 	"\x06second\x18\x01 \x01(\x03R\x06second\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x10\n" +
-	"\x03ids\x18\x03 \x01(\fR\x03ids\"S\n" +
+	"\x03ids\x18\x03 \x01(\fR\x03ids\"|\n" +
 	"\rTopicSnapshot\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x12\x16\n" +
-	"\x06chains\x18\x03 \x01(\fR\x06chains\"\x9b\x01\n" +
+	"\x06chains\x18\x03 \x01(\fR\x06chains\x12'\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\x9b\x01\n" +
 	"\x11ProducersSnapshot\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x125\n" +
 	"\bsessions\x18\x02 \x03(\v2\x19.tallylog.SessionSnapshotR\bsessions\x12,\n" +
@@ -1790,9 +1799,10 @@ var file_snapshot_proto_goTypes = []any{
 	(*Recovery)(nil),          // 21: tallylog.Recovery
 	(Room)(0),                 // 22: tallylog.Room
 	(*CertifiedPeer)(nil),     // 23: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 24: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 25: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 26: tallylog.RetentionLimit
+	(*Split)(nil),             // 24: tallylog.Split
+	(*Refusal)(nil),           // 25: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 26: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 27: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -1815,26 +1825,27 @@ var file_snapshot_proto_depIdxs = []int32{
 	22, // 17: tallylog.DiskReport.room:type_name -> tallylog.Room
 	6,  // 18: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
 	23, // 19: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	11, // 20: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	12, // 21: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	23, // 22: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	24, // 23: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	14, // 24: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	14, // 25: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	14, // 26: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	15, // 27: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	14, // 28: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	16, // 29: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	14, // 30: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	14, // 31: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	25, // 32: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	26, // 33: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	14, // 34: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 20: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
+	11, // 21: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	12, // 22: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	23, // 23: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	25, // 24: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	14, // 25: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	14, // 26: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	14, // 27: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	15, // 28: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	14, // 29: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	16, // 30: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	14, // 31: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	14, // 32: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	26, // 33: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	27, // 34: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	14, // 35: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
