@@ -49,3 +49,11 @@ func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch) *wire.Re
 	}
 	return nil
 }
+
+// CheckSource refuses events for a topic that takes only another group's results. The group is empty if they are no results.
+func CheckSource(topic *wire.Topic, group string) *wire.Refusal {
+	if only := topic.GetOnlyFrom(); only != "" && only != group {
+		return wire.Refuse(wire.Refusal_DENIED, "topic %s takes only what the workers of group %s emit", topic.Name, only)
+	}
+	return nil
+}

@@ -412,6 +412,7 @@ type Topic struct {
 	RetentionBytes uint64                 `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"` // 0 to share what other topics do not reserve
 	Private        bool                   `protobuf:"varint,8,opt,name=private,proto3" json:"private,omitempty"`                                     // from the fifth rules: producers encrypt its events
 	Lost           []byte                 `protobuf:"bytes,9,opt,name=lost,proto3" json:"lost,omitempty"`                                            // likewise: an encoded Lost, with what the members have voted lost
+	OnlyFrom       string                 `protobuf:"bytes,10,opt,name=only_from,json=onlyFrom,proto3" json:"only_from,omitempty"`                   // likewise: if set, it takes only the results of the group with this name
 	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -508,6 +509,13 @@ func (x *Topic) GetLost() []byte {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Topic) GetOnlyFrom() string {
+	if x != nil {
+		return x.OnlyFrom
+	}
+	return ""
 }
 
 func (x *Topic) GetFirstLanes() uint32 {
@@ -924,7 +932,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tformer_ca\x18\t \x01(\fR\bformerCa\x12\x1d\n" +
 	"\n" +
 	"topic_keys\x18\n" +
-	" \x03(\fR\ttopicKeys\"\x92\x02\n" +
+	" \x03(\fR\ttopicKeys\"\xaf\x02\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -934,7 +942,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rretention_age\x18\x06 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\x12\x18\n" +
 	"\aprivate\x18\b \x01(\bR\aprivate\x12\x12\n" +
-	"\x04lost\x18\t \x01(\fR\x04lost\x12\x1f\n" +
+	"\x04lost\x18\t \x01(\fR\x04lost\x12\x1b\n" +
+	"\tonly_from\x18\n" +
+	" \x01(\tR\bonlyFrom\x12\x1f\n" +
 	"\vfirst_lanes\x18\f \x01(\rR\n" +
 	"firstLanes\"\x1b\n" +
 	"\x05Split\x12\x12\n" +

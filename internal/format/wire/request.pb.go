@@ -24,40 +24,43 @@ const (
 type Refusal_Code int32
 
 const (
-	Refusal_INVALID          Refusal_Code = 0
-	Refusal_DENIED           Refusal_Code = 1
-	Refusal_NOT_FOUND        Refusal_Code = 2
-	Refusal_FENCED           Refusal_Code = 3
-	Refusal_LIMIT            Refusal_Code = 4
-	Refusal_CONFLICT         Refusal_Code = 5
-	Refusal_HISTORY_LOST     Refusal_Code = 6 // a recovery gave up what the author had been told
-	Refusal_READERS_CHANGED  Refusal_Code = 7 // the batch was made for former readers; its sequence is used up, and its session goes on
-	Refusal_RUNS_TURNED_BACK Refusal_Code = 8 // likewise, but the batch has a run that is out of order or has no room
+	Refusal_INVALID            Refusal_Code = 0
+	Refusal_DENIED             Refusal_Code = 1
+	Refusal_NOT_FOUND          Refusal_Code = 2
+	Refusal_FENCED             Refusal_Code = 3
+	Refusal_LIMIT              Refusal_Code = 4
+	Refusal_CONFLICT           Refusal_Code = 5
+	Refusal_HISTORY_LOST       Refusal_Code = 6  // a recovery gave up what the author had been told
+	Refusal_READERS_CHANGED    Refusal_Code = 7  // the batch was made for former readers; its sequence is used up, and its session goes on
+	Refusal_RUNS_TURNED_BACK   Refusal_Code = 8  // likewise, but the batch has a run that is out of order or has no room
+	Refusal_COMMIT_TURNED_BACK Refusal_Code = 12 // likewise, but the group did not accept all of the batch's commit
 )
 
 // Enum value maps for Refusal_Code.
 var (
 	Refusal_Code_name = map[int32]string{
-		0: "INVALID",
-		1: "DENIED",
-		2: "NOT_FOUND",
-		3: "FENCED",
-		4: "LIMIT",
-		5: "CONFLICT",
-		6: "HISTORY_LOST",
-		7: "READERS_CHANGED",
-		8: "RUNS_TURNED_BACK",
+		0:  "INVALID",
+		1:  "DENIED",
+		2:  "NOT_FOUND",
+		3:  "FENCED",
+		4:  "LIMIT",
+		5:  "CONFLICT",
+		6:  "HISTORY_LOST",
+		7:  "READERS_CHANGED",
+		8:  "RUNS_TURNED_BACK",
+		12: "COMMIT_TURNED_BACK",
 	}
 	Refusal_Code_value = map[string]int32{
-		"INVALID":          0,
-		"DENIED":           1,
-		"NOT_FOUND":        2,
-		"FENCED":           3,
-		"LIMIT":            4,
-		"CONFLICT":         5,
-		"HISTORY_LOST":     6,
-		"READERS_CHANGED":  7,
-		"RUNS_TURNED_BACK": 8,
+		"INVALID":            0,
+		"DENIED":             1,
+		"NOT_FOUND":          2,
+		"FENCED":             3,
+		"LIMIT":              4,
+		"CONFLICT":           5,
+		"HISTORY_LOST":       6,
+		"READERS_CHANGED":    7,
+		"RUNS_TURNED_BACK":   8,
+		"COMMIT_TURNED_BACK": 12,
 	}
 )
 
@@ -2399,9 +2402,10 @@ type BatchResult struct {
 	Refusal *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The hash of the result of the session's last batch, unless the producer has that
 	// already. So one proof covers a run of results.
-	Previous      []byte   `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
-	Entries       [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`              // with RUNS_TURNED_BACK: for each run, the writer's batch.Entry in its lane
-	NoRoom        bool     `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // with the same: all were in order, and the member has too many entries
+	Previous      []byte       `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	Entries       [][]byte     `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`              // with RUNS_TURNED_BACK: for each run, the writer's batch.Entry in its lane
+	NoRoom        bool         `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // with the same: all were in order, and the member has too many entries
+	Commit        *GroupResult `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`                // if the batch has one. It has lanes only if some of them turned the batch back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2483,6 +2487,13 @@ func (x *BatchResult) GetNoRoom() bool {
 		return x.NoRoom
 	}
 	return false
+}
+
+func (x *BatchResult) GetCommit() *GroupResult {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
 }
 
 var File_request_proto protoreflect.FileDescriptor
@@ -2598,10 +2609,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topic\x124\n" +
 	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
 	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducersB\a\n" +
-	"\x05value\"\xe0\x01\n" +
+	"\x05value\"\xf8\x01\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x90\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa8\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aINVALID\x10\x00\x12\n" +
 	"\n" +
@@ -2613,7 +2624,8 @@ const file_request_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x05\x12\x10\n" +
 	"\fHISTORY_LOST\x10\x06\x12\x13\n" +
 	"\x0fREADERS_CHANGED\x10\a\x12\x14\n" +
-	"\x10RUNS_TURNED_BACK\x10\b\"~\n" +
+	"\x10RUNS_TURNED_BACK\x10\b\x12\x16\n" +
+	"\x12COMMIT_TURNED_BACK\x10\f\"~\n" +
 	"\n" +
 	"StreamInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -2676,7 +2688,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
 	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
 	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\x12'\n" +
-	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\xb0\x02\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\xdf\x02\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
@@ -2684,7 +2696,8 @@ const file_request_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x1a\n" +
 	"\bprevious\x18\x05 \x01(\fR\bprevious\x12\x18\n" +
 	"\aentries\x18\x06 \x03(\fR\aentries\x12\x17\n" +
-	"\ano_room\x18\a \x01(\bR\x06noRoom\"?\n" +
+	"\ano_room\x18\a \x01(\bR\x06noRoom\x12-\n" +
+	"\x06commit\x18\b \x01(\v2\x15.tallylog.GroupResultR\x06commit\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aSKIPPED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\v\n" +
@@ -2790,11 +2803,12 @@ var file_request_proto_depIdxs = []int32{
 	37, // 41: tallylog.TopicInfo.splits:type_name -> tallylog.Split
 	1,  // 42: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
 	21, // 43: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 44: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
