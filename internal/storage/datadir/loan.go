@@ -14,7 +14,8 @@ func (l *loan) take(size int64, r *reserve, bundles int64) bool {
 	if bundles < l.bundles {
 		l.owed = 0
 	}
-	l.bundles = bundles
+	// No more is owed than the reserve lacks. Segments may have come back, and filled again, between two calls.
+	l.owed, l.bundles = min(l.owed, max(-s.room(), 0)), bundles
 	owed, left := l.owed+size-max(s.room(), 0), s.free+r.size.Load()-size
 	if owed > left {
 		return false
