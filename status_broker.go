@@ -58,6 +58,10 @@ type BrokerStatus struct {
 	// ScrubPasses counts the passes that it has finished since it started.
 	Scrubbed    uint64 `json:"scrubbed"`
 	ScrubPasses uint64 `json:"scrub_passes"`
+	// WholeIn and ScrubbedIn are when it will have all history, and will end this pass, at
+	// the recent pace. Each is 0 while that work is not advancing.
+	WholeIn    Duration `json:"whole_in"`
+	ScrubbedIn Duration `json:"scrubbed_in"`
 	// Uptime is how long ago its process started.
 	Uptime Duration `json:"uptime"`
 	// SyncTime is what a sync of its vote log typically takes.
@@ -126,6 +130,7 @@ func newBrokerStatus(a health.Broker) BrokerStatus {
 		Behind: Duration{Duration: a.Behind}, Term: a.Term, Height: a.Height, Executed: a.Executed, Checkpoint: a.Checkpoint,
 		DiskFree: a.DiskFree, DiskTotal: a.DiskTotal, Stored: a.StoredBytes, DiskRoom: a.DiskRoom, DiskLow: a.DiskLow,
 		DiskFullIn: nanoseconds(a.DiskFullIn), MissingBlocks: a.MissingBlocks, Scrubbed: a.Scrubbed, ScrubPasses: a.ScrubPasses,
+		WholeIn: nanoseconds(a.WholeIn), ScrubbedIn: nanoseconds(a.ScrubbedIn),
 		Uptime: nanoseconds(a.Uptime), SyncTime: nanoseconds(a.SyncTime), FormerCA: a.FormerCa,
 		Links: []BrokerLink{}, Stores: []StoreStatus{}, RoundTrip: nanoseconds(a.RoundTrip), ClockAhead: nanoseconds(a.ClockAhead),
 	}

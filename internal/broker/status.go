@@ -17,6 +17,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	height, term, leader, voting := b.order.Status()
 	stores, unfiled := b.intake.Custody() // before the gaps, which take over from these
 	usage, health := b.store.Usage(), b.order.Health()
+	refill, scrub := b.repair.TimeLeft()
 	status := &wire.BrokerStatus{
 		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
 		Height: height, Term: term, Leader: uint32(leader),
@@ -26,7 +27,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
-		Lacking: b.repair.Lacking(),
+		Lacking: b.repair.Lacking(), WholeIn: int64(refill), ScrubbedIn: int64(scrub),
 	}
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Member)
 	if doubts := b.lastRecoveries(); status.Rules >= uint32(identity.FourthRules) && len(doubts.Listed()) < len(doubts) {

@@ -38,7 +38,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 		Live: s.Live(), Bulk: s.Bulk(), Delayed: s.Delayed, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
 	})
 	scrubbing := loop.Named(cfg.Loop.Fork(), "repair")
-	repair.KeepScrubbing(scrubbing, folder, fatal)
+	repair.KeepScrubbing(scrubbing, folder, s.Delayed, fatal)
 	followWhileIdle(cfg, s.Serving)
 	return &Store{s, folder}, nil
 }

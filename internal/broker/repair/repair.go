@@ -95,6 +95,7 @@ func (c *Config) listsStores() bool {
 
 // Repair is a running repair.
 type Repair struct {
+	timeLeft
 	cfg      Config
 	transfer *transfer
 	keeper   *keeper
@@ -112,6 +113,7 @@ func New(cfg Config) *Repair {
 	})
 	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	r.transfer.keeper = r.keeper
+	r.countDown()
 	r.skipped = startSkipped(&r.cfg, r.keeper.scrubber.startOver)
 	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.keeper.storesChanged() }, r.damaged)
 	serve(&r.cfg, Channel, 1)

@@ -461,6 +461,8 @@ type BrokerStatus struct {
 	MissingBlocks      uint64                 `protobuf:"varint,33,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history, still to be filled in
 	Scrubbed           uint64                 `protobuf:"varint,34,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`                                // height that the scrub has reached
 	ScrubPasses        uint64                 `protobuf:"varint,35,opt,name=scrub_passes,json=scrubPasses,proto3" json:"scrub_passes,omitempty"`       // finished since the start
+	WholeIn            int64                  `protobuf:"varint,130,opt,name=whole_in,json=wholeIn,proto3" json:"whole_in,omitempty"`                  // when no block will be missing, or 0 if their number is not falling
+	ScrubbedIn         int64                  `protobuf:"varint,131,opt,name=scrubbed_in,json=scrubbedIn,proto3" json:"scrubbed_in,omitempty"`         // likewise, for the end of this pass
 	Liars              []uint32               `protobuf:"varint,20,rep,packed,name=liars,proto3" json:"liars,omitempty"`                               // the brokers that it holds evidence against
 	Problem            string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`                                   // why it is unreachable, or what it is recovering from
 	ExecutedTime       int64                  `protobuf:"varint,11,opt,name=executed_time,json=executedTime,proto3" json:"executed_time,omitempty"`
@@ -625,6 +627,20 @@ func (x *BrokerStatus) GetScrubbed() uint64 {
 func (x *BrokerStatus) GetScrubPasses() uint64 {
 	if x != nil {
 		return x.ScrubPasses
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetWholeIn() int64 {
+	if x != nil {
+		return x.WholeIn
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetScrubbedIn() int64 {
+	if x != nil {
+		return x.ScrubbedIn
 	}
 	return 0
 }
@@ -1118,8 +1134,7 @@ const file_front_proto_rawDesc = "" +
 	"\x03era\x18\x1a \x01(\x04R\x03era\x12\"\n" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xdc\n" +
-	"\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x9a\v\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1138,7 +1153,10 @@ const file_front_proto_rawDesc = "" +
 	"\bdisk_low\x18  \x01(\bR\adiskLow\x12%\n" +
 	"\x0emissing_blocks\x18! \x01(\x04R\rmissingBlocks\x12\x1a\n" +
 	"\bscrubbed\x18\" \x01(\x04R\bscrubbed\x12!\n" +
-	"\fscrub_passes\x18# \x01(\x04R\vscrubPasses\x12\x14\n" +
+	"\fscrub_passes\x18# \x01(\x04R\vscrubPasses\x12\x1a\n" +
+	"\bwhole_in\x18\x82\x01 \x01(\x03R\awholeIn\x12 \n" +
+	"\vscrubbed_in\x18\x83\x01 \x01(\x03R\n" +
+	"scrubbedIn\x12\x14\n" +
 	"\x05liars\x18\x14 \x03(\rR\x05liars\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12#\n" +

@@ -96,3 +96,22 @@ func BenchmarkMark(b *testing.B) {
 		usage.Mark(time.Now(), false)
 	}
 }
+
+func TestACountdownGoesByTheRecentPace(t *testing.T) {
+	var c Countdown
+	for _, step := range []struct{ second, left, want int }{
+		{0, 0, 0},
+		{10, 1000, 0},
+		{20, 900, 90},
+		{40, 700, 70},
+		{70, 100, 5},  // twice as fast
+		{100, 100, 0}, // stuck
+		{101, 500, 0}, // more work
+		{102, 400, 4},
+		{103, 0, 0},
+	} {
+		if got := c.Note(time.Unix(int64(step.second), 0), uint64(step.left)); got != time.Duration(step.want)*time.Second {
+			t.Errorf("%+v: %v is left", step, got)
+		}
+	}
+}

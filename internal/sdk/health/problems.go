@@ -137,7 +137,9 @@ func (s *Report) warn(b *Broker, now time.Time) {
 		s.complain(ProblemDisk, b.Member, "its disk fills in %v at the recent rate", left)
 	}
 	s.warnOfStores(b)
-	if b.MissingBlocks > 0 {
+	if left := time.Duration(b.WholeIn).Round(time.Second); b.MissingBlocks > 0 && left > 0 {
+		s.complain(ProblemHistory, b.Member, "it has yet to fetch %d blocks of history, which takes %v at the recent pace", b.MissingBlocks, left)
+	} else if b.MissingBlocks > 0 {
 		s.complain(ProblemHistory, b.Member, "it has yet to fetch %d blocks of history", b.MissingBlocks)
 	}
 	if expires := time.Unix(0, b.CertificateExpires).UTC(); expires.Sub(now) < config.ExpiryWarning {

@@ -11,6 +11,7 @@ import (
 // progress is how far the scrub of a folder has come.
 type progress struct {
 	done   atomic.Uint64 // height of the last chapter finished in this pass
+	left   atomic.Uint64 // blocks from there to until
 	passes atomic.Uint64
 	// until is where this pass ends. History may grow faster than the scrub reads.
 	until uint64
@@ -23,6 +24,7 @@ type progress struct {
 func (p *progress) nextOf(present keys, floor, top uint64) (key, bool) {
 	p.until = cmp.Or(p.until, top)
 	if i := present.above(max(p.done.Load(), floor)); i < len(present) && present[i].height <= p.until {
+		p.left.Store(p.until - present[i].after)
 		return present[i], true
 	}
 	return key{}, false
@@ -31,6 +33,7 @@ func (p *progress) nextOf(present keys, floor, top uint64) (key, bool) {
 func (p *progress) finish() {
 	p.until, p.chapter = 0, key{}
 	p.done.Store(0)
+	p.left.Store(0)
 	p.passes.Add(1)
 }
 

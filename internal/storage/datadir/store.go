@@ -29,6 +29,7 @@ type Store struct {
 	places  *placeFiles
 	floor   atomic.Uint64 // of the last Trim
 	scrub   progress
+	written atomic.Int64
 	ahead   ahead
 	census  census
 
@@ -139,6 +140,9 @@ func (s *Store) openLog(names []string, manifest *wire.BundleManifest, top uint6
 func (s *Store) Append(bundles []*batch.Bundle) error {
 	if s.IsLow() {
 		return ErrFull
+	}
+	for _, b := range bundles {
+		s.written.Add(max(int64(len(b.Bytes)), minScrubCost))
 	}
 	return s.log.Append(bundles)
 }

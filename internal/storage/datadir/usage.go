@@ -11,13 +11,15 @@ type Usage struct {
 	Free, Total int64
 	// Room is the bytes that new bundles can still take, and Bundles those that they have.
 	Room, Bundles int64
+	// Written counts the bytes of new bundles since the start, as Scrub counts them.
+	Written int64
 	// Low is set while new bundles are refused.
 	Low bool
 	// MissingBlocks counts the blocks of kept history whose chapters or extracts lack anything.
 	MissingBlocks uint64
-	// Scrubbed is the height that the scrub has reached, and ScrubPasses counts the
-	// times that it has checked everything since the start.
-	Scrubbed, ScrubPasses uint64
+	// Scrubbed is the height that the scrub has reached, and Unscrubbed the blocks that are left of
+	// this pass. ScrubPasses counts the times that it has checked everything since the start.
+	Scrubbed, Unscrubbed, ScrubPasses uint64
 }
 
 // Usage does not block.
@@ -26,7 +28,7 @@ func (s *Store) Usage() Usage {
 	used, _ := s.log.Bytes()
 	return Usage{
 		Free: space.usable(), Total: space.total, Room: max(s.roomForNew(), 0), Bundles: used, Low: s.IsLow(),
-		Scrubbed: s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
+		Written: s.written.Load(), Scrubbed: s.scrub.done.Load(), Unscrubbed: s.scrub.left.Load(), ScrubPasses: s.scrub.passes.Load(),
 	}
 }
 

@@ -99,6 +99,11 @@ func printHealth(t *table, status tallylog.Status) {
 	if status.Spare >= 0 {
 		t.section(fmt.Sprintf("The cluster follows version %d of the rules, and can take %s.", status.Rules, moreFaults(status.Spare)))
 	}
+	for _, b := range status.Brokers {
+		if left := b.ScrubbedIn.Round(time.Minute); left > 0 {
+			t.row(fmt.Sprintf("%s has scrubbed its disk up to height %d, and has %v left.", b.Member, b.Scrubbed, left))
+		}
+	}
 	printProblems(t, status.Problems)
 }
 
