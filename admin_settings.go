@@ -34,6 +34,8 @@ type TopicConfig struct {
 	// cluster's, and the topics for which it is zero share the rest.
 	RetentionAge   Duration `toml:"retention_age,omitempty" json:"retention_age,omitzero"`
 	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
+	// OnlyFrom, if set, names a group. The topic then takes only what writers emit as its workers.
+	OnlyFrom string `toml:"only_from,omitempty" json:"only_from,omitzero"`
 }
 
 // GroupConfig is a group's topic, access list and timeouts. Zero means the default.

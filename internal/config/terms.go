@@ -56,6 +56,8 @@ type Topic struct {
 	// cluster's, and the topics for which it is zero share the rest.
 	RetentionAge   Duration `toml:"retention_age,omitempty" json:"retention_age,omitzero"`
 	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
+	// OnlyFrom, if set, names a group. The topic then takes only what writers emit as its workers.
+	OnlyFrom string `toml:"only_from,omitempty" json:"only_from,omitzero"`
 }
 
 // Group lists the members that may work in it. Zero means the default.
@@ -133,7 +135,7 @@ func SettingsOf(s *wire.Settings) Settings {
 
 // TopicOf undoes Topic.Wire.
 func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
-	return Topic{t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers), duration(t.RetentionAge), Size(t.RetentionBytes)}
+	return Topic{t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers), duration(t.RetentionAge), Size(t.RetentionBytes), string(t.OnlyFrom)}
 }
 
 // GroupOf undoes Group.Wire.
@@ -163,7 +165,7 @@ func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
 	}
 	return &wire.Topic{
 		Id: id, Name: t.Name, Lanes: t.Lanes, Writers: writers, Readers: readers,
-		RetentionAge: t.RetentionAge.Nanoseconds(), RetentionBytes: uint64(t.RetentionBytes),
+		RetentionAge: t.RetentionAge.Nanoseconds(), RetentionBytes: uint64(t.RetentionBytes), OnlyFrom: []byte(t.OnlyFrom),
 	}, nil
 }
 

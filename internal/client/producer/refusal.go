@@ -25,7 +25,7 @@ func (p *Producer) refusalError(b *batch.Batch, refusal *wire.Refusal) error {
 // ownRefusal is what is wrong with a batch's lanes, by the configuration that the client knows.
 func (p *Producer) ownRefusal(b *batch.Batch) *wire.Refusal {
 	c := p.cfg.Client
-	return batch.CheckLanes(c.Trust.Cluster(), new(c.Credential.Current().Peer), b)
+	return batch.CheckLanes(c.Trust.Cluster(), new(c.Credential.Current().Peer), b, b.OpenCommit(c.Trust.Cluster()))
 }
 
 func (p *Producer) cause(b *batch.Batch, code wire.Refusal_Code) string {

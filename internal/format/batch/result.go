@@ -27,8 +27,12 @@ func AfterResult(chain proof.Hash, result []byte) proof.Hash {
 	return proof.Sum(proof.KindSessionResults, chain[:], result)
 }
 
-// CheckLanes says why a producer may not append a batch's events, if it may not.
-func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch) *wire.Refusal {
+// CheckLanes says why a producer may not append a batch's events, if it may not. The commit is that of OpenCommit, if there is one.
+func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch, commit *identity.Request) *wire.Refusal {
+	var group string
+	if commit != nil {
+		group = commit.Body.GetGroup().GetCommit().OpenEmission().GetGroup()
+	}
 	var topic *wire.Topic
 	for i := range b.Events {
 		id := b.Events[i].Lane
@@ -42,6 +46,10 @@ func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch) *wire.Re
 			if denial := producer.Denial(identity.KindTopic, topic.Name); denial != nil {
 				return denial
 			}
+			// A commit that does not open may only be of an earlier era. Its batch is turned back.
+			if denial := CheckSource(topic, group); denial != nil && (commit != nil || !b.HasCommit()) {
+				return denial
+			}
 		}
 		if id.Number >= topic.Lanes {
 			return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has no lane %d", topic.Name, id.Number)
@@ -52,7 +60,7 @@ func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch) *wire.Re
 
 // CheckSource refuses events for a topic that takes only another group's results. The group is empty if they are no results.
 func CheckSource(topic *wire.Topic, group string) *wire.Refusal {
-	if only := topic.GetOnlyFrom(); only != "" && only != group {
+	if only := string(topic.GetOnlyFrom()); only != "" && only != group {
 		return wire.Refuse(wire.Refusal_DENIED, "topic %s takes only what the workers of group %s emit", topic.Name, only)
 	}
 	return nil

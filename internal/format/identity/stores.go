@@ -86,7 +86,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			g.AllowSkips = false
 		}
 	}
-	usesFifthRules := func(t *wire.Topic) bool { return t.OnlyFrom != "" || t.Private || len(t.Lost) > 0 }
+	usesFifthRules := func(t *wire.Topic) bool { return len(t.OnlyFrom) > 0 || t.Private || len(t.Lost) > 0 }
 	if r < FifthRules && (len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
 		config.Roster = nil
@@ -94,7 +94,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			m.TopicKeys = nil
 		}
 		for _, t := range config.Topics {
-			t.OnlyFrom = ""
+			t.OnlyFrom = nil
 			t.Private, t.Lost = false, nil
 		}
 	}

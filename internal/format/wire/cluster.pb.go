@@ -412,7 +412,7 @@ type Topic struct {
 	RetentionBytes uint64                 `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"` // 0 to share what other topics do not reserve
 	Private        bool                   `protobuf:"varint,8,opt,name=private,proto3" json:"private,omitempty"`                                     // from the fifth rules: producers encrypt its events
 	Lost           []byte                 `protobuf:"bytes,9,opt,name=lost,proto3" json:"lost,omitempty"`                                            // likewise: an encoded Lost, with what the members have voted lost
-	OnlyFrom       string                 `protobuf:"bytes,10,opt,name=only_from,json=onlyFrom,proto3" json:"only_from,omitempty"`                   // likewise: if set, it takes only the results of the group with this name
+	OnlyFrom       []byte                 `protobuf:"bytes,10,opt,name=only_from,json=onlyFrom,proto3" json:"only_from,omitempty"`                   // likewise: if set, it takes only the results of the group with this name
 	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -511,11 +511,11 @@ func (x *Topic) GetLost() []byte {
 	return nil
 }
 
-func (x *Topic) GetOnlyFrom() string {
+func (x *Topic) GetOnlyFrom() []byte {
 	if x != nil {
 		return x.OnlyFrom
 	}
-	return ""
+	return nil
 }
 
 func (x *Topic) GetFirstLanes() uint32 {
@@ -944,7 +944,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aprivate\x18\b \x01(\bR\aprivate\x12\x12\n" +
 	"\x04lost\x18\t \x01(\fR\x04lost\x12\x1b\n" +
 	"\tonly_from\x18\n" +
-	" \x01(\tR\bonlyFrom\x12\x1f\n" +
+	" \x01(\fR\bonlyFrom\x12\x1f\n" +
 	"\vfirst_lanes\x18\f \x01(\rR\n" +
 	"firstLanes\"\x1b\n" +
 	"\x05Split\x12\x12\n" +

@@ -199,7 +199,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 func (p *port) admit(r *Run) (wire.TopicID, error) {
 	cluster, credential := p.Cluster(), p.Core.Credential
 	id := wire.TopicID(cluster.TopicNamed(r.Topic).GetId())
-	switch denial := credential.Peer.Denial(identity.KindTopic, r.Topic); {
+	switch denial := cmp.Or(credential.Peer.Denial(identity.KindTopic, r.Topic), batch.CheckSource(cluster.Topic(id), "")); {
 	case id == 0:
 		return 0, fmt.Errorf("topic %q: %w", r.Topic, client.ErrNotFound)
 	case denial != nil:

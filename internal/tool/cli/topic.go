@@ -72,6 +72,9 @@ func (a *app) topicDescribe() *cobra.Command {
 				t.row("all", "", "", v.Events)
 				t.row()
 				printTopics(t, v.TopicConfig)
+				if v.OnlyFrom != "" {
+					t.section("only from", "the workers of group "+v.OnlyFrom)
+				}
 				if v.Retention != nil {
 					v.printRetention(t)
 				}
@@ -86,6 +89,9 @@ func topicFlags(cmd *cobra.Command, topic *tallylog.TopicConfig) {
 	cmd.Flags().DurationVar(&topic.RetentionAge.Duration, "retention-age", 0, "how long its events are kept; 0 for the cluster's age")
 	cmd.Flags().TextVar(&topic.RetentionBytes, "retention-bytes", tallylog.Size(0), "the `SIZE` of the cluster's that is for this topic alone; 0 to share the rest")
 	cmd.Flags().Lookup("retention-bytes").DefValue = ""
+	// It keeps writers from adding results that no commit accounts for. It is off, since most topics have plain
+	// producers. Turn it on for a topic of results. See journal/decisions/exactly-once.md.
+	cmd.Flags().StringVar(&topic.OnlyFrom, "only-from", "", "take only what the workers of this `GROUP` emit; '' to take any event")
 }
 
 func (a *app) topicCreate() *cobra.Command {
@@ -119,6 +125,7 @@ func (a *app) topicUpdate() *cobra.Command {
 			given(cmd, "readers", &topic.Readers, flags.Readers)
 			given(cmd, "retention-age", &topic.RetentionAge, flags.RetentionAge)
 			given(cmd, "retention-bytes", &topic.RetentionBytes, flags.RetentionBytes)
+			given(cmd, "only-from", &topic.OnlyFrom, flags.OnlyFrom)
 		})
 	}))
 }

@@ -81,6 +81,7 @@ func ChargedChecks(b *batch.Bundle) int {
 		if b.Batches[i].Small() {
 			checks++
 		}
+		checks += b.Batches[i].CommitChecks()
 	}
 	return checks
 }

@@ -34,6 +34,7 @@ type share struct {
 	abandoned *rate.Limiter
 	early     *rate.Limiter          // bytes past both a gap and the window
 	batches   map[wire.SessionID]int // since the last count
+	commits   int                    // the checks of commits in batches, likewise
 	counted   time.Time
 	busy      float64 // producers, at that count
 	slow      bool    // the next count spans two paces
@@ -43,6 +44,7 @@ type share struct {
 func (s *share) spend(b *batch.Bundle) {
 	for i := range b.Batches {
 		s.batches[b.Batches[i].Session]++
+		s.commits += b.Batches[i].CommitChecks()
 	}
 	s.valve.Charge(s.checks, pass.ChargedChecks(b))
 	if b.Size() < smallBundle {
@@ -59,6 +61,9 @@ func (s *share) count(now time.Time, budget float64) float64 {
 			return max(busy, s.busy)
 		}
 	}
+	// Commits count for as many producers as would need their checks.
+	busy += float64(s.commits) * min(s.pace, over).Seconds() / over.Seconds()
+	s.commits = 0
 	if s.valve.InDebt() {
 		busy = max(busy, s.busy)
 	}
