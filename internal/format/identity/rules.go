@@ -51,6 +51,8 @@ var fourthRulesFields = map[protoreflect.FullName]bool{
 
 // fifthRulesFields are those that requests gained with the fifth rules.
 var fifthRulesFields = map[protoreflect.FullName]bool{
+	"tallylog.Commit.pace": true,
+
 	"tallylog.Commit.emission": true, "tallylog.Topic.only_from": true,
 
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true, "tallylog.Topic.lost": true,
