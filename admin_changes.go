@@ -20,7 +20,7 @@ type Change struct {
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
 
-// CreateTopic adds a topic. Its name and number of lanes can never change.
+// CreateTopic adds a topic. Its name can never change.
 func CreateTopic(topic TopicConfig) Change {
 	return Change{apply: func(c *wire.Cluster) error {
 		created, err := config.Topic(topic).Wire(c, uint32(len(c.Topics)+1))
@@ -38,12 +38,21 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 		topic := config.TopicOf(c, c.Topics[i])
 		edit((*TopicConfig)(&topic))
 		was := c.Topics[i]
+		if topic.Lanes != was.Lanes {
+			return fmt.Errorf("topic %s can be given another number of lanes only by a split", name)
+		}
 		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil {
 			c.Topics[i].Private = was.Private && slices.Equal(c.Topics[i].Readers, was.Readers) // only new readers can open it
-			c.Topics[i].Lost = was.Lost
+			c.Topics[i].Lost, c.Topics[i].FirstLanes = was.Lost, was.FirstLanes
 		}
 		return err
 	})
+}
+
+// SplitTopic gives a topic any multiple of its L lanes. Lane i goes on, and some of its keys move to i+L, i+2L
+// and so on. Every key keeps its order, and no client needs a restart. It cannot be undone.
+func SplitTopic(name string, lanes int) Change {
+	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error { return identity.Split(c, c.Topics[i], lanes) })
 }
 
 // CreateGroup adds a group. It starts at the given offset of each lane, or with nil at

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -20,7 +21,7 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 		if err := a.client.conn.Core.Trust.TakesWork(); err != nil { // those rules would move a start that a lane does not hold
 			return invalid(err)
 		}
-		lanes := &wire.TopicInfo{Starts: make([]uint64, len(g.Start)), Ends: make([]uint64, len(g.Start))}
+		lanes := &wire.TopicInfo{}
 		if topic := current.Topic(wire.TopicID(g.Topic)); topic != nil {
 			o, err := a.client.conn.CurrentOutline(ctx, topic.Name)
 			switch {
@@ -29,15 +30,15 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 			case err != nil:
 				return client.Unasked(err)
 			}
-			if lanes = o.Lanes.GetTopic(); o.Topic.Id != topic.Id || o.Topic.Lanes != topic.Lanes {
+			if lanes = o.Lanes.GetTopic(); o.Topic.Id != topic.Id || o.Topic.Lanes%topic.Lanes != 0 {
 				return fmt.Errorf("%w: %w: topic %s, as group %s was to have it", ErrRefused, ErrHistoryLost, topic.Name, g.Name)
 			}
 		}
-		for lane, start := range g.Start {
-			if first, end := lanes.Starts[lane], lanes.Ends[lane]; start < first {
-				return fmt.Errorf("%w: group %s is to start at offset %d of lane %d, which is %w: the lane starts at %d", ErrRefused, g.Name, start, lane, ErrTrimmed, first)
+		for number := range max(len(g.Start), len(lanes.Ends)) {
+			if start, first, end := lane.At(g.Start, number), lane.At(lanes.Starts, number), lane.At(lanes.Ends, number); start < first {
+				return fmt.Errorf("%w: group %s is to start at offset %d of lane %d, which is %w: the lane starts at %d", ErrRefused, g.Name, start, number, ErrTrimmed, first)
 			} else if start > end {
-				return invalid(fmt.Errorf("group %s is to start at offset %d of lane %d, which ends at %d", g.Name, start, lane, end))
+				return invalid(fmt.Errorf("group %s is to start at offset %d of lane %d, which ends at %d", g.Name, start, number, end))
 			}
 		}
 	}

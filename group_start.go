@@ -24,7 +24,7 @@ func (c *Client) checkStart(ctx context.Context, g *wire.Group) error {
 	}
 	info := described.GetGroup().GetInfo()
 	id := info.GetIdentity().GetId()
-	if id == 0 || id < described.Floor || len(g.Start) != len(info.GetLanes()) {
+	if id == 0 || id < described.Floor || len(g.Start) > len(info.GetLanes()) {
 		return nil
 	}
 	for lane, start := range g.Start {

@@ -33,7 +33,8 @@ type Batch struct {
 	runs    *batch.Trailer // nil unless its events are numbered
 	size    int
 	lanes   []uint32
-	topic   wire.TopicID // of all its events, or 0 if they differ
+	choices []lane.Choice // of those lanes
+	topic   wire.TopicID  // of all its events, or 0 if they differ
 	sealed  *batch.Batch
 	added   measure.Cohort
 	filled  time.Time // zero unless it has fullBytes
@@ -42,8 +43,8 @@ type Batch struct {
 	done    chan struct{}
 	offsets []uint64
 	err     error
-	// turnedBack is its result if err is ErrTurnedBack.
-	turnedBack *wire.BatchResult
+	// result is kept only for a batch with a trailer.
+	result *wire.BatchResult
 }
 
 // creditWait is how long a sealed batch waited for anything but the pace, which holds back no full one.
@@ -149,7 +150,7 @@ func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) 
 	b, fresh := bf.open(size, len(events), topicOf(events), runs)
 	for i := range events {
 		b.builder.Add(&events[i])
-		b.lanes = append(b.lanes, events[i].Lane.Number)
+		b.lanes, b.choices = append(b.lanes, events[i].Lane.Number), append(b.choices, events[i].Choice)
 	}
 	if cursor != nil {
 		if b.cursor == nil {
@@ -197,6 +198,7 @@ func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer
 	b = &Batch{
 		builder: batch.NewBuilder(max(size, min(bf.lastBytes, fullBytes)*5/4)),
 		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
+		choices: make([]lane.Choice, 0, max(events, bf.lastEvents*5/4)),
 		topic:   topic,
 		done:    make(chan struct{}),
 	}

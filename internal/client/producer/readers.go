@@ -17,8 +17,8 @@ import (
 // readersPoll is how often a producer asks again while it cannot encrypt for the present readers.
 const readersPoll = 500 * time.Millisecond
 
-// readers follows changes of private topics' readers. The cluster turns back a batch that was made for
-// former ones, and all that were in flight behind it. Their events then go again, in order, in new batches.
+// readers follows changes of private topics' readers, and of any topic's lanes. The cluster turns back a batch that was
+// made for former ones, and all that were in flight behind it. Their events then go again, in order, in new batches.
 type readers struct {
 	turnedBack []*Batch // these come before all that are in flight
 	asking     bool
@@ -29,6 +29,9 @@ type readers struct {
 func (r *readers) pause() bool { return r.asking || len(r.turnedBack) > 0 }
 
 func (p *Producer) turnedBack(b *Batch) {
+	if len(p.readers.turnedBack) == 0 {
+		p.askReaders(0) // while the rest come back
+	}
 	unsealed := batch.NewBuilder(b.size)
 	for e := range b.builder.Events() {
 		unsealed.Add(new(fieldsOf(e)))
@@ -37,7 +40,7 @@ func (p *Producer) turnedBack(b *Batch) {
 	if p.readers.turnedBack = append(p.readers.turnedBack, b); len(p.inFlight) == 0 {
 		p.buffer.putBack(p.readers.turnedBack...)
 		p.readers.turnedBack = nil
-		p.askReaders(0)
+		p.loop.Post(p.flow)
 	}
 }
 
@@ -100,6 +103,10 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 			return nil, err
 		}
 		f := fieldsOf(plain)
+		if topic := c.Topic(f.Lane.Topic); topic != nil {
+			f.Choice = b.choices[len(events)]
+			f.Place(topic)
+		}
 		if c.Private(f.Lane.Topic) {
 			if f, _, err = p.Writer.Encrypt(nil, c, f); err != nil {
 				return nil, err
@@ -114,6 +121,7 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 	again := batch.NewBuilder(size)
 	for i := range events {
 		again.Add(&events[i])
+		b.lanes[i] = events[i].Lane.Number
 	}
 	return again, nil
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// ErrTurnedBack is the outcome of a batch that has a run out of order, or whose member has no room
-// for its runs. Nothing of it was appended. Unlike any other refusal, it leaves the session and later batches alone.
+// ErrTurnedBack is the outcome of a batch that has a run out of order, whose member has no room for its runs, or whose
+// commit failed. Nothing of it was appended. Unlike any other refusal, it leaves the session and later batches alone.
 var ErrTurnedBack = fmt.Errorf("%w: the batch's runs were turned back", client.ErrRefused)
 
 // AddRuns is Add for events that a writer has numbered, which needs the fifth rules. The trailer has nothing but
@@ -19,12 +19,21 @@ func (p *Producer) AddRuns(runs *batch.Trailer, events []lane.Fields) (Ticket, <
 	return p.buffer.add(nil, runs, events)
 }
 
+// AddCommit is Add for a worker's results, which go in a batch of their own with its encoded wire.SignedRequest.
+func (p *Producer) AddCommit(commit []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
+	return p.buffer.add(nil, &batch.Trailer{Commit: commit}, events)
+}
+
+// Commit returns what the group said of the ticket's commit, if anything. Call it only once Done has closed.
+func (t Ticket) Commit() *wire.GroupResult { return t.Batch.result.GetCommit() }
+
 // takes reports whether events with these runs, or with none, may join the batch.
 func (b *Batch) takes(runs *batch.Trailer) bool {
 	if b.runs == nil || runs == nil {
 		return b.runs == runs
 	}
-	return b.runs.Writer == runs.Writer && b.runs.Epoch == runs.Epoch && len(b.runs.Runs)+len(runs.Runs) <= batch.MaxRuns
+	return b.runs.Commit == nil && runs.Commit == nil &&
+		b.runs.Writer == runs.Writer && b.runs.Epoch == runs.Epoch && len(b.runs.Runs)+len(runs.Runs) <= batch.MaxRuns
 }
 
 // join adds runs to the batch, and returns how many it had before.
@@ -33,21 +42,20 @@ func (b *Batch) join(runs *batch.Trailer) (before int) {
 		return 0
 	}
 	if b.runs == nil {
-		b.runs = &batch.Trailer{Writer: runs.Writer, Epoch: runs.Epoch}
+		b.runs = &batch.Trailer{Writer: runs.Writer, Epoch: runs.Epoch, Commit: runs.Commit}
 	}
 	before, b.runs.Runs = len(b.runs.Runs), append(b.runs.Runs, runs.Runs...)
 	return before
 }
 
-func (p *Producer) runsTurnedBack(b *Batch, result *wire.BatchResult) {
+func (p *Producer) trailerTurnedBack(b *Batch, result *wire.BatchResult) {
 	p.landed(b, result)
-	b.turnedBack = result
 	p.resolve(b, nil, ErrTurnedBack)
 	p.checkDrained()
 }
 
 // Entry returns what the writer had in the lane of the ticket's nth run. Call it only once Outcome has returned ErrTurnedBack.
-func (t Ticket) Entry(n int) batch.Entry { return t.Batch.turnedBack.Entries[t.firstRun+n] }
+func (t Ticket) Entry(n int) batch.Entry { return t.Batch.result.Entries[t.firstRun+n] }
 
 // NoRoom reports whether the batch was turned back only because its member has too many entries.
-func (t Ticket) NoRoom() bool { return t.Batch.turnedBack.GetNoRoom() }
+func (t Ticket) NoRoom() bool { return t.Batch.result.GetNoRoom() }

@@ -22,6 +22,7 @@ type Lane struct {
 	session *session
 	wanted  wire.Cause
 	lost    bool
+	births  []uint64 // as in its grant
 
 	taken, done, committed uint64
 	reached                uint64      // the most that was taken before a Rewind
@@ -104,6 +105,7 @@ func (l *Lane) Finish(offset uint64) {
 	if offset = min(offset, l.finishable()); offset > l.done && !l.released {
 		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
+		l.hurryAtBirth()
 		if l.Owes() && !l.lost {
 			l.session.fetcher.Finished(l.Number, offset)
 		}
@@ -120,6 +122,13 @@ func (l *Lane) Finish(offset uint64) {
 func (l *Lane) Hurry() {
 	l.session.hurried = true
 	l.session.flushSoon()
+}
+
+// hurryAtBirth commits at once what a child of a split waits for.
+func (l *Lane) hurryAtBirth() {
+	if slices.ContainsFunc(l.births, func(birth uint64) bool { return l.committed < birth && birth <= l.done }) {
+		l.Hurry()
+	}
 }
 
 // Reject finishes the event at Next, and has it listed as rejected.

@@ -61,7 +61,7 @@ func present(workers []int) int { return quorum.Count(workers, func(n int) bool 
 func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 	stallAge := g.config(env).StallAge
 	var load uint64
-	for _, l := range g.Lanes {
+	for _, l := range g.open {
 		load += l.Load
 	}
 	if env.fourthRules() && g.Easing > 0 && 3*load >= 2*g.EasedLoad {
@@ -69,11 +69,11 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 	}
 	switch since := env.Elapsed - g.EasedAt; {
 	case since >= stallAge && g.spread(env) < len(g.Workers) && g.strained(env, c, advanced):
-		before := ceiling(len(g.Lanes), c.workers, g.spread(env))
+		before := ceiling(len(g.open), c.workers, g.spread(env))
 		if g.Easing++; env.fourthRules() {
 			g.EasedLoad, g.LoadedAt = max(g.EasedLoad, load), env.Elapsed
 		}
-		for env.thirdRules() && g.spread(env) < len(g.Workers) && ceiling(len(g.Lanes), c.workers, g.spread(env)) == before {
+		for env.thirdRules() && g.spread(env) < len(g.Workers) && ceiling(len(g.open), c.workers, g.spread(env)) == before {
 			g.Easing++ // a step that changes nothing would only prolong the overload
 		}
 	case env.fourthRules() && g.Easing > 0 && env.Elapsed-g.LoadedAt >= calmAges*stallAge:
@@ -92,13 +92,13 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 // keepsStep reports whether a small group still uses its last step of easing. Such groups are often
 // lopsided with nobody hostile, and trying without the step would make them late every few minutes.
 func (g *group) keepsStep(env Env, c census) bool {
-	return env.thirdRules() && len(g.Workers) <= fewestWorkers && slices.Max(c.lanes) > ceiling(len(g.Lanes), c.workers, g.spread(env)/2)
+	return env.thirdRules() && len(g.Workers) <= fewestWorkers && slices.Max(c.lanes) > ceiling(len(g.open), c.workers, g.spread(env)/2)
 }
 
 // strained reports whether a member at the ceiling keeps up while most members cannot. One that
 // commits nothing does not count, since fewer lanes would not help it.
 func (g *group) strained(env Env, c census, advanced []bool) bool {
-	most := ceiling(len(g.Lanes), c.workers, g.spread(env))
+	most := ceiling(len(g.open), c.workers, g.spread(env))
 	overloaded, heldBack, room := 0, 0, false
 	for member, lanes := range c.lanes {
 		switch {

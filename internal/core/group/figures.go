@@ -13,7 +13,7 @@ type Figures struct {
 	// Lag is the events not yet committed, and Oldest the longest that one has waited.
 	Lag    uint64
 	Oldest time.Duration
-	// Unowned and Troubled count lanes with no owner, and with a handler that fails.
+	// Unowned and Troubled count lanes with no owner, and with a handler that fails. No count has the lanes that wait.
 	Unowned, Troubled int
 	// Late counts the lanes that are past the stall age, and Stuck those of them that have an owner.
 	Late, Stuck int
@@ -32,6 +32,9 @@ func (gs *Groups) Figures(env Env, expired func(lane.ID) uint64) []Figures {
 			f.Lag += env.Lanes.End(id) - l.Committed
 			f.Holding = f.Holding || l.Committed < expired(id)
 			f.Oldest = max(f.Oldest, time.Duration(lag(env, l)))
+			if waits(l) {
+				continue
+			}
 			if len(l.Marks) > 0 && age(env, l) >= stallAge {
 				if f.Late++; l.Owner != 0 {
 					f.Stuck++

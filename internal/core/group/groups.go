@@ -7,7 +7,7 @@
 // roles and access lists itself.
 //
 // Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go and trouble.go,
-// who has it next in turns.go and silence.go, and what that costs its member in penalty.go.
+// who has it next in turns.go and silence.go, and what that costs its member in penalty.go. Which lanes go to nobody is in waiting.go.
 package group
 
 import (
@@ -32,6 +32,8 @@ type Env struct {
 	Lanes                          Lanes
 	// Checkpoints lists those that a topic's retention remembers, oldest first.
 	Checkpoints func(wire.TopicID) []*wire.RetentionMark
+	// Splits may be nil if no topic has had any.
+	Splits func(wire.TopicID) lane.Splits
 	// Room is that of the block.
 	Room wire.Room
 	// Reserve is nil unless the disks are known to be down to it, under the fourth rules.
@@ -74,6 +76,8 @@ type Groups struct {
 type group struct {
 	*wire.GroupState
 	all *Groups
+	// open has the lanes that do not wait, which are all that the assignor shares out. unborn has those that wait for a parent.
+	open, unborn []*wire.GroupLaneState
 
 	unsettled bool                         // workers, owners or standings changed in this block
 	changed   bool                         // the version must rise
@@ -131,6 +135,7 @@ func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
 func (gs *Groups) index(state *wire.GroupState) *group {
 	g := &group{GroupState: state, all: gs, moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}}
 	gs.groups = append(gs.groups, g)
+	g.sortLanes()
 	return g
 }
 
@@ -156,6 +161,7 @@ func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
 	gs.keepReserve(env)
 	for _, g := range gs.groups {
+		g.openChildren(env)
 		if env.Elapsed-g.ReviewedAt >= reviewPeriod && len(g.Lanes) > 0 {
 			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it
 				g.settle(env)

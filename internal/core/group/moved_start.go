@@ -10,10 +10,10 @@ import (
 // It goes by the clock that a grant starts, since a group inherits epochs with its name.
 func (g *group) movedStart(env Env) *wire.Refusal {
 	start := g.config(env).GetStart()
-	if len(start) != len(g.Lanes) || slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.MemberSince != 0 }) {
+	if len(start) == 0 || slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return l.MemberSince != 0 }) {
 		return nil
 	}
-	for number, l := range g.Lanes {
+	for number, l := range g.Lanes[:len(start)] {
 		if l.Committed != start[number] {
 			return StartMoved(g.Name, number, start[number], l.Committed)
 		}

@@ -45,8 +45,11 @@ type acceptedBatch struct {
 
 // begin readies the appender for a block.
 func (a *appender) begin(v *LaneView) {
-	for _, t := range v.topics[len(a.topics):] {
-		a.topics = append(a.topics, topicCounts{slots: make([]uint32, len(t.heads))})
+	a.topics = append(a.topics, make([]topicCounts, len(v.topics)-len(a.topics))...)
+	for i := range a.topics {
+		if lanes := len(v.topics[i].heads); len(a.topics[i].slots) < lanes {
+			a.topics[i].slots = make([]uint32, lanes)
+		}
 	}
 }
 

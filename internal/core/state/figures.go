@@ -36,12 +36,7 @@ func (m *Machine) figures(env group.Env) *Figures {
 		f.Events[topic.GetName()] = events
 	}
 	expired := m.retention.expiredEnds(env)
-	f.Groups = m.groups.Figures(env, func(id lane.ID) uint64 {
-		if expired[id.Topic-1] == nil {
-			return 0
-		}
-		return expired[id.Topic-1][id.Number]
-	})
+	f.Groups = m.groups.Figures(env, func(id lane.ID) uint64 { return lane.At(expired[id.Topic-1], id.Number) })
 	for i := range m.retention.topics {
 		f.Topics = append(f.Topics, TopicFigures{Bytes: m.retention.topics[i].disk, Age: env.Cluster.RetentionAge(topicID(i))})
 	}

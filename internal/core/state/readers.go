@@ -4,6 +4,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -18,9 +19,10 @@ type topicReaders struct {
 	since uint64 // as control.State.ReadersSince gives it
 	// encrypted is false for a private topic only while members have yet to give their keys, after an upgrade.
 	encrypted bool
+	count     lane.Count
 }
 
-// mustTurnBack reports whether a session's next batch must be made again for the present readers.
+// mustTurnBack reports whether a session's next batch must be made again for the present readers or lanes.
 // So must any that was sent on the heels of such a one, or their events would change places.
 func (m *Machine) mustTurnBack(env group.Env, s *session, b *batch.Batch) bool {
 	if env.Cluster.Rules() < identity.FourthRules {
@@ -38,7 +40,7 @@ func (m *Machine) mustTurnBack(env group.Env, s *session, b *batch.Batch) bool {
 		if topic := b.Events[i].Lane.Topic; i == 0 || topic != b.Events[i-1].Lane.Topic {
 			readers = m.readersOf(env.Cluster, topic)
 		}
-		if named < readers.since || readers.encrypted && !b.Events[i].Encrypted {
+		if named < readers.since || readers.encrypted && !b.Events[i].Encrypted || b.Events[i].Count != readers.count {
 			return true
 		}
 	}
@@ -49,7 +51,7 @@ func (m *Machine) readersOf(c *identity.Cluster, topic wire.TopicID) topicReader
 	readers, known := m.readers.topics[topic]
 	if !known {
 		keyed := identity.NamesReadingKeys(c.Config) && len(private.Keyless(c, topic)) == 0
-		readers = topicReaders{m.control.ReadersSince(topic, c.Version()), c.Private(topic) && keyed}
+		readers = topicReaders{m.control.ReadersSince(topic, c.Version()), c.Private(topic) && keyed, lane.CountOf(c.Topic(topic))}
 		m.readers.topics[topic] = readers
 	}
 	return readers

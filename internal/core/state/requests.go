@@ -71,7 +71,7 @@ func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.Desc
 	}
 	topic := &m.lanes.topics[id-1]
 	return &wire.TopicInfo{
-		Starts: topic.starts, Ends: topic.ends(), Retention: m.retention.describe(env, m.groups, id),
+		Starts: topic.starts, Ends: topic.ends(), Splits: topic.splits, Retention: m.retention.describe(env, m.groups, id),
 		RemovedSince: m.retention.removedSince(env, m.control.Steps(), id, op.GetSince()),
 	}, nil
 }

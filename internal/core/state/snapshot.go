@@ -58,7 +58,7 @@ func (s *Snapshot) Encode() []byte {
 		for _, head := range topic.heads {
 			chains = append(chains, head.Chain[:]...)
 		}
-		message.Topics = append(message.Topics, &wire.TopicSnapshot{Starts: topic.starts, Ends: topic.ends(), Chains: chains})
+		message.Topics = append(message.Topics, &wire.TopicSnapshot{Starts: topic.starts, Ends: topic.ends(), Chains: chains, Splits: topic.splits})
 	}
 	return wire.Encode(message)
 }
@@ -149,7 +149,7 @@ func restoreLanes(c *identity.Cluster, saved []*wire.TopicSnapshot) (LaneView, e
 		for number := range heads {
 			heads[number] = lane.Head{End: topic.Ends[number], Chain: proof.Hash(topic.Chains[number*proof.Size:])}
 		}
-		topics[i] = newTopicView(topicID(i), heads, topic.Starts)
+		topics[i] = newTopicView(topicID(i), heads, topic.Starts, topic.Splits)
 	}
 	return newLaneView(topics), nil
 }

@@ -96,7 +96,7 @@ func (t *topicBounds) apply(c *wire.TopicChanges) bool {
 	if len(c.Starts) > 0 {
 		t.starts = c.Starts
 	}
-	t.ends = slices.Clone(t.ends)
+	t.ends = slices.Concat(t.ends, make([]uint64, max(len(t.starts)-len(t.ends), 0))) // a split adds to the starts
 	for i, number := range c.Lanes {
 		if int64(number) >= int64(len(t.ends)) {
 			return false

@@ -22,14 +22,15 @@ func namedVersion(e lane.Event) uint32 {
 // Encrypted reports whether any event claims to be.
 func (b *Builder) Encrypted() bool { return b.encrypted }
 
-// Readership returns the latest version that the batch may name, or 0 if it has an event in the clear that c would encrypt.
+// Readership returns the latest version that the batch may name. That is 0 if it has an event in
+// the clear that c would encrypt, or one that is for another count of lanes.
 func (b *Builder) Readership(c *identity.Cluster) uint32 {
 	if c.Rules().Retired() { // which know no such field
 		return 0
 	}
 	version := uint32(min(c.Version(), MaxReadership))
 	for e := range b.Events() {
-		if !private.Encrypted(e) && c.Private(e.Lane().Topic) {
+		if topic := e.Lane().Topic; !private.Encrypted(e) && c.Private(topic) || e.Count() != lane.CountOf(c.Topic(topic)) {
 			return 0
 		}
 		version = min(version, namedVersion(e))

@@ -51,8 +51,9 @@ func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch, commit *
 				return denial
 			}
 		}
-		if id.Number >= topic.Lanes {
-			return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has no lane %d", topic.Name, id.Number)
+		// An event for another count is only turned back, since a producer may hear of a split before it takes force.
+		if count := b.Events[i].Count; id.Number >= max(topic.Lanes, uint32(count)) || count != 0 && c.Rules() < identity.FifthRules {
+			return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has no lane %d", topic.Name, count.With(id.Number))
 		}
 	}
 	return nil

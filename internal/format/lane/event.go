@@ -17,7 +17,7 @@ import (
 // are little-endian, and a length of all ones marks a missing key or value.
 //
 //	31 bits of the size of the whole event, 1 that says its value is packed
-//	u32 topic, u32 lane, i64 producer's timestamp
+//	u32 topic, u16 lane, u16 Count, i64 producer's timestamp
 //	u32 key length, u32 value length
 //	key, value
 //	headers to the end, each: u32 name length, u32 value length, name, value
@@ -52,6 +52,9 @@ type Fields struct {
 	Timestamp  int64
 	Key, Value []byte
 	Headers    []Header
+	Count      Count
+	// Choice is not encoded. A producer keeps it, to place the event again after a split.
+	Choice Choice
 }
 
 // Size is what counts against MaxEventSize.
@@ -75,7 +78,7 @@ func CheckTimestamp(t time.Time) error {
 func (f *Fields) Append(b []byte) []byte {
 	b = le.AppendUint32(b, uint32(EventOverhead+f.Size()))
 	b = le.AppendUint32(b, uint32(f.Lane.Topic))
-	b = le.AppendUint32(b, f.Lane.Number)
+	b = le.AppendUint32(b, f.Count.With(f.Lane.Number))
 	b = le.AppendUint64(b, uint64(f.Timestamp))
 	return f.AppendContents(b)
 }
@@ -154,7 +157,10 @@ func (e Event) WithContents(size int, fill func([]byte) ([]byte, error)) (Event,
 }
 
 // Lane returns the lane that the event is for.
-func (e Event) Lane() ID { return ID{wire.TopicID(le.Uint32(e[4:])), le.Uint32(e[8:])} }
+func (e Event) Lane() ID { return ID{wire.TopicID(le.Uint32(e[4:])), uint32(le.Uint16(e[8:]))} }
+
+// Count returns the one for which the event's lane was chosen. If it was appended, its topic had that count then.
+func (e Event) Count() Count { return Count(le.Uint16(e[10:])) }
 
 // Packed reports whether the value is compressed. No event from before the fifth rules is.
 func (e Event) Packed() bool { return le.Uint32(e)&packedBit != 0 }

@@ -50,7 +50,7 @@ func (w *Writer) Encrypt(buffer []byte, c *identity.Cluster, f lane.Fields) (lan
 	if err != nil {
 		return lane.Fields{}, buffer, err
 	}
-	key := e.eventKey(f.Lane.Number, f.Timestamp, number)
+	key := e.eventKey(f.Count.With(f.Lane.Number), f.Timestamp, number)
 	gcm, err := key.cipher()
 	if err != nil {
 		return lane.Fields{}, buffer, err
@@ -59,7 +59,7 @@ func (w *Writer) Encrypt(buffer []byte, c *identity.Cluster, f lane.Fields) (lan
 	buffer = slices.Grow(buffer, prefixSize+lane.ContentsOverhead+f.Size()+tagSize)
 	buffer = f.AppendContents(append(le.AppendUint32(buffer, number), hash[:]...))
 	buffer = gcm.Seal(buffer[:start+prefixSize], nonce[:], buffer[start+prefixSize:], nil)
-	return lane.Fields{Lane: f.Lane, Timestamp: f.Timestamp, Key: e.bytes, Value: buffer[start:]}, buffer, nil
+	return lane.Fields{Lane: f.Lane, Count: f.Count, Choice: f.Choice, Timestamp: f.Timestamp, Key: e.bytes, Value: buffer[start:]}, buffer, nil
 }
 
 // Renew has later events name no earlier version than this one, even where the readers are the same.
@@ -83,7 +83,7 @@ func (w *Writer) Plain(e lane.Event) (lane.Event, error) {
 	w.mu.Unlock()
 	for _, own := range slices.Backward(drawn) {
 		if bytes.Equal(own.bytes, p.envelope) {
-			return p.open(own.eventKey(e.Lane().Number, e.Timestamp(), p.number))
+			return p.open(own.eventKey(e.Count().With(e.Lane().Number), e.Timestamp(), p.number))
 		}
 	}
 	return nil, errMalformed

@@ -3,8 +3,11 @@ package blocking
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -21,6 +24,11 @@ func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error)
 		if o.Topic, err = c.Topic(ctx, name); err == nil {
 			o.Lanes, err = c.Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: o.Topic.Id}}})
 		}
+		// The topic may have been split since this client last saw the configuration.
+		if lanes := uint32(len(o.Lanes.GetTopic().GetEnds())); err == nil && lanes != o.Topic.Lanes {
+			o.Topic = proto.CloneOf(o.Topic)
+			o.Topic.FirstLanes, o.Topic.Lanes = lane.Count(0).In(o.Topic), lanes
+		}
 		return o, err
 	})
 	return outlineOn(basis, o.Topic, o.Lanes), err
@@ -31,8 +39,8 @@ func outlineOn(basis client.Basis, topic *wire.Topic, lanes *wire.Result) Outlin
 	return Outline{topic, lanes, basis}
 }
 
-// AnyOutline may be old. That is safe for a read with no end and no start time: a topic
-// never changes its lanes, and a start that retention has passed fails with ErrTrimmed.
+// AnyOutline may be old. That is safe for a read with no end and no start time: it
+// follows any later split, and a start that retention has passed fails with ErrTrimmed.
 func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
 	return OrUnordered(ctx,
 		func(ctx context.Context) (Outline, error) { return c.CurrentOutline(ctx, name) },

@@ -64,12 +64,7 @@ func (s *Summary) hasAllAbove(cut *wire.Cut) bool {
 }
 
 // StartOf returns a lane's first offset above a cut, or 0 if that is nil.
-func StartOf(cut *wire.Cut, id lane.ID) uint64 {
-	if starts := cut.GetStarts(); int64(id.Number) < int64(len(starts)) {
-		return starts[id.Number]
-	}
-	return 0
-}
+func StartOf(cut *wire.Cut, id lane.ID) uint64 { return lane.At(cut.GetStarts(), id.Number) }
 
 // CutAt returns the number of a topic's events that come before a cut extract, or 0 for a whole one.
 func (s *Summary) CutAt() (events uint64) {

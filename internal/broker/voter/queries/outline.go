@@ -34,7 +34,7 @@ func (s *Server) outline(peer identity.Peer, name string) (*wire.QueryAnswer, er
 	if denial := s.deny(peer, id, historyRoles); denial != nil {
 		return denial, nil
 	}
-	info := &wire.TopicInfo{}
+	info := &wire.TopicInfo{Splits: last.lanes.Splits(id)}
 	for number := range topic.GetLanes() {
 		l := lane.ID{Topic: id, Number: number}
 		info.Starts, info.Ends = append(info.Starts, last.lanes.Start(l)), append(info.Ends, last.lanes.End(l))

@@ -1,0 +1,70 @@
+package lane
+
+import (
+	"cmp"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A split multiplies a topic's L lanes. Lane i goes on, and some of its keys move to its
+// children, i+L, i+2L and so on. A child's birth is where its parent ended at the split.
+
+// Count is the number of lanes that a topic has been split into, or 0 before its first split. Each event names
+// one, and is appended only while that is its topic's. So an event alone shows whether it is in its key's lane.
+type Count uint16
+
+// CountOf returns the one that a topic's events must name.
+func CountOf(topic *wire.Topic) Count {
+	if topic.GetFirstLanes() == 0 {
+		return 0
+	}
+	return Count(topic.Lanes)
+}
+
+// In returns how many lanes the count stands for. Any version of the topic will do.
+func (c Count) In(topic *wire.Topic) uint32 {
+	return cmp.Or(uint32(c), topic.GetFirstLanes(), topic.GetLanes())
+}
+
+// With joins the count and a lane's number as they are stored. Before the fifth rules, all 32 bits were the number.
+func (c Count) With(number uint32) uint32 { return uint32(c)<<16 | number }
+
+// Choice finds an event's lane among any number of them. The zero Choice is that of an event whose lane was given.
+type Choice uint32
+
+const chosen = 1 << 31
+
+// ByKey is the choice of OfKey.
+func ByKey(key []byte) Choice { return Choice(hash(key)) | chosen }
+
+// InTurn is the choice of the nth event that has no key.
+func InTurn(n uint32) Choice { return Choice(n) | chosen }
+
+// Place gives the event its lane and count in a topic.
+func (f *Fields) Place(topic *wire.Topic) {
+	f.Lane.Topic, f.Count = wire.TopicID(topic.Id), CountOf(topic)
+	if f.Choice != 0 {
+		f.Lane.Number = uint32(f.Choice&^chosen) % topic.Lanes
+	}
+}
+
+// Splits is all that one topic has been through, oldest first. It is immutable.
+type Splits []*wire.Split
+
+// Birth returns nil for a lane that the topic was made with.
+func (s Splits) Birth(number uint32) (birth *wire.Birth) {
+	for i := len(s) - 1; i >= 0; i-- {
+		if was := uint32(len(s[i].Ends)); number >= was {
+			return &wire.Birth{Parent: number % was, Offset: s[i].Ends[number%was]}
+		}
+	}
+	return nil
+}
+
+// At returns a lane's entry in a list of offsets. One from before a split lacks the children, which were then at 0.
+func At[N int | uint32](offsets []uint64, number N) uint64 {
+	if int64(number) < int64(len(offsets)) {
+		return offsets[number]
+	}
+	return 0
+}
