@@ -13,7 +13,7 @@ import (
 
 // SendAltered is Send for a hostile writer, which changes an event once it is encrypted.
 func (p *Producer) SendAltered(ctx context.Context, e Event, alter func(*lane.Fields)) (Pending, error) {
-	plain, err := p.place(ctx, &e)
+	plain, err := p.client.place(ctx, &e, &p.turn, "")
 	if err != nil {
 		return Pending{}, err
 	}

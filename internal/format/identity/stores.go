@@ -86,7 +86,9 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			g.AllowSkips = false
 		}
 	}
-	usesFifthRules := func(t *wire.Topic) bool { return len(t.OnlyFrom) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0 }
+	usesFifthRules := func(t *wire.Topic) bool {
+		return len(t.OnlyFrom) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
+	}
 	paused := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused) > 0 })
 	if r < FifthRules && (paused || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
