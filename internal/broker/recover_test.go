@@ -32,7 +32,7 @@ import (
 // loaded is a cluster with one producer, and no group to hold data back.
 type loaded struct {
 	*brokertest.Cluster
-	t        *testing.T
+	t        testing.TB
 	producer *producer.Producer
 	acked    int
 	signed   []*wire.SignedRecovery // the admins' record
@@ -42,7 +42,7 @@ func startLoaded(t *testing.T, n int, settings *wire.Settings) *loaded {
 	return startLoadedWith(t, n, func(c *wire.Cluster) { c.Settings = settings })
 }
 
-func startLoadedWith(t *testing.T, n int, edit func(*wire.Cluster)) *loaded {
+func startLoadedWith(t testing.TB, n int, edit func(*wire.Cluster)) *loaded {
 	keys := identitytest.New(n, 1, func(c *wire.Cluster) { c.Groups = nil }, edit)
 	l := &loaded{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
 	core, _ := l.Client(0, identity.Producer)

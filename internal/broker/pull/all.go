@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -25,14 +26,25 @@ func AsFollower(cfg Config) *Peers {
 	return NewPeers(cfg)
 }
 
-// All gives the filed bundles that a member supplies within a time, and says which those are.
+// maxPatience bounds the wait for a member whose bytes keep coming, and is less than a voter waits for its store.
+// One that drags them out is then known to be slow, and is asked last.
+const maxPatience = 15 * time.Second
+
+// All gives the filed bundles that a member supplies before it has been silent for a time, and says which those are.
 func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait time.Duration, done func([]*batch.Bundle, []bool)) {
 	var bundles []*batch.Bundle
 	got, left := make([]bool, len(parts)), len(parts)
-	deadline := l.After(wait, func() {
+	var deadline *loop.Alarm
+	end := l.Now().Add(max(wait, maxPatience))
+	deadline = loop.NewAlarm(l, func() {
+		if more := min(peers.heardFrom(from).Add(wait).Sub(l.Now()), end.Sub(l.Now())); more > 0 {
+			deadline.Within(more)
+			return
+		}
 		left = 0
 		done(bundles, got)
 	})
+	deadline.Within(wait)
 	for i, p := range parts {
 		m := For(p.Ref)
 		m.Chapter, m.Index = p.Chapter.Height, p.Index
@@ -48,4 +60,14 @@ func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait 
 			}
 		})
 	}
+}
+
+// heardFrom returns when bytes were last coming from one of a member's servers that owe answers.
+func (p *Peers) heardFrom(from wire.Seat) (last time.Time) {
+	for _, s := range p.servers {
+		if conn := s.link.Conn(); s.Member == p.follows.MemberAt(from) && conn != nil && len(s.asks) > 0 {
+			last = slices.MaxFunc([]time.Time{last, s.heard, conn.Strain().Until}, time.Time.Compare)
+		}
+	}
+	return last
 }

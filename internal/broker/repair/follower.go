@@ -3,7 +3,6 @@ package repair
 import (
 	"errors"
 	"log/slog"
-	"math"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/pull"
@@ -103,7 +102,7 @@ func (f *Follower) Fill(done func(error)) {
 			done(errNotSupplied)
 		}
 	}
-	k.fillBelow(math.MaxUint64, func(bool) {
+	k.fillGaps(func(bool) {
 		askedAll := k.refused == nil && !st.IsFull() && f.Reached() >= f.cfg.Trust.Cluster().Quorum()
 		k.assess(askedAll, func() { f.fillExtracts(finish) })
 	})

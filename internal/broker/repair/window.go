@@ -1,13 +1,13 @@
 package repair
 
 import (
-	"math"
+	"slices"
 	"time"
 )
 
 const (
 	// Downloads run side by side in a window. It grows for as long as they take at most
-	// queueTarget longer than the quickest, and so follows the links and the disk.
+	// queueTarget longer than the quickest, and so follows the links and the disk. The most is for each store.
 	minWindow, maxWindow = 4, 64
 	queueTarget          = 100 * time.Millisecond
 	// While new events are late, each download is followed by a rest that is so many times as long. On a
@@ -17,37 +17,66 @@ const (
 	maxYield = 5 * time.Second
 )
 
+// window is the downloads of all streams, of which the oldest goes first.
+type window struct {
+	extra, open int // how many may be under way beyond minWindow, and how many are
+	quickest    time.Duration
+	streams     []*stream // that may have more to start
+}
+
+type stream struct {
+	more  func() bool
+	start func(ended func())
+	done  func()
+	open  int
+}
+
 // stream starts downloads for as long as there are more, and calls done once all have ended.
 // None may end before start has returned.
 func (k *keeper) stream(more func() bool, start func(ended func()), done func()) {
-	l, open, quickest := k.cfg.Loop, 0, time.Duration(math.MaxInt64)
-	var fill func()
-	fill = func() {
-		for open < minWindow+k.window && more() {
-			open++
-			since := l.Now()
-			start(func() {
-				took := l.Now().Sub(since)
-				quickest = min(quickest, took)
-				switch {
-				case k.cfg.Delayed() || k.trailing():
-					k.window = 0
-				case took > quickest+queueTarget:
-					k.window = max(k.window-1, 0)
-				case open >= minWindow+k.window:
-					k.window = min(k.window+1, maxWindow-minWindow)
-				}
-				k.giveWay(took, func() {
-					open--
-					fill()
-				})
-			})
-		}
-		if open == 0 {
-			done()
+	k.window.streams = append(k.window.streams, &stream{more: more, start: start, done: done})
+	k.fillWindow()
+}
+
+func (k *keeper) fillWindow() {
+	for w := &k.window; len(w.streams) > 0; {
+		if s := w.streams[0]; !s.more() {
+			if w.streams = w.streams[1:]; s.open == 0 {
+				s.done()
+			}
+		} else if w.open < minWindow+w.extra {
+			k.startDownload(s)
+		} else {
+			return
 		}
 	}
-	fill()
+}
+
+func (k *keeper) startDownload(s *stream) {
+	l, w := k.cfg.Loop, &k.window
+	if w.open == 0 {
+		w.quickest = maxTimeout
+	}
+	w.open, s.open = w.open+1, s.open+1
+	since := l.Now()
+	s.start(func() {
+		took := l.Now().Sub(since)
+		w.quickest = min(w.quickest, took)
+		switch {
+		case k.cfg.Delayed() || k.trailing():
+			w.extra = 0
+		case took > w.quickest+queueTarget:
+			w.extra = max(w.extra-1, 0)
+		case w.open >= minWindow+w.extra:
+			w.extra = min(w.extra+1, maxWindow*max(len(k.stores.Conditions()), 1)-minWindow)
+		}
+		k.giveWay(took, func() {
+			if w.open, s.open = w.open-1, s.open-1; s.open == 0 && !slices.Contains(w.streams, s) {
+				s.done()
+			}
+			k.fillWindow()
+		})
+	})
 }
 
 func (k *keeper) trailing() bool { return k.cfg.Trailing != nil && k.cfg.Trailing() }
