@@ -46,9 +46,10 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 }
 
 // Open starts a lane at an offset, and ends any earlier stream of that lane. The stream
-// fails with ErrTrimmed if its next event is no longer kept.
+// fails with ErrTrimmed if its next event is no longer kept. A lane of a split that came after OpenReader
+// is found once the client has described the cluster. Nothing orders it after its parent.
 func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
-	if err := checkLane(r.topic, lane); err != nil {
+	if err := checkLane(r.topic, lane); err != nil && checkLane(r.client.conn.Cluster().TopicNamed(r.topic.Name), lane) != nil {
 		return nil, err
 	}
 	s := &Stream{client: r.client, lane: uint32(lane), start: from, next: from, room: r.room}

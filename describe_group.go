@@ -36,6 +36,8 @@ type GroupLane struct {
 	Moving Cause
 	// Trouble is the error that the owner's handler gives at Committed. The owner chose this text.
 	Trouble string
+	// WaitsFor is set while a lane that a split made waits for the group to commit its parent up to there, and to begin on that.
+	WaitsFor *Position
 }
 
 // GroupWorker is one session in a group.
@@ -79,6 +81,9 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End,
 			Lag: time.Duration(l.Lag), Moving: causeOf(l.Moving), Trouble: l.Trouble,
 		})
+		if b := l.Birth; b != nil {
+			g.Lanes[number].WaitsFor = &Position{int(b.Parent), b.Offset}
+		}
 	}
 	workers, err := c.allWorkers(ctx, name, info)
 	if err != nil {

@@ -28,7 +28,7 @@ func (p *Producer) SendAltered(ctx context.Context, e Event, alter func(*lane.Fi
 
 // Open gives the client one event, as if a source had just delivered it.
 func (c *Client) Open(ctx context.Context, e lane.Fields, origin lane.Origin) ([]Record, error) {
-	return c.records(ctx, e.Lane.Number, 0, []fetch.Event{{Event: e.Append(nil), Origin: origin}})
+	return c.records(ctx, c.conn.Cluster().Topic(e.Lane.Topic), e.Lane.Number, 0, []fetch.Event{{Event: e.Append(nil), Origin: origin}})
 }
 
 // HearOldAnswer gives the client a description from before the version that it knows.

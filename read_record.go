@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Header is a named value that travels with an event.
@@ -27,6 +28,9 @@ type Record struct {
 	// Key and Value are nil if the producer gave none.
 	Key, Value []byte
 	Headers    []Header
+	// Pinned says that the event has a key, and that its producer chose another lane than the key then had.
+	// It has no order with the key's other events.
+	Pinned bool
 	// Member is the name of the member whose producer signed the event.
 	Member string
 	// Session is that producer's, as [Producer.Session] gives it.
@@ -41,8 +45,8 @@ type Record struct {
 }
 
 // records opens a lane's events for a caller that only looks, and so gets a record for one that is for others.
-func (c *Client) records(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
-	return c.openAll(ctx, laneNumber, first, events, func(r *Record) bool { return errors.Is(r.Err, ErrForOthers) })
+func (c *Client) records(ctx context.Context, topic *wire.Topic, laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
+	return c.openIn(ctx, topic, laneNumber, first, events, func(r *Record) bool { return errors.Is(r.Err, ErrForOthers) })
 }
 
 func passNone(*Record) bool { return false }
@@ -50,6 +54,21 @@ func passNone(*Record) bool { return false }
 // openAll can take long. It stops at an event that others may be able to open, unless pass allows it, so that a lane
 // waits for a key or for a member that has one. With an error, it has the records before the first that must be tried again.
 func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event, pass func(*Record) bool) ([]Record, error) {
+	var topic *wire.Topic
+	if i := slices.IndexFunc(events, func(e fetch.Event) bool { return !e.Lost() }); i >= 0 {
+		id := events[i].Event.Lane().Topic
+		if c.conn.Cluster().Topic(id) == nil { // a worker may have joined by an old cluster file
+			_, _ = c.conn.Describe(ctx)
+		}
+		if topic = c.conn.Cluster().Topic(id); topic == nil {
+			return nil, fmt.Errorf("lane %d: the cluster has yet to describe its topic", laneNumber)
+		}
+	}
+	return c.openIn(ctx, topic, laneNumber, first, events, pass)
+}
+
+// openIn is openAll, given any version of the events' topic.
+func (c *Client) openIn(ctx context.Context, topic *wire.Topic, laneNumber uint32, first uint64, events []fetch.Event, pass func(*Record) bool) ([]Record, error) {
 	c.reader.Recheck()
 	cluster := c.conn.Cluster()
 	records := make([]Record, len(events))
@@ -64,6 +83,7 @@ func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, e
 		r.fill(plain, err)
 		switch forOthers := errors.Is(err, ErrForOthers); {
 		case err == nil:
+			r.Pinned = plain.Pinned(topic)
 		case forOthers && !pass(r):
 			err = fmt.Errorf("%w: %s", ErrNoReadingKey, err.Error())
 		case errors.Is(err, ErrUnreadable), errors.Is(err, ErrNoReadingKey) && pass(r):

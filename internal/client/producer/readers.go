@@ -128,5 +128,5 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 
 func fieldsOf(e lane.Event) lane.Fields {
 	key, value := e.KeyValue()
-	return lane.Fields{Lane: e.Lane(), Timestamp: e.Timestamp(), Key: key, Value: value, Headers: slices.Collect(e.Headers())}
+	return lane.Fields{Lane: e.Lane(), Count: e.Count(), Timestamp: e.Timestamp(), Key: key, Value: value, Headers: slices.Collect(e.Headers())}
 }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -40,11 +41,20 @@ func ByKey(key []byte) Choice { return Choice(hash(key)) | chosen }
 // InTurn is the choice of the nth event that has no key.
 func InTurn(n uint32) Choice { return Choice(n) | chosen }
 
+// Among returns the lane that is chosen of so many.
+func (c Choice) Among(lanes uint32) uint32 { return uint32(c&^chosen) % lanes }
+
+// Pinned reports whether an event in the clear has a key, and is for another lane than the key then had. Any version of its topic will do.
+func (e Event) Pinned(topic *wire.Topic) bool {
+	key, _ := e.KeyValue()
+	return key != nil && OfKey(key, e.Count().In(topic)) != e.Lane().Number
+}
+
 // Place gives the event its lane and count in a topic.
 func (f *Fields) Place(topic *wire.Topic) {
 	f.Lane.Topic, f.Count = wire.TopicID(topic.Id), CountOf(topic)
 	if f.Choice != 0 {
-		f.Lane.Number = uint32(f.Choice&^chosen) % topic.Lanes
+		f.Lane.Number = f.Choice.Among(topic.Lanes)
 	}
 }
 
@@ -59,6 +69,14 @@ func (s Splits) Birth(number uint32) (birth *wire.Birth) {
 		}
 	}
 	return nil
+}
+
+// Way returns the lanes that a choice has had, oldest first, in a topic that now has so many.
+func (s Splits) Way(c Choice, lanes uint32) (way []uint32) {
+	for _, split := range s {
+		way = append(way, c.Among(uint32(len(split.Ends))))
+	}
+	return slices.Compact(append(way, c.Among(lanes)))
 }
 
 // At returns a lane's entry in a list of offsets. One from before a split lacks the children, which were then at 0.

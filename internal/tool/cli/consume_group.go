@@ -89,10 +89,10 @@ func (r *consumption) awaitCommitted(ctx context.Context) error {
 		defer cancel()
 		group, err := r.client.DescribeGroup(ctx, r.group)
 		// Under the first rules a group that is made again has the same id.
-		if err == nil && (group.ID != r.groupID || len(group.Lanes) != len(r.ranges)) {
+		if err == nil && (group.ID != r.groupID || len(group.Lanes)%len(r.ranges) != 0) {
 			err = fmt.Errorf("%w: group %q %w: it was deleted and made again", tallylog.ErrRefused, r.group, tallylog.ErrNotFound)
 		}
-		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool {
+		return err == nil && !slices.ContainsFunc(group.Lanes[:len(r.ranges)], func(l tallylog.GroupLane) bool {
 			return l.Committed < r.ranges[l.Lane].End
 		}), err
 	})

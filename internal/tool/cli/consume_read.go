@@ -88,14 +88,13 @@ func (r *consumption) checkLanes(topic tallylog.TopicConfig) error {
 	return nil
 }
 
-// span also returns how many events it holds at most, or 0 if it has no end.
+// span also returns how many events it holds at most, or 0 if that is unknown.
 func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
-	span = tallylog.Span{Topic: topic, Since: r.since.Time, From: map[int]uint64{}, To: map[int]uint64{}}
+	span = tallylog.Span{Topic: topic, Lanes: r.lanes, Since: r.since.Time, From: map[int]uint64{}, To: map[int]uint64{}}
 	for _, l := range r.ranges {
 		if r.lanes != nil && !slices.Contains(r.lanes, l.Lane) {
 			continue
 		}
-		span.Lanes = append(span.Lanes, l.Lane)
 		from, given := r.offset.in(l)
 		if given {
 			span.From[l.Lane] = from
@@ -105,13 +104,13 @@ func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
 			total += int64(span.To[l.Lane] - from)
 		}
 	}
+	if r.key != "" {
+		span.Key, total = []byte(r.key), 0
+	}
 	return span, total
 }
 
 func (r *consumption) read(ctx context.Context, topic string) error {
-	if r.key != "" && r.lanes == nil {
-		r.lanes = []int{tallylog.LaneOfKey([]byte(r.key), len(r.ranges))}
-	}
 	span, total := r.span(topic)
 	bar := newProgress("reading", total, true)
 	defer bar.finish()
@@ -150,21 +149,15 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 // pick returns the records to show, of which at most so many count. One that cannot be opened
 // may have the key that is sought, so it is reported, though it does not count as a match.
 func (r *consumption) pick(records []tallylog.Record, most uint64) (picked []tallylog.Record, counted uint64) {
-	if r.key == "" {
-		counted = min(uint64(len(records)), most)
-		return records[:counted], counted
-	}
-	for _, e := range records {
+	for i := range records {
 		if counted == most {
-			break
+			return records[:i], counted
 		}
-		if e.Err != nil {
-			picked = append(picked, e)
-		} else if string(e.Key) == r.key {
-			picked, counted = append(picked, e), counted+1
+		if r.key == "" || records[i].Err == nil {
+			counted++
 		}
 	}
-	return picked, counted
+	return records, counted
 }
 
 // ended treats an interruption as the usual end of a stream that has no other.
@@ -180,7 +173,7 @@ func (r *consumption) ended(ctx context.Context, err error) error {
 
 func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, error) {
 	if r.app.json {
-		return topicLines(records, epoch, len(r.ranges))
+		return topicLines(records, epoch)
 	}
 	var text bytes.Buffer
 	for i := range records {

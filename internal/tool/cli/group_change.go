@@ -69,6 +69,7 @@ func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic stri
 	if err != nil {
 		return nil, err
 	}
+	offsets = append(offsets, make([]uint64, max(len(ranges)-len(offsets), 0))...) // for a split in between
 	unused := len(s.lanes)
 	for i, l := range ranges {
 		if offset, ok := s.offset.in(l); ok {

@@ -45,8 +45,22 @@ type groupLaneView struct {
 	Committed uint64  `json:"committed"`
 	End       uint64  `json:"end"`
 	lagView
-	Moving  tallylog.Cause `json:"moving,omitempty"`
-	Trouble string         `json:"trouble,omitempty"`
+	Moving   tallylog.Cause `json:"moving,omitempty"`
+	Trouble  string         `json:"trouble,omitempty"`
+	WaitsFor *positionView  `json:"waits_for,omitempty"`
+}
+
+type positionView struct {
+	Lane   int    `json:"lane"`
+	Offset uint64 `json:"offset"`
+}
+
+func (l groupLaneView) remarks() string {
+	remarks := when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving))
+	if l.WaitsFor != nil {
+		remarks += fmt.Sprintf("waits for lane %d to reach offset %d", l.WaitsFor.Lane, l.WaitsFor.Offset)
+	}
+	return remarks + l.Trouble
 }
 
 type workerView struct {
@@ -75,7 +89,7 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 		workers[w.ID] = &v.Workers[i]
 	}
 	for _, l := range info.Lanes {
-		lane := groupLaneView{l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)}, l.Moving, l.Trouble}
+		lane := groupLaneView{l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)}, l.Moving, l.Trouble, (*positionView)(l.WaitsFor)}
 		if owner := workers[l.Owner]; owner != nil {
 			lane.Owner = &owner.ID
 			owner.Lanes++
@@ -98,7 +112,7 @@ func (v groupView) print(t *table) {
 		if l.Owner != nil {
 			owner = *l.Owner
 		}
-		t.row(l.Lane, owner, l.Epoch, l.Committed, l.End, l.Lag, l.LagSeconds, when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving))+l.Trouble)
+		t.row(l.Lane, owner, l.Epoch, l.Committed, l.End, l.Lag, l.LagSeconds, l.remarks())
 	}
 	for i, w := range v.Workers {
 		if i == 0 {

@@ -43,7 +43,7 @@ type headerLine struct {
 }
 
 func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
-	line := &recordLine{Lane: r.Lane, Offset: r.Offset, Epoch: epoch, Member: r.Member, Timestamp: r.Timestamp.UTC(), Appended: r.Appended.UTC()}
+	line := &recordLine{Lane: r.Lane, Offset: r.Offset, Epoch: epoch, Member: r.Member, Pinned: r.Pinned, Timestamp: r.Timestamp.UTC(), Appended: r.Appended.UTC()}
 	if r.Err != nil {
 		line.Error, line.Lost = r.Err.Error(), errors.Is(r.Err, tallylog.ErrLost)
 		return line
@@ -59,15 +59,8 @@ func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
 	return line
 }
 
-// newTopicLine is newRecordLine for an event of a topic with so many lanes.
-func newTopicLine(r *tallylog.Record, epoch *uint64, lanes int) *recordLine {
-	line := newRecordLine(r, epoch)
-	line.Pinned = r.Key != nil && r.Lane != tallylog.LaneOfKey(r.Key, lanes)
-	return line
-}
-
 // topicLines encodes events on several cores, since that takes longer than fetching and checking them.
-func topicLines(records []tallylog.Record, epoch *uint64, lanes int) ([]byte, error) {
+func topicLines(records []tallylog.Record, epoch *uint64) ([]byte, error) {
 	const perPart = 64
 	parts := slices.Collect(slices.Chunk(records, perPart))
 	texts := make([][]byte, len(parts))
@@ -77,7 +70,7 @@ func topicLines(records []tallylog.Record, epoch *uint64, lanes int) ([]byte, er
 			var text bytes.Buffer
 			encoder := newEncoder(&text)
 			for j := 0; j < len(part) && err == nil; j++ {
-				err = encoder.Encode(newTopicLine(&part[j], epoch, lanes))
+				err = encoder.Encode(newRecordLine(&part[j], epoch))
 			}
 			texts[i] = text.Bytes()
 			return err

@@ -98,7 +98,7 @@ func TestALongBatchIsPrintedAsJSONInOrder(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got, err := topicLines(records, nil, 1); err != nil || !bytes.Equal(got, want.Bytes()) {
+	if got, err := topicLines(records, nil); err != nil || !bytes.Equal(got, want.Bytes()) {
 		t.Errorf("got %d bytes, want %d: %v", len(got), want.Len(), err)
 	}
 }

@@ -151,7 +151,7 @@ func (p *production) feed(ctx context.Context, sends chan<- send) {
 	for err == nil {
 		var numbers []uint64
 		var events []tallylog.Event
-		numbers, events, err = p.gather()
+		numbers, events, err = p.gather(ctx)
 		if len(events) > 0 && !queue(func() send { return p.send(ctx, numbers, events) }) {
 			return
 		}
@@ -169,7 +169,7 @@ func (p *production) send(ctx context.Context, numbers []uint64, events []tallyl
 
 // gather waits for one line, and takes those that have arrived with it. It returns
 // the good lines before a bad one together with the error.
-func (p *production) gather() (numbers []uint64, events []tallylog.Event, err error) {
+func (p *production) gather(ctx context.Context) (numbers []uint64, events []tallylog.Event, err error) {
 	for size := 0; len(events) == 0 || len(events) < sendLines && size < sendBytes && p.input.ready(); {
 		line, err := p.input.next()
 		if errors.Is(err, io.EOF) {
@@ -180,7 +180,7 @@ func (p *production) gather() (numbers []uint64, events []tallylog.Event, err er
 		}
 		event := tallylog.Event{Topic: p.topic.Name}
 		if err == nil {
-			err = p.parse(line, &event)
+			err = p.parse(ctx, line, &event)
 		}
 		if err != nil {
 			return numbers, events, badInputf("line %d: %w; it and later lines were not sent", p.input.number, err)
@@ -191,7 +191,7 @@ func (p *production) gather() (numbers []uint64, events []tallylog.Event, err er
 	return numbers, events, nil
 }
 
-func (p *production) parse(line []byte, e *tallylog.Event) error {
+func (p *production) parse(ctx context.Context, line []byte, e *tallylog.Event) error {
 	if p.format == "json" {
 		if err := parseEventLine(bytes.TrimSpace(line), e); err != nil {
 			return err
@@ -203,7 +203,13 @@ func (p *production) parse(line []byte, e *tallylog.Event) error {
 	} else {
 		return fmt.Errorf("it has no %q, so it has no key", p.keySep)
 	}
-	if e.Lane != nil {
+	if e.Lane != nil && checkLane(p.topic, *e.Lane) != nil {
+		// The topic may have been split meanwhile.
+		ctx, cancel := context.WithTimeout(ctx, p.timeout)
+		defer cancel()
+		if ranges, err := p.client.DescribeTopic(ctx, e.Topic); err == nil {
+			p.topic.Lanes = uint32(len(ranges))
+		}
 		if err := checkLane(p.topic, *e.Lane); err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func (a *app) proveEvent() *cobra.Command {
 		}),
 	}
 	f := cmd.Flags()
-	f.StringVar(&at.key, "key", "", "the event's `KEY`; only its lane is searched")
+	f.StringVar(&at.key, "key", "", "the event's `KEY`; only the lanes that it has had are searched")
 	f.IntVar(&at.lane, "lane", 0, "the event's lane")
 	f.Uint64Var(&at.offset, "offset", 0, "the event's offset")
 	f.Var(&at.since, "since", "search only what was appended from this "+timeUsage)
@@ -54,34 +54,43 @@ func (a *app) proveEvent() *cobra.Command {
 
 // find fills in the lane and offset of the one event that has the key. It never chooses among several.
 func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string) error {
-	_, topic, err := topics.fetch(ctx, c, name)
+	if _, _, err := topics.fetch(ctx, c, name); err != nil {
+		return err
+	}
+	ranges, err := c.DescribeTopic(ctx, name)
 	if err != nil {
 		return err
 	}
-	if !at.hasLane {
-		at.lane = tallylog.LaneOfKey([]byte(at.key), int(topic.Lanes))
+	span := tallylog.Span{Topic: name, Key: []byte(at.key), Since: at.since.Time, UntilEnd: true, From: map[int]uint64{}, To: map[int]uint64{}}
+	if at.hasLane {
+		span.Lanes = []int{at.lane}
+	} else {
+		at.lane = tallylog.LaneOfKey(span.Key, len(ranges))
 	}
-	span := tallylog.Span{Topic: name, Lanes: []int{at.lane}, Since: at.since.Time, UntilEnd: true}
-	if at.hasOffset {
-		span.From, span.To = map[int]uint64{at.lane: at.offset}, map[int]uint64{at.lane: at.offset + 1}
+	for _, l := range ranges {
+		// A lane that the key has left may have dropped the offset long ago.
+		if at.hasOffset && l.Lane != at.lane && at.offset < l.Start {
+			span.To[l.Lane] = 0
+		} else if at.hasOffset {
+			span.From[l.Lane], span.To[l.Lane] = at.offset, at.offset+1
+		}
 	}
-	var first uint64
+	var first tallylog.Record
 	var unopened *tallylog.Record
 	count := 0
 	for record, err := range c.Read(ctx, span) {
-		if err != nil {
+		switch {
+		case err != nil:
 			return fmt.Errorf("searching lane %d, which --since shortens: %w", at.lane, err)
-		}
-		if errors.Is(record.Err, tallylog.ErrForOthers) {
-			return fmt.Errorf("cannot tell whether offset %d of lane %d has the key %q, so give --offset or --since: %w", record.Offset, at.lane, at.key, record.Err)
-		}
-		if record.Err != nil {
+		case errors.Is(record.Err, tallylog.ErrForOthers):
+			return fmt.Errorf("cannot tell whether offset %d of lane %d has the key %q, so give --offset or --since: %w", record.Offset, record.Lane, at.key, record.Err)
+		case record.Err != nil:
 			unopened = &record
-		} else if string(record.Key) == at.key {
+		default:
 			if count++; count == 1 {
-				first = record.Offset
+				first = record
 			}
-			at.offset = record.Offset
+			at.lane, at.offset = record.Lane, record.Offset
 		}
 	}
 	switch {
@@ -91,9 +100,11 @@ func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string)
 		return badInputf("found no such event with the key %q in lane %d, but at offset %d, from %s, %v", at.key, at.lane, unopened.Offset, unopened.Member, unopened.Err)
 	case count == 0:
 		return badInputf("found no such event with the key %q in lane %d", at.key, at.lane)
+	case first.Lane != at.lane:
+		return badInputf("%d events have the key %q, from lane %d to lane %d: add the --lane and --offset of one, which consume --key --json shows", count, at.key, first.Lane, at.lane)
 	case count > 1:
 		return badInputf("%d events of lane %d have the key %q, from offset %d to %d: add the --offset of one, which consume --key --json shows",
-			count, at.lane, at.key, first, at.offset)
+			count, at.lane, at.key, first.Offset, at.offset)
 	}
 	return nil
 }

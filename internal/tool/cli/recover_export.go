@@ -100,9 +100,9 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 				unopened++
 			} else {
 				record.Key, record.Value = plain.KeyValue()
-				record.Headers = slices.Collect(plain.Headers())
+				record.Headers, record.Pinned = slices.Collect(plain.Headers()), plain.Pinned(topic)
 			}
-			if err := encoder.Encode(newTopicLine(record, nil, int(topic.GetLanes()))); err != nil {
+			if err := encoder.Encode(newRecordLine(record, nil)); err != nil {
 				return err
 			}
 		}

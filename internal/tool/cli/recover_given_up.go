@@ -49,9 +49,9 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 				unopened++
 			} else {
 				record.Key, record.Value = plain.KeyValue()
-				record.Headers = slices.Collect(plain.Headers())
+				record.Headers, record.Pinned = slices.Collect(plain.Headers()), plain.Pinned(topic)
 			}
-			if err := newEncoder(&text).Encode(givenUpLine{recordLine: newTopicLine(record, nil, int(topic.GetLanes()))}); err != nil {
+			if err := newEncoder(&text).Encode(givenUpLine{recordLine: newRecordLine(record, nil)}); err != nil {
 				return err
 			}
 		}

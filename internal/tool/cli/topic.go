@@ -13,7 +13,7 @@ import (
 
 func (a *app) topic() *cobra.Command {
 	return parent("topic", "List, describe, create and change topics",
-		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate())
+		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate(), a.topicSplit())
 }
 
 func printTopics(t *table, all ...tallylog.TopicConfig) {
@@ -102,7 +102,7 @@ func (a *app) topicCreate() *cobra.Command {
 		Example: "  tallylog topic create refunds --lanes 64 --writers bank-0,bank-1 --readers '*'",
 		Args:    arguments(1),
 	}
-	cmd.Flags().Uint32Var(&topic.Lanes, "lanes", 0, "the number of lanes, which can never change")
+	cmd.Flags().Uint32Var(&topic.Lanes, "lanes", 0, "the number of lanes, which a split can later multiply")
 	topicFlags(cmd, &topic)
 	require(cmd, "lanes", "writers", "readers")
 	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
@@ -128,4 +128,21 @@ func (a *app) topicUpdate() *cobra.Command {
 			given(cmd, "only-from", &topic.OnlyFrom, flags.OnlyFrom)
 		})
 	}))
+}
+
+func (a *app) topicSplit() *cobra.Command {
+	var lanes int
+	cmd := &cobra.Command{
+		Use: "split TOPIC --lanes N", Short: "Propose more lanes for a topic",
+		Long: `Propose that a topic of L lanes have any multiple of L. This cannot be undone.
+
+Lane i goes on, and some of its keys move to lanes i+L, i+2L and so on. A group begins on
+those once it has committed lane i up to the split, so every key keeps its order.
+No client needs a restart.`,
+		Example: "  tallylog topic split payments --lanes 1024",
+		Args:    arguments(1), ValidArgsFunction: topics.complete(a),
+	}
+	cmd.Flags().IntVar(&lanes, "lanes", 0, "the number of lanes that it is to have")
+	require(cmd, "lanes")
+	return a.proposing(cmd, offline(func(args []string) tallylog.Change { return tallylog.SplitTopic(args[0], lanes) }))
 }
