@@ -46,7 +46,7 @@ func (s *stream) check(from wire.Seat, m *wire.ToRelay) ([]claim, error) {
 			return nil, errBadResults
 		}
 		claims[i] = claim{root: m.Root, outcome: outcome, tree: batch.ResultTree(outcome.Results)}
-		if top, ok := proof.Climb(claims[i].tree.Root(), outcome.Path); !ok || delivery.Root(top) != root {
+		if top, ok := proof.Climb(claims[i].tree.Root(), outcome.Path); !ok || top != root {
 			return nil, errBadResults
 		}
 	}

@@ -67,7 +67,7 @@ func (s *subscription) spend(first, cost, end uint64) (free uint64) {
 
 // unparkIfHot lets an owner spend its earnings before they outgrow what it may save up.
 func (s *subscription) unparkIfHot() {
-	if c := s.consumer; s.state == parked && s.allowance.earned >= maxEarned/8 && s.ownedIn(c.grants()) {
+	if c := s.consumer; s.state == parked && s.allowance.earned >= maxEarned/8 && s.earns() {
 		c.parked = slices.DeleteFunc(c.parked, func(other *subscription) bool { return other == s })
 		s.makeDue()
 	}
@@ -78,9 +78,8 @@ func (c *consumer) unparkOwned() {
 	if len(c.parked) == 0 || len(c.owned) == 0 {
 		return
 	}
-	grants := c.grants()
 	c.parked = slices.DeleteFunc(c.parked, func(s *subscription) bool {
-		free := s.allowance.earned >= delivery.MinPortion && s.ownedIn(grants)
+		free := s.allowance.earned >= delivery.MinPortion && s.earns()
 		if free {
 			s.makeDue()
 		}
@@ -91,15 +90,15 @@ func (c *consumer) unparkOwned() {
 	}
 }
 
-// grants returns the lanes that the consumer owns. Of a worker's connections to a member, only the newest owns any.
-func (c *consumer) grants() []*wire.Grant {
-	if _, elsewhere := slices.BinarySearch(c.feed.block.Elsewhere, wire.WorkerID(c.hello.Worker)); elsewhere {
-		return nil
-	}
-	return c.grantsHere()
+// earns reports whether the consumer owns lanes, and no later home of the member gathers them.
+func (c *consumer) earns() bool {
+	_, elsewhere := slices.BinarySearch(c.feed.block.Elsewhere, wire.WorkerID(c.hello.Worker))
+	return len(c.owned) > 0 && !elsewhere
 }
 
-// grantsHere is grants, as if the member had no other home.
+func (s *subscription) earns() bool { return s.owner && s.consumer.earns() }
+
+// grantsHere returns the lanes that the consumer owns. Of a worker's connections here, only the newest owns any.
 func (c *consumer) grantsHere() []*wire.Grant {
 	w := c.session()
 	if w == nil {

@@ -92,11 +92,11 @@ func TestTheCacheIsBoundedInBytesAndAge(t *testing.T) {
 	}
 	r.RunFor(ms)
 	id := lane.ID{Topic: identitytest.TopicID}
-	if c := &r.feed.cache; c.bytes > 100_000 || c.from(id, 40) != nil || c.from(id, 45) == nil {
+	if c := &r.feed.cache; c.bytes > 100_000 || r.feed.Cached(id, 40) != nil || r.feed.Cached(id, 45) == nil {
 		t.Fatalf("it holds %d bytes in %d blocks", c.bytes, len(c.blocks))
 	}
 	r.RunFor(cacheAge + time.Second)
-	if c := &r.feed.cache; c.bytes != 0 || len(c.lanes[id]) != 0 {
+	if c := &r.feed.cache; c.bytes != 0 || len(r.feed.watchersOf(id).runs) != 0 {
 		t.Fatalf("it still holds %d bytes", c.bytes)
 	}
 }

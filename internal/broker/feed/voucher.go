@@ -17,15 +17,15 @@ import (
 // having kept anything. A seal shows nothing of the receipt.
 type sealer [24]byte
 
-// seal hashes input of one fixed length, so it needs no HMAC against extension.
-func (secret *sealer) seal(lane uint32, epoch, from, to uint64, receipt *proof.Hash) []byte {
+// seal appends to out. It hashes input of one fixed length, so it needs no HMAC against extension.
+func (secret *sealer) seal(out []byte, lane uint32, epoch, from, to uint64, receipt *proof.Hash) []byte {
 	var buf [len(secret) + 28 + proof.Size]byte
 	b := binary.LittleEndian.AppendUint32(append(buf[:0], secret[:]...), lane)
 	for _, number := range [...]uint64{epoch, from, to} {
 		b = binary.LittleEndian.AppendUint64(b, number)
 	}
 	sum := sha256.Sum256(append(b, receipt[:]...))
-	return sum[:delivery.SealSize]
+	return append(out, sum[:delivery.SealSize]...)
 }
 
 // vouch answers receipts for ranges that this connection was sent. It runs off the loop.
@@ -38,7 +38,7 @@ func (c *consumer) vouch(hello *wire.FeedHello, receipts *wire.FeedReceipts) (*w
 	}
 	for _, r := range receipts.Lanes {
 		hash, ok := proof.ToHash(r.Hash)
-		if !ok || subtle.ConstantTimeCompare(r.Seal, c.sealer.seal(r.Lane, r.Epoch, r.From, r.To, &hash)) != 1 {
+		if !ok || subtle.ConstantTimeCompare(r.Seal, c.sealer.seal(nil, r.Lane, r.Epoch, r.From, r.To, &hash)) != 1 {
 			return nil, errors.New("a receipt does not match what was sent")
 		}
 	}

@@ -14,13 +14,15 @@ type watchers struct {
 	// waiting have credit, and lack only their next event. Whoever leaves it is served, and pays, or is parked.
 	waiting byNext
 	all     byNext
+	shelf
+	leaf int // its place among the heads that were last signed with it
 }
 
 func (f *Feed) watchersOf(id lane.ID) *watchers {
-	w := f.watchers[id]
+	w := f.watchers.Get(id)
 	if w == nil {
 		w = &watchers{waiting: byNext{slot: inWaiting}, all: byNext{slot: inAll}}
-		f.watchers[id] = w
+		f.watchers.Set(id, w)
 	}
 	return w
 }

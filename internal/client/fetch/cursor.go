@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch/verify"
-	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -104,17 +103,12 @@ func (c *cursor) stop() {
 func (c *cursor) fail(err error) {
 	if !c.stopped {
 		c.stop()
-		c.tell(func() { c.fetcher.cfg.Failed(c.number, err) })
+		c.fetcher.post(func() {
+			if c.fetcher.cursor(c.number) == c {
+				c.fetcher.cfg.Failed(c.number, err)
+			}
+		})
 	}
-}
-
-// tell runs a callback later, if this opening of the lane still stands.
-func (c *cursor) tell(callback func()) {
-	c.fetcher.post(func() {
-		if c.fetcher.cursor(c.number) == c {
-			callback()
-		}
-	})
 }
 
 // checkTrimmed acts on a start of the lane that f+1 sources bear out.
@@ -165,8 +159,6 @@ func (c *cursor) advance() {
 	c.grant()
 	if c.disputed {
 		f.reviewUrgently()
-	} else {
-		f.reviewSoon()
 	}
 }
 
@@ -174,21 +166,33 @@ func (c *cursor) advance() {
 func (c *cursor) released(count int, cost uint64, live bool) {
 	f, first := c.fetcher, c.firstArrival()
 	if len(c.ready) == count {
-		c.tell(c.announce)
+		c.announceSoon()
 	}
 	c.readyCost, c.eventCost = c.readyCost+cost, cost/uint64(count)
-	for i, now := len(c.ready)-count, private.Now(); i < len(c.ready); i++ {
-		c.ready[i].Arrived = now
+	for i := len(c.ready) - count; i < len(c.ready); i++ {
+		c.ready[i].Arrived = f.arrival
 	}
 	f.cfg.History.noteVerified(c)
 	f.released.Join(measure.Cohort{Since: first, Events: count})
-	c.unhandled.Join(measure.Cohort{Since: f.loop.Now(), Events: count})
+	c.unhandled.Join(measure.Cohort{Since: f.arrived, Events: count})
 	c.grade(cost, first, live)
 }
 
-func (c *cursor) announce() {
-	if len(c.ready) > 0 {
-		c.fetcher.cfg.Ready(c.number)
+func (c *cursor) announceSoon() {
+	f := c.fetcher
+	if f.unannounced = append(f.unannounced, c); len(f.unannounced) == 1 {
+		f.post(f.announce)
+	}
+}
+
+// announce passes over a lane that was dropped meanwhile, since that has nothing ready.
+func (f *Fetcher) announce() {
+	cursors := f.unannounced
+	f.unannounced = make([]*cursor, 0, len(cursors))
+	for _, c := range cursors {
+		if len(c.ready) > 0 && !f.closed {
+			f.cfg.Ready(c.number)
+		}
 	}
 }
 

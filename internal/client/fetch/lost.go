@@ -20,7 +20,7 @@ func (c *cursor) passLost() {
 	}
 	if count := len(c.ready) - had; count > 0 {
 		if had == 0 {
-			c.tell(c.announce)
+			c.announceSoon()
 		}
 		c.readyCost, c.disputed = c.readyCost+uint64(count), false
 		f.cfg.History.noteVerified(c)

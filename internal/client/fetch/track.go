@@ -72,7 +72,7 @@ func (t *track) receive(p *verify.Part) error {
 	if p.Cost > t.credit-t.spent || p.Count() == 0 && !t.headsOnly {
 		return errProtocol
 	}
-	if err := t.Receive(p, t.cursor.fetcher.loop.Now()); err != nil {
+	if err := t.Receive(p, t.cursor.fetcher.arrived); err != nil {
 		return err
 	}
 	t.resume()
@@ -101,6 +101,7 @@ func (t *track) notice(n *wire.FeedNotice) error {
 		}
 		t.resume()
 		c.advance()
+		c.fetcher.reviewSoon()
 		return nil
 	}
 	t.fallBehind(denied, c.fetcher.loop.Now())

@@ -136,10 +136,10 @@ func (s *source) ask(r *voucherRequest) {
 	receipts := &wire.FeedReceipts{Id: s.fetcher.newID(), NameTopic: true}
 	for _, n := range r.needs {
 		t := n.cursor.trackOf(s)
-		shown := t.Shown()
+		shown, hash := t.Shown(), t.Receipt()
 		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
 			Lane: n.cursor.number, Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
-			Hash: shown.Hash[:], Seal: shown.Seal,
+			Hash: hash[:], Seal: shown.Seal,
 		})
 		// Credit that goes along seldom needs a message of its own.
 		s.changed = append(s.changed, n.cursor.number)

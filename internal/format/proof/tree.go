@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math/bits"
 	"slices"
@@ -61,20 +62,31 @@ func (t Tree) Root() Hash { return t.nodes[1] }
 
 // Path proves the leaf at index.
 func (t Tree) Path(index int) *wire.Path {
-	width := len(t.nodes) / 2
-	siblings := make([]byte, 0, Size*bits.TrailingZeros(uint(width)))
-	for i := width + index; i > 1; i /= 2 {
-		siblings = append(siblings, t.nodes[i^1][:]...)
+	path := &wire.Path{Siblings: make([]byte, 0, Size*bits.TrailingZeros(uint(len(t.nodes)/2)))}
+	t.Extend(path, index)
+	return path
+}
+
+// Extend continues a path that has reached the leaf at index, in place.
+func (t Tree) Extend(path *wire.Path, index int) {
+	path.Turns |= uint64(index) << (len(path.Siblings) / Size)
+	for i := len(t.nodes)/2 + index; i > 1; i /= 2 {
+		path.Siblings = append(path.Siblings, t.nodes[i^1][:]...)
 	}
-	return &wire.Path{Turns: uint64(index), Siblings: siblings}
 }
 
 // Join continues a path within a tree by the path of that tree's root in another.
 func Join(lower, upper *wire.Path) *wire.Path {
-	return &wire.Path{
-		Turns:    lower.GetTurns() | upper.GetTurns()<<(len(lower.GetSiblings())/Size),
-		Siblings: slices.Concat(lower.GetSiblings(), upper.GetSiblings()),
-	}
+	path := &wire.Path{Siblings: make([]byte, 0, len(lower.GetSiblings())+len(upper.GetSiblings()))}
+	Extend(path, lower)
+	Extend(path, upper)
+	return path
+}
+
+// Extend is Join in place.
+func Extend(path, upper *wire.Path) {
+	path.Turns |= upper.GetTurns() << (len(path.Siblings) / Size)
+	path.Siblings = append(path.Siblings, upper.GetSiblings()...)
 }
 
 // Climb returns the root that an untrusted path leads to, or false if it is malformed.
@@ -84,13 +96,45 @@ func Climb(leaf Hash, path *wire.Path) (Hash, bool) {
 		return Hash{}, false
 	}
 	for ; len(siblings) > 0; siblings, turns = siblings[Size:], turns>>1 {
-		if sibling := (*Hash)(siblings); turns&1 == 1 {
-			leaf = parent(sibling, &leaf)
-		} else {
-			leaf = parent(&leaf, sibling)
-		}
+		leaf = step(&leaf, siblings, turns)
 	}
 	return leaf, turns == 0
+}
+
+// Climber checks untrusted paths to one root. It stops where a path joins the last that held.
+type Climber struct {
+	Root  Hash
+	last  *wire.Path
+	nodes [maxDepth]Hash // that the last went through, from its leaf up
+}
+
+// Reaches reports whether path leads from leaf to the root. The path must not change afterwards.
+func (c *Climber) Reaches(leaf Hash, path *wire.Path) bool {
+	last, siblings, turns := c.last, path.GetSiblings(), path.GetTurns()
+	if c.last = nil; len(siblings)%Size != 0 || len(siblings) > maxDepth*Size {
+		return false
+	}
+	sameDepth := len(last.GetSiblings()) == len(siblings)
+	for level := 0; len(siblings) > 0; level, siblings, turns = level+1, siblings[Size:], turns>>1 {
+		if sameDepth && leaf == c.nodes[level] && turns == last.Turns>>level && bytes.HasSuffix(last.Siblings, siblings) {
+			leaf, turns = c.Root, 0
+			break
+		}
+		c.nodes[level], leaf = leaf, step(&leaf, siblings, turns)
+	}
+	if leaf != c.Root || turns != 0 {
+		return false
+	}
+	c.last = path
+	return true
+}
+
+// step goes up by the first of a path's siblings and turns.
+func step(node *Hash, siblings []byte, turns uint64) Hash {
+	if turns&1 == 1 {
+		return parent((*Hash)(siblings), node)
+	}
+	return parent(node, (*Hash)(siblings))
 }
 
 func parent(left, right *Hash) Hash {

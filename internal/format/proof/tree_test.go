@@ -47,6 +47,34 @@ func TestChangingLeavesEqualsRebuilding(t *testing.T) {
 	})
 }
 
+func TestAClimberJudgesEachPathAsClimbDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		leaves := make([]proof.Hash, rapid.IntRange(1, 20).Draw(t, "leaves"))
+		for i := range leaves {
+			leaves[i][0] = byte(i + 1)
+		}
+		tree := proof.NewTree(leaves)
+		climber, index := proof.Climber{Root: tree.Root()}, rapid.IntRange(0, len(leaves)-1)
+		for range 40 {
+			i := index.Draw(t, "index")
+			leaf, path := leaves[i], tree.Path(i)
+			switch fault := rapid.IntRange(0, 7).Draw(t, "fault"); {
+			case fault == 0:
+				leaf = leaves[index.Draw(t, "other")]
+			case fault == 1:
+				path.Turns ^= 1 << rapid.IntRange(0, 6).Draw(t, "turn")
+			case fault == 2 && len(path.Siblings) > 0:
+				path.Siblings[rapid.IntRange(0, len(path.Siblings)-1).Draw(t, "byte")]++
+			case fault == 3:
+				path.Siblings = path.Siblings[:proof.Size*rapid.IntRange(0, len(path.Siblings)/proof.Size).Draw(t, "depth")]
+			}
+			if root, ok := proof.Climb(leaf, path); climber.Reaches(leaf, path) != (ok && root == tree.Root()) {
+				t.Fatalf("they differ on leaf %d, by %v", i, path)
+			}
+		}
+	})
+}
+
 func TestMalformedPathsLeadNowhere(t *testing.T) {
 	for _, path := range []*wire.Path{{Siblings: make([]byte, 31)}, {Siblings: make([]byte, 65*proof.Size)}, {Turns: 1}} {
 		if _, ok := proof.Climb(proof.Hash{}, path); ok {

@@ -37,31 +37,28 @@ func SignTree(notary *identity.Notary, recovery uint64, tree proof.Tree) *wire.S
 	return notary.Sign(DomainHeads, &wire.Root{Tree: root[:], Recovery: recovery})
 }
 
-// Root is the hash of a tree that a broker signed.
-type Root proof.Hash
-
-// OpenRoot checks the signature above a delivery's heads.
-func OpenRoot(c *identity.Cluster, signed *wire.Signed, onDemand bool) (Root, error) {
+// OpenRoot checks the signature above a delivery's heads, and returns the root of their tree.
+func OpenRoot(c *identity.Cluster, signed *wire.Signed, onDemand bool) (proof.Hash, error) {
 	domain := identity.DomainRoot
 	if onDemand {
 		domain = DomainHeads
 	}
 	var root wire.Root
 	if err := c.Open(domain, signed, &root); err != nil {
-		return Root{}, err
+		return proof.Hash{}, err
 	}
 	tree, ok := proof.ToHash(root.Tree)
 	if !ok || len(signed.Body) > maxRootSize {
-		return Root{}, errors.New("malformed root")
+		return proof.Hash{}, errors.New("malformed root")
 	}
-	return Root(tree), nil
+	return tree, nil
 }
 
-// Head returns the head with an untrusted end and chain, if path leads from it to r.
-func (r Root) Head(id lane.ID, end uint64, chain []byte, path *wire.Path) (lane.Head, error) {
+// HeadUnder returns the head with an untrusted end and chain, if path leads from it to the root.
+func HeadUnder(root *proof.Climber, id lane.ID, end uint64, chain []byte, path *wire.Path) (lane.Head, error) {
 	hash, isHash := proof.ToHash(chain)
 	head := lane.Head{End: end, Chain: hash}
-	if top, ok := proof.Climb(head.Leaf(id), path); !isHash || !ok || Root(top) != r {
+	if !isHash || !root.Reaches(head.Leaf(id), path) {
 		return lane.Head{}, ErrUnproven
 	}
 	return head, nil

@@ -173,7 +173,7 @@ func verifyHead(c *identity.Cluster, broker uint32, e *wire.FalseHead) error {
 		for links := claim.Links; len(links) > 0; links = links[linkSize:] {
 			head = head.Next(delivery.Origin(links, claim.Heights, len(links)/linkSize), (*proof.Hash)(links[delivery.OriginSize:]))
 		}
-		_, err = root.Head(id, head.End, head.Chain[:], claim.Path)
+		_, err = delivery.HeadUnder(&proof.Climber{Root: root}, id, head.End, head.Chain[:], claim.Path)
 		return statement{claim.Root.Broker, string(claim.Chain)}, err
 	})
 }

@@ -33,7 +33,7 @@ type blockDecoder struct {
 	cluster *identity.Cluster // in the blocks' era
 	lanes   state.Bounds
 	workers group.Workers
-	chains  map[lane.ID]proof.Hash // after each lane's last rows
+	chains  lane.Table[proof.Hash] // after each lane's last rows
 }
 
 func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
@@ -46,7 +46,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 		if err != nil {
 			return nil, err
 		}
-		*d = blockDecoder{cluster: cluster, chains: map[lane.ID]proof.Hash{}}
+		*d = blockDecoder{cluster: cluster, chains: lane.Table[proof.Hash]{}}
 	} else if d.chains == nil {
 		return nil, homelink.ErrMalformed
 	}
@@ -94,10 +94,10 @@ func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, runs [
 			case events > uint64(len(rows)):
 				return homelink.ErrMalformed
 			default:
-				w := wantedRun{g, lane.Head{End: from, Chain: d.chains[id]}, rows[:events]}
+				w := wantedRun{g, lane.Head{End: from, Chain: d.chains.Get(id)}, rows[:events]}
 				copy(w.before.Chain[:], run.Before)
 				copy(w.rows[events-1].Chain[:], run.After)
-				d.chains[id] = w.rows[events-1].Chain
+				d.chains.Set(id, w.rows[events-1].Chain)
 				b.wanted, rows = append(b.wanted, w), rows[events:]
 			}
 		}

@@ -262,7 +262,7 @@ func (p *peer) receive(down *wire.FeedDown, body []byte) (func(), error) {
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		head, err := root.Head(lane.ID{Topic: identitytest.TopicID, Number: part.Lane}, part.End, part.Chain, part.Path)
+		head, err := delivery.HeadUnder(&proof.Climber{Root: root}, lane.ID{Topic: identitytest.TopicID, Number: part.Lane}, part.End, part.Chain, part.Path)
 		if err != nil || head.Chain != r.rows[part.Lane][head.End-1].Chain {
 			r.t.Fatalf("lane %d came with a false head: %v", part.Lane, err)
 		}

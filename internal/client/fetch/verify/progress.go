@@ -1,6 +1,10 @@
 package verify
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+)
 
 // These show how far a copy has come, for choosing sources. They change nothing.
 
@@ -13,11 +17,17 @@ func (c *Copy) Known() uint64 { return c.known }
 // Ahead is the cost of what the broker has sent or claimed past the verified end.
 func (c *Copy) Ahead() uint64 { return c.ahead }
 
-// Shown is the receipt for the events from From on, for a copy that has one.
+// Shown is zero for a copy that has no receipt.
 func (c *Copy) Shown() Shown { return c.shown }
+
+// Receipt is for the events from From up to Known. So is Shown, once there are any.
+func (c *Copy) Receipt() proof.Hash { return c.receipt.Sum() }
 
 // Pending returns the first head that is not yet verified, or nil.
 func (c *Copy) Pending() *Claim {
+	if c.claimed.End <= c.lane.verified.End {
+		return nil
+	}
 	for i := range c.claims {
 		if c.claims[i].head.End > c.lane.verified.End {
 			return &c.claims[i]
