@@ -41,6 +41,9 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 		if topic.Lanes != was.Lanes {
 			return fmt.Errorf("topic %s can be given another number of lanes only by a split", name)
 		}
+		if only := topic.OnlyFrom; only != "" && only != string(was.OnlyFrom) && !slices.ContainsFunc(c.Groups, func(g *wire.Group) bool { return g.Name == only }) {
+			return fmt.Errorf("there is no group %q", only)
+		}
 		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil {
 			c.Topics[i].Private = was.Private && slices.Equal(c.Topics[i].Readers, was.Readers) // only new readers can open it
 			c.Topics[i].Lost, c.Topics[i].FirstLanes = was.Lost, was.FirstLanes

@@ -43,6 +43,18 @@ type ProvenEvent struct {
 	Session     uint64
 	Commits     []ProvenCommit
 	Rejections  []RejectedEvent
+	// Inputs is nil unless a worker emitted the event.
+	Inputs *ProvenInputs
+}
+
+// ProvenInputs are the events that a worker committed together with a result, and says that it came of: the offsets [From, To) of a lane.
+type ProvenInputs struct {
+	Group  string `json:"group"`
+	Worker uint64 `json:"worker"`
+	Topic  string `json:"topic"`
+	Lane   int    `json:"lane"`
+	From   uint64 `json:"from"`
+	To     uint64 `json:"to"`
 }
 
 // ProvenCommit is a commit that covers a proven event.
@@ -223,6 +235,10 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 		Topic:  cmp.Or(e.Facts.TopicName, cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: e.Discloser,
+	}
+	if in := e.Inputs(); in != nil {
+		topic := cmp.Or(cluster.Topic(wire.TopicID(in.Topic)).GetName(), fmt.Sprint(in.Topic))
+		p.Inputs = &ProvenInputs{in.Group, in.Worker, topic, int(in.Lane), in.From, in.To}
 	}
 	switch {
 	case e.Plain != nil:

@@ -68,6 +68,7 @@ type Holder struct {
 
 	user    User
 	links   *links
+	outlet  outlet
 	history fetch.History
 	unwatch func()
 	// forgetful says that the user never asks how far a lost lane was committed.
@@ -87,7 +88,7 @@ type Holder struct {
 func Hold(config Config, user User) *Holder {
 	h := &Holder{Config: config, user: user, history: *fetch.HistoryFrom(config.Basis)}
 	h.links = newLinks(config.Client, h.Stop)
-	h.history.Lost = h.Stop
+	h.history.Lost, h.outlet.holder = h.Stop, h
 	h.unwatch = config.Client.WatchWelcome(func(err error) {
 		if !errors.Is(err, client.ErrDenied) { // for which its links leave time to renew the certificate
 			h.Stop(fmt.Errorf("%w: %w", client.ErrRefused, err))
@@ -124,6 +125,7 @@ func (h *Holder) Stop(err error) {
 		h.session = nil
 	}
 	h.links.close()
+	h.outlet.close()
 	h.unwatch()
 	if h.Observer.Stopped != nil {
 		h.Observer.Stopped(err)

@@ -35,6 +35,8 @@ type Lane struct {
 	released    bool // by the user
 	releasing   bool // a commit that releases it is on its way, or was accepted
 	releaseSent bool // one has been submitted, so the group may have acted on it
+
+	laneResults
 }
 
 // Take returns the next verified events. It returns none while the lease has lapsed,
@@ -207,6 +209,7 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	}
 	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
 	l.committed, l.troubleKnown = c.Offset, c.Trouble
+	l.forgetResults(c.Offset)
 	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset < c.Offset })
 	mayBeWaiting := l.entries > 0 // even if the session has had room since
 	if l.recountEntries(); l.pressing() || l.released && len(c.Rejections) == group.MaxRejections {
@@ -220,6 +223,14 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	}
 	if mayBeWaiting {
 		l.session.holder.Client.Loop.Post(l.unclog) // once the whole result is taken in
+	}
+}
+
+// report tells the observer of events that the group has credited to the worker.
+func (l *Lane) report(from, to uint64) {
+	if committed := l.session.holder.Observer.Committed; committed != nil && to > from {
+		l.reported += to - from
+		committed(l, from, to)
 	}
 }
 

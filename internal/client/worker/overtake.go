@@ -52,7 +52,7 @@ func (s *session) commitRest(c *commit) {
 
 // addSpan adds what a routine commit may take of the lane below an offset, if anything.
 func (l *Lane) addSpan(spans []fetch.Span, to uint64) []fetch.Span {
-	if l.lost || l.released || to <= l.committed {
+	if l.lost || l.released || l.hasResults() || to <= l.committed {
 		return spans
 	}
 	return append(spans, fetch.Span{Lane: l.Number, From: l.committed, To: to})

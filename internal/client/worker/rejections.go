@@ -42,7 +42,9 @@ func (l *Lane) crowded() bool { return l.entries > 0 && l.session.entries >= max
 
 // clogged reports whether the lane's calls must wait. One that is wanted back has
 // only the rest of a batch to handle, and its release waits for that.
-func (l *Lane) clogged() bool { return l.entries >= maxLaneEntries || l.crowded() && !l.Wanted() }
+func (l *Lane) clogged() bool {
+	return l.entries >= maxLaneEntries || (l.crowded() || l.session.backedUp) && !l.Wanted()
+}
 
 func (l *Lane) unclog() {
 	if !l.lost {

@@ -251,8 +251,6 @@ func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFact
 			return false
 		}
 	}
-	leaf := lane.Leaf(new(event.Digest()))
-	leaves := slices.Collect(slices.Chunk(facts.Leaves, proof.Size))
 	signedIn := func(then *identity.Cluster) bool { return terms.Signed(then, terms.Sum(facts.Leaves), facts.Signature) }
-	return slices.ContainsFunc(leaves, func(b []byte) bool { return proof.Hash(b) == leaf }) && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
+	return indexIn(facts, event) >= 0 && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
 }

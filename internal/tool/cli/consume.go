@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -13,13 +14,14 @@ import (
 )
 
 type consumeFlags struct {
-	group, keySep string
-	command, key  string
-	lanes         []int
-	offset        offsetFlag
-	since         timeFlag
-	untilEnd      bool
-	count         uint64
+	group, keySep    string
+	command, key     string
+	emit, emitFormat string
+	lanes            []int
+	offset           offsetFlag
+	since            timeFlag
+	untilEnd         bool
+	count            uint64
 }
 
 func (f consumeFlags) output(ctx context.Context) *sink {
@@ -39,13 +41,16 @@ func (a *app) consume() *cobra.Command {
 Alone, it reads from the oldest kept events and commits nothing. With --group, it
 takes a share of the group's lanes, commits what its reader has taken, and hands its
 lanes over when interrupted. With --exec too, it gives each batch of lines to a run of
-a shell command, and commits the batch only if that exits with 0.`,
+a shell command, and commits the batch only if that exits with 0. With --emit too,
+each line that the command prints becomes an event of that topic, if and only if the
+batch is committed.`,
 		Example: `  tallylog consume payments --until-end
   tallylog consume payments --lanes 3,7 --offset -10 --json
   tallylog consume payments --since 15m
   tallylog consume payments --key acct-1 --until-end --json
   tallylog consume payments --group settlement
-  tallylog consume payments --group settlement --exec ./settle.sh`,
+  tallylog consume payments --group settlement --exec ./settle.sh
+  tallylog consume payments --group netting --exec ./net --emit netted --key-sep :`,
 		Args:              arguments(1),
 		ValidArgsFunction: topics.complete(a),
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
@@ -59,6 +64,12 @@ a shell command, and commits the batch only if that exits with 0.`,
 			if cmd.Flags().Changed("exec") && (flags.group == "" || strings.TrimSpace(flags.command) == "") {
 				return errors.New("--exec needs a command, and --group")
 			}
+			if (cmd.Flags().Changed("emit") || cmd.Flags().Changed("emit-format")) && (flags.emit == "" || flags.command == "") {
+				return errors.New("--emit needs a topic, --exec and --group")
+			}
+			if flags.emitFormat != "text" && flags.emitFormat != "json" {
+				return fmt.Errorf("--emit-format must be text or json, not %q", flags.emitFormat)
+			}
 			return nil
 		},
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
@@ -71,6 +82,8 @@ a shell command, and commits the batch only if that exits with 0.`,
 	f := cmd.Flags()
 	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
 	f.StringVar(&flags.command, "exec", "", "in a group, run `COMMAND` on each batch, and commit if it exits with 0")
+	f.StringVar(&flags.emit, "emit", "", "append the lines that the command prints to `TOPIC`, exactly once")
+	f.StringVar(&flags.emitFormat, "emit-format", "text", "of those lines, as produce takes them: text or json")
 	// It makes the command end by itself (gain not measured). It is off, since a consumer should also get
 	// later events. Turn it on in scripts and batch jobs. See journal/decisions/settling.md.
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
@@ -78,11 +91,12 @@ a shell command, and commits the batch only if that exits with 0.`,
 	f.StringVar(&flags.key, "key", "", "print only events with this `KEY`, and read only its lane")
 	startFlags(cmd, &flags.offset, &flags.since)
 	f.Uint64VarP(&flags.count, "count", "n", 0, "exit after `N` events")
-	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value")
+	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value, and read emitted lines so too")
 	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
 	cmd.MarkFlagsMutuallyExclusive("group", "lanes")
 	cmd.MarkFlagsMutuallyExclusive("group", "key")
 	cmd.MarkFlagsMutuallyExclusive("group", "count")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("group", groups.complete(a)))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("emit", topics.complete(a)))
 	return cmd
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -19,14 +21,22 @@ func (r *consumption) executeBatch(owning context.Context, b tallylog.Batch) err
 	}
 	at := b.Fence
 	at.Offset += uint64(slices.IndexFunc(b.Events, func(e tallylog.Record) bool { return e.Err == nil || r.app.json }))
-	if err := r.execute(owning, at, lines); err != nil {
+	if r.emit == "" {
+		err = r.execute(owning, at, lines, os.Stdout)
+	} else {
+		var out printed
+		if err = r.execute(owning, at, lines, &out); err == nil || len(out) > maxPrinted {
+			return r.emitLines(b, out)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("the command failed, so its batch from offset %d of lane %d is not committed: %w", b.Offset, b.Lane, err)
 	}
 	return nil
 }
 
 // execute gives lines to the user's command, and ends that if the lane is lost.
-func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines []byte) error {
+func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines []byte, output io.Writer) error {
 	// The command may outlive this process, and a pipe would then end in the middle of a line.
 	input, err := namelessFile()
 	if err == nil {
@@ -37,11 +47,48 @@ func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines [
 		return fmt.Errorf("making the command's input: %w", err)
 	}
 	cmd := exec.CommandContext(owning, "/bin/sh", "-c", r.command)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, os.Stdout, os.Stderr
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, output, os.Stderr
 	cmd.Env = append(os.Environ(), fmt.Sprint("TALLYLOG_LANE=", at.Lane), fmt.Sprint("TALLYLOG_EPOCH=", at.Epoch), fmt.Sprint("TALLYLOG_OFFSET=", at.Offset))
 	// In a process group of its own, it can be ended with its children, and Ctrl-C lets it finish.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 	cmd.WaitDelay = outputPatience
 	return cmd.Run()
+}
+
+// maxPrinted is more than one batch may emit, in either format.
+const maxPrinted = 4 * maxLine
+
+// printed is a command's output. It stops a command that prints without end.
+type printed []byte
+
+func (p *printed) Write(b []byte) (int, error) {
+	if *p = append(*p, b...); len(*p) > maxPrinted {
+		return 0, io.ErrShortWrite
+	}
+	return len(b), nil
+}
+
+func (r *consumption) emitLines(b tallylog.Batch, out printed) error {
+	failed := func(err error) error {
+		return fmt.Errorf("what the command printed for offset %d of lane %d cannot be emitted, so its batch is not committed: %w", b.Offset, b.Lane, err)
+	}
+	if len(out) > maxPrinted { // it is cut short, so it must fail whatever its lines are
+		return failed(b.Emit(tallylog.Event{Topic: r.emit, Value: out}))
+	}
+	as, number := produceFlags{keySep: r.keySep, format: r.emitFormat}, 0
+	for line := range bytes.Lines(bytes.TrimPrefix(out, []byte(byteOrderMark))) {
+		number++
+		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); as.skips(line) {
+			continue
+		}
+		event := tallylog.Event{Topic: r.emit}
+		if err := as.parseLine(line, &event); err != nil {
+			return failed(badInputf("line %d: %w", number, err))
+		}
+		if err := b.Emit(event); err != nil {
+			return failed(err)
+		}
+	}
+	return nil
 }

@@ -60,6 +60,9 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 			return err
 		}
 		err := r.deliver(owning, b)
+		if errors.Is(err, tallylog.ErrLimit) && len(b.Events) > 1 {
+			return err // it comes again with fewer events
+		}
 		// A command that was ended for its lane's loss has not failed, unless an interruption left it undone.
 		if err != nil && (r.command == "" || owning.Err() == nil || working.Err() != nil && !errors.Is(context.Cause(working), io.EOF)) {
 			r.failure.CompareAndSwap(nil, &err)

@@ -75,6 +75,11 @@ func (r *consumption) open(ctx context.Context, name string) error {
 		}
 		r.handoffDeadline = group.HandoffDeadline.Duration
 	}
+	if r.emit != "" {
+		if _, err := topics.find(cluster, r.emit); err != nil {
+			return err
+		}
+	}
 	r.ranges, err = r.client.DescribeTopic(ctx, name)
 	return cmp.Or(err, undescribed)
 }

@@ -98,6 +98,7 @@ type provenView struct {
 	Height      uint64                   `json:"height"`
 	ProducerKey string                   `json:"producer_key"`
 	Session     uint64                   `json:"session"`
+	Inputs      *tallylog.ProvenInputs   `json:"inputs,omitempty"`
 	Commits     []tallylog.ProvenCommit  `json:"commits"`
 	Rejections  []tallylog.RejectedEvent `json:"rejections"`
 	Fingerprint string                   `json:"fingerprint"`
@@ -112,7 +113,7 @@ func newProvenView(e *tallylog.ProvenEvent, fingerprint string, replaced []strin
 	return provenView{
 		DisclosedBy: e.DisclosedBy, Claimed: claimed,
 		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Fingerprint: fingerprint, Replaced: replaced,
-		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session,
+		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session, Inputs: e.Inputs,
 		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
 	}
 }
@@ -138,6 +139,9 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 	}
 	if e.DisclosedBy != "" {
 		t.row("Opened by", "member "+e.DisclosedBy)
+	}
+	if in := e.Inputs; in != nil {
+		t.row("Result of", fmt.Sprintf("topic %s, lane %d, offsets %d to %d, committed with it by worker %d of group %s", in.Topic, in.Lane, in.From, in.To-1, in.Worker, in.Group))
 	}
 	for _, c := range e.Commits {
 		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", groupOf(c.HistoryEntry), c.Worker, c.Member, cellText(c.Time)))

@@ -14,7 +14,7 @@ import (
 func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 
 // skips reports whether a line stands for no event.
-func (p *production) skips(line []byte) bool { return p.format == "json" && isBlank(line) }
+func (f produceFlags) skips(line []byte) bool { return f.format == "json" && isBlank(line) }
 
 func (p *production) newSum() hash.Hash {
 	sum := sha256.New()

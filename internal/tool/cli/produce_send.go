@@ -191,17 +191,22 @@ func (p *production) gather(ctx context.Context) (numbers []uint64, events []tal
 	return numbers, events, nil
 }
 
-func (p *production) parse(ctx context.Context, line []byte, e *tallylog.Event) error {
-	if p.format == "json" {
-		if err := parseEventLine(bytes.TrimSpace(line), e); err != nil {
-			return err
-		}
-	} else if p.keySep == "" {
+func (f produceFlags) parseLine(line []byte, e *tallylog.Event) error {
+	if f.format == "json" {
+		return parseEventLine(bytes.TrimSpace(line), e)
+	} else if f.keySep == "" {
 		e.Value = line
-	} else if key, value, found := bytes.Cut(line, []byte(p.keySep)); found {
+	} else if key, value, found := bytes.Cut(line, []byte(f.keySep)); found {
 		e.Key, e.Value = key, value
 	} else {
-		return fmt.Errorf("it has no %q, so it has no key", p.keySep)
+		return fmt.Errorf("it has no %q, so it has no key", f.keySep)
+	}
+	return nil
+}
+
+func (p *production) parse(ctx context.Context, line []byte, e *tallylog.Event) error {
+	if err := p.parseLine(line, e); err != nil {
+		return err
 	}
 	if e.Lane != nil && checkLane(p.topic, *e.Lane) != nil {
 		// The topic may have been split meanwhile.

@@ -1,0 +1,184 @@
+package worker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// While a lane has results, no request commits or releases it. Its commit rides in the batch that holds them, and names
+// the lane's start. So whatever became of one try, another can double nothing, and none overtakes an earlier one.
+
+const (
+	// emitPace is the time between commits with results, unless the group has over 300 workers.
+	emitPace = 100 * time.Millisecond
+	// fullBatch is the size at which results go without waiting for it.
+	fullBatch = MaxResultBytes / 2
+)
+
+// emitting is a session's part in that.
+type emitting struct {
+	turns    uint64 // counts calls with results
+	unsent   int    // the bytes of all its lanes' results
+	backedUp bool   // calls wait for some of those to go
+	nextEmit *loop.Alarm
+	began    time.Time // when it last asked for vouchers
+	vouching []*commit // the tries that wait for them. The first to get them goes
+}
+
+// emitSoon is for news that may make a commit due. One that is on its way is followed by the next anyway.
+func (s *session) emitSoon() {
+	if s.unsent > 0 && s.holder.outlet.done == nil && len(s.vouching) == 0 && (!s.nextEmit.IsSet() || s.unsent >= fullBatch) {
+		s.nextEmit.Within(0)
+	}
+}
+
+// emit begins the next commit with results, if one is due.
+func (s *session) emit() {
+	if s.closed {
+		return
+	}
+	s.resumeCalls()
+	if s.unsent == 0 || !s.holder.outlet.ready() {
+		return
+	}
+	now := s.pulse.now()
+	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool { return !l.hasResults() || now.Before(l.sitsOut) || s.inRoutine(l) })
+	pace := min(max(emitPace, s.interval*2/15), s.interval)
+	if len(s.vouching) > 0 {
+		pace = overtakeAfter
+	} else if s.unsent >= fullBatch || slices.ContainsFunc(lanes, func(l *Lane) bool { return l.released || l.pressing() }) {
+		pace = 0
+	}
+	if wait := pace - now.Sub(s.began); wait > 0 {
+		s.nextEmit.Within(wait)
+		return
+	}
+	c := s.gather(lanes)
+	if len(s.vouching) > 0 { // as in overtake
+		ends := map[uint32]uint64{}
+		for _, span := range s.fetcher.Vouchable(c.spans()) {
+			ends[span.Lane] = span.To
+		}
+		c.narrow(func(l *Lane) (uint64, bool) { return ends[l.Number], true })
+	}
+	if len(c.lanes) > 0 {
+		s.began, s.vouching = now, append(s.vouching, c)
+		s.fetcher.Vouch(c.spans(), func(v fetch.Vouched) { s.sendResults(c, v) })
+	}
+}
+
+// inRoutine reports whether a request is about to move the lane's committed offset.
+func (s *session) inRoutine(l *Lane) bool {
+	return slices.ContainsFunc(s.routine, func(c *commit) bool { return slices.Contains(c.lanes, l) })
+}
+
+// gather takes as much as fits in one batch, from the lanes that have waited longest.
+func (s *session) gather(lanes []*Lane) *commit {
+	// A topic may have become private, and no call must be refused for another's size.
+	growth := private.Overhead(min(int(s.holder.Client.Trust.Cluster().Members()), identity.MaxPrivateReaders))
+	slices.SortFunc(lanes, func(a, b *Lane) int { return cmp.Compare(a.results[0].turn, b.results[0].turn) })
+	entries := map[*Lane]*wire.LaneCommit{}
+	var bytes, events, rejections int
+	for _, l := range lanes[:min(len(lanes), group.MaxCommitLanes)] {
+		entry := l.entry()
+		for _, r := range l.resultsTo(entry.Offset) {
+			size := r.Bytes + growth*len(r.Events)
+			if events > 0 && (bytes+size > MaxResultBytes || events+len(r.Events) > batch.MaxEvents) {
+				cut(entry, r.from)
+				break
+			}
+			bytes, events = bytes+size, events+len(r.Events)
+		}
+		if rejections += len(entry.Rejections); rejections > group.MaxRejections {
+			break
+		}
+		entries[l] = entry
+	}
+	c := &commit{lanes: slices.SortedFunc(maps.Keys(entries), byNumber)}
+	for _, l := range c.lanes {
+		c.entries = append(c.entries, entries[l])
+	}
+	c.narrow(func(*Lane) (uint64, bool) { return 0, false })
+	return c
+}
+
+// narrow ends each lane at a call, and by any bound that it is given. It leaves out those that then do not advance.
+func (c *commit) narrow(bound func(*Lane) (uint64, bool)) {
+	lanes, entries := c.lanes, c.entries
+	c.lanes, c.entries = nil, nil
+	for i, l := range lanes {
+		entry := entries[i]
+		if to, bounded := bound(l); bounded && to < entry.Offset {
+			cut(entry, to)
+		}
+		if l.endAtCall(entry); !l.lost && entry.Offset > l.committed {
+			c.lanes, c.entries = append(c.lanes, l), append(c.entries, entry)
+		}
+	}
+}
+
+func (s *session) sendResults(c *commit, v fetch.Vouched) {
+	if s.closed || !slices.Contains(s.vouching, c) {
+		return
+	}
+	s.vouching = nil
+	for _, l := range c.lanes {
+		// Gaps in the brokers' histories may leave no f+1 that can vouch for all of a call.
+		if to, short := v.Short[l.Number]; short && l.hasResults() && !l.unsure && l.results[0].from == l.committed && l.committed < to && to < l.results[0].to {
+			s.redo(l, to)
+		}
+	}
+	if c.narrow(func(l *Lane) (uint64, bool) { to, short := v.Short[l.Number]; return to, short }); len(c.lanes) == 0 {
+		s.emit()
+		return
+	}
+	h := s.holder
+	emission := &wire.Emission{Group: h.Group, Topic: uint32(h.Topic)}
+	var events []lane.Fields
+	for i, l := range c.lanes {
+		before := len(events)
+		for _, r := range l.resultsTo(c.entries[i].Offset) {
+			events = append(events, r.Events...)
+		}
+		emission.From, emission.Results = append(emission.From, l.committed), append(emission.Results, uint32(len(events)-before))
+		l.releasing = c.entries[i].Release
+	}
+	h.outlet.send(s.request(c, v.Vouchers), emission, events, func(result *wire.GroupResult, accepted bool) {
+		h.arrived(c)
+		s.concludeResults(c, emission, result, accepted)
+		h.stopIfLeft()
+	})
+}
+
+func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wire.GroupResult, accepted bool) {
+	s.interval = cmp.Or(time.Duration(result.GetCommitInterval()), s.interval)
+	for i, l := range c.lanes {
+		if l.unsure = !accepted && (l.unsure || result == nil); accepted {
+			l.accepted(c.entries[i])
+			l.report(emission.From[i], c.entries[i].Offset)
+			continue
+		}
+		l.releasing = false
+		var verdict *wire.LaneVerdict // none if the whole failed
+		if len(result.GetLanes()) > 0 {
+			verdict = result.Lanes[i]
+		}
+		if code := verdict.GetCode(); code == wire.LaneVerdict_WRONG_START { // an earlier try was accepted unheard
+			l.accepted(&wire.LaneCommit{Offset: verdict.From, Trouble: l.troubleKnown})
+		} else if code != wire.LaneVerdict_ACCEPTED { // news of its loss is most likely on its way
+			l.sitsOut = s.pulse.now().Add(s.interval)
+		}
+	}
+	s.flushSoon()
+}

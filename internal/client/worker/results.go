@@ -1,0 +1,132 @@
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
+
+const (
+	// MaxResultBytes bounds the results of one call, which share a batch with its commit.
+	MaxResultBytes = batch.MaxEventBytes - batch.MaxCommitBytes
+	// No call starts while a batch of results is on its way, and another as full is waiting.
+	maxUnsentBytes = 2 * MaxResultBytes
+)
+
+// TooMany is the outcome of a call with so many events that their results do not fit in a batch. It comes again with fewer.
+type TooMany int
+
+func (n TooMany) Error() string {
+	return fmt.Sprintf("the results of %d events do not fit in a batch", int(n))
+}
+
+// Results are what one call emitted, in the clear.
+type Results struct {
+	Events []lane.Fields
+	Bytes  int // that they take in a batch
+}
+
+// callResults are those of the call that handled [from, to).
+type callResults struct {
+	Results
+	from, to uint64
+	turn     uint64 // counts the session's calls with results
+}
+
+// laneResults is what a lane has emitted and not committed.
+type laneResults struct {
+	results []callResults
+	turn    uint64    // of its last call with any
+	most    int       // events of a call, or 0 until one has emitted too much
+	callEnd uint64    // no call goes across this offset
+	sitsOut time.Time // until when, since it failed a commit
+	unsure  bool      // that commit may have been accepted unheard
+}
+
+// mostEvents bounds the lane's next call.
+func (l *Lane) mostEvents() int {
+	most := uint64(cmp.Or(l.most, math.MaxInt32))
+	if l.done < l.callEnd {
+		most = min(most, l.callEnd-l.done)
+	}
+	return int(most)
+}
+
+// keep takes what a call emitted, before its events are finished. It reports
+// false if the call must come again with fewer events, since no commit may divide it.
+func (l *Lane) keep(outcome error) bool {
+	h, _ := errors.AsType[Handled](outcome)
+	if tooMany, is := errors.AsType[TooMany](outcome); is || len(h.Results.Events) > 0 && len(h.Unreadable) > group.MaxRejections {
+		l.most = max(int(tooMany), h.Events) / 2
+		return false
+	}
+	if h.Events == l.most && h.Results.Bytes < MaxResultBytes/4 && len(h.Results.Events) < batch.MaxEvents/4 && len(h.Unreadable) <= group.MaxRejections/2 {
+		l.most *= 2
+	}
+	if s := l.session; len(h.Results.Events) > 0 {
+		s.turns, s.unsent = s.turns+1, s.unsent+h.Results.Bytes
+		l.results, l.turn = append(l.results, callResults{h.Results, l.done, l.done + uint64(h.Events), s.turns}), s.turns
+		s.backedUp = s.backedUp || s.unsent >= maxUnsentBytes
+		s.emitSoon()
+	}
+	return true
+}
+
+// hasResults reports whether only a batch may commit the lane.
+func (l *Lane) hasResults() bool { return len(l.results) > 0 }
+
+// resultsTo returns those of the calls that end by an offset.
+func (l *Lane) resultsTo(offset uint64) []callResults {
+	n := 0
+	for n < len(l.results) && l.results[n].to <= offset {
+		n++
+	}
+	return l.results[:n]
+}
+
+// forgetResults is for calls that are committed, or never will be.
+func (l *Lane) forgetResults(to uint64) {
+	gone := l.resultsTo(to)
+	for _, r := range gone {
+		l.session.unsent -= r.Bytes
+	}
+	l.results = slices.Delete(l.results, 0, len(gone))
+}
+
+// endAtCall cuts an entry back to the start of any call with results that it would divide.
+func (l *Lane) endAtCall(entry *wire.LaneCommit) {
+	if rest := l.results[len(l.resultsTo(entry.Offset)):]; len(rest) > 0 && rest[0].from < entry.Offset {
+		cut(entry, rest[0].from)
+	}
+}
+
+// resumeCalls starts with the lanes that have waited longest, since the first few may take all the room again.
+func (s *session) resumeCalls() {
+	if s.backedUp && s.unsent < maxUnsentBytes {
+		s.backedUp = false
+		for _, l := range slices.SortedStableFunc(slices.Values(s.held()), func(a, b *Lane) int { return cmp.Compare(a.turn, b.turn) }) {
+			s.holder.user.Wake(l)
+		}
+	}
+}
+
+// redo has a lane's uncommitted events handled again, by calls of which one ends at an offset.
+func (s *session) redo(old *Lane, callEnd uint64) {
+	s.drop(old, wire.Cause_CAUSE_RELEASE)
+	l := new(*old)
+	l.lost, l.released, l.laneResults = false, false, laneResults{callEnd: callEnd}
+	l.taken, l.done, l.reached = l.committed, l.committed, l.committed
+	l.rejections, l.entries, l.uncommitted = nil, 0, measure.Cohort{}
+	s.lanes[l.Number] = l
+	s.fetcher.Open(l.Number, l.Epoch, l.committed)
+	s.holder.user.Wake(l)
+}
