@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -24,9 +25,30 @@ const configMaxAge = time.Second
 type topic struct {
 	name   string
 	id     [16]byte
-	lanes  int
+	counts atomic.Pointer[[]uint32] // of lanes: the present one, and then all that it may have had
 	ranges cached[[]tallylog.LaneRange]
 	stamps stamps
+}
+
+func (t *topic) lanes() int32 { return int32((*t.counts.Load())[0]) }
+
+// count takes 0 for the first lanes of a topic that has not been split.
+func (t *topic) count(lanes, first uint32) {
+	counts := []uint32{lanes}
+	for earlier := first; earlier > 0 && earlier < lanes; earlier += first {
+		if lanes%earlier == 0 {
+			counts = append(counts, earlier)
+		}
+	}
+	t.counts.Store(&counts)
+}
+
+// rangeOf is empty for a lane that a split has made since the ranges were described.
+func rangeOf[N int | int32](ranges []tallylog.LaneRange, lane N) tallylog.LaneRange {
+	if int(lane) >= len(ranges) {
+		return tallylog.LaneRange{}
+	}
+	return ranges[lane]
 }
 
 // view is the cluster's configuration at one time. It is never changed.
@@ -70,13 +92,14 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 		if v.topics[config.Name] = last.topics[config.Name]; v.topics[config.Name] == nil {
 			v.topics[config.Name] = c.newTopic(v, config)
 		}
+		v.topics[config.Name].count(config.Lanes, blocking.Of(c.client).Cluster().TopicNamed(config.Name).GetFirstLanes())
 	}
 	return v, c.clients.CatchUp(ctx, v.recovery)
 }
 
 func (c *catalog) newTopic(v *view, config tallylog.TopicConfig) *topic {
 	id := sha256.Sum256([]byte(v.Fingerprint + config.Name))
-	t := &topic{name: config.Name, id: [16]byte(id[:]), lanes: int(config.Lanes)}
+	t := &topic{name: config.Name, id: [16]byte(id[:])}
 	t.ranges.timeout = c.info.timeout
 	t.ranges.ask = func(ctx context.Context) ([]tallylog.LaneRange, error) {
 		ranges, err := c.client.DescribeTopic(ctx, t.name)
@@ -114,14 +137,14 @@ func (c *catalog) lane(ctx context.Context, name string, number int32) (*topic, 
 		return nil, err
 	}
 	t := c.known(name)
-	if t == nil {
+	if t == nil || number >= t.lanes() {
 		v, err := c.info.since(ctx, time.Now().Add(-configMaxAge))
 		if err != nil {
 			return nil, err
 		}
 		t = v.topics[name]
 	}
-	if t == nil || number < 0 || int(number) >= t.lanes {
+	if t == nil || number < 0 || number >= t.lanes() {
 		return nil, fmt.Errorf("there is no lane %d of a topic %.64q: %w", number, name, kerr.UnknownTopicOrPartition)
 	}
 	return t, c.accepted()

@@ -106,7 +106,7 @@ func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup)
 	}
 	if asked.Topics == nil {
 		asked.Topics = []kmsg.OffsetFetchRequestGroupTopic{{Topic: own.name}}
-		for lane := range int32(own.lanes) {
+		for lane := range own.lanes() {
 			asked.Topics[0].Partitions = append(asked.Topics[0].Partitions, lane)
 		}
 	}

@@ -116,7 +116,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fetch
 			continue
 		}
 		if w.stale = stale; ranges != nil {
-			w.end, w.answer.LogStartOffset = ranges[w.lane].End, int64(ranges[w.lane].Start)
+			w.end, w.answer.LogStartOffset = rangeOf(ranges, w.lane).End, int64(rangeOf(ranges, w.lane).Start)
 		}
 		w.reach(w.end)
 		lanes = append(lanes, w)
@@ -138,7 +138,7 @@ func (c call) lanesOf(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchRe
 			a.Default()
 			a.Partition, a.HighWatermark, a.RecordBatches = p.Partition, -1, []byte{}
 			t, err := c.catalog.lane(ctx, asked.Topic, p.Partition)
-			if err == nil && p.FetchOffset < 0 {
+			if err = cmp.Or(err, c.mayRead(asked.Topic)); err == nil && p.FetchOffset < 0 {
 				err = fmt.Errorf("offset %d: %w", p.FetchOffset, unreadable)
 			}
 			if a.ErrorCode = c.code(ofTopics, err); err != nil {

@@ -48,6 +48,10 @@ type Config struct {
 	// partitioner (gain not measured). It is off, since a key in two lanes has no order. Turn it on only if
 	// that order does not matter. No journal entry covers it.
 	AnyLane bool
+	// Partitions hides some topics' splits from clients, so that no producer has a key's records queued in two partitions.
+	// It is off, since those topics cannot then be read here. Turn it on for producers that are not idempotent,
+	// or that must not pause as they learn of a split. See journal/decisions/splits.md.
+	Partitions map[string]int
 	// Timeout bounds each wait for the cluster, and that for the last answers at a stop.
 	Timeout time.Duration
 	Log     *slog.Logger
@@ -84,6 +88,11 @@ func New(config Config) (*Gateway, error) {
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
 	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)
 	g.metrics = newMetrics(func() int { return len(g.consumers.All()) })
+	for name, partitions := range config.Partitions {
+		if partitions < 1 {
+			return nil, fmt.Errorf("topic %.80q must show at least 1 partition, not %d", name, partitions)
+		}
+	}
 	if config.Advertise != "" {
 		var err error
 		if g.advertised, err = parseAddress(config.Advertise); err != nil {

@@ -75,5 +75,5 @@ func (t *topic) ownedIn(report []kmsg.ConsumerGroupHeartbeatRequestTopic) []int3
 			owned = append(owned, r.Partitions...)
 		}
 	}
-	return t.only(owned)
+	return onlyLanes(owned)
 }

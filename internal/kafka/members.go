@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
@@ -32,7 +34,7 @@ func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*c
 		}
 	}
 	spec.Topic = t.name
-	if err := checkSubscription(spec, topics); err != nil {
+	if err := cmp.Or(checkSubscription(spec, topics), c.mayRead(t.name)); err != nil {
 		return nil, err
 	}
 	return c.consumers.Join(spec)
@@ -81,7 +83,7 @@ func (c call) leave(group, id string) error {
 	return err
 }
 
-// only drops the numbers that are not of the topic's lanes.
-func (t *topic) only(lanes []int32) []int32 {
-	return slices.DeleteFunc(lanes, func(lane int32) bool { return lane < 0 || int(lane) >= t.lanes })
+// onlyLanes drops the numbers that no lane can have. A consumer may be granted one of a split that is news to the catalog.
+func onlyLanes(lanes []int32) []int32 {
+	return slices.DeleteFunc(lanes, func(lane int32) bool { return lane < 0 || lane >= identity.MaxLanes })
 }

@@ -1,9 +1,11 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -31,7 +33,7 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	r.ClusterID = &info.Name
 	if all {
 		for _, t := range info.Topics {
-			r.Topics = append(r.Topics, info.topics[t.Name].metadata())
+			r.Topics = append(r.Topics, info.topics[t.Name].metadata(c.Partitions))
 		}
 	}
 	listed := map[*topic]bool{}
@@ -44,7 +46,7 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 			r.Topics = append(r.Topics, unknownTopic(asked))
 		case !listed[t]:
 			listed[t] = true
-			r.Topics = append(r.Topics, t.metadata())
+			r.Topics = append(r.Topics, t.metadata(c.Partitions))
 		}
 	}
 	return nil
@@ -71,15 +73,33 @@ func unknownTopic(asked kmsg.MetadataRequestTopic) kmsg.MetadataResponseTopic {
 	return m
 }
 
-func (t *topic) metadata() kmsg.MetadataResponseTopic {
+func (t *topic) metadata(partitions map[string]int) kmsg.MetadataResponseTopic {
 	m := kmsg.NewMetadataResponseTopic()
 	m.Topic, m.TopicID = &t.name, t.id
 	replicas := []int32{nodeID}
-	for lane := range int32(t.lanes) {
+	for lane := range t.shown(partitions[t.name]) {
 		// With no leader epoch, clients never look for a truncated log.
 		m.Partitions = append(m.Partitions, kmsg.MetadataResponseTopicPartition{Partition: lane, Leader: nodeID, LeaderEpoch: -1, Replicas: replicas, ISR: replicas})
 	}
 	return m
+}
+
+// shown returns how many partitions clients are told of: all, or else the most that the topic may have had within a bound.
+func (t *topic) shown(bound int) (partitions int32) {
+	for _, lanes := range *t.counts.Load() {
+		if bound == 0 || int(lanes) <= bound {
+			partitions = max(partitions, int32(lanes))
+		}
+	}
+	return cmp.Or(partitions, int32(slices.Min(*t.counts.Load())))
+}
+
+// mayRead keeps a reader from taking the partitions that it is shown for the whole topic.
+func (g *Gateway) mayRead(topic string) error {
+	if g.Partitions[topic] > 0 {
+		return fmt.Errorf("this gateway has --partitions for topic %s, so it is only for its producers: %w", topic, kerr.TopicAuthorizationFailed)
+	}
+	return nil
 }
 
 func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorRequest, r *kmsg.FindCoordinatorResponse) error {

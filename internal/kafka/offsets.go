@@ -92,8 +92,8 @@ func (c call) findOffsets(ctx context.Context, at topicTime, oldest time.Time, a
 		return err
 	}
 	for _, a := range answers {
-		if a.Offset = int64(ranges[a.Partition].Start); at.millis == latest {
-			a.Offset = int64(ranges[a.Partition].End)
+		if a.Offset = int64(rangeOf(ranges, a.Partition).Start); at.millis == latest {
+			a.Offset = int64(rangeOf(ranges, a.Partition).End)
 		}
 	}
 	return nil

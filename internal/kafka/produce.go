@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
@@ -143,7 +144,7 @@ func (c call) decodeRun(ctx context.Context, q *kmsg.ProduceRequest, decoder *re
 	c.metrics.received.Add(float64(len(r.Events)))
 	var misplaced error
 	if !c.AnyLane {
-		misplaced = checkKeys(r, t.lanes)
+		misplaced = followKeys(r, *t.counts.Load())
 	}
 	switch {
 	case r.Numbered() && c.mayBeOlderSarama(q):
@@ -162,16 +163,23 @@ func (c call) decodeRun(ctx context.Context, q *kmsg.ProduceRequest, decoder *re
 	return nil
 }
 
-func checkKeys(r *appender.Run, lanes int) error {
+// followKeys has each keyed record go to its key's lane, if the client chose the partition by some count that the topic has had.
+func followKeys(r *appender.Run, counts []uint32) (misplaced error) {
 	for i := range r.Events {
-		if key := r.Events[i].Key; key != nil && tallylog.LaneOfKey(key, lanes) != int(r.Partition) {
-			return fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
+		e := &r.Events[i]
+		if e.Key == nil {
+			continue
+		}
+		if choice := lane.ByKey(e.Key); slices.ContainsFunc(counts, func(lanes uint32) bool { return choice.Among(lanes) == uint32(r.Partition) }) {
+			e.Choice = choice
+		} else if misplaced == nil {
+			misplaced = fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
 				"set partitioner=murmur2_random (librdkafka, kcat, confluent-kafka), sarama.NewMurmur2Partitioner (sarama) or "+
 				"kafka.Murmur2Balancer (kafka-go), or keep the default partitioner (Java, franz-go, KafkaJS, kafka-python): %w",
-				tallylog.LaneOfKey(key, lanes), r.Partition, kerr.InvalidRecord)
+				choice.Among(counts[0]), r.Partition, kerr.InvalidRecord)
 		}
 	}
-	return nil
+	return misplaced
 }
 
 // conclude makes the answer of runs that have theirs.

@@ -42,7 +42,7 @@ func (s *stamps) keep(ranges []tallylog.LaneRange) {
 		s.lanes = map[int][]stretch{}
 	}
 	for lane, all := range s.lanes {
-		s.lanes[lane] = slices.DeleteFunc(all, func(one stretch) bool { return one.to <= ranges[lane].Start })
+		s.lanes[lane] = slices.DeleteFunc(all, func(one stretch) bool { return one.to <= rangeOf(ranges, lane).Start })
 	}
 }
 
@@ -91,9 +91,9 @@ func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []ta
 	for width := uint64(16); ; width = min(16*width, maxSearchWidth) {
 		span := tallylog.Span{Topic: t.name, From: map[int]uint64{}, To: map[int]uint64{}}
 		for _, lane := range lanes {
-			from := t.stamps.skip(lane, max(next[lane], ranges[lane].Start), millis)
-			if _, ok := found[lane]; !ok && from < ranges[lane].End {
-				span.From[lane], span.To[lane] = from, min(from+width, ranges[lane].End)
+			from := t.stamps.skip(lane, max(next[lane], rangeOf(ranges, lane).Start), millis)
+			if _, ok := found[lane]; !ok && from < rangeOf(ranges, lane).End {
+				span.From[lane], span.To[lane] = from, min(from+width, rangeOf(ranges, lane).End)
 			}
 		}
 		if span.Lanes = slices.Collect(maps.Keys(span.From)); span.Lanes == nil {

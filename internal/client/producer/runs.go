@@ -2,6 +2,7 @@ package producer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -56,6 +57,11 @@ func (p *Producer) trailerTurnedBack(b *Batch, result *wire.BatchResult) {
 
 // Entry returns what the writer had in the lane of the ticket's nth run. Call it only once Outcome has returned ErrTurnedBack.
 func (t Ticket) Entry(n int) batch.Entry { return t.Batch.result.Entries[t.firstRun+n] }
+
+// Overtaken reports whether the ticket's nth run has an event that a split moved to a lane in which the writer has an entry.
+func (t Ticket) Overtaken(n int) bool {
+	return slices.Contains(t.Batch.result.GetOvertaken(), uint32(t.firstRun+n))
+}
 
 // NoRoom reports whether the batch was turned back only because its member has too many entries.
 func (t Ticket) NoRoom() bool { return t.Batch.result.GetNoRoom() }

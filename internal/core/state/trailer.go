@@ -19,7 +19,7 @@ func checkTrailer(env group.Env, b *batch.Batch) *wire.Refusal {
 		return wire.Refuse(wire.Refusal_INVALID, "the batch's trailer asks for what the rules do not have")
 	}
 	for _, r := range t.Runs {
-		if slices.ContainsFunc(events[:r.Events], func(item batch.Item) bool { return item.Lane != r.Lane }) {
+		if slices.ContainsFunc(events[:r.Events], func(item batch.Item) bool { return !r.MayHave(&item) }) {
 			return wire.Refuse(wire.Refusal_INVALID, "a run has an event of another lane")
 		}
 		events = events[r.Events:]

@@ -93,22 +93,51 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 	for i := range t.Runs { // clear would take as long as the largest batch ever did
 		delete(w.staged, t.Runs[i].Lane)
 	}
-	if inOrder && m.makeRoom(env, fresh) {
+	overtaken := own.overtaken(env, b)
+	if inOrder = inOrder && len(overtaken) == 0; inOrder && m.makeRoom(env, fresh) {
 		return own, nil
 	}
 	result := &wire.BatchResult{Batch: b.Hash[:], Status: wire.BatchResult_REFUSED, Refusal: &wire.Refusal{Code: wire.Refusal_RUNS_TURNED_BACK}, NoRoom: inOrder}
+	result.Overtaken = overtaken
 	for i := range t.Runs {
 		result.Entries = append(result.Entries, own.entries[t.Runs[i].Lane])
 	}
 	return nil, result
 }
 
+// overtaken lists the runs that were made before a split, and have an event for a lane to which the writer has since
+// sent a run directly. That may have had later events of the same key.
+func (w *writer) overtaken(env group.Env, b *batch.Batch) (runs []uint32) {
+	events, earlier := b.Events, map[lane.ID]bool{}
+	for i, r := range b.Trailer.Runs {
+		passed := func(item batch.Item) bool {
+			for id := item.Lane; id.Number > r.Lane.Number; id.Number = env.Splits(id.Topic).Birth(id.Number).GetParent() {
+				if earlier[id] || len(w.entries[id]) > 0 {
+					return true
+				}
+			}
+			return false
+		}
+		if events[0].Count != 0 {
+			if earlier[r.Lane] = true; slices.ContainsFunc(events[:r.Events], passed) {
+				runs = append(runs, uint32(i))
+			}
+		}
+		events = events[r.Events:]
+	}
+	return runs
+}
+
 // keep notes the runs of a batch that was admitted, given its events' offsets.
-func (w *writers) keep(member wire.MemberID, own *writer, t *batch.Trailer, offsets []uint64) {
-	m, before := w.of(member), len(own.entries)
-	for _, r := range t.Runs {
-		own.entries[r.Lane] = own.entries[r.Lane].With(batch.KeptRun{Epoch: t.Epoch, First: r.First, Events: r.Events, Note: r.Note, Offset: offsets[0]})
-		offsets = offsets[r.Events:]
+func (w *writers) keep(member wire.MemberID, own *writer, b *batch.Batch, offsets []uint64) {
+	m, before, events := w.of(member), len(own.entries), b.Events
+	for _, r := range b.Trailer.Runs {
+		kept := batch.KeptRun{Epoch: b.Trailer.Epoch, First: r.First, Events: r.Events, Note: r.Note, Offset: offsets[0]}
+		if events[0].Count != 0 && slices.ContainsFunc(events[:r.Events], func(item batch.Item) bool { return item.Lane != r.Lane }) {
+			kept.Offset = batch.Scattered
+		}
+		own.entries[r.Lane] = own.entries[r.Lane].With(kept)
+		offsets, events = offsets[r.Events:], events[r.Events:]
 	}
 	if before == 0 {
 		m.add(own)

@@ -33,9 +33,10 @@ func (tb *table) send(member wire.MemberID, id batch.WriterID, first uint32, lan
 		t.Runs = append(t.Runs, batch.Run{Lane: lane.ID{Topic: 1, Number: number}, First: first, Events: 1, Replaces: batch.NoEntry})
 		tb.offsets[number] = 1e6 + 300*uint64(first)
 	}
-	own, result := tb.admit(tb.env, member, &batch.Batch{Terms: batch.Terms{Trailer: t}})
+	b := &batch.Batch{Terms: batch.Terms{Trailer: t}, Events: make([]batch.Item, lanes)}
+	own, result := tb.admit(tb.env, member, b)
 	if result == nil {
-		tb.keep(member, own, t, tb.offsets[:])
+		tb.keep(member, own, b, tb.offsets[:])
 	}
 	return result
 }

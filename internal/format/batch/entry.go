@@ -1,6 +1,9 @@
 package batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Sequences is where a writer's numbers start again from 0, as in Kafka.
 const Sequences = 1 << 31
@@ -23,6 +26,14 @@ func (r *Run) InOrder(epoch uint16, entry Stamp) bool {
 	return entry == StampOf(epoch, r.First) || entry == r.Replaces
 }
 
+// MayHave reports whether an event is of the run's lane, or of one to which a split may have moved it.
+func (r *Run) MayHave(item *Item) bool {
+	return item.Lane == r.Lane || item.Count != 0 && item.Lane.Topic == r.Lane.Topic && item.Lane.Number > r.Lane.Number
+}
+
+// Scattered is the offset of a run that has events in other lanes than its own. Kafka reads it as -1.
+const Scattered = math.MaxUint64
+
 // KeptRuns is how many an entry has at most. A Kafka producer has as many unanswered.
 const KeptRuns = 5
 
@@ -31,7 +42,7 @@ type KeptRun struct {
 	Epoch         uint16
 	First, Events uint32
 	Note          Note
-	Offset        uint64 // of its first event
+	Offset        uint64 // of its first event, or Scattered
 }
 
 // Entry is a writer's last runs in one lane, oldest first, and is empty if it has none. It is immutable.

@@ -2405,6 +2405,7 @@ type BatchResult struct {
 	Previous      []byte       `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
 	Entries       [][]byte     `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`              // with RUNS_TURNED_BACK: for each run, the writer's batch.Entry in its lane
 	NoRoom        bool         `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // with the same: all were in order, and the member has too many entries
+	Overtaken     []uint32     `protobuf:"varint,12,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"` // with the same: the runs that have an event for a later lane in which the writer has an entry
 	Commit        *GroupResult `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`                // if the batch has one. It has lanes only if some of them turned the batch back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2487,6 +2488,13 @@ func (x *BatchResult) GetNoRoom() bool {
 		return x.NoRoom
 	}
 	return false
+}
+
+func (x *BatchResult) GetOvertaken() []uint32 {
+	if x != nil {
+		return x.Overtaken
+	}
+	return nil
 }
 
 func (x *BatchResult) GetCommit() *GroupResult {
@@ -2688,7 +2696,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
 	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
 	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\x12'\n" +
-	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\xdf\x02\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\xfd\x02\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
@@ -2696,7 +2704,8 @@ const file_request_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x1a\n" +
 	"\bprevious\x18\x05 \x01(\fR\bprevious\x12\x18\n" +
 	"\aentries\x18\x06 \x03(\fR\aentries\x12\x17\n" +
-	"\ano_room\x18\a \x01(\bR\x06noRoom\x12-\n" +
+	"\ano_room\x18\a \x01(\bR\x06noRoom\x12\x1c\n" +
+	"\tovertaken\x18\f \x03(\rR\tovertaken\x12-\n" +
 	"\x06commit\x18\b \x01(\v2\x15.tallylog.GroupResultR\x06commit\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aSKIPPED\x10\x00\x12\f\n" +

@@ -91,10 +91,11 @@ type Conn struct {
 	appender *Appender
 	port     *port // for numbered runs
 	writer   *Writer
+	moves    moves
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
-func (a *Appender) NewConn() *Conn { return &Conn{appender: a} }
+func (a *Appender) NewConn() *Conn { return &Conn{appender: a, moves: moves{}} }
 
 // Close frees the connection's session once all its runs have their answers.
 func (c *Conn) Close() {
@@ -109,7 +110,8 @@ func (c *Conn) Close() {
 // If nobody is to be answered, discard is set, and is told of all that is not stored. Runs are then cut to fit.
 func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wait func()) {
 	var numbered, others []*Run
-	for _, r := range runs {
+	// A key's older records are in the lower partition, if the client has just learnt of a split.
+	for _, r := range slices.SortedStableFunc(slices.Values(runs), func(a, b *Run) int { return cmp.Compare(a.Partition, b.Partition) }) {
 		if r.Numbered() {
 			numbered = append(numbered, r)
 		} else if r.Err == nil {
@@ -189,6 +191,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 				c.writer = NewWriter(p.Cluster(), r.ProducerID)
 			}
 			c.writer.Claim(r, overhead > 0)
+			r.Err = c.moves.admit(r, p.Cluster().Topic(topic), time.Now())
 		}
 		ready = append(ready, r)
 	}

@@ -31,7 +31,7 @@ type Run struct {
 	Topic     string
 	Partition int32
 	Events    []lane.Fields
-	// Offset, which is of the first event, and Err are the answer. A run that is taken with an Err keeps it.
+	// Offset, which is of the first event or is batch.Scattered, and Err are the answer. A run that is taken with an Err keeps it.
 	Offset uint64
 	Err    error
 
@@ -58,8 +58,8 @@ type Request struct {
 type Landing struct {
 	Offset uint64
 	// TurnedBack says that it was not appended, which may be for another run's sake. Entry is then what its writer had in the lane.
-	TurnedBack, NoRoom bool
-	Entry              batch.Entry
+	TurnedBack, NoRoom, Overtaken bool
+	Entry                         batch.Entry
 	// Err is set if its session ended first.
 	Err error
 }
@@ -167,6 +167,9 @@ func (l *Line) Land(r *Run, at Landing) {
 	// Behind another that is to go again, the entry is not the one that it will meet.
 	if r.replaces = 0; l.heads(r) {
 		v := r.judge(at, l.behindOwed(r))
+		if v.again && at.Overtaken {
+			v = verdict{err: errOvertaken}
+		}
 		if r.replaces = v.replaces; !v.again {
 			l.answer(r, v.offset, v.err)
 			return

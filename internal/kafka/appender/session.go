@@ -3,6 +3,7 @@ package appender
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -143,11 +144,13 @@ func (s *Session) resolved(b *producer.Batch) {
 	for ; len(s.sent) > 0 && s.sent[0].ticket.Batch == b; s.sent = s.sent[1:] {
 		run, ticket := s.sent[0].run, s.sent[0].ticket
 		s.sent[0] = sent{}
-		switch _, offsets, err := ticket.Outcome(); {
+		switch lanes, offsets, err := ticket.Outcome(); {
+		case slices.ContainsFunc(lanes, func(number uint32) bool { return number != uint32(run.Partition) }):
+			s.line.Land(run, Landing{Offset: batch.Scattered})
 		case err == nil:
 			s.line.Land(run, Landing{Offset: offsets[0]})
 		case errors.Is(err, producer.ErrTurnedBack):
-			s.line.Land(run, Landing{TurnedBack: true, NoRoom: ticket.NoRoom(), Entry: ticket.Entry(0)})
+			s.line.Land(run, Landing{TurnedBack: true, NoRoom: ticket.NoRoom(), Overtaken: ticket.Overtaken(0), Entry: ticket.Entry(0)})
 		default:
 			// The refusal may be another topic's. The retry will get its own.
 			if failure = err; s.topic == mixed || !errors.Is(err, client.ErrDenied) {

@@ -54,6 +54,9 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
 	// has no order. Turn it on only if that order does not matter. No journal entry covers it.
 	flags.BoolVar(&config.AnyLane, "any-lane", false, "accept a keyed record in another lane than its key's, which can break that key's order")
+	// It spares producers the change to a new count. It is off, since the topic cannot then be read through the gateway.
+	// Turn it on for producers that are not idempotent or must not pause. See journal/decisions/splits.md.
+	flags.StringToIntVar(&config.Partitions, "partitions", nil, "show producers `TOPIC=N` partitions however it is split, and refuse its readers")
 	flags.StringVar(&files.Certificate, "tls-cert", "", "the gateway's certificate, a PEM `FILE`")
 	flags.StringVar(&files.Key, "tls-key", "", "its key, a PEM `FILE`")
 	flags.StringVar(&files.ClientCA, "tls-client-ca", "", "the CA that must have signed each client's certificate, a PEM `FILE`")

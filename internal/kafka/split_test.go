@@ -1,0 +1,137 @@
+package kafka_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// keyIn returns the start of a record whose key has a lane among so many.
+func keyIn(lane, lanes int) string {
+	for n := 0; ; n++ {
+		if key := strconv.Itoa(n); tallylog.LaneOfKey([]byte(key), lanes) == lane {
+			return key + ":"
+		}
+	}
+}
+
+func (r *rig) wantPlaces(want ...string) {
+	r.Helper()
+	var got []string
+	for _, e := range r.stored() {
+		got = append(got, fmt.Sprintf("%d/%d %s", e.Lane, e.Offset, e.Value))
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		r.Errorf("the topic has %q, want %q", got, want)
+	}
+}
+
+func TestABatchForAnEarlierCountIsPlacedAgainAndStoredOnce(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2})
+		w, stays, moves := r.dial("p"), keyIn(0, 8), keyIn(6, 8)
+		wantOffset(t, w.produce(7, 0, 0, moves+"a"), 0)
+		r.propose(tallylog.SplitTopic(topic, 4))
+		r.propose(tallylog.SplitTopic(topic, 8))
+		for _, w := range []*wire{w, r.beside().dial("p")} {
+			wantOffset(t, w.produce(7, 0, 0, moves+"a"), 0)
+			wantOffset(t, w.produce(7, 0, 1, stays+"b", moves+"c", "d"), -1)
+			wantOffset(t, w.produce(7, 0, 4, stays+"e"), 3)
+			wantCode(t, w.produce(7, 1, 0, moves+"by another rule").ErrorCode, kerr.InvalidRecord)
+		}
+
+		// The client learns of the first split, and has an older batch left.
+		ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 4})
+		wantOffset(t, w.produce(7, 0, 5, moves+"f"), -1)
+		wantCode(t, w.produce(7, 6, 0, moves+"too soon").ErrorCode, kerr.NotEnoughReplicas)
+		wantOffset(t, w.produce(7, 2, 0, moves+"g"), -1)
+		wantOffset(t, w.produce(7, 0, 5, moves+"f"), -1)
+		wantCode(t, w.produce(7, 0, 6, stays+"beside it", moves+"overtaken").ErrorCode, kerr.InvalidRecord)
+		wantOffset(t, w.produce(7, 0, 6, stays+"h"), 4)
+		r.wantPlaces("0/0 a", "0/1 b", "0/2 d", "0/3 e", "0/4 h", "6/0 c", "6/1 f", "6/2 g")
+	})
+}
+
+func TestAGatewayThatHidesASplitTakesNoReaders(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2}, func(r *rig) { r.config.Partitions = map[string]int{topic: 2} })
+		r.propose(tallylog.SplitTopic(topic, 4))
+		w := r.dial("p")
+		if shown := ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 4}).Topics[0].Partitions; len(shown) != 2 {
+			t.Errorf("clients are shown %d partitions", len(shown))
+		}
+		wantOffset(t, w.produce(-1, 1, 0, keyIn(3, 4)+"a"), -1)
+		r.wantPlaces("3/0 a")
+		_, code := w.fetch(0, 1<<20, 0)
+		wantCode(t, code, kerr.TopicAuthorizationFailed)
+		wantCode(t, ask[*kmsg.JoinGroupResponse](w, joinRequest(group, "", topic, nil)).ErrorCode, kerr.TopicAuthorizationFailed)
+	})
+}
+
+func TestFranzClientsKeepEachKeysOrderAcrossASplit(t *testing.T) {
+	const keys, rounds = 16, 150
+	for name, protocol := range map[string]kgo.Opt{"classic": kgo.Balancers(kgo.CooperativeStickyBalancer()), "KIP-848": kgo.ServerSideBalancer()} {
+		t.Run(name, func(t *testing.T) {
+			madeup.Test(t, func(t *testing.T) {
+				r := newRig(t, tallytest.Config{Lanes: 2})
+				var mu sync.Mutex
+				next, handled := map[string]int{}, 0
+				polling, stop := context.WithCancel(t.Context())
+				var consumers sync.WaitGroup
+				defer consumers.Wait()
+				defer stop()
+				for n := range 2 {
+					consumer := r.franz(protocol, kgo.ClientID(strconv.Itoa(n)), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.AutoCommitMarks(),
+						kgo.HeartbeatInterval(200*time.Millisecond), kgo.AutoCommitInterval(200*time.Millisecond), kgo.FetchMaxWait(200*time.Millisecond))
+					consumers.Go(func() {
+						for polling.Err() == nil {
+							consumer.PollFetches(polling).EachRecord(func(e *kgo.Record) {
+								mu.Lock()
+								defer mu.Unlock()
+								if round, _ := strconv.Atoi(string(e.Value)); round > next[string(e.Key)] { // a handoff may repeat some
+									t.Errorf("key %s has round %d before round %d", e.Key, round, next[string(e.Key)])
+								} else if round == next[string(e.Key)] {
+									next[string(e.Key)], handled = round+1, handled+1
+								}
+								consumer.MarkCommitRecords(e)
+							})
+						}
+					})
+				}
+				producer := r.franz(kgo.MetadataMaxAge(2 * time.Second))
+				for round := range rounds {
+					for key := range keys {
+						producer.Produce(t.Context(), kgo.KeyStringRecord(strconv.Itoa(key), strconv.Itoa(round)), func(_ *kgo.Record, err error) {
+							if err != nil {
+								t.Error(err)
+							}
+						})
+					}
+					if time.Sleep(20 * time.Millisecond); round == rounds/3 {
+						r.propose(tallylog.SplitTopic(topic, 6))
+					}
+				}
+				eventually(t, "all records are handled", func() bool {
+					mu.Lock()
+					defer mu.Unlock()
+					return handled == keys*rounds
+				})
+				if stored := r.stored(); len(stored) != keys*rounds || slices.ContainsFunc(stored, func(e tallylog.Record) bool { return e.Pinned }) {
+					t.Errorf("%d records of %d are stored, or some in the wrong lane", len(stored), keys*rounds)
+				}
+			})
+		})
+	}
+}
