@@ -32,6 +32,7 @@ type cursor struct {
 	flowing     bool      // it has verified something
 	behindUntil time.Time // zero once it has caught up
 
+	width
 	ready     []Event
 	readyCost uint64
 	eventCost uint64         // the mean of those last verified

@@ -63,7 +63,7 @@ func TestASlowHandlerStopsOnlyItsOwnLane(t *testing.T) {
 		}
 		c.mustCatchUp(100 * ms)
 		c.mustHaveWaitedAtMost(20 * ms)
-		if held := c.cursor(0).readyCost; held == 0 || held > maxShare {
+		if held := c.cursor(0).readyCost; held == 0 || held > maxBase {
 			t.Fatalf("the paused lane holds %d bytes", held)
 		}
 		c.paused[0] = false
@@ -122,7 +122,7 @@ func TestStuckLanesDoNotHoldUpLargeEventsOnOthers(t *testing.T) {
 }
 
 func TestTheLargestEventFitsEveryLimit(t *testing.T) {
-	if maxShare < delivery.MaxCost {
+	if maxBase < delivery.MaxCost {
 		t.Fatal("a lone lane would need a loan for every large event")
 	}
 	r := newRig(t, setup{})

@@ -48,6 +48,9 @@ func (f *Fetcher) showSpares(spares int) {
 func (f *Fetcher) Handling(number uint32, end uint64) {
 	if c := f.cursor(number); c != nil {
 		f.loop.Measures().Observe(measure.HandlerWait, c.unhandled.TakeAllBut(c.end()-end), f.loop.Now())
+		if f.cfg.Group == "" && end == c.end() { // a worker shows that it is done by taking again
+			c.inHand = 0
+		}
 	}
 }
 

@@ -76,6 +76,7 @@ type broker struct {
 	delayed     bool                   // its new events are held up
 	misstate    func(*wire.FeedStatus) // if set, it changes each status
 	understated uint64                 // if set, the height that each frame names
+	sendBuffer  int                    // of its kernel, beyond the simulated host's own
 	rig         *rig
 	process     *simhost.Process
 	trust       *identity.Trust
@@ -215,6 +216,8 @@ type misstatingConn struct {
 func (n misstating) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
 	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.broker}) })
 }
+
+func (c *misstatingConn) Queued() int { return max(c.Conn.Queued()-c.broker.sendBuffer, 0) }
 
 func (c *misstatingConn) Send(head []byte, body ...[]byte) {
 	var down wire.FeedDown

@@ -1,0 +1,107 @@
+package fetch
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/quorum"
+)
+
+// A fetcher holds about budget bytes of events that were not yet taken. A lane gets its share of that
+// once in a round trip, so an even one would starve a busy lane among many idle ones. Each has
+// an even base, and those that use theirs up quickly share the rest.
+const (
+	budget   = 64 << 20
+	evenPart = budget * 3 / 4
+	maxBase  = 2 << 20
+	maxExtra = budget - evenPart
+)
+
+// width is what a lane has beyond its base.
+type width struct {
+	extra uint64 // that its credit goes by
+	// reserved is at least that. Credit cannot be taken back, so it falls only as the lane's is used.
+	reserved uint64
+	taken    uint64 // lately: it is halved at each survey
+	inHand   uint64 // of the last Take, while the consumer may still hold that
+}
+
+func (f *Fetcher) base() uint64 { return uint64(min(evenPart/max(len(f.cursors), 1), maxBase)) }
+
+func (f *Fetcher) pool() uint64 { return budget - f.base()*uint64(len(f.cursors)) }
+
+func (c *cursor) share() uint64 { return c.fetcher.base() + c.extra }
+
+// fairExtra is the most that a lane may have beside the other busy ones.
+func (f *Fetcher) fairExtra() uint64 { return min(f.pool()/uint64(max(f.busyLanes, 1)), maxExtra) }
+
+// noteTaken widens a lane whose consumer has lately taken twice its share.
+func (c *cursor) noteTaken(cost uint64) {
+	f := c.fetcher
+	if c.inHand, c.taken = cost, c.taken+cost; c.taken < 2*c.share() {
+		return
+	}
+	wanted := min(2*c.taken-f.base(), f.fairExtra())
+	if wanted > c.room() && !f.reclaimed {
+		f.reclaim()
+	}
+	if extra := min(wanted, c.room()); extra > c.extra {
+		c.extra = extra
+		c.reserve(max(c.reserved, extra))
+		c.leaveLine() // it may need no loan now
+	}
+}
+
+// room is the most of the pool that the lane could have.
+func (c *cursor) room() uint64 {
+	f := c.fetcher
+	return c.reserved + f.pool() - min(f.reserved, f.pool())
+}
+
+func (c *cursor) reserve(bytes uint64) {
+	c.fetcher.reserved += bytes - c.reserved
+	c.reserved = bytes
+}
+
+// surveyShares narrows the lanes that are less busy than they were, or have more than is fair.
+func (f *Fetcher) surveyShares() {
+	base := f.base()
+	f.reclaimed, f.busyLanes = false, quorum.Count(f.cursors, func(c *cursor) bool { return c.taken > base })
+	for _, c := range f.cursors {
+		c.extra, c.taken = min(c.extra, c.taken-min(c.taken, base), f.fairExtra()), c.taken/2
+		c.release()
+	}
+}
+
+// release gives back what the lane no longer needs of the pool.
+func (c *cursor) release() {
+	if c.reserved > c.extra {
+		c.reserve(min(c.reserved, max(c.promised(), c.inHand, c.share())-c.fetcher.base()))
+	}
+}
+
+// reclaim ends the credit that lanes have gone too quiet to use up.
+func (f *Fetcher) reclaim() {
+	f.reclaimed = true
+	for _, c := range f.cursors {
+		if c.reserved > c.extra && c.promised() > c.share()+2*c.taken && c.cheapToRewind() {
+			for _, t := range slices.Clone(c.tracks) {
+				c.rewind(t.source)
+			}
+		}
+		c.release()
+	}
+}
+
+// promised is the most that the lane may come to hold on the credit that it has given.
+func (c *cursor) promised() uint64 {
+	most := c.readyCost
+	for _, t := range c.tracks {
+		most = max(most, t.held()+t.credit-t.spent)
+	}
+	return most
+}
+
+// cheapToRewind reports whether new subscriptions would have little to send again. They are the only way to end unused credit.
+func (c *cursor) cheapToRewind() bool {
+	return !c.ending && c.vouching == 0 && c.loan == nil && c.readyCost == 0 && (c.end()-c.resumeAt())*c.eventCost <= c.share()
+}
