@@ -78,7 +78,10 @@ func UpdateGroup(name string, edit func(*GroupConfig)) Change {
 	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) (err error) {
 		group := config.GroupOf(c, c.Groups[i])
 		edit((*GroupConfig)(&group))
-		c.Groups[i], err = group.Wire(c, c.Groups[i].Start)
+		was := c.Groups[i]
+		if c.Groups[i], err = group.Wire(c, was.Start); err == nil {
+			c.Groups[i].Paused = was.Paused
+		}
 		return err
 	})
 }

@@ -38,6 +38,9 @@ type GroupLane struct {
 	Trouble string
 	// WaitsFor is set while a lane that a split made waits for the group to commit its parent up to there, and to begin on that.
 	WaitsFor *Position
+	// Paused says that the lane is granted to nobody, by vote or since enough members ask. PauseAskedBy names those that do.
+	Paused       bool
+	PauseAskedBy []string
 }
 
 // GroupWorker is one session in a group.
@@ -79,8 +82,11 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	for number, l := range info.GetLanes() {
 		g.Lanes = append(g.Lanes, GroupLane{
 			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End,
-			Lag: time.Duration(l.Lag), Moving: causeOf(l.Moving), Trouble: l.Trouble,
+			Lag: time.Duration(l.Lag), Moving: causeOf(l.Moving), Trouble: l.Trouble, Paused: l.Paused,
 		})
+		for _, member := range l.Pausers {
+			g.Lanes[number].PauseAskedBy = append(g.Lanes[number].PauseAskedBy, memberName(member))
+		}
 		if b := l.Birth; b != nil {
 			g.Lanes[number].WaitsFor = &Position{int(b.Parent), b.Offset}
 		}

@@ -109,6 +109,9 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 		if err != nil && !isMissing(err) {
 			return errors.Join(failures...)
 		}
+		if o.Lane >= len(info.Lanes) { // a split has made it since, and its parent's commit must come first
+			height = 0
+		}
 		heights = append(heights, height)
 	}
 	if len(heights) == 0 {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -58,8 +59,11 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	for _, g := range c.Groups {
 		all["group "+g.Name] = fields(struct {
 			Group
-			Start []uint64 `json:"start,omitempty"`
-		}{GroupOf(whole, g), g.Start})
+			Start  []uint64 `json:"start,omitempty"`
+			Paused []int    `json:"paused,omitempty"`
+			// The same lanes among fewer stand for their children too.
+			Among int `json:"paused_among,omitempty"`
+		}{GroupOf(whole, g), g.Start, lane.Set(g.Paused).Numbers(), len(g.Paused)})
 	}
 	return all
 }

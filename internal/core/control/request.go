@@ -118,6 +118,9 @@ func (s *State) weight(r *identity.Request) int {
 		if commit := op.Group.GetCommit(); commit != nil {
 			return s.commitWeight(r, commit)
 		}
+		if op.Group.GetPause() != nil && s.cluster.Rules() >= identity.FifthRules {
+			return shareWeight
+		}
 		if describe := op.Group.GetDescribe(); describe != nil {
 			return requestSize(r) + s.describeWeight(describe.GetGroup())
 		}

@@ -39,7 +39,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	for number, l := range g.Lanes {
 		info.Lanes = append(info.Lanes, &wire.GroupLaneInfo{
 			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: env.Lanes.End(g.laneID(number)),
-			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l), Birth: l.Birth,
+			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l), Birth: l.Birth, Paused: l.Paused, Pausers: l.Pausers,
 		})
 	}
 	room := math.MaxInt

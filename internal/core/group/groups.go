@@ -151,6 +151,8 @@ func (gs *Groups) Execute(env Env, request *identity.Request) (*wire.GroupResult
 		return gs.silence(env, request.Peer, op.Silence)
 	case *wire.GroupRequest_Describe:
 		return gs.describe(env, request.Peer, op.Describe)
+	case *wire.GroupRequest_Pause:
+		return gs.pause(env, request.Peer, op.Pause)
 	default:
 		return nil, wire.Refuse(wire.Refusal_INVALID, "unknown group request")
 	}

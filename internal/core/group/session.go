@@ -95,17 +95,22 @@ func notMeant(name string) *wire.Refusal {
 
 // chargeJoin counts a join, and the lanes that it and its departure may move, since history keeps each move.
 func (g *group) chargeJoin(env Env, member wire.MemberID) *wire.Refusal {
+	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
+	return g.chargeMoves(env, member, len(g.Lanes), own+1)
+}
+
+// chargeMoves is chargeJoin for one share of some lanes.
+func (g *group) chargeMoves(env Env, member wire.MemberID, lanes, shares int) *wire.Refusal {
 	standing, joinsPerMinute := g.Standings[member], env.Cluster.Config.Settings.MaxJoinsPerMinute
 	movesPaidAt, joinsPaidAt := standing.MovesPaidAt, g.all.state.JoinsPaidAt[member]
-	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
-	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(own+1)/int64(len(g.Lanes))) {
+	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(shares)/int64(lanes)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)
 	}
 	if !spend(&joinsPaidAt, env.Elapsed, int64(joinsPerMinute)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", member, joinsPerMinute)
 	}
 	if !env.firstRules() && env.Room >= wire.Room_ROOM_RESERVE {
-		if refusal := g.chargeReserve(env, member, moveBytes*len(g.Lanes)/(own+1)); refusal != nil {
+		if refusal := g.chargeReserve(env, member, moveBytes*lanes/shares); refusal != nil {
 			return refusal
 		}
 	}

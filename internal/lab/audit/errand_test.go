@@ -42,6 +42,19 @@ func newErrandStory(o Operation) *story {
 		s.add("revoked", Entry{Kind: Viewed, Lanes: []int{0}, Events: []Event{{0, 0, 11}}, Number: 1})
 		s.entries["revoked"].Began = s.entries["send 2"].At - 1
 		s.add("limited", Entry{Kind: Viewed, Lanes: []int{1}, Outcome: Refused, Number: 1})
+	case Split:
+		s.entries["send 2"].Events[0].Lane = 2
+		moved := []Event{{2, 0, 15}}
+		s.add("moved send", Entry{Kind: Sent, Producer: "p", Session: "t", Number: 3, Events: moved})
+		s.add("grant a2", Entry{Kind: Granted, Who: "a", Fence: fence(2, 2, 0)})
+		s.add("call a2", Entry{Kind: Handled, Who: "a", Fence: fence(2, 2, 0), Outcome: Done, Events: moved})
+		s.add("moved read", Entry{Kind: Read, Who: "r", Events: moved})
+		s.entries["stored"].Events = append(s.entries["stored"].Events, moved...)
+		s.entries["history"].Moves = append(s.entries["history"].Moves, tallylog.LaneMove{HistoryEntry: at(6, 2, 2, 1)})
+		s.entries["history"].Ledger = append(s.entries["history"].Ledger, tallylog.LedgerEntry{HistoryEntry: at(7, 2, 2, 1), To: 1})
+		for _, name := range []string{"halt", "still halted"} {
+			s.add(name, Entry{Kind: Halted, Lanes: []int{0}, Group: &tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Paused: true}}}})
+		}
 	case Narrow:
 		delete(s.entries, "answer 3")
 	}
@@ -99,6 +112,15 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 			"a limited one opens another topic": func(r record) { r["limited"].Events, r["limited"].Number = []Event{{1, 0, 12}}, 0 },
 			"a key opens nothing":               func(r record) { r["revoked"].Events, r["revoked"].Number = nil, 2 },
 			"the copy has no events":            func(r record) { r["limited"].Number = 0 },
+		},
+		"keys-keep-order": {
+			"a child is handled early": func(r record) { r["call a2"].Began = r["call a0"].At },
+			"a child is read early":    func(r record) { r["read"].Events = r["read"].Events[:1] },
+			"a key is in another lane": func(r record) { r["send 2"].Events[0].Lane = 3 },
+		},
+		"paused-lanes-stand": {
+			"one is committed": func(r record) { r["still halted"].Group.Lanes[0].Committed = 1 },
+			"one has an owner": func(r record) { r["halt"].Group.Lanes[0].Owner = 1 },
 		},
 		"narrow-links-pass": {
 			"a send never ends":      func(r record) { r["answer 2"].Outcome = Unknown },

@@ -46,7 +46,8 @@ func (j *judge) epochsFollow() {
 		if before.Height < recovered {
 			follows = m.Epoch > before.Epoch+recoveryJump
 		}
-		j.require(follows, "lane %d went from epoch %d to %d", m.Lane, before.Epoch, m.Epoch)
+		child := len(j.of[Halted]) > 0 && m.Lane >= unsplitLanes && before.Epoch == 0 // it begins above its parent's epoch, which keysKeepOrder judges
+		j.require(follows || child, "lane %d went from epoch %d to %d", m.Lane, before.Epoch, m.Epoch)
 		last[m.Lane] = m
 	}
 }

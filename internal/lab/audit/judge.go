@@ -108,6 +108,8 @@ var errandChecks = []struct {
 	{"commands-keep-lines-whole", (*judge).commandsKeepLinesWhole, Commands},
 	{"kafka-stores-once", (*judge).kafkaStoresOnce, Kcat},
 	{"narrow-links-pass", (*judge).narrowLinksPass, Narrow},
+	{"keys-keep-order", (*judge).keysKeepOrder, Split},
+	{"paused-lanes-stand", (*judge).pausedLanesStand, Split},
 	{"keys-open-no-more", (*judge).keysOpenNoMore, Holders},
 }
 

@@ -40,6 +40,7 @@ const (
 	Backups    Operation = "backups"
 	Restore    Operation = "restore"
 	Holders    Operation = "holders"
+	Split      Operation = "split"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -49,7 +50,8 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Ledgers: asErrand(Ledgers, (*errand).searchLedgers), Commands: asErrand(Commands, (*errand).interruptCommands),
 	Pauses: inCalm((*run).pauseClients), Outages: inCalm((*run).weatherOutages), Siblings: inCalm((*run).partSiblings),
 	Backups: (*run).keepBackups, Holders: asErrand(Holders, (*errand).revokeHolders), Loss: lossBy((*run).fromCopies), Restore: lossBy((*run).fromBackup),
-	Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
+	Split: asErrand(Split, (*errand).splitTopic),
+	Kcat:  inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.

@@ -73,6 +73,7 @@ const (
 	Begun       Kind = "begun"       // the group in Note was to start at Number, and is Group if it began
 	Recalled    Kind = "recalled"    // Ledger from the search in Note, Refused for ErrTrimmed; the lane then started at Number
 	Paused      Kind = "paused"      // Group, after every worker but the one in Note had long been frozen
+	Halted      Kind = "halted"      // Group, while Lanes were paused
 	Awaited     Kind = "awaited"     // the process in Producer had from Began to At to work again, after Note
 	Flowed      Kind = "flowed"      // Lanes should not have waited from Began to At, while Note
 	Weathered   Kind = "weathered"   // the outage in Note came after Height, and the group was at rest again by the height Number

@@ -60,6 +60,7 @@ type plan struct {
 	relays, producers, workers int
 	topics                     *topicsPlan // nil for most
 	vandal, secrets, strand    bool
+	splits                     bool
 	contest                    *contest // nil for most
 	ordeal                     *ordeal  // likewise
 	rowGap                     time.Duration
@@ -186,7 +187,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.floodSettings)
+	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -205,6 +206,9 @@ func (p *plan) String() string {
 	}
 	if p.topics != nil {
 		names = append(names, "topics of "+p.topics.name)
+	}
+	if p.splits {
+		names = append(names, "splits")
 	}
 	if p.strand {
 		names = append(names, "stranded-bundle")

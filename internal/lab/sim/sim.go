@@ -95,6 +95,7 @@ type run struct {
 	meter     *meter
 	topics    *topics
 	secrets   *secrets
+	splits    *splits
 	observer  *observer
 	registers *registers
 	upgrade   *upgrade
@@ -141,6 +142,7 @@ func (r *run) drawSeed() (script func()) {
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()
 	r.planSecrets()
+	r.planSplits()
 	r.plan.drawStores(r.rand)
 	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
 	r.planSeating()
@@ -155,6 +157,7 @@ func (r *run) weatherStorm() {
 	r.settle()
 	r.topics.settle()
 	r.secrets.settle()
+	r.splits.settle()
 	r.judge()
 	r.strand()
 	r.contest()
@@ -188,6 +191,7 @@ func (r *run) build() {
 	}
 	r.addTopics()
 	r.addSecrets()
+	r.addSplits()
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -45,9 +46,11 @@ type groupLaneView struct {
 	Committed uint64  `json:"committed"`
 	End       uint64  `json:"end"`
 	lagView
-	Moving   tallylog.Cause `json:"moving,omitempty"`
-	Trouble  string         `json:"trouble,omitempty"`
-	WaitsFor *positionView  `json:"waits_for,omitempty"`
+	Moving       tallylog.Cause `json:"moving,omitempty"`
+	Trouble      string         `json:"trouble,omitempty"`
+	WaitsFor     *positionView  `json:"waits_for,omitempty"`
+	Paused       bool           `json:"paused,omitempty"`
+	PauseAskedBy []string       `json:"pause_asked_by,omitempty"`
 }
 
 type positionView struct {
@@ -56,7 +59,8 @@ type positionView struct {
 }
 
 func (l groupLaneView) remarks() string {
-	remarks := when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving))
+	remarks := when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving)) + when(l.Paused, "paused ") +
+		when(len(l.PauseAskedBy) > 0, fmt.Sprintf("(pause asked by %s) ", strings.Join(l.PauseAskedBy, ", ")))
 	if l.WaitsFor != nil {
 		remarks += fmt.Sprintf("waits for lane %d to reach offset %d", l.WaitsFor.Lane, l.WaitsFor.Offset)
 	}
@@ -89,7 +93,7 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 		workers[w.ID] = &v.Workers[i]
 	}
 	for _, l := range info.Lanes {
-		lane := groupLaneView{l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)}, l.Moving, l.Trouble, (*positionView)(l.WaitsFor)}
+		lane := groupLaneView{l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)}, l.Moving, l.Trouble, (*positionView)(l.WaitsFor), l.Paused, l.PauseAskedBy}
 		if owner := workers[l.Owner]; owner != nil {
 			lane.Owner = &owner.ID
 			owner.Lanes++

@@ -40,7 +40,7 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 	}
 	late, lateAge := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, c.lateAge(name)
 	for _, l := range info.Lanes {
-		if l.Lag < lateAge {
+		if !isLate(l, lateAge) {
 			continue
 		}
 		if late.Lanes++; l.Owner != 0 {
