@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/worker"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
@@ -26,7 +25,6 @@ func TestALaneWhoseCallHangsGoesToAnotherWorkerOfItsOnlyMember(t *testing.T) {
 }
 
 func TestAWorkerThatHangsInAllItsLanesLosesThemToAColleague(t *testing.T) {
-	known.Bug(t)
 	c := start(t, 4, seldom)
 	victim, other, _ := c.colleagues()
 	victim.handle = func(worker.Call) (time.Duration, error) { return time.Hour, nil }

@@ -3,6 +3,9 @@ package worker_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 func TestAWorkerOnAMachineThatGrowsEverSlowerKeepsItsLanes(t *testing.T) {
@@ -64,8 +67,9 @@ func TestAWorkerWhoseTimersWaitBehindItsEventsKeepsItsSession(t *testing.T) {
 }
 
 // An event waits for two calls, which is within the stall age. It must not wait for a late timer too.
+// The fourth rules show that, since the fifth would move the lanes of so slow a worker for their load.
 func TestAWorkerWhoseTimersAreLateCommitsWhatItHasFinished(t *testing.T) {
-	c := start(t, 4, 50*time.Millisecond)
+	c := start(t, 4, 50*time.Millisecond, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
 	members := c.settle(2)
 	members[0].process.Machine.TimerLag = 2400 * time.Millisecond
 	c.RunFor(30 * time.Second)

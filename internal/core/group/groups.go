@@ -6,7 +6,7 @@
 // and in order, and then calls EndBlock, all with that block's Env. Execute checks
 // roles and access lists itself.
 //
-// Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go and trouble.go,
+// Who gets which lane is in ceiling.go, share.go, assign.go and shed.go, when a lane is taken in stall.go and trouble.go,
 // who has it next in turns.go and silence.go, and what that costs its member in penalty.go. Which lanes go to nobody is in waiting.go.
 package group
 
@@ -83,6 +83,7 @@ type group struct {
 	changed   bool                         // the version must rise
 	moves     map[uint32]*wire.GroupRecord // of the lanes that lost their owner in this block
 	touched   map[wire.WorkerID]bool       // workers whose assignment changed in this block
+	traffic   *traffic                     // set from a review until the lanes are planned, if loads may move any
 }
 
 // New returns the state of a new cluster.

@@ -123,12 +123,15 @@ func (p *problem) solveWithin(caps []int, confined []bool) {
 
 // confine frees a member's lanes above the ceiling, and evens out the rest among its own workers.
 func (p *problem) confine(member, ceiling int) {
-	own := problem{allowances: []int{unlimited}, unheard: map[int]bool{}}
+	own := problem{allowances: []int{unlimited}, unheard: map[int]bool{}, quotas: map[int]int{}}
 	var workers, numbers []int
 	index := make([]int, len(p.members))
 	for worker, m := range p.members {
 		if m == member {
 			index[worker], own.unheard[len(workers)] = len(workers), p.unheard[worker]
+			if quota, limited := p.quotas[worker]; limited {
+				own.quotas[len(workers)] = quota
+			}
 			workers, own.members = append(workers, worker), append(own.members, 0)
 		}
 	}

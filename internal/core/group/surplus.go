@@ -68,6 +68,9 @@ func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes i
 func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (surplus int) {
 	commit, witnesses := request.Body.GetGroup().GetCommit(), env.Cluster.Witnesses()
 	needed := 0
+	if env.fifthRules() {
+		needed = len(commit.Pace)
+	}
 	for i, c := range commit.Lanes {
 		verdict := verdicts[i]
 		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release {

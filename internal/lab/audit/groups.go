@@ -154,7 +154,7 @@ func (j *judge) resumeAtCommit() {
 
 // cleanHandoff: an owner that hands a lane over, or is told that it has, has committed all that it settled.
 func (j *judge) cleanHandoff() {
-	orderly := []tallylog.Cause{tallylog.CauseBalance, tallylog.CauseLeave, tallylog.CauseRelease, tallylog.CauseStall}
+	orderly := []tallylog.Cause{tallylog.CauseBalance, tallylog.CauseLeave, tallylog.CauseRelease, tallylog.CauseLoad, tallylog.CauseStall}
 	for _, h := range j.of[Handled] {
 		if next := j.next[tenureOf(h.Fence)]; h.Outcome == Done && slices.Contains(orderly, next.Cause) {
 			j.require(h.Fence.Offset+uint64(len(h.Events)) <= next.Offset, "%s settled %+v, yet handed over at %d", h.Who, h.Fence, next.Offset)

@@ -142,7 +142,7 @@ type Stay struct {
 	Ending   Ending
 	// Hostile workers may lose lanes at any time.
 	Hostile bool
-	// Slow workers may lose and regain lanes at any time.
+	// Slow workers may have lanes taken from them.
 	Slow bool
 	// Silences are the times for which its site was cut off.
 	Silences []Span

@@ -25,8 +25,8 @@ const (
 	OneOwner Promise = "one-owner"
 	// SafeCommits: a committed offset never moves back or passes an undelivered event.
 	SafeCommits Promise = "safe-commits"
-	// FewestMoves: a lane moves only for a join or departure, and an orderly
-	// handoff delivers nothing twice.
+	// FewestMoves: a lane moves only for a join, a departure or a worker that is
+	// behind, and an orderly handoff delivers nothing twice.
 	FewestMoves Promise = "fewest-moves"
 	// RefusedIsFinal: an event that was refused is never delivered.
 	RefusedIsFinal Promise = "refused-is-final"

@@ -16,13 +16,18 @@ const (
 // judgeNeed requires a cause for a move.
 func (j *judge) judgeNeed(m Move) {
 	old, next := m.Old, m.New
+	if old.Shed {
+		j.judgeShed(old, next)
+		return
+	}
 	// On a quiet lane the move may have come at any time between the two calls.
 	recent := func(t time.Duration) bool { return t <= next.FirstCall && old.LastCall-t <= j.rules.MoveWindow }
 	newcomer := func(s *Stay) bool { return s != nil && (recent(s.From) || slices.ContainsFunc(s.Sessions, recent)) }
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !j.slow(old) && !j.slow(next) && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
-		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) && !j.heardAgain(old, next, recent) && !j.penalised(old, next, recent) {
+	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
+		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) && !j.heardAgain(old, next, recent) && !j.penalised(old, next, recent) &&
+		!j.returned(old, next) {
 		j.suspect(FewestMoves, old.Group, old.Lane, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
 }

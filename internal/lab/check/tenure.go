@@ -43,6 +43,10 @@ type Tenure struct {
 	GaveUpAt time.Duration
 	// HandedOver is for the caller to set if the owner gave the lane up in good order, for any cause.
 	HandedOver bool
+	// Shed is for the caller to set if the lane left because of its owner's load.
+	Shed bool
+	// Delays has the longest that an event took to reach a call, for each second from that of FirstCall.
+	Delays []time.Duration
 	// Repeats are stretches that this owner was given again.
 	Repeats []*Tenure
 
@@ -80,6 +84,8 @@ func (t *Tenure) Deliver(now time.Duration, events []Event) {
 		t.FirstCall, t.FirstSent = now, events[0].Sent
 	}
 	t.LastCall = now
+	delay := grow.At(&t.Delays, max(t.second(now), 0))
+	*delay = max(*delay, now-events[0].Sent)
 	if first := events[0].Offset; first >= t.From && first < t.To {
 		again := min(t.To-first, uint64(len(events)))
 		t.repeat(now, events[:again])
@@ -91,6 +97,8 @@ func (t *Tenure) Deliver(now time.Duration, events []Event) {
 	*grow.At(&t.Recent, t.calls%recentCalls) = Mark{t.To, t.Sum}
 	t.calls++
 }
+
+func (t *Tenure) second(at time.Duration) int { return int(at/time.Second - t.FirstCall/time.Second) }
 
 func (t *Tenure) add(e Event) {
 	if e.Offset != t.To {
