@@ -55,7 +55,7 @@ func passNone(*Record) bool { return false }
 // waits for a key or for a member that has one. With an error, it has the records before the first that must be tried again.
 func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event, pass func(*Record) bool) ([]Record, error) {
 	var topic *wire.Topic
-	if i := slices.IndexFunc(events, func(e fetch.Event) bool { return !e.Lost() }); i >= 0 {
+	if i := slices.IndexFunc(events, hasKey); i >= 0 {
 		id := events[i].Event.Lane().Topic
 		if c.conn.Cluster().Topic(id) == nil { // a worker may have joined by an old cluster file
 			_, _ = c.conn.Describe(ctx)
@@ -67,7 +67,15 @@ func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, e
 	return c.openIn(ctx, topic, laneNumber, first, events, pass)
 }
 
-// openIn is openAll, given any version of the events' topic.
+func hasKey(e fetch.Event) bool {
+	if e.Lost() {
+		return false
+	}
+	key, _ := e.Event.KeyValue()
+	return key != nil
+}
+
+// openIn is openAll, given any version of the events' topic if they have keys.
 func (c *Client) openIn(ctx context.Context, topic *wire.Topic, laneNumber uint32, first uint64, events []fetch.Event, pass func(*Record) bool) ([]Record, error) {
 	c.reader.Recheck()
 	cluster := c.conn.Cluster()

@@ -201,6 +201,9 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | P120 | If every copy of an ordered bundle is lost, a recovery goes on from the block before it. It warns, and sets aside the later bundles that are in no chapter | recovery.md, Reading a plan, Events that were given up | A cluster that cannot go on; a loss with no warning | none |
 | P121 | Only a quorum can declare events lost. Every reader then gets the true event or `ErrLost` at each offset, and no f members can make it skip another. No offset moves, the ledger lists them, and retention and backups go on | guarantees.md 1; operations.md, Events that no broker has | A silent gap; `ErrLost` outside the vote; disks that stay held | none |
 | P122 | Each limit keeps its stated bound | guarantees.md, What no design can promise | A run past a bound | none |
+| P123 | Across a split, a group handles each key's events in order, and in a higher epoch in each new lane, with no client restarted and however far behind it is. A read of all lanes or of one key has them in order too | guarantees.md, A split; operations.md, Splitting a topic | A key's later event handled or read first; an event appended for an old count | `keys-keep-order` |
+| P124 | An idempotent Kafka producer's records are stored once, in their keys' lanes and in order across a split, or else refused | kafka.md, Splits | A record twice, or behind a later one of its key | none |
+| P125 | A paused lane has no owner and no commit, and skips nothing. No f members can pause a group that has another | guarantees.md, A paused lane | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
 
 ## Where the docs promise less than the brief, or than their own headline
 

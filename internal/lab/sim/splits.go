@@ -20,7 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/check"
 )
 
-// KeyOrder: through splits and pauses, a group and a reader get each key's events in order, in its lane and in rising epochs.
+// KeyOrder says that through splits and pauses, a group and a reader get each key's events in order, in its lane and in rising epochs.
 const KeyOrder check.Promise = "key-order"
 
 const (

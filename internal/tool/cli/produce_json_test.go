@@ -56,7 +56,7 @@ func TestACopyFollowsItsKeyUnlessItsProducerChoseTheLane(t *testing.T) {
 	if got := copyOf(t, tallylog.Record{Key: key, Lane: natural}); got.Lane != nil {
 		t.Errorf("the copy keeps lane %d, which is not the key's in a topic of another size", *got.Lane)
 	}
-	if got := copyOf(t, tallylog.Record{Key: key, Lane: natural ^ 1}); got.Lane == nil || *got.Lane != natural^1 {
+	if got := copyOf(t, tallylog.Record{Key: key, Lane: natural ^ 1, Pinned: true}); got.Lane == nil || *got.Lane != natural^1 {
 		t.Errorf("the copy of a pinned event has lane %v", got.Lane)
 	}
 }
