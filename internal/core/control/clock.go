@@ -1,7 +1,6 @@
 package control
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -69,13 +68,17 @@ func (s *State) middle(reports []*Report, reading func(*wire.Report) int64) (int
 
 // highestOfEach returns each broker's highest reading among the reports from a height on.
 func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) int64) []int64 {
-	highest := map[wire.Seat]int64{}
+	highest, brokers := make([]int64, 0, len(reports)), make([]wire.Seat, 0, identity.MaxSeats)
 	for _, r := range reports {
-		if old, ok := highest[r.Broker()]; r.Body.GetHeight() >= from && (!ok || reading(r.Body) > old) {
-			highest[r.Broker()] = reading(r.Body)
+		switch i := slices.Index(brokers, r.Broker()); {
+		case r.Body.GetHeight() < from:
+		case i < 0:
+			highest, brokers = append(highest, reading(r.Body)), append(brokers, r.Broker())
+		default:
+			highest[i] = max(highest[i], reading(r.Body))
 		}
 	}
-	return slices.Sorted(maps.Values(highest))
+	return highest
 }
 
 // correct moves block time as far as the calendars of n-f brokers all say that it must go.

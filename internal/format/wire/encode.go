@@ -2,7 +2,9 @@ package wire
 
 import (
 	"cmp"
+	reflect "reflect"
 	"slices"
+	"strings"
 	"sync"
 	"unicode/utf8"
 
@@ -23,7 +25,7 @@ import (
 func Encode(m proto.Message) []byte {
 	scratch := scratches.Get().(*[]byte)
 	defer scratches.Put(scratch)
-	*scratch = appendMessage((*scratch)[:0], m.ProtoReflect())
+	*scratch = appendMessage((*scratch)[:0], reflect.ValueOf(m))
 	return slices.Clone(*scratch)
 }
 
@@ -42,31 +44,49 @@ func Marshal(m proto.Message) []byte {
 // field is a descriptor with the answers that Encode needs of it.
 type field struct {
 	protoreflect.FieldDescriptor
-	kind           protoreflect.Kind
-	list, presence bool
-	tag            []byte
+	list, packed bool
+	tag          []byte
+	// Encode reads the generated struct, since protoreflect takes several times as long.
+	index   int
+	wrapper reflect.Type // that holds it in a oneof
 }
 
-var layouts sync.Map // of message descriptors to their fields, in the order of Encode
+var layouts sync.Map // of messages' types to their fields, in the order of Encode
 
-func layoutOf(message protoreflect.MessageDescriptor) []field {
+func layoutOf(message reflect.Type) []field {
 	if known, ok := layouts.Load(message); ok {
 		return known.([]field)
 	}
-	fields := make([]field, message.Fields().Len())
+	all := reflect.Zero(message).Interface().(proto.Message).ProtoReflect().Descriptor().Fields()
+	fields := make([]field, all.Len())
 	for i := range fields {
-		d := message.Fields().Get(i)
+		d := all.Get(i)
 		form := protowire.BytesType
 		if isNumber(d.Kind()) && !d.IsList() {
 			form = protowire.VarintType
 		}
-		fields[i] = field{d, d.Kind(), d.IsList(), d.HasPresence(), protowire.AppendTag(nil, d.Number(), form)}
+		fields[i] = field{FieldDescriptor: d, list: d.IsList(), packed: isNumber(d.Kind()), tag: protowire.AppendTag(nil, d.Number(), form)}
+		fields[i].locate(reflect.New(message.Elem()))
 	}
 	slices.SortFunc(fields, func(a, b field) int {
 		return cmp.Or(cmp.Compare(oneofIndex(a), oneofIndex(b)), cmp.Compare(a.Number(), b.Number()))
 	})
 	layouts.Store(message, fields)
 	return fields
+}
+
+// locate finds the field in an empty message.
+func (f *field) locate(message reflect.Value) {
+	for i := range message.Elem().NumField() {
+		tag := message.Elem().Type().Field(i).Tag
+		if oneofIndex(*f) >= 0 && tag.Get("protobuf_oneof") == string(f.ContainingOneof().Name()) {
+			m := message.Interface().(proto.Message).ProtoReflect()
+			m.Set(f.FieldDescriptor, m.NewField(f.FieldDescriptor))
+			f.index, f.wrapper = i, message.Elem().Field(i).Elem().Type()
+		} else if slices.Contains(strings.Split(tag.Get("protobuf"), ","), "name="+string(f.Name())) {
+			f.index = i
+		}
+	}
 }
 
 func oneofIndex(f field) int {
@@ -80,55 +100,62 @@ func isNumber(kind protoreflect.Kind) bool {
 	return kind != protoreflect.StringKind && kind != protoreflect.BytesKind && kind != protoreflect.MessageKind
 }
 
-func appendMessage(b []byte, m protoreflect.Message) []byte {
-	fields := layoutOf(m.Descriptor())
+func appendMessage(b []byte, pointer reflect.Value) []byte {
+	if pointer.IsNil() {
+		return b
+	}
+	fields, m := layoutOf(pointer.Type()), pointer.Elem()
 	for i := range fields {
-		switch f := &fields[i]; {
-		case f.list && m.Has(f.FieldDescriptor):
-			b = f.appendList(b, m.Get(f.FieldDescriptor).List())
+		switch f, v := &fields[i], m.Field(fields[i].index); {
 		case f.list:
-		case !f.presence:
+			b = f.appendList(b, v)
+		case f.wrapper != nil:
+			if !v.IsNil() && v.Elem().Type() == f.wrapper && !v.Elem().IsNil() {
+				b = f.appendValue(append(b, f.tag...), v.Elem().Elem().Field(0))
+			}
+		case !f.HasPresence():
 			// A zero number and an empty string are both one zero byte.
-			if with := f.appendValue(append(b, f.tag...), m.Get(f.FieldDescriptor)); with[len(b)+len(f.tag)] != 0 {
+			if with := f.appendValue(append(b, f.tag...), v); with[len(b)+len(f.tag)] != 0 {
 				b = with
 			}
-		case m.Has(f.FieldDescriptor):
-			b = f.appendValue(append(b, f.tag...), m.Get(f.FieldDescriptor))
+		case !v.IsNil():
+			b = f.appendValue(append(b, f.tag...), v)
 		}
 	}
-	return append(b, m.GetUnknown()...)
+	return append(b, pointer.Interface().(proto.Message).ProtoReflect().GetUnknown()...)
 }
 
-func (f *field) appendList(b []byte, list protoreflect.List) []byte {
-	if !isNumber(f.kind) {
+func (f *field) appendList(b []byte, list reflect.Value) []byte {
+	if !f.packed || list.Len() == 0 {
 		for i := range list.Len() {
-			b = f.appendValue(append(b, f.tag...), list.Get(i))
+			b = f.appendValue(append(b, f.tag...), list.Index(i))
 		}
 		return b
 	}
 	b = append(b, f.tag...)
 	start := len(b)
 	for i := range list.Len() {
-		b = f.appendValue(b, list.Get(i))
+		b = f.appendValue(b, list.Index(i))
 	}
 	return insertLength(b, start)
 }
 
-func (f *field) appendValue(b []byte, v protoreflect.Value) []byte {
-	switch f.kind {
-	case protoreflect.BoolKind:
+func (f *field) appendValue(b []byte, v reflect.Value) []byte {
+	switch v.Kind() {
+	case reflect.Bool:
 		return protowire.AppendVarint(b, protowire.EncodeBool(v.Bool()))
-	case protoreflect.EnumKind:
-		return protowire.AppendVarint(b, uint64(v.Enum()))
-	case protoreflect.Int32Kind, protoreflect.Int64Kind:
+	case reflect.Int32, reflect.Int64:
 		return protowire.AppendVarint(b, uint64(v.Int()))
-	case protoreflect.Uint32Kind, protoreflect.Uint64Kind:
+	case reflect.Uint32, reflect.Uint64:
 		return protowire.AppendVarint(b, v.Uint())
-	case protoreflect.BytesKind:
+	case reflect.Slice:
 		return protowire.AppendBytes(b, v.Bytes())
-	case protoreflect.MessageKind:
-		return insertLength(appendMessage(b, v.Message()), len(b))
-	case protoreflect.StringKind:
+	case reflect.Pointer:
+		if f.Kind() != protoreflect.MessageKind {
+			return f.appendValue(b, v.Elem())
+		}
+		return insertLength(appendMessage(b, v), len(b))
+	case reflect.String:
 		// Decode lets no invalid UTF-8 in, and could not read it back.
 		if utf8.ValidString(v.String()) {
 			return protowire.AppendString(b, v.String())
