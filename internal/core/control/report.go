@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,6 +79,11 @@ func newReport(c *identity.Cluster, signed *wire.Signed, body *wire.Report) *Rep
 
 // Broker returns who made the report.
 func (r *Report) Broker() wire.Seat { return wire.Seat(r.Signed.GetBroker()) }
+
+// Follows reports whether its broker made it after another, which may be nil.
+func (r *Report) Follows(other *Report) bool {
+	return other == nil || cmp.Or(cmp.Compare(r.Body.Height, other.Body.Height), cmp.Compare(r.Body.Steady, other.Body.Steady)) > 0
+}
 
 // Current reports whether the key that signed the report is still its broker's, and its era the cluster's.
 func (r *Report) Current(c *identity.Cluster) bool {

@@ -32,13 +32,14 @@ var Channel = transport.Channel{
 
 // peer is what this broker knows of another. All that a peer says of itself may be a lie.
 type peer struct {
-	id       wire.Seat
-	meter    fair.Meter
-	link     *link         // nil while down
-	dropped  bool          // its last link closed
-	heard    time.Duration // when it last sent anything
-	dialled  time.Duration // when the last dial back to it ended
-	dialling bool
+	id         wire.Seat
+	meter      fair.Meter
+	link       *link         // nil while down
+	dropped    bool          // its last link closed
+	heard      time.Duration // when it last sent anything
+	reportedAt time.Duration // when it last sent a report
+	dialled    time.Duration // when the last dial back to it ended
+	dialling   bool
 
 	height     uint64 // the one that it is deciding
 	checkpoint uint64

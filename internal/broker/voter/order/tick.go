@@ -81,9 +81,7 @@ func (o *Order) idleFor() time.Duration {
 func (o *Order) beat() {
 	now, timeout := o.clock.now(), o.timeout()
 	frame := o.pingFrame()
-	if now-o.reporter.sent >= beatPeriod/2 {
-		frame.Report = o.outgoingReport()
-	}
+	frame.Report = o.beatsReport()
 	o.ping(frame)
 	o.gaugeLinks()
 	o.closeSilent()
