@@ -20,6 +20,9 @@ const (
 	cutOffAfter = storelink.StoreSilence + probeAfter + 3
 	// The voter is told of a silent sibling much sooner, since it can tell whether that one still runs.
 	suspectAfter = 5
+	// leaveAfter gives idle stores time to suspect it too, and the voter to set it aside. If it is still
+	// listed then, some other home reaches all the stores.
+	leaveAfter = suspectAfter + probeAfter + 2
 	// closeAfter is the ticks of silence that end a connection.
 	closeAfter = 25
 )
@@ -126,7 +129,7 @@ func (ss *siblings) tick(unlisted bool) {
 		if !s.bulk.Crowded() || s.live.SilentFor(patience) {
 			s.bulk.CloseIfSilent(patience)
 		}
-		s.live.CloseIfSilent(patience)
+		s.live.CloseIfDeaf(patience)
 	}
 }
 
@@ -148,7 +151,7 @@ func (ss *siblings) unheard() (ids []uint32) {
 // is one. A store that is serving waits for its connections to come back, and any other does not.
 func (ss *siblings) outOfReach(serving bool) string {
 	for _, s := range ss.all {
-		if s.Listed && (s.cutOff() || !serving && (s.live.Conn == nil || s.bulk.Conn == nil)) {
+		if s.Listed && (s.cutOff() || s.live.SilentFor(leaveAfter) || !serving && (s.live.Conn == nil || s.bulk.Conn == nil)) {
 			return s.Address
 		}
 	}

@@ -17,8 +17,8 @@ const (
 	ManifestCost = 1 << 20
 	// CallPatience is the ticks after which one unanswered call shows that the store's disk hangs.
 	CallPatience = 200
-	// slowestLink is the bytes a tick that a long answer is allowed, since nothing is heard until it is whole.
-	slowestLink = 256 << 10
+	// slowestDisk is the bytes a tick that a long read is allowed, since nothing is sent until it is whole.
+	slowestDisk = 256 << 10
 )
 
 // Call is one call to a store. Done gets a nil answer if the connection is down.
@@ -140,19 +140,18 @@ func (c *Caller) Probe() {
 	}
 }
 
-// SilentFor reports whether the link has owed a frame for so many ticks, beyond the time that the longest may take.
-func (c *Caller) SilentFor(ticks int) bool {
-	return c.deaf >= ticks+min(c.cost, MaxReadBytes)/slowestLink
-}
+// SilentFor reports whether the link has owed a frame for so many ticks, and no bytes of one have come.
+func (c *Caller) SilentFor(ticks int) bool { return c.deaf >= ticks }
 
-// CloseIfSilent fails the calls of a link that is SilentFor so many ticks. A new connection has that long again.
+// CloseIfSilent fails the calls of a link that is SilentFor so many ticks, beyond the time that
+// a disk may take over them. A new connection has that long again.
 func (c *Caller) CloseIfSilent(ticks int) {
-	if c.SilentFor(ticks) {
+	if c.SilentFor(ticks + min(c.cost, MaxReadBytes)/slowestDisk) {
 		c.CloseIfDeaf(ticks)
 	}
 }
 
-// CloseIfDeaf is CloseIfSilent with no time allowed for a long answer, unless its bytes are arriving.
+// CloseIfDeaf is CloseIfSilent with no time allowed for a disk.
 func (c *Caller) CloseIfDeaf(ticks int) {
 	if c.deaf >= ticks && !c.Idle() && c.ticks-c.sent[0].sentAt >= ticks {
 		c.Conn.Close()
