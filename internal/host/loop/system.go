@@ -11,32 +11,35 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
-// System is a Loop on a goroutine of its own, with the machine's clock.
+// System is a Loop with the machine's clock. It has no goroutine of its own: see turns.go.
 type System struct {
 	began    time.Time
 	rand     *rand.Rand
 	measures *measure.Set
 	usage    atomic.Pointer[measure.Usage] // nil unless it is named
-	wake     chan struct{}
 	stopped  atomic.Bool
-	running  sync.WaitGroup // the loop's goroutine and its calls of Go
+	running  sync.WaitGroup // one until Stop, one for the driver, and one for each call of Go
+	crew     crew
+	resume   func()       // drives it for as long as it has work
+	choresAt atomic.Int64 // the age of the loop at which its chores are overdue, or zero if it has none
 
-	mu    sync.Mutex
-	queue []func()
-	forks []*System
+	mu           sync.Mutex
+	driven       bool // a goroutine is running its functions, or is about to
+	queue, spare []func()
+	chores       *chores
+	forks        []*System
 }
 
 // New starts a loop.
-func New() *System {
-	s := newSystem(&measure.Set{})
-	s.start()
-	return s
-}
+func New() *System { return newSystem(&measure.Set{}) }
 
 func newSystem(measures *measure.Set) *System {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
-	return &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures, wake: make(chan struct{}, 1)}
+	s := &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures}
+	s.resume = func() { s.drive(false) }
+	s.running.Add(1)
+	return s
 }
 
 // Named returns l, whose busy time is measured under that name from now on. A simulated
@@ -78,45 +81,11 @@ func (s *System) markBusy(busy bool) {
 	}
 }
 
-func (s *System) start() { s.running.Go(s.run) }
-
-func (s *System) run() {
-	var batch []func()
-	for range s.wake {
-		s.mu.Lock()
-		batch, s.queue = s.queue, batch[:0]
-		s.mu.Unlock()
-		s.markBusy(true)
-		for i, f := range batch {
-			if s.stopped.Load() {
-				return
-			}
-			f()
-			batch[i] = nil
-		}
-		s.markBusy(false)
-		if s.stopped.Load() {
-			return
-		}
-	}
-}
-
-func (s *System) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
 // Post implements Loop.
 func (s *System) Post(f func()) {
-	if s.stopped.Load() {
-		return
+	if s.enqueue(f); s.claim() {
+		s.crew.run(s.resume)
 	}
-	s.mu.Lock()
-	s.queue = append(s.queue, f)
-	s.mu.Unlock()
-	s.signal()
 }
 
 // After implements Loop.
@@ -128,9 +97,13 @@ func (s *System) After(d time.Duration, f func()) Timer {
 
 // Go implements Loop.
 func (s *System) Go(work, done func()) {
-	s.running.Go(func() {
+	s.running.Add(1)
+	s.crew.run(func() {
+		defer s.running.Done()
 		work()
-		s.Post(done)
+		if s.enqueue(done); s.claim() {
+			s.resume()
+		}
 	})
 }
 
@@ -149,7 +122,13 @@ func (s *System) Measures() *measure.Set { return s.measures }
 // Fork implements Loop.
 func (s *System) Fork() Loop {
 	fork := newSystem(s.measures)
-	s.Post(fork.start)
+	fork.driven = true
+	s.Post(func() {
+		fork.mu.Lock()
+		fork.driven = false
+		fork.mu.Unlock()
+		fork.Post(func() {})
+	})
 	s.mu.Lock()
 	s.forks = append(s.forks, fork)
 	s.mu.Unlock()
@@ -161,8 +140,12 @@ func (s *System) Fork() Loop {
 
 // Stop implements Loop.
 func (s *System) Stop() {
-	s.stopped.Store(true)
-	s.signal()
+	s.mu.Lock()
+	if !s.stopped.Swap(true) {
+		defer s.running.Done()
+	}
+	s.mu.Unlock()
+	s.crew.dismiss()
 	for _, fork := range s.children() {
 		fork.Stop()
 	}

@@ -3,16 +3,23 @@ package transport
 import (
 	"bufio"
 	"sync"
+
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
-// recordSize is the most that one TLS record carries.
-const recordSize = 16 << 10
+const (
+	// recordSize is the most that one TLS record carries.
+	recordSize = 16 << 10
+	// briefWrite is how many bytes take about as long to write as another thread takes to wake.
+	briefWrite = 64 << 10
+)
 
 // outbox is frames that wait to be written. It holds their slices, not their bytes.
 type outbox struct {
 	frames []frameShape
 	parts  [][]byte
 	sign   bool
+	size   int // in bytes, before TLS
 }
 
 type frameShape struct{ head, body, parts int }
@@ -24,29 +31,40 @@ var (
 )
 
 func (c *tlsConn) Send(head []byte, body ...[]byte) {
-	if err := c.enqueue(head, body); err != nil {
+	switch first, err := c.enqueue(head, body); {
+	case err != nil:
 		c.abort(err)
+	case first && c.Queued() > briefWrite:
+		go c.write()
+	case first:
+		loop.Chore(c.loop, c.chore)
 	}
 }
 
-func (c *tlsConn) enqueue(head []byte, body [][]byte) error {
+// enqueue reports whether the caller must start the writing.
+func (c *tlsConn) enqueue(head []byte, body [][]byte) (first bool, err error) {
 	shape := frameShape{len(head), BodySize(body), 1 + len(body)}
 	if err := c.out.CheckFrame(shape.head, shape.body); err != nil {
-		return err
+		return false, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
-		return nil
+		return false, nil
 	}
 	if queued := c.Queued() + shape.head + shape.body; queued > c.out.Queue || c.account.overdrawn(queued) {
-		return ErrQueueFull
+		return false, ErrQueueFull
 	}
 	c.count(shape.head + shape.body)
-	box := c.openOutbox()
+	if c.outbox == nil {
+		c.outbox = outboxes.Get().(*outbox)
+	}
+	box := c.outbox
 	box.frames = append(box.frames, shape)
 	box.parts = append(append(box.parts, head), body...)
-	return nil
+	box.size += sizesLength + shape.head + shape.body
+	first, c.writing = !c.writing, true
+	return first, nil
 }
 
 // sendSign sends a sign of life, unless frames are on their way.
@@ -54,20 +72,9 @@ func (c *tlsConn) sendSign() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() == nil && !c.writing {
-		c.openOutbox().sign = true
-	}
-}
-
-// openOutbox returns the outbox that will be written next. The caller holds mu until it has filled it.
-func (c *tlsConn) openOutbox() *outbox {
-	if c.outbox == nil {
-		c.outbox = outboxes.Get().(*outbox)
-	}
-	if !c.writing {
-		c.writing = true
+		c.outbox, c.writing = &outbox{sign: true, size: sizesLength}, true
 		go c.write()
 	}
-	return c.outbox
 }
 
 func (c *tlsConn) count(queued int) {
@@ -77,34 +84,71 @@ func (c *tlsConn) count(queued int) {
 
 // write runs until nothing is left to write.
 func (c *tlsConn) write() {
-	for box := c.takeOutbox(); box != nil; box = c.takeOutbox() {
-		if err := c.writeOut(box); err != nil {
-			c.abort(err)
-		}
-		clear(box.parts)
-		*box = outbox{frames: box.frames[:0], parts: box.parts[:0]}
-		outboxes.Put(box)
+	for c.keepsWriting() {
+		box := c.takeOutbox()
+		c.socket.gather(box.size)
+		c.finish(c.seal(box))
 	}
 }
 
-func (c *tlsConn) takeOutbox() *outbox {
+// writeAtOnce is write for a goroutine that has other duties. It leaves to a new one all that could
+// wait for the peer, or one stuck peer would stall the rest.
+func (c *tlsConn) writeAtOnce() {
+	box := c.takeOutbox()
+	if fits := c.socket.gather(box.size); !fits || box.size > briefWrite {
+		go func() {
+			c.finish(c.seal(box))
+			c.write()
+		}()
+		return
+	}
+	if err := c.seal(box); err != nil || !c.socket.offer() {
+		go func() {
+			c.finish(err)
+			c.write()
+		}()
+		return
+	}
+	if c.socket.scatter(); c.keepsWriting() {
+		loop.Chore(c.loop, c.chore)
+	}
+}
+
+// finish waits until the peer has taken what was sealed.
+func (c *tlsConn) finish(err error) {
+	if err == nil {
+		err = c.socket.flush()
+	}
+	if c.socket.scatter(); err != nil {
+		c.abort(err)
+	}
+}
+
+// keepsWriting reports whether there is an outbox. If not, the caller is the writer no more.
+func (c *tlsConn) keepsWriting() bool {
 	c.mu.Lock()
-	box, closed := c.outbox, c.ctx.Err() != nil
-	c.outbox, c.writing = nil, box != nil
+	more, closed := c.outbox != nil, c.ctx.Err() != nil
+	c.writing = more
 	c.mu.Unlock()
-	if box == nil && closed {
+	if !more && closed {
 		c.abort(ErrClosed)
 	}
+	return more
+}
+
+func (c *tlsConn) takeOutbox() (box *outbox) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	box, c.outbox = c.outbox, nil
 	return box
 }
 
-// writeOut packs small slices into full records, and many records into one system call.
-func (c *tlsConn) writeOut(box *outbox) error {
+// seal packs small slices into full records. It waits for the peer only if they overflow the socket's buffer.
+func (c *tlsConn) seal(box *outbox) error {
 	w := records.Get().(*bufio.Writer)
-	w.Reset(c.tls)
+	w.Reset(recordWriter{c})
 	defer records.Put(w)
 	defer w.Reset(nil)
-	c.socket.gather()
 	if box.sign {
 		_, _ = w.Write(appendSizes(w.AvailableBuffer(), signSize, signSize))
 	}
@@ -118,9 +162,22 @@ func (c *tlsConn) writeOut(box *outbox) error {
 		parts = parts[f.parts:]
 		c.count(-f.head - f.body)
 	}
-	err := w.Flush()
-	if flushed := c.socket.flush(); err == nil {
-		err = flushed
+	clear(box.parts)
+	*box = outbox{frames: box.frames[:0], parts: box.parts[:0]}
+	outboxes.Put(box)
+	return w.Flush()
+}
+
+// recordWriter gives TLS one record at a time, once the socket has room for it.
+type recordWriter struct{ *tlsConn }
+
+func (w recordWriter) Write(p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		record := p[written:min(written+recordSize, len(p))]
+		if err := w.socket.makeRoom(len(record)); err != nil {
+			return written, err
+		}
+		n, err = w.tls.Write(record)
 	}
-	return err
+	return written, err
 }

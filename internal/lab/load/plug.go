@@ -58,6 +58,7 @@ func (p *plug) each(f func(net.Conn) error) {
 type tcpConn interface {
 	net.Conn
 	syscall.Conn
+	transport.Hasty
 	SetKeepAliveConfig(net.KeepAliveConfig) error
 }
 

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // A far caller first sends helloMark and its member. TLS never begins with that byte.
@@ -14,7 +16,7 @@ const helloMark = 0xfa
 // conn keeps all of a TCP connection's methods, so that the product sets it up like any other.
 // Its caller must speak first, as in TLS.
 type conn struct {
-	*net.TCPConn
+	*transport.QuietConn
 	machine *Machine
 	counted bool // this end dialled another member
 
@@ -32,8 +34,11 @@ func (c *conn) stream() io.ReadWriter {
 	if far := c.far.Load(); far != nil {
 		return far
 	}
-	return c.TCPConn
+	return c.QuietConn
 }
+
+// SetHasty refuses under a cap, which makes writers sleep.
+func (c *conn) SetHasty(hasty bool) bool { return c.machine.out == nil && c.QuietConn.SetHasty(hasty) }
 
 // stretch puts the way to a member between the two ends.
 func (c *conn) stretch(peer int) error {
@@ -42,7 +47,7 @@ func (c *conn) stretch(peer int) error {
 	if c.closed {
 		return net.ErrClosed
 	}
-	far, err := newFarConn(c.TCPConn, c.machine, peer)
+	far, err := newFarConn(c.QuietConn, c.machine, peer)
 	c.far.Store(far)
 	return err
 }

@@ -5,17 +5,21 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"os"
+	"sync"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // A stamp is the time at which a parcel arrives, in 8 bytes, and then its length, in 4. Both are little-endian.
 const stampSize = 12
 
+var parcels = sync.Pool{New: func() any { return new([]byte) }}
+
 // farConn carries each write as a parcel behind a stamp. One goroutine may read while another writes.
 type farConn struct {
-	*net.TCPConn
+	*transport.QuietConn
 	network      *Network
 	member, peer int
 	delay        time.Duration
@@ -30,13 +34,13 @@ type farConn struct {
 	unsent      int
 }
 
-func newFarConn(tcp *net.TCPConn, m *Machine, peer int) (*farConn, error) {
+func newFarConn(tcp *transport.QuietConn, m *Machine, peer int) (*farConn, error) {
 	alarm, err := newAlarm()
 	if err != nil {
 		return nil, err
 	}
 	c := &farConn{
-		TCPConn: tcp, network: m.network, member: m.member, peer: peer, delay: m.network.Delay(m.member, peer),
+		QuietConn: tcp, network: m.network, member: m.member, peer: peer, delay: m.network.Delay(m.member, peer),
 		in: bufio.NewReader(tcp), alarm: alarm,
 	}
 	m.network.add(c)
@@ -54,10 +58,12 @@ func (c *farConn) Write(p []byte) (int, error) {
 		binary.LittleEndian.PutUint32(c.stamp[8:], uint32(len(p)))
 		c.unsentStamp, c.unsent = c.stamp[:], len(p)
 	}
-	parcel := net.Buffers{c.unsentStamp, p[:min(len(p), c.unsent)]}
-	sent, err := parcel.WriteTo(c.TCPConn)
-	ofStamp := min(int(sent), len(c.unsentStamp))
-	n := int(sent) - ofStamp
+	parcel := parcels.Get().(*[]byte)
+	defer parcels.Put(parcel)
+	*parcel = append(append((*parcel)[:0], c.unsentStamp...), p[:min(len(p), c.unsent)]...)
+	sent, err := c.QuietConn.Write(*parcel)
+	ofStamp := min(sent, len(c.unsentStamp))
+	n := sent - ofStamp
 	c.unsentStamp, c.unsent = c.unsentStamp[ofStamp:], c.unsent-n
 	return n, err
 }

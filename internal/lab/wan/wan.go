@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // synAgain is how soon a kernel repeats a call that nobody answered.
@@ -125,7 +127,7 @@ func (m *Machine) DialContext(ctx context.Context, network, address string) (net
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{TCPConn: raw.(*net.TCPConn), machine: m, counted: peer != m.member}
+	c := &conn{QuietConn: transport.Quiet(raw.(*net.TCPConn)), machine: m, counted: peer != m.member}
 	if n.apart(m.member, peer) {
 		if _, err = raw.Write([]byte{helloMark, byte(m.member)}); err == nil {
 			err = c.stretch(peer)
@@ -157,5 +159,5 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{TCPConn: raw.(*net.TCPConn), machine: l.machine, stranger: true}, nil
+	return &conn{QuietConn: transport.Quiet(raw.(*net.TCPConn)), machine: l.machine, stranger: true}, nil
 }
