@@ -349,3 +349,28 @@ func TestCallersCannotTakeTheLastFileDescriptors(t *testing.T) {
 		t.Cleanup(func() { _ = f.Close() })
 	}
 }
+
+// One goroutine writes the small frames of all a loop's connections.
+func TestAPeerThatStopsReadingHoldsUpNoOtherAndLosesNothing(t *testing.T) {
+	const frames, size = 200, 60 << 10 // more than the kernel holds
+	s := serve(t, channel)
+	stuck, toStuck := s.connect(s.worker())
+	other, toOther := s.connect(s.worker())
+	stuck.Hold(true)
+	for i := range frames {
+		toStuck.Send(nil, bytes.Repeat([]byte{byte(i)}, size))
+		toOther.Send([]byte("vote"))
+		<-other.frames
+	}
+	stuck.Hold(false)
+	for i := range frames {
+		select {
+		case f := <-stuck.frames:
+			if bytes.Count(f.Body, []byte{byte(i)}) != size {
+				t.Fatalf("frame %d was changed", i)
+			}
+		case err := <-stuck.closed:
+			t.Fatalf("the others were served only once this one was given up: %v", err)
+		}
+	}
+}
