@@ -6,9 +6,13 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"github.com/tallyway/tallylog/internal/format/comb"
 )
 
 // SignatureSize is the length of every signature.
@@ -55,9 +59,24 @@ type Claim struct {
 // zip215 accepts the same signatures alone and in a batch, so brokers always agree.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-type ed25519Scheme struct{ verifier *cache.Verifier }
+// A key gets a table, which halves the time of each check, once it has signed so often while it was among
+// the latest busyKeys. So tables take 100 MB at most, and making them adds at most a third to the checks that earned them.
+const tableAfter, busyKeys = 16, 4096
 
-func newEd25519() Scheme { return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys))} }
+type ed25519Scheme struct {
+	verifier *cache.Verifier
+	busy     *lru.Cache[PublicKey, *busyKey]
+}
+
+type busyKey struct {
+	signed atomic.Int64
+	table  atomic.Pointer[comb.Key]
+}
+
+func newEd25519() Scheme {
+	busy, _ := lru.New[PublicKey, *busyKey](busyKeys) // fails only for a size below one
+	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), busy}
+}
 
 func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
 	if key, ok := signer.(ed25519.PrivateKey); ok {
@@ -66,7 +85,33 @@ func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) 
 	return signer.Sign(rand.Reader, message, crypto.Hash(0))
 }
 
+// Verify leaves every refusal to the library, so a table can change no verdict.
 func (s ed25519Scheme) Verify(claims ...Claim) bool {
+	tabled := make([]comb.Claim, 0, 16)
+	var others []Claim
+	for _, c := range claims {
+		if key, known := s.busy.Get(c.Key); known && key.table.Load() != nil {
+			tabled = append(tabled, comb.Claim{Key: key.table.Load(), Message: c.Message, Signature: c.Signature})
+		} else {
+			others = append(others, c)
+		}
+	}
+	if !comb.Confirm(tabled) {
+		return s.verifyInFull(claims)
+	}
+	if !s.verifyInFull(others) {
+		return false
+	}
+	for _, c := range others {
+		s.busy.ContainsOrAdd(c.Key, new(busyKey))
+		if key, known := s.busy.Peek(c.Key); known && key.signed.Add(1) == tableAfter {
+			key.table.Store(comb.NewKey(c.Key))
+		}
+	}
+	return true
+}
+
+func (s ed25519Scheme) verifyInFull(claims []Claim) bool {
 	switch len(claims) {
 	case 0:
 		return true

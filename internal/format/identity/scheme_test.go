@@ -10,6 +10,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tallyway/tallylog/internal/format/comb"
 )
 
 var claimSigner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -19,12 +21,17 @@ func signedClaim(message []byte) Claim {
 	return Claim{Key: key, Message: message, Signature: ed25519.Sign(claimSigner, message)}
 }
 
-// sameVerdict returns what a claim gets with no cache, alone and in a batch.
+// sameVerdict returns what a claim gets with no cache, alone and in a batch, both with its key's table and without.
 func sameVerdict(t *testing.T, s Scheme, c Claim) bool {
 	t.Helper()
 	want := verifyOnce(c.Key, c.Message, c.Signature)
-	if alone, batched := s.Verify(c), s.Verify(c, signedClaim(nil)); alone != want || batched != want {
-		t.Fatalf("%+v is %v with no cache, %v alone and %v in a batch", c, want, alone, batched)
+	tabled := new(busyKey)
+	tabled.table.Store(comb.NewKey(c.Key))
+	for _, key := range []*busyKey{new(busyKey), tabled} {
+		s.(ed25519Scheme).busy.Add(c.Key, key)
+		if alone, batched := s.Verify(c), s.Verify(c, signedClaim(nil)); alone != want || batched != want {
+			t.Fatalf("%+v is %v with no cache, %v alone and %v in a batch (table: %v)", c, want, alone, batched, key == tabled)
+		}
 	}
 	return want
 }
@@ -93,6 +100,32 @@ func TestEveryPathRefusesAnyChangedBitAndAnUnreducedScalar(t *testing.T) {
 	order.Add(order, new(big.Int).SetBytes(scalar)).FillBytes(scalar)
 	if slices.Reverse(scalar); sameVerdict(t, s, good) {
 		t.Fatal("an unreduced scalar was accepted")
+	}
+}
+
+// Its R is the negative of the right one, and so differs from it only in the sign of x.
+func TestEveryPathRefusesASignatureWithItsNonceNegated(t *testing.T) {
+	key, message := curve.ED25519_BASEPOINT_COMPRESSED[:], []byte("pay")
+	challenge := sha512.Sum512(slices.Concat(key, key, message))
+	k, _ := scalar.NewFromBytesModOrderWide(challenge[:])
+	s, _ := k.Sub(k, scalar.One()).MarshalBinary()
+	if sameVerdict(t, newEd25519(), Claim{Key: PublicKey(key), Message: message, Signature: slices.Concat(key, s)}) {
+		t.Fatal("it was accepted")
+	}
+}
+
+func TestOnlyGoodSignaturesEarnAKeyItsTable(t *testing.T) {
+	s, good := newEd25519().(ed25519Scheme), signedClaim([]byte("pay"))
+	for range tableAfter {
+		if key, known := s.busy.Peek(good.Key); known && key.table.Load() != nil {
+			t.Fatal("the table came early")
+		}
+		if s.Verify(Claim{Key: good.Key, Signature: good.Signature}) || !s.Verify(good) {
+			t.Fatal("a wrong verdict")
+		}
+	}
+	if key, _ := s.busy.Peek(good.Key); key.table.Load() == nil {
+		t.Fatal("the key has no table")
 	}
 }
 
