@@ -33,6 +33,8 @@ func TestAStolenClientKeyCannotKeepOutTheAdminWhoWouldRevokeIt(t *testing.T) {
 	}
 	thief := fill(s.worker())
 	admin := fill(s.keys.Credential(2, identity.Admin))
+	// A reader would drive an idle loop itself, and then read no further.
+	stuck.Post(func() { <-resume })
 
 	for range frames {
 		thief.Send([]byte{1})
