@@ -10,7 +10,6 @@ package comb
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
-	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -52,7 +51,9 @@ type Claim struct {
 // Confirm reports whether all the claims are confirmed. They share one inversion, and nothing is left to chance.
 func Confirm(claims []Claim) bool {
 	var sums [16]point
-	for some := range slices.Chunk(claims, len(sums)) {
+	for len(claims) > 0 {
+		some := claims[:min(len(claims), len(sums))]
+		claims = claims[len(some):]
 		for i, c := range some {
 			if !c.sum(&sums[i]) {
 				return false
