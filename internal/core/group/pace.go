@@ -52,7 +52,7 @@ func (s *session) notePace(env Env, pace *wire.Pace) {
 
 // Behind reports whether a pace says that any events wait for the worker.
 func Behind(pace *wire.Pace) bool {
-	return pace.GetBehind() || slices.ContainsFunc(pace.GetLanes(), (*wire.LanePace).GetBehind)
+	return pace.GetBehind() || slices.ContainsFunc(pace.GetLanes(), func(l *wire.LanePace) bool { return l.Speed > 0 })
 }
 
 // arrivalRates estimates how fast events come to each lane, given those that came in the time since the
@@ -67,19 +67,19 @@ func arrivalRates(lanes []*wire.GroupLaneState, arrived []uint64, passed int64) 
 	for number, l := range lanes {
 		// A worker keeps the lanes that seem lightest, so what may be only luck must not make one seem so.
 		luck := root(l.Load * sumScale / 2)
-		rates[number] = plausible(near(l.Load, luck, sums/uint64(len(lanes))), arrived[number])
+		rates[number] = plausible(near(l.Load, luck, sums/uint64(len(lanes))), arrived[number], 2)
 		expected, all = expected+rates[number], all+arrived[number]
 	}
-	scale := sumScale * plausible(expected, all) / max(expected, 1)
+	scale := sumScale * plausible(expected, all, 1) / max(expected, 1)
 	for number, sum := range rates {
 		rates[number] = max(sum*scale/sumScale*uint64(int64(RatePeriod)/passed)/(sumScale*sumDecay), Standstill+1)
 	}
 	return rates
 }
 
-// plausible brings a moving sum within about two standard deviations of one review's count.
-func plausible(sum, count uint64) uint64 {
-	return near(sumScale*sumDecay*count, sumScale*sumDecay*(2*root(count)+1), sum)
+// plausible brings a moving sum within so many standard deviations of one review's count.
+func plausible(sum, count, deviations uint64) uint64 {
+	return near(sumScale*sumDecay*count, sumScale*sumDecay*(deviations*root(count)+1), sum)
 }
 
 // near returns the closest to value of those within margin of centre.
