@@ -71,7 +71,13 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 	if err := a.checkStarts(ctx, current, next); err != nil {
 		return nil, err
 	}
-	return a.propose(ctx, current, &wire.Propose{Next: next, Note: note})
+	op := &wire.Propose{Next: next, Note: note}
+	for _, change := range changes {
+		if change.dictionary != nil {
+			op.Dictionaries = append(op.Dictionaries, change.dictionary)
+		}
+	}
+	return a.propose(ctx, current, op)
 }
 
 func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.Propose) (*Proposal, error) {

@@ -2,12 +2,14 @@ package tallylog
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/packed"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -16,6 +18,7 @@ import (
 type Change struct {
 	apply        func(*wire.Cluster) error
 	createsGroup string
+	dictionary   []byte
 }
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
@@ -46,7 +49,7 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 		}
 		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil {
 			c.Topics[i].Private = was.Private && slices.Equal(c.Topics[i].Readers, was.Readers) // only new readers can open it
-			c.Topics[i].Lost, c.Topics[i].FirstLanes = was.Lost, was.FirstLanes
+			c.Topics[i].Lost, c.Topics[i].FirstLanes, c.Topics[i].Dictionary = was.Lost, was.FirstLanes, was.Dictionary
 		}
 		return err
 	})
@@ -56,6 +59,22 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 // and so on. Every key keeps its order, and no client needs a restart. It cannot be undone.
 func SplitTopic(name string, lanes int) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error { return identity.Split(c, c.Topics[i], lanes) })
+}
+
+// AddDictionary has producers compress a topic's later values, with a dictionary made from some typical ones.
+// It holds samples whole, every member can read it, and it is kept for ever, so give invented ones.
+func AddDictionary(topic string, samples [][]byte) Change {
+	dictionary, err := packed.Train(samples)
+	change := changeNamed("topic", topic, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error {
+		if c.Topics[i].Private {
+			return fmt.Errorf("topic %s is private, and the length of a compressed value would tell brokers of its contents", topic)
+		}
+		hash := sha256.Sum256(dictionary)
+		c.Topics[i].Dictionary = hash[:]
+		return err
+	})
+	change.dictionary = dictionary
+	return change
 }
 
 // CreateGroup adds a group. It starts at the given offset of each lane, or with nil at

@@ -253,7 +253,7 @@ func (s *Stream) add(records []Record, events []fetch.Event) {
 		records, events = records[1:], events[1:]
 	}
 	for _, e := range events[:len(records)] {
-		size := max(len(e.Event), lane.EventOverhead) // lost ones must count too
+		size := max(e.Event.PlainSize(), lane.EventOverhead) // lost ones must count too
 		s.sizes, s.bytes = append(s.sizes, size), s.bytes+size
 	}
 	if len(records) == 0 {

@@ -78,3 +78,9 @@ func LoseFirst() Change {
 		return nil
 	}}
 }
+
+// AddAsIs sends what only a hostile program would.
+func (p *Producer) AddAsIs(f lane.Fields) error {
+	_, _, err := p.core.Add(nil, []lane.Fields{f})
+	return err
+}

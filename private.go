@@ -119,6 +119,10 @@ func askLater(wire.TopicID, uint64) (*wire.Readership, error) { return nil, errM
 
 // open returns an event's plain form and its key.
 func (c *Client) open(ctx context.Context, e fetch.Event, offset uint64) (lane.Event, private.EventKey, error) {
+	if e.Event.Packed() && !private.Encrypted(e.Event) {
+		plain, err := c.conn.Unpack(ctx, e.Event)
+		return plain, private.EventKey{}, err
+	}
 	followed := c.readsAfter.Load()
 	plain, key, err := c.openAsKnown(ctx, e, offset)
 	recovery := c.conn.Core.Era().LastRecovery().Serial

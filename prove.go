@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/packed"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -242,7 +243,7 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	}
 	switch {
 	case e.Plain != nil:
-		p.fill(e.Plain, nil)
+		p.fill(new(packed.Known).Load(e.Facts.Dictionary).Unpack(e.Plain))
 	case e.Claimed != nil:
 		p.Claimed = new(p.Record)
 		p.Claimed.fill(e.Claimed, nil)

@@ -38,7 +38,7 @@ type Record struct {
 	// Timestamp is what the producer said. Appended is the time of the block that
 	// ordered the event, which no f brokers can set.
 	Timestamp, Appended time.Time
-	// Err is set if the event is encrypted and cannot be opened. It then has no Key, Value or Headers.
+	// Err is set if the event is encrypted or compressed, and cannot be opened. It then has no Key, Value or Headers.
 	// No reader can open such an event, unless Err matches [ErrForOthers].
 	// With [ErrLost] the record has only its Lane and Offset, and both times are the start of 1970.
 	Err error

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -55,6 +56,7 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 		all["topic "+t.Name] = fields(TopicOf(whole, t))
 		gone, _ := lost.Parse(t.Lost) // the configuration is valid
 		all["topic "+t.Name]["lost"] = listLost(gone)
+		all["topic "+t.Name]["dictionary"] = hex.EncodeToString(t.Dictionary)
 	}
 	for _, g := range c.Groups {
 		all["group "+g.Name] = fields(struct {

@@ -112,6 +112,9 @@ func sizeWith(cursor []byte, runs *batch.Trailer, events []lane.Fields) (int, er
 	overLimit := func(format string, args ...any) (int, error) {
 		return 0, fmt.Errorf("%w: %w: %s", client.ErrRefused, client.ErrLimit, fmt.Sprintf(format, args...))
 	}
+	if runs == nil && slices.ContainsFunc(events, func(f lane.Fields) bool { return f.Packed }) {
+		runs = &batch.Trailer{} // sealing adds one
+	}
 	size := runs.Size()
 	for i := range events {
 		n := events[i].Size()

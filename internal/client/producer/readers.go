@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -34,7 +33,7 @@ func (p *Producer) turnedBack(b *Batch) {
 	}
 	unsealed := batch.NewBuilder(b.size)
 	for e := range b.builder.Events() {
-		unsealed.Add(new(fieldsOf(e)))
+		unsealed.Add(new(e.Fields()))
 	}
 	b.builder, b.cursor, b.sealed = unsealed, bytes.Clone(b.sealed.Cursor), nil
 	if p.readers.turnedBack = append(p.readers.turnedBack, b); len(p.inFlight) == 0 {
@@ -102,7 +101,7 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 		if err != nil {
 			return nil, err
 		}
-		f := fieldsOf(plain)
+		f := plain.Fields()
 		if topic := c.Topic(f.Lane.Topic); topic != nil {
 			f.Choice = b.choices[len(events)]
 			f.Place(topic)
@@ -124,9 +123,4 @@ func (p *Producer) remake(c *identity.Cluster, b *Batch) (*batch.Builder, error)
 		b.lanes[i] = events[i].Lane.Number
 	}
 	return again, nil
-}
-
-func fieldsOf(e lane.Event) lane.Fields {
-	key, value := e.KeyValue()
-	return lane.Fields{Lane: e.Lane(), Count: e.Count(), Timestamp: e.Timestamp(), Key: key, Value: value, Headers: slices.Collect(e.Headers())}
 }

@@ -37,7 +37,8 @@ type governance struct {
 	awaited   []uint32              // brokers that have not yet reported under their new keys
 	rooms     revocationRooms
 
-	lastBlocks [][]byte // as in wire.ControlSnapshot, and never changed in place
+	dictionaries Dictionaries
+	lastBlocks   [][]byte // as in wire.ControlSnapshot, and never changed in place
 }
 
 // proposal is named by the id of its request, which is also its first approval.
@@ -142,6 +143,9 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
 	if refusal := s.checkMembers(next); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := s.checkDictionaries(op, next); refusal != nil {
 		return nil, refusal
 	}
 	p := &proposal{Request: r}

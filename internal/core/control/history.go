@@ -15,6 +15,9 @@ const pageBytes = 128 << 10
 
 // enact puts the configuration of a carried proposal in force, and records that for ever.
 func (s *State) enact(p *proposal, next *identity.Cluster) {
+	if s.cluster.Rules() >= identity.FifthRules {
+		s.dictionaries = s.dictionaries.with(p.Body.GetPropose())
+	}
 	s.change(next, p.info(), p.Body.GetPropose().GetNote())
 }
 

@@ -18,7 +18,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: slices.Clip(s.history),
 		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks, Parent: s.Instance().Parent.OrNil(),
-		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor,
+		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor, Dictionaries: s.dictionaries,
 	}
 	for member, paidAt := range s.paidAt.All() {
 		snapshot.ChangesPaidAt[member] = *paidAt
@@ -100,6 +100,7 @@ func (s *State) Clone() *State {
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
 	s.history, s.beacon = slices.Clip(snapshot.GetHistory()), snapshot.GetBeacon()
+	s.dictionaries = snapshot.GetDictionaries()
 	s.rooms, s.lastBlocks = snapshot.GetRevocationRooms(), snapshot.GetLastBlocks()
 	for member, paidAt := range snapshot.GetChangesPaidAt() {
 		if paidAt != 0 {

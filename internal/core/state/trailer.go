@@ -10,13 +10,16 @@ import (
 )
 
 // checkTrailer refuses what the format has a place for, and the rules do not.
-func checkTrailer(env group.Env, b *batch.Batch) *wire.Refusal {
+func (m *Machine) checkTrailer(env group.Env, b *batch.Batch) *wire.Refusal {
 	t, events := b.Trailer, b.Events
 	if t == nil {
 		return nil
 	}
-	if !b.KnownUnder(env.Cluster) || len(t.Counts) > 0 || len(t.Commit) > 0 && len(t.Runs) > 0 || t.Packed {
+	if !b.KnownUnder(env.Cluster) || len(t.Counts) > 0 || len(t.Commit) > 0 && len(t.Runs) > 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the batch's trailer asks for what the rules do not have")
+	}
+	if int(t.Dictionary) > len(m.control.Versions().Dictionaries) {
+		return wire.Refuse(wire.Refusal_INVALID, "the batch names dictionary %d, which the cluster does not have", t.Dictionary)
 	}
 	for _, r := range t.Runs {
 		if slices.ContainsFunc(events[:r.Events], func(item batch.Item) bool { return !r.MayHave(&item) }) {

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"crypto"
 	"iter"
 	"slices"
@@ -16,9 +17,10 @@ const MaxEventBytes = MaxBytes - headerSize - MaxCursor
 // Builder encodes events straight into a batch's bytes. Its caller keeps within
 // MaxEvents, MaxEventBytes and MaxCursor.
 type Builder struct {
-	bytes     []byte
-	events    int
-	encrypted bool // some event claims to be
+	bytes      []byte
+	events     int
+	encrypted  bool // some event claims to be
+	dictionary lane.DictionaryNumber
 }
 
 // NewBuilder starts a batch with room for about size bytes of events.
@@ -28,7 +30,9 @@ func NewBuilder(size int) *Builder {
 
 // Add appends one event.
 func (b *Builder) Add(event *lane.Fields) {
+	start := len(b.bytes)
 	b.bytes = event.Append(b.bytes)
+	b.dictionary = max(b.dictionary, dictionaryFor(b.bytes[start:]))
 	b.events++
 	b.encrypted = b.encrypted || private.Marked(event.Key)
 }
@@ -48,6 +52,10 @@ func (b *Builder) Events() iter.Seq[lane.Event] {
 
 // Seal hashes and signs the batch. The builder must not be used again.
 func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (*Batch, error) {
+	if b.dictionary > 0 {
+		terms.Trailer = new(*cmp.Or(terms.Trailer, &Trailer{}))
+		terms.Trailer.Dictionary = b.dictionary
+	}
 	b.bytes = append(terms.Trailer.Append(b.bytes), terms.Cursor...)
 	terms.append(le.AppendUint32(b.bytes[:signatureSize], uint32(len(b.bytes))), b.events)
 	sealed, err := Parse(b.bytes)

@@ -7,7 +7,7 @@ import (
 
 // A trailer's bytes:
 //
-//	u32 size of the whole trailer, u8 flags, u64 writer, u16 epoch, u16 runs, u16 counts
+//	u32 size of the whole trailer, u8 dictionary, u64 writer, u16 epoch, u16 runs, u16 counts
 //	each run:   u32 topic, u32 lane, u32 events, u32 first sequence, note [8], u64 replaces
 //	each count: u32 topic, u32 lanes
 //	the commit, to the end
@@ -15,7 +15,6 @@ const (
 	trailerHeadSize = 19
 	runSize         = 32
 	countSize       = 8
-	packedFlag      = 1
 )
 
 // MaxRuns bounds the runs of one batch, and so the entries in its result if it is turned back.
@@ -32,8 +31,8 @@ type Trailer struct {
 	Counts []LaneCount
 	// Commit is a worker's encoded wire.SignedRequest, which takes effect with the events or not at all.
 	Commit []byte
-	// Packed says that events may be. Execution sees no event, so none may be packed without it.
-	Packed bool
+	// Dictionary is the highest that any packed event may name, since execution sees no event. With 0, none is packed.
+	Dictionary lane.DictionaryNumber
 }
 
 // WriterID names a writer among its member's. A Kafka producer is one.
@@ -71,11 +70,7 @@ func (t *Trailer) Append(b []byte) []byte {
 	if t == nil {
 		return b
 	}
-	var flags byte
-	if t.Packed {
-		flags = packedFlag
-	}
-	b = append(le.AppendUint32(b, uint32(t.Size())), flags)
+	b = append(le.AppendUint32(b, uint32(t.Size())), byte(t.Dictionary))
 	b = le.AppendUint16(le.AppendUint64(b, uint64(t.Writer)), t.Epoch)
 	b = le.AppendUint16(le.AppendUint16(b, uint16(len(t.Runs))), uint16(len(t.Counts)))
 	for _, r := range t.Runs {
@@ -91,10 +86,10 @@ func (t *Trailer) Append(b []byte) []byte {
 
 // ParseTrailer reads the trailer of a batch with so many events from untrusted bytes, which must be all of it.
 func ParseTrailer(b []byte, events int) (*Trailer, error) {
-	if len(b) < trailerHeadSize || int64(le.Uint32(b)) != int64(len(b)) || b[4]&^packedFlag != 0 {
+	if len(b) < trailerHeadSize || int64(le.Uint32(b)) != int64(len(b)) {
 		return nil, ErrMalformed
 	}
-	t := &Trailer{Packed: b[4] == packedFlag, Writer: WriterID(le.Uint64(b[5:])), Epoch: le.Uint16(b[13:])}
+	t := &Trailer{Dictionary: lane.DictionaryNumber(b[4]), Writer: WriterID(le.Uint64(b[5:])), Epoch: le.Uint16(b[13:])}
 	runs, counts, rest := int(le.Uint16(b[15:])), int(le.Uint16(b[17:])), b[trailerHeadSize:]
 	if runs > MaxRuns || len(rest) < runs*runSize+counts*countSize {
 		return nil, ErrMalformed

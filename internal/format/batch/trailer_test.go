@@ -19,7 +19,7 @@ var threeEvents = []lane.Fields{{Lane: lane.ID{Topic: 1, Number: 2}}, {Lane: lan
 
 func fullTrailer() *batch.Trailer {
 	return &batch.Trailer{
-		Writer: 1 << 60, Epoch: 3, Counts: []batch.LaneCount{{Topic: 1, Lanes: 8}}, Commit: []byte("a commit"), Packed: true,
+		Writer: 1 << 60, Epoch: 3, Counts: []batch.LaneCount{{Topic: 1, Lanes: 8}}, Commit: []byte("a commit"), Dictionary: 3,
 		Runs: []batch.Run{
 			{Lane: threeEvents[0].Lane, Events: 2, First: batch.Sequences - 1, Note: batch.Note{1, 7: 8}},
 			{Lane: threeEvents[2].Lane, Events: 1, Replaces: batch.StampOf(2, 9)},
@@ -94,11 +94,11 @@ func TestRunsMustDivideTheEvents(t *testing.T) {
 
 func TestAnEventIsPackedOnlyWhereTheTrailerSaysSo(t *testing.T) {
 	keys := identitytest.New(4, 1)
-	for _, trailer := range []*batch.Trailer{nil, {}, {Packed: true}} {
+	for _, trailer := range []*batch.Trailer{nil, {}, {Dictionary: 1}} {
 		b := batchtest.Batch(keys.Cluster, keys.Credential(0, identity.Producer), batch.Terms{Trailer: trailer}, threeEvents...)
 		b.Bytes[b.Events[1].At+3] |= 0x80
 		packed, err := batch.Parse(b.Bytes)
-		if allowed := trailer != nil && trailer.Packed; (err == nil) != allowed {
+		if allowed := trailer != nil && trailer.Dictionary > 0; (err == nil) != allowed {
 			t.Errorf("with trailer %+v: %v", trailer, err)
 		} else if allowed && (packed.Events[0].Event.Packed() || !packed.Events[1].Event.Packed() || packed.Hash == b.Hash) {
 			t.Error("the mark must be on one event, and under its hash")

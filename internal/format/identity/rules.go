@@ -55,6 +55,8 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 
 	"tallylog.Commit.emission": true, "tallylog.Topic.only_from": true,
 
+	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true,
+
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true, "tallylog.Topic.lost": true,
 	"tallylog.Member.topic_keys": true, "tallylog.Revoke.publication": true,
 	"tallylog.Topic.first_lanes": true, "tallylog.Group.paused": true, "tallylog.GroupRequest.pause": true,

@@ -87,7 +87,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 		}
 	}
 	usesFifthRules := func(t *wire.Topic) bool {
-		return len(t.OnlyFrom) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
+		return len(t.OnlyFrom) > 0 || len(t.Dictionary) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
 	}
 	paused := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused) > 0 })
 	if r < FifthRules && (paused || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
@@ -97,7 +97,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			m.TopicKeys = nil
 		}
 		for _, t := range config.Topics {
-			t.OnlyFrom = nil
+			t.OnlyFrom, t.Dictionary = nil, nil
 			t.Private, t.Lost, t.FirstLanes = false, nil, 0
 		}
 		for _, g := range config.Groups {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -53,6 +54,7 @@ type Fields struct {
 	Key, Value []byte
 	Headers    []Header
 	Count      Count
+	Packed     bool // the value is
 	// Choice is not encoded. A producer keeps it, to place the event again after a split.
 	Choice Choice
 }
@@ -76,7 +78,11 @@ func CheckTimestamp(t time.Time) error {
 
 // Append encodes the event at the end of b.
 func (f *Fields) Append(b []byte) []byte {
-	b = le.AppendUint32(b, uint32(EventOverhead+f.Size()))
+	size := uint32(EventOverhead + f.Size())
+	if f.Packed {
+		size |= packedBit
+	}
+	b = le.AppendUint32(b, size)
 	b = le.AppendUint32(b, uint32(f.Lane.Topic))
 	b = le.AppendUint32(b, f.Count.With(f.Lane.Number))
 	b = le.AppendUint64(b, uint64(f.Timestamp))
@@ -162,9 +168,6 @@ func (e Event) Lane() ID { return ID{wire.TopicID(le.Uint32(e[4:])), uint32(le.U
 // Count returns the one for which the event's lane was chosen. If it was appended, its topic had that count then.
 func (e Event) Count() Count { return Count(le.Uint16(e[10:])) }
 
-// Packed reports whether the value is compressed. No event from before the fifth rules is.
-func (e Event) Packed() bool { return le.Uint32(e)&packedBit != 0 }
-
 // Timestamp returns the producer's time.
 func (e Event) Timestamp() int64 { return int64(le.Uint64(e[12:])) }
 
@@ -186,6 +189,12 @@ func (e Event) Headers() iter.Seq[Header] {
 			}
 		}
 	}
+}
+
+// Fields undoes Append, without copying.
+func (e Event) Fields() Fields {
+	key, value := e.KeyValue()
+	return Fields{Lane: e.Lane(), Timestamp: e.Timestamp(), Key: key, Value: value, Headers: slices.Collect(e.Headers()), Count: e.Count(), Packed: e.Packed()}
 }
 
 // Digest is the event's hash. It is never sent: knowing it shows that one had the bytes.

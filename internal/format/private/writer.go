@@ -26,6 +26,8 @@ type Writer struct {
 	Session wire.SessionID
 	// Rand is nil but in a simulation.
 	Rand io.Reader
+	// Unpack is for an event that was packed before its topic became private. Its length would tell brokers of its contents.
+	Unpack func(lane.Event) (lane.Event, error)
 
 	mu     sync.Mutex
 	topics map[wire.TopicID]*current
@@ -46,6 +48,13 @@ type current struct {
 // Encrypt returns the event for the readers that c gives its topic. Its value is at the end of the
 // buffer, which is returned too.
 func (w *Writer) Encrypt(buffer []byte, c *identity.Cluster, f lane.Fields) (lane.Fields, []byte, error) {
+	if f.Packed {
+		plain, err := w.Unpack(f.Append(nil))
+		if err != nil {
+			return lane.Fields{}, buffer, err
+		}
+		_, f.Value = plain.KeyValue()
+	}
 	e, number, err := w.next(c, f.Lane.Topic)
 	if err != nil {
 		return lane.Fields{}, buffer, err

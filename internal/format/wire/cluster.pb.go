@@ -414,6 +414,7 @@ type Topic struct {
 	Lost           []byte                 `protobuf:"bytes,9,opt,name=lost,proto3" json:"lost,omitempty"`                                            // likewise: an encoded Lost, with what the members have voted lost
 	OnlyFrom       []byte                 `protobuf:"bytes,10,opt,name=only_from,json=onlyFrom,proto3" json:"only_from,omitempty"`                   // likewise: if set, it takes only the results of the group with this name
 	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
+	Dictionary     []byte                 `protobuf:"bytes,15,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                               // likewise: the SHA-256 sum of the one that packs its values
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *Topic) GetFirstLanes() uint32 {
 		return x.FirstLanes
 	}
 	return 0
+}
+
+func (x *Topic) GetDictionary() []byte {
+	if x != nil {
+		return x.Dictionary
+	}
+	return nil
 }
 
 // Split is one multiplying of a topic's lanes.
@@ -895,6 +903,67 @@ func (x *CertifiedPeer) GetLimits() string {
 	return ""
 }
 
+// Dictionary is one for Zstandard, with which producers pack values.
+type Dictionary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Bytes         []byte                 `protobuf:"bytes,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dictionary) Reset() {
+	*x = Dictionary{}
+	mi := &file_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dictionary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dictionary) ProtoMessage() {}
+
+func (x *Dictionary) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dictionary.ProtoReflect.Descriptor instead.
+func (*Dictionary) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Dictionary) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Dictionary) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Dictionary) GetBytes() []byte {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -932,7 +1001,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tformer_ca\x18\t \x01(\fR\bformerCa\x12\x1d\n" +
 	"\n" +
 	"topic_keys\x18\n" +
-	" \x03(\fR\ttopicKeys\"\xaf\x02\n" +
+	" \x03(\fR\ttopicKeys\"\xcf\x02\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -946,7 +1015,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\tonly_from\x18\n" +
 	" \x01(\fR\bonlyFrom\x12\x1f\n" +
 	"\vfirst_lanes\x18\f \x01(\rR\n" +
-	"firstLanes\"\x1b\n" +
+	"firstLanes\x12\x1e\n" +
+	"\n" +
+	"dictionary\x18\x0f \x01(\fR\n" +
+	"dictionary\"\x1b\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xb5\x02\n" +
 	"\x05Group\x12\x12\n" +
@@ -982,7 +1054,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"not_before\x18\a \x01(\x03R\tnotBefore\x12\x1b\n" +
 	"\tnot_after\x18\b \x01(\x03R\bnotAfter\x12\x16\n" +
-	"\x06limits\x18\t \x01(\tR\x06limits*,\n" +
+	"\x06limits\x18\t \x01(\tR\x06limits\"N\n" +
+	"\n" +
+	"Dictionary\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\fR\x05bytes*,\n" +
 	"\x06Copies\x12\x0f\n" +
 	"\vCOPIES_FULL\x10\x00\x12\x11\n" +
 	"\rCOPIES_DIGEST\x10\x01B3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
@@ -1000,7 +1077,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cluster_proto_goTypes = []any{
 	(Copies)(0),           // 0: tallylog.Copies
 	(*Cluster)(nil),       // 1: tallylog.Cluster
@@ -1012,6 +1089,7 @@ var file_cluster_proto_goTypes = []any{
 	(*Group)(nil),         // 7: tallylog.Group
 	(*Settings)(nil),      // 8: tallylog.Settings
 	(*CertifiedPeer)(nil), // 9: tallylog.CertifiedPeer
+	(*Dictionary)(nil),    // 10: tallylog.Dictionary
 }
 var file_cluster_proto_depIdxs = []int32{
 	4, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
@@ -1039,7 +1117,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,6 +88,7 @@ type Query struct {
 	//	*Query_Ends
 	//	*Query_Outline
 	//	*Query_Readership
+	//	*Query_Dictionary
 	//	*Query_StartOf
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
@@ -208,6 +209,15 @@ func (x *Query) GetReadership() *ReadershipQuery {
 	return nil
 }
 
+func (x *Query) GetDictionary() *Dictionary {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Dictionary); ok {
+			return x.Dictionary
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetStartOf() string {
 	if x != nil {
 		if x, ok := x.Question.(*Query_StartOf); ok {
@@ -249,6 +259,10 @@ type Query_Readership struct {
 	Readership *ReadershipQuery `protobuf:"bytes,21,opt,name=readership,proto3,oneof"`
 }
 
+type Query_Dictionary struct {
+	Dictionary *Dictionary `protobuf:"bytes,30,opt,name=dictionary,proto3,oneof"` // by its number, or else by its hash
+}
+
 type Query_StartOf struct {
 	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group; only the last release asks, and the answer is empty
 }
@@ -266,6 +280,8 @@ func (*Query_Ends) isQuery_Question() {}
 func (*Query_Outline) isQuery_Question() {}
 
 func (*Query_Readership) isQuery_Question() {}
+
+func (*Query_Dictionary) isQuery_Question() {}
 
 func (*Query_StartOf) isQuery_Question() {}
 
@@ -816,6 +832,7 @@ type QueryAnswer struct {
 	Recovery      uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"`    // as in a Root, if the answer is attested; with a ReadershipQuery, under any rules
 	Readership    *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
 	Chains        [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
+	Dictionary    *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +951,13 @@ func (x *QueryAnswer) GetChains() [][]byte {
 	return nil
 }
 
+func (x *QueryAnswer) GetDictionary() *Dictionary {
+	if x != nil {
+		return x.Dictionary
+	}
+	return nil
+}
+
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
 type EventFacts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -951,6 +975,7 @@ type EventFacts struct {
 	Readership    uint32                 `protobuf:"varint,13,opt,name=readership,proto3" json:"readership,omitempty"`
 	Trailer       []byte                 `protobuf:"bytes,14,opt,name=trailer,proto3" json:"trailer,omitempty"`
 	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"` // a cluster file knows only the topics of its time
+	Dictionary    *Dictionary            `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                // if the event is packed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1108,13 @@ func (x *EventFacts) GetTopicName() string {
 	return ""
 }
 
+func (x *EventFacts) GetDictionary() *Dictionary {
+	if x != nil {
+		return x.Dictionary
+	}
+	return nil
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
@@ -1090,7 +1122,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xaa\x03\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xe2\x03\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
@@ -1102,7 +1134,10 @@ const file_query_proto_rawDesc = "" +
 	"\aoutline\x18\x0f \x01(\tH\x00R\aoutline\x12;\n" +
 	"\n" +
 	"readership\x18\x15 \x01(\v2\x19.tallylog.ReadershipQueryH\x00R\n" +
-	"readership\x12\x1b\n" +
+	"readership\x126\n" +
+	"\n" +
+	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryH\x00R\n" +
+	"dictionary\x12\x1b\n" +
 	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
 	"\n" +
 	"\bquestion\"W\n" +
@@ -1149,7 +1184,7 @@ const file_query_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xe0\x03\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\x96\x04\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1164,7 +1199,10 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"readership\x18\x15 \x01(\v2\x14.tallylog.ReadershipR\n" +
 	"readership\x12\x16\n" +
-	"\x06chains\x18\x16 \x03(\fR\x06chains\"\xeb\x02\n" +
+	"\x06chains\x18\x16 \x03(\fR\x06chains\x124\n" +
+	"\n" +
+	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryR\n" +
+	"dictionary\"\xa1\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1184,7 +1222,10 @@ const file_query_proto_rawDesc = "" +
 	"readership\x12\x18\n" +
 	"\atrailer\x18\x0e \x01(\fR\atrailer\x12\x1d\n" +
 	"\n" +
-	"topic_name\x18\f \x01(\tR\ttopicNameB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"topic_name\x18\f \x01(\tR\ttopicName\x124\n" +
+	"\n" +
+	"dictionary\x18\x14 \x01(\v2\x14.tallylog.DictionaryR\n" +
+	"dictionaryB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -1212,14 +1253,15 @@ var file_query_proto_goTypes = []any{
 	(*Attestation)(nil),     // 9: tallylog.Attestation
 	(*QueryAnswer)(nil),     // 10: tallylog.QueryAnswer
 	(*EventFacts)(nil),      // 11: tallylog.EventFacts
-	(GroupRecord_Kind)(0),   // 12: tallylog.GroupRecord.Kind
-	(*Signed)(nil),          // 13: tallylog.Signed
-	(*Refusal)(nil),         // 14: tallylog.Refusal
-	(*GroupRecord)(nil),     // 15: tallylog.GroupRecord
-	(*Evidence)(nil),        // 16: tallylog.Evidence
-	(*Topic)(nil),           // 17: tallylog.Topic
-	(*Result)(nil),          // 18: tallylog.Result
-	(*Readership)(nil),      // 19: tallylog.Readership
+	(*Dictionary)(nil),      // 12: tallylog.Dictionary
+	(GroupRecord_Kind)(0),   // 13: tallylog.GroupRecord.Kind
+	(*Signed)(nil),          // 14: tallylog.Signed
+	(*Refusal)(nil),         // 15: tallylog.Refusal
+	(*GroupRecord)(nil),     // 16: tallylog.GroupRecord
+	(*Evidence)(nil),        // 17: tallylog.Evidence
+	(*Topic)(nil),           // 18: tallylog.Topic
+	(*Result)(nil),          // 19: tallylog.Result
+	(*Readership)(nil),      // 20: tallylog.Readership
 }
 var file_query_proto_depIdxs = []int32{
 	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
@@ -1228,25 +1270,28 @@ var file_query_proto_depIdxs = []int32{
 	3,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
 	4,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
 	2,  // 5: tallylog.Query.readership:type_name -> tallylog.ReadershipQuery
-	3,  // 6: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
-	5,  // 7: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	12, // 8: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	7,  // 9: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	10, // 10: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	13, // 11: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
-	14, // 12: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	15, // 13: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	7,  // 14: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	11, // 15: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
-	16, // 16: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	17, // 17: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
-	18, // 18: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
-	19, // 19: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 6: tallylog.Query.dictionary:type_name -> tallylog.Dictionary
+	3,  // 7: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
+	5,  // 8: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	13, // 9: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	7,  // 10: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	10, // 11: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	14, // 12: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	15, // 13: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	16, // 14: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	7,  // 15: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	11, // 16: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	17, // 17: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	18, // 18: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	19, // 19: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	20, // 20: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
+	12, // 21: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
+	12, // 22: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1267,6 +1312,7 @@ func file_query_proto_init() {
 		(*Query_Ends)(nil),
 		(*Query_Outline)(nil),
 		(*Query_Readership)(nil),
+		(*Query_Dictionary)(nil),
 		(*Query_StartOf)(nil),
 	}
 	file_query_proto_msgTypes[6].OneofWrappers = []any{}

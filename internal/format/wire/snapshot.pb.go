@@ -234,6 +234,7 @@ type ControlSnapshot struct {
 	Parent          []byte                 `protobuf:"bytes,80,opt,name=parent,proto3" json:"parent,omitempty"`                                          // from the fifth rules, the hash of the last block
 	Opening         []byte                 `protobuf:"bytes,81,opt,name=opening,proto3" json:"opening,omitempty"`                                        // of the era, unless it is the first
 	IdFloor         uint64                 `protobuf:"varint,82,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`                        // in such an era
+	Dictionaries    []*Dictionary          `protobuf:"bytes,100,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -434,6 +435,13 @@ func (x *ControlSnapshot) GetIdFloor() uint64 {
 		return x.IdFloor
 	}
 	return 0
+}
+
+func (x *ControlSnapshot) GetDictionaries() []*Dictionary {
+	if x != nil {
+		return x.Dictionaries
+	}
+	return nil
 }
 
 // DiskReport is what a broker's latest report in any block says of its disk.
@@ -1624,7 +1632,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xb5\a\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xef\a\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1654,7 +1662,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"lastBlocks\x12\x16\n" +
 	"\x06parent\x18P \x01(\fR\x06parent\x12\x18\n" +
 	"\aopening\x18Q \x01(\fR\aopening\x12\x19\n" +
-	"\bid_floor\x18R \x01(\x04R\aidFloor\"v\n" +
+	"\bid_floor\x18R \x01(\x04R\aidFloor\x128\n" +
+	"\fdictionaries\x18d \x03(\v2\x14.tallylog.DictionaryR\fdictionaries\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
@@ -1797,12 +1806,13 @@ var file_snapshot_proto_goTypes = []any{
 	(*MembersChange)(nil),     // 19: tallylog.MembersChange
 	(*AppliedChange)(nil),     // 20: tallylog.AppliedChange
 	(*Recovery)(nil),          // 21: tallylog.Recovery
-	(Room)(0),                 // 22: tallylog.Room
-	(*CertifiedPeer)(nil),     // 23: tallylog.CertifiedPeer
-	(*Split)(nil),             // 24: tallylog.Split
-	(*Refusal)(nil),           // 25: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 26: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 27: tallylog.RetentionLimit
+	(*Dictionary)(nil),        // 22: tallylog.Dictionary
+	(Room)(0),                 // 23: tallylog.Room
+	(*CertifiedPeer)(nil),     // 24: tallylog.CertifiedPeer
+	(*Split)(nil),             // 25: tallylog.Split
+	(*Refusal)(nil),           // 26: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 27: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 28: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -1822,30 +1832,31 @@ var file_snapshot_proto_depIdxs = []int32{
 	21, // 14: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
 	4,  // 15: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
 	3,  // 16: tallylog.ControlSnapshot.disks:type_name -> tallylog.DiskReport
-	22, // 17: tallylog.DiskReport.room:type_name -> tallylog.Room
-	6,  // 18: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	23, // 19: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	24, // 20: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
-	11, // 21: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	12, // 22: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	23, // 23: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	25, // 24: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	14, // 25: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	14, // 26: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	14, // 27: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	15, // 28: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	14, // 29: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	16, // 30: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	14, // 31: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	14, // 32: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	26, // 33: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	27, // 34: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	14, // 35: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 17: tallylog.ControlSnapshot.dictionaries:type_name -> tallylog.Dictionary
+	23, // 18: tallylog.DiskReport.room:type_name -> tallylog.Room
+	6,  // 19: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	24, // 20: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	25, // 21: tallylog.TopicSnapshot.splits:type_name -> tallylog.Split
+	11, // 22: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	12, // 23: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	24, // 24: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	26, // 25: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	14, // 26: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	14, // 27: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	14, // 28: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	15, // 29: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	14, // 30: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	16, // 31: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	14, // 32: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	14, // 33: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	27, // 34: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	28, // 35: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	14, // 36: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

@@ -70,6 +70,14 @@ func Append(to []byte, random *rand.Rand, account uint64, at time.Duration) []by
 	return m.text
 }
 
+// Samples returns so many payments, of any accounts.
+func Samples(random *rand.Rand, count int) (payments [][]byte) {
+	for i := range count {
+		payments = append(payments, Append(nil, random, random.Uint64N(1_000_000), time.Duration(i)*time.Second))
+	}
+	return payments
+}
+
 func (m *message) header(debtor, creditor uint64, at time.Time) {
 	m.add("<GrpHdr><MsgId>").time(at, "20060102").code(m.random, digits+capitals, 16)
 	m.add("</MsgId><CreDtTm>").time(at, "2006-01-02T15:04:05.000Z")

@@ -23,6 +23,7 @@ type Conn struct {
 	Core *client.Client
 
 	queries *query.Client
+	shelf   shelf
 	done    chan struct{}
 }
 
@@ -36,6 +37,7 @@ func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lie
 	trust.Set(profile.Cluster)
 	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})
 	c.Core = client.New(client.Config{Loop: on, Network: c.Network, Trust: trust, Credential: profile.Credential, Lied: lied, Forgetful: forgetful})
+	c.shelf.known = map[dictionaryName]*shelved{}
 	c.queries = query.NewClient(c.Core)
 	on.Post(c.Core.Connect)
 	return c

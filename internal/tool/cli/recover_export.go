@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -85,6 +84,18 @@ func (a *app) offlineReader() (*private.Reader, error) {
 	return private.NewReader(profile.Credential.Member, profile.ReadingKeys(), nil), nil
 }
 
+// fillRecord gives a record the contents of a decrypted event, and reports whether it could.
+func fillRecord(record *tallylog.Record, history *salvage.History, e lane.Event) bool {
+	if record.Err == nil {
+		e, record.Err = history.Unpack(e)
+	}
+	if record.Err == nil {
+		f := e.Fields()
+		record.Key, record.Value, record.Headers, record.Pinned = f.Key, f.Value, f.Headers, e.Pinned(history.Cluster.Topic(f.Lane.Topic))
+	}
+	return record.Err == nil
+}
+
 func exportTopic(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
 	topic, out, events, unopened := history.Cluster.TopicNamed(name), newSink(ctx), 0, 0
 	emit := func(run lane.Run) error {
@@ -96,11 +107,8 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 				Member: history.Cluster.Member(e.Origin.Member).GetName(), Timestamp: time.Unix(0, e.Event.Timestamp()), Appended: time.Unix(0, e.Origin.Time),
 			}
 			var plain lane.Event
-			if plain, _, record.Err = reader.Open(history.Cluster, e.Event, e.Origin, history.Readership); record.Err != nil {
+			if plain, _, record.Err = reader.Open(history.Cluster, e.Event, e.Origin, history.Readership); !fillRecord(record, history, plain) {
 				unopened++
-			} else {
-				record.Key, record.Value = plain.KeyValue()
-				record.Headers, record.Pinned = slices.Collect(plain.Headers()), plain.Pinned(topic)
 			}
 			if err := encoder.Encode(newRecordLine(record, nil)); err != nil {
 				return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -45,11 +44,8 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 					break
 				}
 			}
-			if events++; record.Err != nil {
+			if events++; !fillRecord(record, history, plain) {
 				unopened++
-			} else {
-				record.Key, record.Value = plain.KeyValue()
-				record.Headers, record.Pinned = slices.Collect(plain.Headers()), plain.Pinned(topic)
 			}
 			if err := newEncoder(&text).Encode(givenUpLine{recordLine: newRecordLine(record, nil)}); err != nil {
 				return err

@@ -8,12 +8,14 @@ package salvage
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/packed"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -32,6 +34,7 @@ type History struct {
 
 	genesis  *identity.Cluster
 	ordering *control.State
+	loaded   [math.MaxUint8 + 1]*packed.Dictionary
 	folders  []*datadir.View // of brokers
 	stores   []*datadir.View
 	base     *state.LaneView        // as of the checkpoint
@@ -75,6 +78,15 @@ func Open(filed *identity.Chain, doubts control.Recoveries, folders []*datadir.V
 // Readership is a private.Ask that answers as the cluster would have after Height.
 func (h *History) Readership(topic wire.TopicID, version uint64) (*wire.Readership, error) {
 	return h.ordering.Readership(topic, version), nil
+}
+
+// Unpack returns an event with its plain value.
+func (h *History) Unpack(e lane.Event) (lane.Event, error) {
+	number, _ := e.Packing()
+	if h.loaded[number] == nil {
+		h.loaded[number] = packed.Load(number, h.ordering.Versions().Dictionaries.Numbered(number).GetBytes())
+	}
+	return h.loaded[number].Unpack(e)
 }
 
 // take gives each broker's folder those of its stores, and then all others, whose own broker's may have no index.

@@ -2,6 +2,7 @@ package queries
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -95,10 +96,26 @@ func (s *Server) event(peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*
 		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(), Readership: b.Readership,
 		Trailer: b.Trailer.Append(nil), TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
 	}
+	if number, _ := lane.Event(facts.Event).Packing(); number > 0 {
+		if facts.Dictionary, err = s.dictionary(&wire.Dictionary{Number: uint32(number)}); err != nil {
+			return nil, err
+		}
+	}
 	for i := range b.Events {
 		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)
 	}
 	return &wire.QueryAnswer{Event: facts}, nil
+}
+
+// dictionary finds one by its number, or else by its hash. They are public.
+func (s *Server) dictionary(asked *wire.Dictionary) (*wire.Dictionary, error) {
+	if last := s.last.Load(); last != nil {
+		all := last.versions.Dictionaries
+		if found := cmp.Or(all.Numbered(lane.DictionaryNumber(asked.GetNumber())), all.Hashed(asked.GetHash())); found != nil {
+			return found, nil
+		}
+	}
+	return nil, datadir.ErrMissing
 }
 
 func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {

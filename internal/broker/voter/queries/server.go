@@ -204,6 +204,9 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*
 		return &wire.QueryAnswer{}, nil
 	case *wire.Query_Readership:
 		return s.readership(peer, q.Readership)
+	case *wire.Query_Dictionary:
+		found, err := s.dictionary(q.Dictionary)
+		return &wire.QueryAnswer{Dictionary: found}, err
 	case *wire.Query_EvidenceAgainst:
 		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.Seat(q.EvidenceAgainst))}, nil
 	}
