@@ -903,7 +903,8 @@ type Propose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Next          *Cluster               `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // with no revoked certificates
 	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
-	Without       []uint32               `protobuf:"varint,3,rep,packed,name=without,proto3" json:"without,omitempty"` // brokers that need not have the rules that it raises
+	Without       []uint32               `protobuf:"varint,3,rep,packed,name=without,proto3" json:"without,omitempty"`    // brokers that need not have the rules that it raises
+	Dictionaries  [][]byte               `protobuf:"bytes,15,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"` // from the fifth rules: the new ones that its topics name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +956,13 @@ func (x *Propose) GetNote() string {
 func (x *Propose) GetWithout() []uint32 {
 	if x != nil {
 		return x.Without
+	}
+	return nil
+}
+
+func (x *Propose) GetDictionaries() [][]byte {
+	if x != nil {
+		return x.Dictionaries
 	}
 	return nil
 }
@@ -2562,11 +2570,12 @@ const file_request_proto_rawDesc = "" +
 	"\x06_acked\"=\n" +
 	"\rListProducers\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"^\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\x82\x01\n" +
 	"\aPropose\x12%\n" +
 	"\x04next\x18\x01 \x01(\v2\x11.tallylog.ClusterR\x04next\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x18\n" +
-	"\awithout\x18\x03 \x03(\rR\awithout\"%\n" +
+	"\awithout\x18\x03 \x03(\rR\awithout\x12\"\n" +
+	"\fdictionaries\x18\x0f \x03(\fR\fdictionaries\"%\n" +
 	"\aApprove\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\"&\n" +
 	"\bWithdraw\x12\x1a\n" +
