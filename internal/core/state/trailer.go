@@ -15,7 +15,7 @@ func (m *Machine) checkTrailer(env group.Env, b *batch.Batch) *wire.Refusal {
 	if t == nil {
 		return nil
 	}
-	if !b.KnownUnder(env.Cluster) || len(t.Counts) > 0 || len(t.Commit) > 0 && len(t.Runs) > 0 {
+	if !b.KnownUnder(env.Cluster) || len(t.Commit) > 0 && len(t.Runs) > 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the batch's trailer asks for what the rules do not have")
 	}
 	if int(t.Dictionary) > len(m.control.Versions().Dictionaries) {

@@ -13,7 +13,7 @@ import (
 
 func TestATrailerThatAsksForWhatIsNotBuiltIsRefused(t *testing.T) {
 	l := newLog()
-	for _, trailer := range []*batch.Trailer{{Counts: []batch.LaneCount{{Topic: 1, Lanes: 4}}}, {Commit: []byte{1}, Runs: []batch.Run{{Lane: laneID(0), Events: 1}}}, {Dictionary: 1}} {
+	for _, trailer := range []*batch.Trailer{{Commit: []byte{1}, Runs: []batch.Run{{Lane: laneID(0), Events: 1}}}, {Dictionary: 1}} {
 		p := l.OpenProducer(0, "")
 		p.Trailer = trailer
 		wantRefusal(t, results(t, l.Send(p.Next(event(0, "x"))))[0].Refusal, wire.Refusal_INVALID)

@@ -7,14 +7,12 @@ import (
 
 // A trailer's bytes:
 //
-//	u32 size of the whole trailer, u8 dictionary, u64 writer, u16 epoch, u16 runs, u16 counts
+//	u32 size of the whole trailer, u8 dictionary, u64 writer, u16 epoch, u16 runs
 //	each run:   u32 topic, u32 lane, u32 events, u32 first sequence, note [8], u64 replaces
-//	each count: u32 topic, u32 lanes
 //	the commit, to the end
 const (
-	trailerHeadSize = 19
+	trailerHeadSize = 17
 	runSize         = 32
-	countSize       = 8
 )
 
 // MaxRuns bounds the runs of one batch, and so the entries in its result if it is turned back.
@@ -27,8 +25,6 @@ type Trailer struct {
 	Epoch  uint16
 	Runs   []Run
 
-	// Counts say how many lanes topics had when the events were placed in them.
-	Counts []LaneCount
 	// Commit is a worker's encoded wire.SignedRequest, which takes effect with the events or not at all.
 	Commit []byte
 	// Dictionary is the highest that any packed event may name, since execution sees no event. With 0, none is packed.
@@ -51,18 +47,12 @@ type Run struct {
 // Note is kept with a run for whoever judges a repeat. It means nothing to the cluster.
 type Note [8]byte
 
-// LaneCount is a topic's count of lanes.
-type LaneCount struct {
-	Topic wire.TopicID
-	Lanes uint32
-}
-
 // Size is the length of the trailer's bytes. A nil trailer has none.
 func (t *Trailer) Size() int {
 	if t == nil {
 		return 0
 	}
-	return trailerHeadSize + len(t.Runs)*runSize + len(t.Counts)*countSize + len(t.Commit)
+	return trailerHeadSize + len(t.Runs)*runSize + len(t.Commit)
 }
 
 // Append encodes the trailer, which may be nil, at the end of b.
@@ -72,14 +62,11 @@ func (t *Trailer) Append(b []byte) []byte {
 	}
 	b = append(le.AppendUint32(b, uint32(t.Size())), byte(t.Dictionary))
 	b = le.AppendUint16(le.AppendUint64(b, uint64(t.Writer)), t.Epoch)
-	b = le.AppendUint16(le.AppendUint16(b, uint16(len(t.Runs))), uint16(len(t.Counts)))
+	b = le.AppendUint16(b, uint16(len(t.Runs)))
 	for _, r := range t.Runs {
 		b = le.AppendUint32(le.AppendUint32(b, uint32(r.Lane.Topic)), r.Lane.Number)
 		b = le.AppendUint32(le.AppendUint32(b, r.Events), r.First)
 		b = le.AppendUint64(append(b, r.Note[:]...), uint64(r.Replaces))
-	}
-	for _, c := range t.Counts {
-		b = le.AppendUint32(le.AppendUint32(b, uint32(c.Topic)), c.Lanes)
 	}
 	return append(b, t.Commit...)
 }
@@ -90,8 +77,8 @@ func ParseTrailer(b []byte, events int) (*Trailer, error) {
 		return nil, ErrMalformed
 	}
 	t := &Trailer{Dictionary: lane.DictionaryNumber(b[4]), Writer: WriterID(le.Uint64(b[5:])), Epoch: le.Uint16(b[13:])}
-	runs, counts, rest := int(le.Uint16(b[15:])), int(le.Uint16(b[17:])), b[trailerHeadSize:]
-	if runs > MaxRuns || len(rest) < runs*runSize+counts*countSize {
+	runs, rest := int(le.Uint16(b[15:])), b[trailerHeadSize:]
+	if runs > MaxRuns || len(rest) < runs*runSize {
 		return nil, ErrMalformed
 	}
 	var numbered int64
@@ -107,9 +94,6 @@ func ParseTrailer(b []byte, events int) (*Trailer, error) {
 	}
 	if runs > 0 && numbered != int64(events) {
 		return nil, ErrMalformed
-	}
-	for ; len(t.Counts) < counts; rest = rest[countSize:] {
-		t.Counts = append(t.Counts, LaneCount{wire.TopicID(le.Uint32(rest)), le.Uint32(rest[4:])})
 	}
 	t.Commit = rest
 	return t, nil

@@ -19,7 +19,7 @@ var threeEvents = []lane.Fields{{Lane: lane.ID{Topic: 1, Number: 2}}, {Lane: lan
 
 func fullTrailer() *batch.Trailer {
 	return &batch.Trailer{
-		Writer: 1 << 60, Epoch: 3, Counts: []batch.LaneCount{{Topic: 1, Lanes: 8}}, Commit: []byte("a commit"), Dictionary: 3,
+		Writer: 1 << 60, Epoch: 3, Commit: []byte("a commit"), Dictionary: 3,
 		Runs: []batch.Run{
 			{Lane: threeEvents[0].Lane, Events: 2, First: batch.Sequences - 1, Note: batch.Note{1, 7: 8}},
 			{Lane: threeEvents[2].Lane, Events: 1, Replaces: batch.StampOf(2, 9)},
