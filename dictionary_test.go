@@ -125,7 +125,11 @@ func TestADamagedValueIsListedAsRejectedAndOneForNoDictionaryIsRefused(t *testin
 		if err := forge(lane.AppendPackedHead(nil, 2, 20)); !errors.Is(err, tallylog.ErrInvalid) {
 			t.Errorf("an event for a dictionary that is yet to come: %v", err)
 		}
-		settle(t, cluster.Client(1), 4)
+		committed := make(chan uint64, 4)
+		runWorker(t, cluster.Client(1), tallylog.WorkerConfig{OnCommit: func(c tallylog.Commit) { committed <- c.To }}, func(context.Context, tallylog.Batch) error { return nil })
+		for to := uint64(0); to < 4; {
+			to = <-committed
+		}
 		rejected, err := collect(cluster.Client(1).Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))
 		if len(rejected) != 3 || !strings.Contains(rejected[2].Reason, "damaged") {
 			t.Errorf("the group rejected %+v: %v", rejected, err)

@@ -195,7 +195,20 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 		}
 		ready = append(ready, r)
 	}
+	for _, r := range ready {
+		r.pack(p)
+	}
 	return ready
+}
+
+// pack leaves Events plain, since repeats are known by those.
+func (r *Run) pack(p *port) {
+	if r.Err == nil && len(p.Cluster().TopicNamed(r.Topic).GetDictionary()) > 0 {
+		r.packed = slices.Clone(r.Events)
+		for i := range r.packed {
+			p.Pack(&r.packed[i])
+		}
+	}
 }
 
 // admit returns the id of a run's topic, if it may be sent under the configuration that the client has.

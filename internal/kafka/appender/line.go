@@ -31,6 +31,7 @@ type Run struct {
 	Topic     string
 	Partition int32
 	Events    []lane.Fields
+	packed    []lane.Fields // the same, if the topic has a dictionary
 	// Offset, which is of the first event or is batch.Scattered, and Err are the answer. A run that is taken with an Err keeps it.
 	Offset uint64
 	Err    error
@@ -192,7 +193,7 @@ func (l *Line) Abandon(q *Request, err error) {
 func (l *Line) Refuse(err error) { l.Abandon(&Request{Runs: l.waiting}, err) }
 
 func (l *Line) answer(r *Run, offset uint64, err error) {
-	r.Offset, r.Err, r.answered, r.Events = offset, err, true, nil
+	r.Offset, r.Err, r.answered, r.Events, r.packed = offset, err, true, nil, nil
 	if r.Numbered() {
 		l.noteOwed(r)
 	}

@@ -120,7 +120,11 @@ func (s *Session) send(r *Run) bool {
 	if r.Numbered() {
 		numbers = &batch.Trailer{Writer: r.writer.id, Epoch: uint16(r.ProducerEpoch), Runs: []batch.Run{r.numbers()}}
 	}
-	ticket, room, err := s.producer.AddRuns(numbers, r.Events)
+	events := r.Events
+	if r.packed != nil {
+		events = r.packed
+	}
+	ticket, room, err := s.producer.AddRuns(numbers, events)
 	if err != nil {
 		s.client.Loop.Post(func() {
 			s.line.Refuse(err)
