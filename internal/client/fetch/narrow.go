@@ -9,18 +9,48 @@ import (
 )
 
 // On a full link every source is late, and a spare only takes room from the others. The consumer
-// sees that for itself, in frames that are slow to arrive. A liar can drip its own, so it takes f+1
+// sees that for itself, in frames that are slow to arrive or have queued on their way. A liar can drip its own, so it takes f+1
 // sources at once, and even that excuses a wait only for a time.
 
 // fullPatience is how much of one wait a full link excuses.
 const fullPatience = 15 * time.Second
 
+const (
+	// longQueue is more than a frame waits on a link with room to spare.
+	longQueue = 100 * time.Millisecond
+	// Clocks drift and routes change, so the time of an empty link may rise by one part in so many of the time that passes.
+	driftParts = 100
+)
+
+// transit follows how long a connection's frames queue. Small ones arrive whole, however full the link is.
+type transit struct {
+	transport.Strain
+	least       time.Duration // from sending to arrival, with the difference of the two clocks
+	last, clear time.Time     // when a frame last came, and one that ended a queue or began one
+}
+
+// note takes a queue for strain once it has stood for longer than one pause, whose frames would all come together.
+func (t *transit) note(sent int64, now time.Time) {
+	took, gap := time.Duration(now.UnixNano()-sent), now.Sub(t.last)
+	if t.last.IsZero() {
+		t.least = took
+	}
+	t.least, t.last = min(t.least+gap/driftParts, took), now
+	if queued := took - t.least; queued < max(longQueue, 2*gap) {
+		t.clear = now
+	} else if now.Sub(t.clear) > onePause {
+		t.Since, t.Until = t.clear, now.Add(min(queued, transport.StrainLasts))
+	}
+}
+
 // strain has the latest spell in which the source's bytes were coming, but slowly.
 func (s *source) strain() transport.Strain {
 	if conn := s.link.Conn(); conn != nil {
-		return conn.Strain()
+		if spell := conn.Strain(); spell.Until.After(s.transit.Until) {
+			return spell
+		}
 	}
-	return transport.Strain{}
+	return s.transit.Strain
 }
 
 func (s *source) strainedUntil() time.Time { return s.strain().Until }

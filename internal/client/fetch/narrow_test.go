@@ -58,3 +58,20 @@ func TestABacklogPassesAFullLinkAboutOnce(t *testing.T) {
 		})
 	}
 }
+
+// The link carries half of the f+1 copies, in frames that each arrive at once.
+func TestALinkThatIsFullOfSmallFramesCarriesNoSpare(t *testing.T) {
+	const size, lasts = 1000, 6 * time.Second
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(200*ms, 0)
+	r.clients[0].Machine.Link, c.paced = &simhost.Link{BytesPerSecond: 3 * size * int(time.Second/blockTime)}, true
+	before := c.next[0]
+	for range lasts / blockTime {
+		r.append(2, size, 0)
+		r.world.RunFor(blockTime)
+	}
+	if got := c.next[0] - before; len(c.active) != 3 || got < 700 {
+		t.Errorf("%d events came, and the sources are %v", got, c.sourceIDs())
+	}
+}
