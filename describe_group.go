@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -21,6 +22,22 @@ type GroupInfo struct {
 	Lanes     []GroupLane
 	Workers   []GroupWorker
 	Penalties []Penalty
+	// ArrivalRate and CommitRate are in events a second, over about the last four seconds.
+	// They are 0 before version 5 of the rules.
+	ArrivalRate, CommitRate float64
+}
+
+// CatchesUpIn is how long the group would need for its uncommitted events at its present rates.
+// It reports false if the group is not gaining.
+func (g *GroupInfo) CatchesUpIn() (time.Duration, bool) {
+	var lag uint64
+	for _, l := range g.Lanes {
+		lag += l.End - l.Committed
+	}
+	if gain := g.CommitRate - g.ArrivalRate; gain > 0 {
+		return time.Duration(min(float64(lag)/gain*float64(time.Second), 1<<62)), true
+	}
+	return 0, false
 }
 
 // GroupLane is one lane as a group sees it.
@@ -79,6 +96,7 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	info, cluster := result.GetGroup().GetInfo(), c.conn.Cluster()
 	memberName := func(id uint32) string { return cluster.Member(wire.MemberID(id)).GetName() }
 	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion()}
+	g.ArrivalRate, g.CommitRate = float64(info.GetArrivalRate())/group.RatePeriod.Seconds(), float64(info.GetCommitRate())/group.RatePeriod.Seconds()
 	for number, l := range info.GetLanes() {
 		g.Lanes = append(g.Lanes, GroupLane{
 			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End,

@@ -41,6 +41,9 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: env.Lanes.End(g.laneID(number)),
 			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l), Birth: l.Birth, Paused: l.Paused, Pausers: l.Pausers,
 		})
+		if env.Cluster.Rules() >= identity.FifthRules {
+			info.ArrivalRate, info.CommitRate = info.ArrivalRate+sumRate(l.Load), info.CommitRate+sumRate(l.Progress)
+		}
 	}
 	room := math.MaxInt
 	if env.Cluster.Rules() >= identity.FourthRules {
@@ -49,6 +52,11 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	g.listWorkers(info, 0, room)
 	info.Penalties = g.penalties(env)
 	return &wire.GroupResult{Info: info}, nil
+}
+
+// sumRate turns a moving sum into events in a RatePeriod.
+func sumRate(sum uint64) uint64 {
+	return sum * uint64(int64(RatePeriod)/reviewPeriod) / (sumScale * sumDecay)
 }
 
 // listWorkers adds the owners of a description's lanes, and others from an id on until room is used up. Workers are in the order of their ids.

@@ -10,13 +10,20 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
+// backlogAge is more than a group that keeps up takes to commit an event.
+const backlogAge = seconds(3 * time.Second)
+
 type groupView struct {
 	ID      uint64 `json:"id"`
 	Version uint64 `json:"version"`
 	lagView
-	Lanes     []groupLaneView `json:"lanes"`
-	Workers   []workerView    `json:"workers"`
-	Penalties []penaltyView   `json:"penalties"`
+	ArrivalRate float64 `json:"arrivals_per_second"`
+	CommitRate  float64 `json:"commits_per_second"`
+	// CatchesUpIn is nil unless the group has a backlog, and is gaining.
+	CatchesUpIn *seconds        `json:"catches_up_in_seconds"`
+	Lanes       []groupLaneView `json:"lanes"`
+	Workers     []workerView    `json:"workers"`
+	Penalties   []penaltyView   `json:"penalties"`
 }
 
 // lagView counts uncommitted events, and gives the age of the oldest.
@@ -105,6 +112,10 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	for _, p := range info.Penalties {
 		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Lanes, p.Strikes, seconds(p.Wait), p.Reason})
 	}
+	v.ArrivalRate, v.CommitRate = info.ArrivalRate, info.CommitRate
+	if left, gaining := info.CatchesUpIn(); gaining && v.LagSeconds > backlogAge {
+		v.CatchesUpIn = new(seconds(left.Truncate(time.Second) + time.Second))
+	}
 	return v
 }
 
@@ -130,6 +141,10 @@ func (v groupView) print(t *table) {
 		}
 		t.row(p.Member, p.Lanes, p.Wait, p.Reason)
 	}
-	t.section("VERSION", "WORKERS", "LAG", "OLDEST")
-	t.row(v.Version, len(v.Workers), v.Lag, v.LagSeconds)
+	left := when(v.LagSeconds > backlogAge && v.ArrivalRate > 0, "not gaining")
+	if v.CatchesUpIn != nil {
+		left = v.CatchesUpIn.String()
+	}
+	t.section("VERSION", "WORKERS", "LAG", "OLDEST", "ARRIVING", "COMMITTING", "CATCHES UP IN")
+	t.row(v.Version, len(v.Workers), v.Lag, v.LagSeconds, fmt.Sprintf("%.0f/s", v.ArrivalRate), fmt.Sprintf("%.0f/s", v.CommitRate), cmp.Or(left, "-"))
 }

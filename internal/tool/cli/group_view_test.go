@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+func TestOnlyAGroupThatGainsOnABacklogHasATimeLeft(t *testing.T) {
+	for _, test := range []struct {
+		age, want  time.Duration
+		committing float64
+	}{{time.Minute, 41 * time.Second, 250}, {time.Minute, 0, 100}, {time.Second, 0, 250}} {
+		lanes := []tallylog.GroupLane{{End: 4000, Lag: test.age}, {Committed: 1000, End: 3010}}
+		var got seconds
+		if left := newGroupView(&tallylog.GroupInfo{Lanes: lanes, ArrivalRate: 100, CommitRate: test.committing}).CatchesUpIn; left != nil {
+			got = *left
+		}
+		if got != seconds(test.want) {
+			t.Errorf("%+v has %v left", test, got)
+		}
+	}
+}
