@@ -1,14 +1,19 @@
 package worker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
-// intakePeriods is for how long events must come late.
-const intakePeriods = 3
+const (
+	// intakePeriods is for how long events must come late.
+	intakePeriods = 3
+	// A delay fades in about driftPeriods, since clocks drift and step.
+	driftPeriods = 256
+)
 
 // intake finds whether events are held up on their way to a worker. A full link or processor queues
 // nothing for the handler, so that shows only in how long after their blocks the events come.
@@ -16,11 +21,15 @@ const intakePeriods = 3
 // The worker's clock is not the cluster's. So it dates each arrival back by the block's time, which
 // gives the same instant for all that are equally late, and takes the earliest for on time.
 type intake struct {
-	onTime    time.Time
-	latest    measure.Cohort
-	since     time.Time
-	periods   []arrivals // the last in which any came
-	starvedAt float64    // the events a second that a starved worker gets, and otherwise 0
+	onTime  time.Time
+	latest  measure.Cohort
+	since   time.Time
+	periods []arrivals // the last in which any came
+
+	// rate is the events a second that the worker gets while they come late, and otherwise 0.
+	rate float64
+	// starved says that they have done so for some time, and no less than before, and that it is strained.
+	starved bool
 }
 
 type arrivals struct {
@@ -35,27 +44,31 @@ func (in *intake) add(arrived time.Time, events []fetch.Event) {
 	}
 }
 
-// measure ends a period. A worker is starved if it is strained, and events come late, and no less so than before.
+// measure ends a period.
 func (in *intake) measure(now time.Time, period time.Duration, strained bool) {
 	came := in.latest.TakeAllBut(0)
+	if came.Events > 0 || now.Sub(in.since) > latePeriods*period {
+		in.rate, in.starved = 0, false
+	}
 	if came.Events == 0 {
-		if now.Sub(in.since) > latePeriods*period {
-			in.starvedAt = 0
-		}
 		return
 	}
 	if in.onTime.IsZero() || came.Since.Before(in.onTime) {
 		in.onTime = came.Since
 	}
-	in.periods = append(in.periods[max(0, len(in.periods)+1-intakePeriods):], arrivals{in.since, came.Events, came.Since.Sub(in.onTime)})
-	in.onTime, in.since, in.starvedAt = in.onTime.Add(period/64), now, 0 // clocks drift and step
+	in.periods = append(in.periods[max(0, len(in.periods)+1-intakePeriods):], arrivals{cmp.Or(in.since, now.Add(-period)), came.Events, came.Since.Sub(in.onTime)})
+	first, last := in.periods[0], in.periods[len(in.periods)-1]
+	in.onTime, in.since = in.onTime.Add(last.delay/driftPeriods), now
 
-	first, last, events := in.periods[0], in.periods[len(in.periods)-1], 0
+	events, late := 0, 0
 	for _, a := range in.periods {
-		events, strained = events+a.events, strained && a.delay >= period
+		if events += a.events; a.delay >= period {
+			late++
+		}
 	}
-	if strained && len(in.periods) == intakePeriods && last.delay >= max(first.delay, 2*period) {
-		in.starvedAt = float64(events) / now.Sub(first.since).Seconds()
+	if late > 1 { // it may be late once for a lane that it has taken over
+		in.rate = float64(events) / now.Sub(first.since).Seconds()
+		in.starved = strained && late == intakePeriods && last.delay >= max(first.delay, 2*period)
 	}
 }
 

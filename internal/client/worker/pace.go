@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -30,7 +31,7 @@ func (r *Runner) keepPace() {
 	if 0 < r.MaxCalls && r.MaxCalls < len(lanes) {
 		g.compareCosts(lanes)
 	}
-	if g.intake.starvedAt > 0 && slices.ContainsFunc(held, (*Lane).Wanted) {
+	if g.intake.starved && slices.ContainsFunc(held, (*Lane).Wanted) {
 		g.intake.suspend(now) // their events still come, and are not counted
 	} else {
 		g.intake.measure(now, g.period, s.fetcher.Strained())
@@ -44,8 +45,8 @@ func (r *Runner) keepPace() {
 	if g.samples > 0 || g.behind {
 		pace.Speed = asRate(g.speed)
 	}
-	if g.intake.starvedAt > 0 {
-		pace.Speed, pace.Behind = min(pace.Speed, asRate(g.intake.starvedAt)), true
+	if g.intake.rate > 0 {
+		pace.Speed, pace.Behind = min(cmp.Or(pace.Speed, group.MaxSpeed), asRate(g.intake.rate)), g.behind || g.intake.starved
 	}
 	for i, l := range lanes {
 		if named := g.standsOut(held[i].Number, l); named != nil && len(pace.Lanes) < group.MaxPaceLanes {
@@ -53,16 +54,16 @@ func (r *Runner) keepPace() {
 		}
 	}
 	s.pace = pace
-	if !s.stating && (isNews(pace, s.stated) || (g.behind || g.wary()) && g.periods%restatePeriods == 0) {
+	if !s.stating && (isNews(pace, s.stated, g.intake.rate > 0) || (g.behind || g.wary()) && g.periods%restatePeriods == 0) {
 		s.statePace()
 	}
 }
 
 // isNews reports whether the group might act otherwise on a pace than on the last one.
-func isNews(pace, last *wire.Pace) bool {
+func isNews(pace, last *wire.Pace, late bool) bool {
 	differ := func(a, b uint64) bool { return min(a, b) < max(a, b)*3/4 }
 	return group.Behind(pace) != group.Behind(last) || pace.Behind != last.GetBehind() ||
-		group.Behind(pace) && differ(pace.Speed, last.GetSpeed())
+		group.Behind(pace) && differ(pace.Speed, last.GetSpeed()) || late && pace.Speed < last.GetSpeed()/2
 }
 
 // statePace sends a commit of no lane, since one with lanes waits for vouchers, and those queue behind events.
