@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/lab/grow"
@@ -45,12 +46,17 @@ func (s sums) learn(from, to uint64, sum uint32) bool {
 // judgeContent compares one lane's consumers with each other, and then with the producers.
 func (j *judge) judgeContent(lane uint32, tenures []*Tenure) {
 	delivered, end := sums{}, uint64(0)
-	for _, t := range tenures {
+	downstream := func(t *Tenure) int { return slices.Index(j.rules.Downstream, cmp.Or(t.Group, t.BacklogOf)) }
+	for _, t := range slices.SortedStableFunc(slices.Values(tenures), func(a, b *Tenure) int { return downstream(a) - downstream(b) }) {
 		end = max(end, t.To)
+		promise := OneOrder
+		if downstream(t) >= 0 {
+			promise = EmittedOnce
+		}
 		for _, stretch := range append([]*Tenure{t}, t.Repeats...) {
 			for _, m := range stretch.points() {
 				if !delivered.learn(stretch.From, m.Offset, m.Sum) {
-					j.violate(OneOrder, "lane %d: %s and another consumer got different events from %d to %d", lane, t.Worker, stretch.From, m.Offset)
+					j.violate(promise, "lane %d: %s and another consumer got different events from %d to %d", lane, t.Worker, stretch.From, m.Offset)
 					break
 				}
 			}

@@ -30,10 +30,12 @@ const (
 	FewestMoves Promise = "fewest-moves"
 	// RefusedIsFinal: an event that was refused is never delivered.
 	RefusedIsFinal Promise = "refused-is-final"
+	// EmittedOnce: each event that a group commits has its result once, in order.
+	EmittedOnce Promise = "emitted-once"
 )
 
 // Promises lists every check.
-var Promises = []Promise{NothingLost, OneOrder, TrueContent, OneOwner, SafeCommits, FewestMoves, RefusedIsFinal}
+var Promises = []Promise{NothingLost, OneOrder, TrueContent, OneOwner, SafeCommits, FewestMoves, RefusedIsFinal, EmittedOnce}
 
 // Violation is one broken promise.
 type Violation struct {
@@ -48,6 +50,9 @@ type Rules struct {
 	// Drained lists the groups that must have got every acknowledged event that is not
 	// in their backlogs. All groups must have started at offset 0.
 	Drained []string
+	// Downstream lists the groups that take another's results. Those are copies of the events,
+	// with the same lanes, so they are right only if each has the same offset too.
+	Downstream []string
 	// MoveWindow is how long after a worker begins to join a lane may move to it.
 	// Zero asks for no cause, for runs whose faults may rightly expire workers.
 	MoveWindow time.Duration

@@ -243,3 +243,20 @@ func TestEachCheckFailsWhenItsRuleIsBroken(t *testing.T) {
 		})
 	}
 }
+
+func TestResultsMustBeTheEventsOnceEachAndInOrder(t *testing.T) {
+	for name, spoil := range map[string]func([]Content){
+		"doubled": func(log []Content) { copy(log[51:], log[50:]) },
+		"lost":    func(log []Content) { copy(log[50:], log[51:]) },
+		"swapped": func(log []Content) { log[50], log[51] = log[51], log[50] },
+	} {
+		forEachBlockSize(t, func(t *testing.T, s *story) {
+			s.all()
+			spoil(s.log)
+			s.Tenure(Owner{Group: "next", Epoch: 1, Worker: "d"}).Deliver(0, s.events(0, 100))
+			if v := Judge(Rules{Downstream: []string{"next"}}, s.History); !slices.ContainsFunc(v.Violations, func(v Violation) bool { return v.Promise == EmittedOnce }) {
+				t.Errorf("with a result %s: %v", name, v.Violations)
+			}
+		})
+	}
+}

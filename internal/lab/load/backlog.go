@@ -77,17 +77,17 @@ func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client) {
 	defer p.showReading(ctx, client)()
 	for _, g := range p.Scenario.Groups {
 		p.readBack(ctx, check.NothingLost, g.Name, p.backlogLanes(), func(ctx context.Context, progress func(uint64)) error {
-			return p.readUncommitted(ctx, client, g.Name, progress)
+			return p.readUncommitted(ctx, client, g.Name, g.Topic(), progress)
 		})
 	}
 }
 
-func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group string, progress func(uint64)) error {
+func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group, topic string, progress func(uint64)) error {
 	info, err := client.DescribeGroup(ctx, group)
 	if err != nil {
 		return err
 	}
-	span := tallylog.Span{Topic: devnet.Topic, From: map[int]uint64{}, UntilEnd: true}
+	span := tallylog.Span{Topic: topic, From: map[int]uint64{}, UntilEnd: true}
 	for _, l := range info.Lanes {
 		if p.backlogLanes().has(l.Lane) && uncommitted(l) {
 			span.Lanes, span.From[l.Lane] = append(span.Lanes, l.Lane), l.Committed

@@ -13,6 +13,7 @@ import (
 // Group is the figures of one group. Latency runs from due time to the handler.
 type Group struct {
 	Name        string  `json:"group"`
+	After       string  `json:"after,omitempty"`
 	Rate        float64 `json:"events_per_s"`
 	Undelivered uint64  `json:"events_undelivered"`
 	// Late counts those of them that were acknowledged, and still stored for the group at the end.
@@ -138,6 +139,7 @@ func (b *builder) group(spec scenario.Group) Group {
 	verdict := b.verdict.Groups[spec.Name]
 	g := Group{
 		Name:         spec.Name,
+		After:        spec.After,
 		Undelivered:  b.Due - min(b.Due, sum(verdict.Delivered)),
 		Late:         verdict.Late,
 		Redelivered:  verdict.Redelivered,
