@@ -40,12 +40,13 @@ type groupWorker struct {
 }
 
 func (r *run) addWorker(index int) {
-	r.addClient(fmt.Sprint("worker-", index), identity.Worker, func(n *node, c *client.Client) {
+	r.addClient(fmt.Sprint("worker-", index), identity.Worker|identity.Producer, func(n *node, c *client.Client) {
 		w, process := &groupWorker{r, c, map[check.Owner]*check.Tenure{}}, n.process
 		observer := worker.Observer{
 			Granted: func(l *worker.Lane) {
 				process.Log.Info("granted", "worker", l.Worker, "lane", l.Number, "epoch", l.Epoch, "from", l.From)
 				w.cheatLater(l)
+				w.emitAgainLater(l)
 			},
 			Lost: func(l *worker.Lane, cause wire.Cause) {
 				process.Log.Info("lost", "worker", l.Worker, "lane", l.Number, "epoch", l.Epoch, "cause", cause)
@@ -91,7 +92,7 @@ func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause
 	case luck == 2:
 		err = &worker.Rejection{Offset: call.Offset + r.rand.Uint64N(uint64(len(call.Events))), Reason: "poison"}
 	}
-	w.client.Loop.After(takes, func() { done(err) })
+	w.client.Loop.After(takes, func() { done(r.withResults(call, err)) })
 	return nil
 }
 

@@ -47,7 +47,7 @@ func (l *ledger) credit(c *wire.GroupRecord) {
 	if next, begun := l.next[c.Lane]; (begun || l.at.Floor == 0) && c.From != next {
 		r.violate(CreditedOnce, "lane %d: the commit from %d follows one up to %d", c.Lane, c.From, next)
 	}
-	l.next[c.Lane] = c.To
+	l.next[c.Lane], r.results.credits = c.To, append(r.results.credits, c)
 	owner := ownerOf(c.Lane, c.Epoch, wire.WorkerID(c.Worker))
 	if !slices.ContainsFunc(r.history.Tenures, func(t *check.Tenure) bool { return t.Owner == owner && t.From <= c.From && c.To <= t.To }) {
 		r.violate(CreditedOnce, "%+v is credited with %d to %d, which its handler never got", owner, c.From, c.To)

@@ -72,7 +72,7 @@ func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 // addClient adds a node of a random member, whose program needs a client.
 func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
 	member := wire.MemberID(pick(r.rand, r.keys.Cluster.Config.Groups[0].Members))
-	return r.addClientAs(name, r.limited(member, roles, "group:"+identitytest.Group, "producer:outbox-*", "topic:"+identitytest.Topic), program)
+	return r.addClientAs(name, r.limited(member, roles, "group:"+identitytest.Group, "producer:outbox-*", "topic:"+identitytest.Topic, "topic:"+resultsName), program)
 }
 
 func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) *node {

@@ -63,6 +63,7 @@ type plan struct {
 	splits                     bool
 	contest                    *contest // nil for most
 	ordeal                     *ordeal  // likewise
+	resultEvery                uint64   // so many events, or 0 if workers emit nothing
 	rowGap                     time.Duration
 	rowsAtOnce, sizeBits       int // the most
 }
@@ -187,7 +188,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.floodSettings)
+	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -209,6 +210,9 @@ func (p *plan) String() string {
 	}
 	if p.splits {
 		names = append(names, "splits")
+	}
+	if p.resultEvery > 0 {
+		names = append(names, resultsName)
 	}
 	if p.strand {
 		names = append(names, "stranded-bundle")

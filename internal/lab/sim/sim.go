@@ -96,6 +96,7 @@ type run struct {
 	topics    *topics
 	secrets   *secrets
 	splits    *splits
+	results   results
 	observer  *observer
 	registers *registers
 	upgrade   *upgrade
@@ -143,6 +144,7 @@ func (r *run) drawSeed() (script func()) {
 	r.planUpgrade()
 	r.planSecrets()
 	r.planSplits()
+	r.planResults()
 	r.plan.drawStores(r.rand)
 	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
 	r.planSeating()
@@ -155,6 +157,7 @@ func (r *run) weatherStorm() {
 	r.build()
 	r.storm()
 	r.settle()
+	r.judgeResults()
 	r.topics.settle()
 	r.secrets.settle()
 	r.splits.settle()
@@ -170,6 +173,7 @@ func (r *run) buildServers(keys *identitytest.Keys) {
 	r.Latency, r.Scheduling, r.Work = r.plan.latency, r.plan.scheduling, r.plan.work
 	r.exported = identity.NewTrust(r.keys.Cluster)
 	r.witness = newWitness(r)
+	r.results = results{emitted: map[attempt]bool{}, rejected: map[attempt]bool{}}
 	r.delivered = make(deliveries, r.plan.lanes)
 	r.addBrokers()
 	r.upgrade.begin()

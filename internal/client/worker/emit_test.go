@@ -1,0 +1,118 @@
+package worker_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const resultsTopic wire.TopicID = 2
+
+func addResultsTopic(c *wire.Cluster) {
+	all := c.Groups[0].Members
+	c.Topics = append(c.Topics, &wire.Topic{Id: uint32(resultsTopic), Name: "results", Lanes: lanes, Writers: all, Readers: all})
+}
+
+// withResults has one for each event, in the same lane and stamped with its offset.
+func withResults(call worker.Call, size int) worker.Handled {
+	h := worker.Handled{Events: len(call.Events)}
+	for i := range call.Events {
+		result := lane.Fields{Lane: lane.ID{Topic: resultsTopic, Number: call.Lane}, Timestamp: int64(call.Offset) + int64(i), Value: make([]byte, size)}
+		h.Results.Events, h.Results.Bytes = append(h.Results.Events, result), h.Results.Bytes+lane.EventOverhead+size
+	}
+	return h
+}
+
+func (c *cluster) emitter(of wire.MemberID, size int) *member {
+	m := c.workOn(c.Client(of, identity.Worker|identity.Producer))
+	m.handle = func(call worker.Call) (time.Duration, error) { return 0, withResults(call, size) }
+	return m
+}
+
+func (c *cluster) wantEachResultOnce() {
+	c.t.Helper()
+	c.drain()
+	read := 0
+	var fetcher *fetch.Fetcher
+	fetcher = fetch.New(fetch.Config{Client: c.reader, Topic: resultsTopic, Ready: func(number uint32) {
+		first, events := fetcher.Take(number)
+		for i, e := range events {
+			if read++; e.Event.Timestamp() != int64(first)+int64(i) {
+				c.t.Fatalf("lane %d has the result of offset %d at %d", number, e.Event.Timestamp(), int(first)+i)
+			}
+		}
+	}})
+	for number := range uint32(lanes) {
+		fetcher.Open(number, 0, 0)
+	}
+	if c.RunFor(2 * time.Second); read != c.sent*lanes {
+		c.t.Errorf("%d events have %d results", c.sent*lanes, read)
+	}
+}
+
+func TestResultsWhoseOutcomeIsLostAreNeitherDoubledNorHandledAgain(t *testing.T) {
+	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
+	m := c.emitter(0, 0)
+	for range 5 {
+		c.RunFor(300 * time.Millisecond)
+		c.Await("results are sent", time.Second, m.LoseOutcome)
+	}
+	c.wantEachResultOnce()
+	c.wantUndisturbed(m)
+}
+
+func TestACallThatNoVouchersCoverIsMadeAgainInParts(t *testing.T) {
+	c := start(t, 4, 20*time.Millisecond, addResultsTopic)
+	c.RunFor(time.Second)
+	m := c.emitter(0, 0)
+	c.Await("results wait for vouchers", time.Second, m.VouchForOneEvent)
+	m.calls = nil
+	c.wantEachResultOnce()
+	if c.wantUndisturbed(m); !slices.ContainsFunc(m.calls, func(call worker.Call) bool { return call.Offset == 0 && len(call.Events) == 1 }) {
+		t.Error("no call ended where the vouchers did")
+	}
+}
+
+func TestNoCallHasMoreRejectionsThanItsCommitCanList(t *testing.T) {
+	c := start(t, 4, time.Millisecond, addResultsTopic)
+	c.RunFor(600 * time.Millisecond)
+	c.writing.Stop()
+	c.RunFor(100 * time.Millisecond)
+	core, _ := c.Client(0, identity.Worker|identity.Producer)
+	worker.Run(worker.Config{Client: core, Group: identitytest.Group}, 1024, func(call worker.Call, done func(error)) func(wire.Cause) {
+		h := withResults(call, 0)
+		for i := range uint64(h.Events) {
+			h.Unreadable = append(h.Unreadable, worker.Rejection{Offset: call.Offset + i, Reason: fmt.Sprint(call.Offset + i)})
+		}
+		done(h)
+		return nil
+	})
+	c.wantEachResultOnce()
+}
+
+func TestCallsWaitForUnsentResultsAndEachLaneGetsItsTurn(t *testing.T) {
+	c := start(t, 4, time.Millisecond, addResultsTopic)
+	c.Await("each lane has four events", time.Second, func() bool { return c.sent == 4 })
+	c.writing.Stop()
+	core, _ := c.Client(0, identity.Worker|identity.Producer)
+	var unsent int
+	var calls [lanes]int
+	observer := worker.Observer{Committed: func(_ *worker.Lane, from, to uint64) { unsent -= int(to - from) }}
+	worker.Run(worker.Config{Client: core, Group: identitytest.Group, Observer: observer}, 1, func(call worker.Call, done func(error)) func(wire.Cause) {
+		unsent++
+		if calls[call.Lane]++; unsent > 8 || slices.Max(calls[:])-slices.Min(calls[:]) > 2 {
+			t.Errorf("%d results of 1 MB are unsent, after the calls %v", unsent, calls)
+		}
+		core.Loop.After(time.Millisecond, func() { done(withResults(call, 1e6)) })
+		return nil
+	}).MaxCalls = 1
+	c.wantEachResultOnce()
+}
