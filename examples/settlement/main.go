@@ -46,15 +46,18 @@ func command() *cobra.Command {
 			return run(cmd.Context(), db, args[1:])
 		}})
 	}
+	withClient := func(ctx context.Context, run func(context.Context, *tallylog.Client) error) error {
+		client, err := tallylog.Dial(ctx, *profile)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = client.Close() }()
+		return run(ctx, client)
+	}
 	// connect is add for a command that uses the cluster.
 	connect := func(use, short string, args int, p patience, run func(context.Context, *tallylog.Client, *pgxpool.Pool, []string) error) {
 		add(use, short, args, p, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
-			client, err := tallylog.Dial(ctx, *profile)
-			if err != nil {
-				return err
-			}
-			defer func() { _ = client.Close() }()
-			return run(ctx, client, db, args)
+			return withClient(ctx, func(ctx context.Context, client *tallylog.Client) error { return run(ctx, client, db, args) })
 		})
 	}
 
@@ -83,5 +86,8 @@ func command() *cobra.Command {
 	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, usualPatience, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workSeparate(ctx, c, db)
 	})
+	root.AddCommand(&cobra.Command{Use: "net", Short: "Net payments by account, into another topic", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		return withClient(cmd.Context(), workNetting)
+	}})
 	return root
 }
