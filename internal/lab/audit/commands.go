@@ -60,8 +60,8 @@ func (e *errand) pipe(ctx context.Context, cmd *exec.Cmd) (pipeline, error) {
 
 func (e *errand) logPath() string { return part{Dir: e.Dir, Role: role(e.topic)}.flag(".log") }
 
-func (e *errand) pipeTallylog(ctx context.Context, args ...string) (pipeline, error) {
-	encoded, err := json.Marshal(part{Role: piped, Args: append(args, "--profile", clusterDir(e.Dir).MemberProfile(0))})
+func (e *errand) pipeTallylog(ctx context.Context, member int, args ...string) (pipeline, error) {
+	encoded, err := json.Marshal(part{Role: piped, Args: append(args, "--profile", clusterDir(e.Dir).MemberProfile(member))})
 	if err != nil {
 		return pipeline{}, err
 	}
@@ -114,7 +114,7 @@ func (e *errand) interruptCommands(ctx context.Context) error {
 
 // produceLines sends the signal once some line is acknowledged, and ends the input at the same moment.
 func (e *errand) produceLines(ctx context.Context, input []byte, signal os.Signal) (succeeded bool, _ error) {
-	p, err := e.pipeTallylog(ctx, "produce", e.topic, "--resume", e.topic, "--json")
+	p, err := e.pipeTallylog(ctx, 0, "produce", e.topic, "--resume", e.topic, "--json")
 	if err != nil {
 		return false, err
 	}
@@ -140,7 +140,7 @@ func (e *errand) produceLines(ctx context.Context, input []byte, signal os.Signa
 
 // consumeLines takes some lines, lets the pipe fill, sends the signal, and takes what is left.
 func (e *errand) consumeLines(ctx context.Context, signal os.Signal, args ...string) error {
-	p, err := e.pipeTallylog(ctx, append([]string{"consume", e.topic}, args...)...)
+	p, err := e.pipeTallylog(ctx, 0, append([]string{"consume", e.topic}, args...)...)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,10 @@ func newErrandStory(o Operation) *story {
 		for _, name := range []string{"halt", "still halted"} {
 			s.add(name, Entry{Kind: Halted, Lanes: []int{0}, Group: &tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Paused: true}}}})
 		}
+	case Results:
+		s.add("results", Entry{Kind: Emitted, Events: []Event{{0, 0, 12}, {0, 1, 11}, {0, 2, 13}}})
+		c := s.entries["history"].Ledger[1]
+		s.add("trace", Entry{Kind: Traced, Events: []Event{{0, 1, 11}}, Inputs: &tallylog.ProvenInputs{Worker: c.Worker, Lane: c.Lane, From: c.From, To: c.To}})
 	case Narrow:
 		delete(s.entries, "answer 3")
 	}
@@ -121,6 +125,15 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 		"paused-lanes-stand": {
 			"one is committed": func(r record) { r["still halted"].Group.Lanes[0].Committed = 1 },
 			"one has an owner": func(r record) { r["halt"].Group.Lanes[0].Owner = 1 },
+		},
+		"results-come-once": {
+			"one is doubled":               func(r record) { r["results"].Events = append(r["results"].Events, Event{1, 0, 13}) },
+			"one is lost":                  func(r record) { r["results"].Events = r["results"].Events[1:] },
+			"two change places":            func(r record) { slices.Reverse(r["results"].Events) },
+			"one is of no event":           func(r record) { r["results"].Events = append(r["results"].Events, Event{1, 0, 99}) },
+			"a proof names no inputs":      func(r record) { r["trace"].Inputs = nil },
+			"a proof names another lane":   func(r record) { r["trace"].Events[0].Sum = 12 },
+			"a proof names another worker": func(r record) { r["trace"].Inputs.Worker++ },
 		},
 		"narrow-links-pass": {
 			"a send never ends":      func(r record) { r["answer 2"].Outcome = Unknown },

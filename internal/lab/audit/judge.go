@@ -111,6 +111,7 @@ var errandChecks = []struct {
 	{"keys-keep-order", (*judge).keysKeepOrder, Split},
 	{"paused-lanes-stand", (*judge).pausedLanesStand, Split},
 	{"keys-open-no-more", (*judge).keysOpenNoMore, Holders},
+	{"results-come-once", (*judge).resultsComeOnce, Results},
 }
 
 type position struct {

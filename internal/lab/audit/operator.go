@@ -41,6 +41,7 @@ const (
 	Restore    Operation = "restore"
 	Holders    Operation = "holders"
 	Split      Operation = "split"
+	Results    Operation = "results"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -52,11 +53,12 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Backups: (*run).keepBackups, Holders: asErrand(Holders, (*errand).revokeHolders), Loss: lossBy((*run).fromCopies), Restore: lossBy((*run).fromBackup),
 	Split: asErrand(Split, (*errand).splitTopic),
 	Kcat:  inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
+	Results: asErrand(Results, (*errand).emitResults),
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
 var apartFrom = map[Operation][]Operation{
-	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers},
+	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers}, Results: {Loss, Restore},
 }
 
 // Operations lists them all.

@@ -81,6 +81,8 @@ const (
 	Exited      Kind = "exited"      // the command in Note exited with 0, having been asked for Number lines; of kcat, Number had failed
 	Operated    Kind = "operated"    // the operation in Note took from Began to At
 	BackedUp    Kind = "backed up"   // Events that the backup in Note exported, whose last whole run Began then; Outcome, and any Complaint
+	Emitted     Kind = "emitted"     // Events: all that a topic of results held at the end
+	Traced      Kind = "traced"      // Inputs that the proof of the result in Events names
 	Examined    Kind = "examined"    // Status, after a wait in vain
 	Hung        Kind = "hung"        // Note says what never happened
 )
@@ -133,6 +135,7 @@ type Entry struct {
 	Unsigned   []tallylog.HistoryEntry  `json:",omitzero"`
 	Moves      []tallylog.LaneMove      `json:",omitzero"`
 	Rejections []tallylog.RejectedEvent `json:",omitzero"`
+	Inputs     *tallylog.ProvenInputs   `json:",omitzero"`
 	Complaint  string                   `json:",omitzero"`
 	Note       string                   `json:",omitzero"`
 }
