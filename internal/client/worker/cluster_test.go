@@ -29,6 +29,7 @@ type cluster struct {
 	reader  *client.Client
 	writing loop.Timer
 	sent    int // to each lane
+	emits   bool
 
 	handled  [lanes][]int // how often each offset was
 	lastCall [lanes]time.Duration
@@ -38,7 +39,7 @@ type cluster struct {
 func start(t *testing.T, brokers int, period time.Duration, edits ...func(*wire.Cluster)) *cluster {
 	t.Parallel()
 	keys := identitytest.New(brokers, 1, append(edits, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })...).Cheap()
-	c := &cluster{Cluster: brokertest.Start(t, keys, 1), t: t}
+	c := &cluster{Cluster: brokertest.Start(t, keys, 1), t: t, emits: keys.Cluster.TopicNamed("results") != nil}
 	c.reader, _ = c.Client(0, identity.Reader)
 	core, _ := c.Client(0, identity.Producer)
 	var events []lane.Fields
@@ -77,7 +78,13 @@ type member struct {
 
 func instant(worker.Call) (time.Duration, error) { return 0, nil }
 
-func (c *cluster) work(of wire.MemberID) *member { return c.workOn(c.Client(of, identity.Worker)) }
+// work starts a worker, which emits if the cluster has a topic for that.
+func (c *cluster) work(of wire.MemberID) *member {
+	if c.emits {
+		return c.emitter(of, 0)
+	}
+	return c.workOn(c.Client(of, identity.Worker))
+}
 
 func (c *cluster) workOn(core *client.Client, process *simhost.Process) *member {
 	m := &member{process: process, handle: instant, held: map[uint32]*worker.Lane{}}

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 const resultsTopic wire.TopicID = 2
@@ -115,4 +117,39 @@ func TestCallsWaitForUnsentResultsAndEachLaneGetsItsTurn(t *testing.T) {
 		return nil
 	}).MaxCalls = 1
 	c.wantEachResultOnce()
+}
+
+func TestResultsGoOutWhileEachSourceIsLateWithAnotherLane(t *testing.T) {
+	c, members := playLateSources(t, func(broker, place int) bool { return broker%3 == place }, addResultsTopic)
+	c.wantUndisturbed(members...)
+	c.wantEachResultOnce()
+}
+
+// Full disks take no results, so the group could never commit to free them.
+func TestATopicIsHeldBackWhileThereIsStillRoomForItsGroupsResults(t *testing.T) {
+	const size = 15_000
+	c := start(t, 4, time.Hour, addResultsTopic, func(c *wire.Cluster) {
+		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 16 << 20, CheckpointBytes: 10 << 20}
+	})
+	for id, n := range c.Nodes {
+		n.Kill()
+		n.Machine.Disk.SetCapacity(96 << 20)
+		c.Restart(wire.Seat(id))
+	}
+	core, _ := c.Client(1, identity.Producer)
+	producer.Open(producer.Config{Client: core}, 5*time.Second, func(p *producer.Producer, _ error) {
+		loop.Every(core.Loop, 10*time.Millisecond, func() {
+			if last := p.Last(); c.sent < 5000 && (last.Batch == nil || isDone(last)) {
+				_, _, _ = p.Add(nil, slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: identitytest.TopicID}, Value: make([]byte, size)}}, 20))
+				c.sent += 20
+			}
+		})
+	})
+	if c.RunFor(10 * time.Second); c.sent < 1000 || c.sent == 5000 {
+		t.Fatalf("%d events were sent, so the topic was not held back", c.sent)
+	}
+	c.emitter(0, size)
+	if c.RunFor(time.Minute); c.describe().Lanes[0].Committed != 5000 {
+		t.Errorf("the group stands at %v", c.describe().Lanes[0])
+	}
 }

@@ -55,8 +55,8 @@ func wantLanesKeptThough(t *testing.T, late func(broker, place int) bool) *clust
 	return c
 }
 
-func playLateSources(t *testing.T, late func(broker, place int) bool) (*cluster, []*member) {
-	c := start(t, 4, 100*time.Millisecond)
+func playLateSources(t *testing.T, late func(broker, place int) bool, edits ...func(*wire.Cluster)) (*cluster, []*member) {
+	c := start(t, 4, 100*time.Millisecond, edits...)
 	var held []uint32
 	for id, n := range c.Nodes {
 		n.Kill()
