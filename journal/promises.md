@@ -204,6 +204,8 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | P123 | Across a split, a group handles each key's events in order, and in a higher epoch in each new lane, with no client restarted and however far behind it is. A read of all lanes or of one key has them in order too | guarantees.md, A split; operations.md, Splitting a topic | A key's later event handled or read first; an event appended for an old count | `keys-keep-order` |
 | P124 | An idempotent Kafka producer's records are stored once, in their keys' lanes and in order across a split, or else refused | kafka.md, Splits | A record twice, or behind a later one of its key | none |
 | P125 | A paused lane has no owner and no commit, and skips nothing. No f members can pause a group that has another | guarantees.md, A paused lane | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
+| P126 | What a handler emits is appended if and only if its commit is accepted: once, in its lane's order, whichever members own the lane. A result's proof names its worker and inputs | guarantees.md, A result is appended exactly once; `Batch.Emit` | A committed event whose result is missing, doubled or out of order; a proof that names no commit of the ledger | `results-come-once` |
+| P127 | A topic with `only_from` takes only that group's results. Results that are too large get a smaller batch, or `ErrLimit` | guarantees.md, same; go-client.md, Emitting results | An event there with no inputs; a lane that stops though each event's results fit | Part, `results-come-once`: every event there is a result. Nobody tries to add another |
 
 ## Where the docs promise less than the brief, or than their own headline
 
