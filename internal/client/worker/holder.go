@@ -95,6 +95,7 @@ func Hold(config Config, user User) *Holder {
 		}
 	})
 	h.join()
+	h.outlet.openIfExpected()
 	return h
 }
 

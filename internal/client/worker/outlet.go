@@ -3,15 +3,17 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // outlet is the unnamed producer session through which a worker's results go, one batch at a time.
-// It is opened once there are any, and again whenever it ends.
+// It is opened once any are expected, and again whenever it ends.
 type outlet struct {
 	holder     *Holder
 	producer   *producer.Producer
@@ -28,6 +30,15 @@ func (o *outlet) ready() bool {
 		o.open()
 	}
 	return o.producer != nil && o.done == nil
+}
+
+// openIfExpected spares the lanes of a new worker two ordered requests, if a topic shows that its group emits.
+func (o *outlet) openIfExpected() {
+	c := o.holder.Client
+	takesResults := func(t *wire.Topic) bool { return string(t.OnlyFrom) == o.holder.Group }
+	if c.Credential.Peer.Roles.Has(identity.Producer) && slices.ContainsFunc(c.Trust.Cluster().Config.Topics, takesResults) {
+		o.open()
+	}
 }
 
 func (o *outlet) open() {
