@@ -65,6 +65,7 @@ func (r *Relay) tellDue() {
 func (r *Relay) tell(p *producerConn) {
 	p.pace = r.paceOf(p)
 	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant)}
+	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
 	if p.member.own {
 		m.Wait = int64(r.nextWord())
 	}

@@ -34,6 +34,7 @@ type route struct {
 	base, total uint64
 	// asked is the pace that the relay last asked for.
 	asked time.Duration
+	beat  beat
 	// attempt counts connections, so that an old one's callbacks do nothing.
 	attempt int
 	redial  time.Duration
@@ -56,7 +57,7 @@ func newRoute(p *Producer, relays *relays) *route {
 func (r *route) dial(to *wire.StreamInfo) {
 	r.hangUp()
 	r.current, r.better = to, nil
-	r.sent, r.bytes, r.grant = 0, 0, fullBytes
+	r.sent, r.bytes, r.grant, r.beat = 0, 0, fullBytes, beat{rested: true}
 	r.watch.restart()
 	if to == nil {
 		r.leave()
@@ -85,6 +86,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 }
 
 func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
+	arrived := r.p.loop.Now()
 	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
 	if err != nil {
 		return nil, err
@@ -94,6 +96,7 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		if r.p.pace = min(r.asked, credit.SlowestPace); r.guest() {
 			r.p.pace = min(r.p.pace, maxPace)
 		}
+		r.beat.follow(m, arrived)
 		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 		r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
 		if !r.guest() {
@@ -138,7 +141,7 @@ func (r *route) leave() {
 func (r *route) send() {
 	for ; r.conn != nil && r.sent < len(r.p.inFlight) && r.bytes < r.grant && !r.p.awaitsRenewal(); r.sent++ {
 		b := r.p.inFlight[r.sent].sealed.Bytes
-		r.conn.Send(nil, b)
+		r.conn.Send(r.beat.head(), b)
 		r.bytes, r.total = r.bytes+len(b), r.total+uint64(len(b))
 	}
 	r.watch.arm()
@@ -161,6 +164,7 @@ func (r *route) answered(b *Batch) {
 		r.sent, r.bytes = r.sent-1, r.bytes-len(b.sealed.Bytes)
 	}
 	r.watch.answered(b)
+	r.beat.rested = len(r.p.inFlight) == 0 && r.p.buffer.empty()
 	if r.better != nil && len(r.p.inFlight) == 0 {
 		r.move()
 	}
@@ -180,9 +184,9 @@ func (r *route) guest() bool {
 // only while it owes a result, which it could withhold anyway. More batches would just lengthen its queue.
 func (r *route) pace() time.Duration {
 	if r.guest() && len(r.p.inFlight) > 0 {
-		return r.asked
+		return r.beat.gap(r.p.lastSealed, r.asked)
 	}
-	return r.p.pace
+	return r.beat.gap(r.p.lastSealed, r.p.pace)
 }
 
 // moving reports whether new batches must wait for a move to a better relay.

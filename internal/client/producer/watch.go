@@ -75,7 +75,7 @@ func (w *watch) answered(b *Batch) {
 	w.typical.Add(min(took, 2*w.typical.Mean+minPatience), 8)
 	w.worst = max(w.worst-w.worst/64, min(took, maxGrace))
 	if w.route.guest() { // or a hostile relay could slow it unseen, by granting little
-		took += b.creditWait(w.p.pace)
+		took += b.creditWait(max(w.p.pace, w.route.beat.every))
 	}
 	w.lag.Add(min(took, 2*w.lag.Mean+minPatience), 8)
 }

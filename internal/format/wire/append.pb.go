@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ToProducer is what a relay sends a producer. A producer's frames have no head,
-// and a batch as their body.
+// ToProducer is what a relay sends a producer. A producer's frames have a batch as their body.
+// Their head is empty, or is one byte if the batch keeps to a beat that the relay gave.
 type ToProducer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Proven                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"` // a BatchResult
@@ -31,7 +31,9 @@ type ToProducer struct {
 	Earlier [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	Grant   int64    `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
 	// Only a relay of the producer's own member is believed about this.
-	Wait          int64 `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"` // it waits for the brokers' credit, and will speak again this soon
+	Wait          int64 `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                         // it waits for the brokers' credit, and will speak again this soon
+	Beat          int64 `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                         // the time between the small batches of a producer that does not wait for results
+	NextBeat      int64 `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"` // how soon one is due, or 0 if that does not matter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,20 @@ func (x *ToProducer) GetGrant() int64 {
 func (x *ToProducer) GetWait() int64 {
 	if x != nil {
 		return x.Wait
+	}
+	return 0
+}
+
+func (x *ToProducer) GetBeat() int64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *ToProducer) GetNextBeat() int64 {
+	if x != nil {
+		return x.NextBeat
 	}
 	return 0
 }
@@ -616,14 +632,16 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x8e\x01\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xbf\x01\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
 	"\x04pace\x18\x02 \x01(\x03R\x04pace\x12\x18\n" +
 	"\aearlier\x18\x03 \x03(\fR\aearlier\x12\x14\n" +
 	"\x05grant\x18\x04 \x01(\x03R\x05grant\x12\x12\n" +
-	"\x04wait\x18\x05 \x01(\x03R\x04wait\"V\n" +
+	"\x04wait\x18\x05 \x01(\x03R\x04wait\x12\x12\n" +
+	"\x04beat\x18\x06 \x01(\x03R\x04beat\x12\x1b\n" +
+	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\"V\n" +
 	"\n" +
 	"RelayQuery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +

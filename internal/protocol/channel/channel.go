@@ -54,7 +54,7 @@ var Produce = transport.Channel{
 	Appends: true,
 	Callers: identity.Producer,
 	Server:  identity.Relay,
-	Up:      transport.Limits{Body: batch.MaxBytes, Queue: 2 * ProducerBuffer},
+	Up:      transport.Limits{Head: 1, Body: batch.MaxBytes, Queue: 2 * ProducerBuffer},
 	Down:    transport.Limits{Head: 128<<10 + batch.MaxEvents*binary.MaxVarintLen64, Queue: 8 << 20},
 }
 

@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
+)
+
+// A bundle costs the cluster as much as five batches. So steady producers are told when to send, and one
+// bundle takes a batch of each as soon as the last has come. Nothing but cost and delay rests on their doing so.
+
+// Past these, a beat's batches fill several bundles anyway, and would only queue if they came at once.
+const maxInStep, maxBytesInStep = 64, 2 * bundleBytes
+
+// beat is the rhythm of a relay's steady producers.
+type beat struct {
+	every  time.Duration
+	next   time.Time
+	steady int // producers, at the last tick
+
+	bytes int                      // of steady batches since then
+	rate  measure.Average[float64] // of those, a second
+
+	// So many batches have come of the beat whose first came at began.
+	came  int
+	began time.Time
+}
+
+func (b *beat) inStep() bool {
+	return b.steady > 1 && b.steady <= maxInStep && b.every <= credit.MaxBeat && b.rate.Mean*b.every.Seconds() <= maxBytesInStep
+}
+
+// until returns how soon the next batches are due, or zero if producers should not be in step.
+func (b *beat) until(now time.Time) time.Duration {
+	if !b.inStep() {
+		return 0
+	}
+	if past := now.Sub(b.next); past >= 0 {
+		b.next = now.Add(b.every - past%b.every)
+	}
+	return b.next.Sub(now)
+}
+
+// note counts a steady producer's batch.
+func (b *beat) note(now time.Time, bytes int) {
+	if now.Sub(b.began) > b.every*3/4 || b.came >= b.steady {
+		b.came, b.began = 0, now
+	}
+	b.came, b.bytes = b.came+1, b.bytes+bytes
+}
+
+// wait returns how long a small bundle is held, given what is left of the gap since the last.
+// A late producer holds up the others for a quarter of a beat at most.
+func (b *beat) wait(now, lastSent time.Time, gap time.Duration) time.Duration {
+	switch {
+	case !b.inStep():
+	case b.came < b.steady:
+		return max(gap-now.Sub(lastSent), b.every/4-now.Sub(b.began))
+	case now.Sub(b.began) < b.every/2:
+		gap = credit.MinGap
+	}
+	return gap - now.Sub(lastSent)
+}
+
+// setBeat counts the steady producers. Guests keep to the beat, but cannot lengthen it.
+func (r *Relay) setBeat() {
+	b, now := &r.beat, r.loop.Now()
+	steady := func(p *producerConn) bool { return now.Sub(p.onBeat) < 2*b.every }
+	b.until(now)
+	b.steady = 0
+	for _, m := range r.members.All() {
+		b.steady += quorum.Count(m.producers, steady)
+	}
+	b.rate.Add(float64(b.bytes)/tickEvery.Seconds(), 4)
+	b.bytes, b.every = 0, max(credit.Beat(quorum.Count(r.host.producers, steady)), r.paces.Batches)
+	if b.steady > 0 {
+		r.paces = r.paces.Beside(min(b.every, credit.MaxBeat))
+	}
+}
