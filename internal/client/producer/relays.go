@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type relays struct {
 type blameKey struct {
 	member   uint32
 	embedded bool
+	stream   uint64 // 0 for all
 }
 
 func newRelays(p *Producer, streams []*wire.StreamInfo, turn uint32) *relays {
@@ -63,14 +65,33 @@ func (rs *relays) learn(news client.RelayNews) {
 }
 
 func (rs *relays) blame(s *wire.StreamInfo) {
-	if s == nil {
-		return
+	if s != nil {
+		rs.avoid(blameKey{s.Member, s.Embedded, 0})
 	}
-	now, key := rs.p.loop.Now(), blameKey{s.Member, s.Embedded}
+}
+
+// blameSlow spares the other relays of the producer's own member.
+func (rs *relays) blameSlow(s *wire.StreamInfo) {
+	if wire.MemberID(s.Member) == rs.p.cfg.Client.Credential.Member {
+		rs.avoid(blameKey{s.Member, s.Embedded, s.Id})
+	} else {
+		rs.blame(s)
+	}
+}
+
+// blameOf returns the one that lasts longer, of a relay's own and its kind's.
+func (rs *relays) blameOf(s *wire.StreamInfo) blame {
+	kind, own := rs.blames[blameKey{s.Member, s.Embedded, 0}], rs.blames[blameKey{s.Member, s.Embedded, s.Id}]
+	if own.until.After(kind.until) {
+		return own
+	}
+	return kind
+}
+
+func (rs *relays) avoid(key blameKey) {
+	now := rs.p.loop.Now()
+	maps.DeleteFunc(rs.blames, func(_ blameKey, b blame) bool { return now.Sub(b.until) > maxBlame })
 	b := rs.blames[key]
-	if now.Sub(b.until) > maxBlame {
-		b.span = 0
-	}
 	b.span = loop.Backoff(b.span, minBlame, maxBlame)
 	b.until = now.Add(b.span)
 	rs.blames[key] = b
@@ -79,7 +100,7 @@ func (rs *relays) blame(s *wire.StreamInfo) {
 func (rs *relays) rank(s *wire.StreamInfo) rank {
 	own := wire.MemberID(s.Member) == rs.p.cfg.Client.Credential.Member
 	switch {
-	case rs.p.loop.Now().Before(rs.blames[blameKey{s.Member, s.Embedded}].until):
+	case rs.p.loop.Now().Before(rs.blameOf(s).until):
 		return blamed
 	case !s.Embedded && own:
 		return ownStandalone
@@ -96,7 +117,7 @@ func (rs *relays) rank(s *wire.StreamInfo) rank {
 }
 
 func (rs *relays) blamedAt(s *wire.StreamInfo) time.Time {
-	b := rs.blames[blameKey{s.Member, s.Embedded}]
+	b := rs.blameOf(s)
 	return b.until.Add(-b.span)
 }
 

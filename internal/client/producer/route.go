@@ -4,21 +4,16 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/stall"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
-	minRedial, maxRedial  = 5 * time.Millisecond, 250 * time.Millisecond
-	reviewEvery, askEvery = time.Second, 5 * time.Second
-	// A producer whose results take over slowAfter looks for a quicker relay of its own
-	// member. It does so at one of its next shedOneIn chances, by lot, so that a relay sheds some producers and not all.
-	slowAfter = credit.MaxQueueing
-	shedOneIn = 3
+	minRedial, maxRedial = 5 * time.Millisecond, 250 * time.Millisecond
 )
 
 // route is a producer's connection to the relay that it uses now.
@@ -27,7 +22,8 @@ type route struct {
 	relays  *relays
 	watch   *watch
 	current *wire.StreamInfo
-	conn    transport.Conn
+	line    *line
+	conn    transport.Conn // of that, once it is up
 	// The relay has been sent the first so many batches in flight, of so many bytes, and grants so many.
 	sent, bytes, grant int
 	// The connection had taken base bytes when it opened, and has been sent total since.
@@ -38,9 +34,9 @@ type route struct {
 	// attempt counts connections, so that an old one's callbacks do nothing.
 	attempt int
 	redial  time.Duration
-	// better is a relay to move to once nothing is in flight.
-	better    *wire.StreamInfo
-	whyBetter reason
+	scout   scout
+	// slowUntil is how long it stays at a relay that says that it is slow, and zero at any other.
+	slowUntil time.Time
 	stayed    int // chances to leave a slow relay that it has passed
 	reviews   loop.Timer
 	reviewed  time.Time // when a review last asked the brokers
@@ -54,70 +50,112 @@ func newRoute(p *Producer, relays *relays) *route {
 	return r
 }
 
-func (r *route) dial(to *wire.StreamInfo) {
-	r.hangUp()
-	r.current, r.better = to, nil
-	r.sent, r.bytes, r.grant, r.beat = 0, 0, fullBytes, beat{rested: true}
-	r.watch.restart()
-	if to == nil {
-		r.leave()
-		return
-	}
-	attempt := r.attempt
+// line is one attempt to connect to a relay.
+type line struct {
+	to   *wire.StreamInfo
+	conn transport.Conn // nil until it is up
+}
+
+// connect dials a relay. Its callbacks do nothing unless it is the line in use, or the scout's.
+func (r *route) connect(to *wire.StreamInfo) *line {
+	l := &line{to: to}
 	trouble := func(err error) {
-		if attempt == r.attempt {
+		switch l {
+		case r.line:
 			r.noteLeaving(connectionFailed, "error", err)
 			r.leave()
+		case r.scout.line:
+			r.reject()
 		}
 	}
 	target := transport.Target{Member: wire.MemberID(to.Member), Address: to.Address}
 	r.p.cfg.Client.Network.Dial(r.p.loop, channel.Produce, target, func(c transport.Conn) transport.Handler {
-		if attempt != r.attempt {
+		switch l.conn = c; l {
+		case r.line:
+			r.opened()
+		case r.scout.line:
+		default:
 			c.Close()
 			return transport.Handler{}
 		}
-		r.conn, r.base, r.total = c, c.Taken(), 0
-		r.send()
-		r.p.flow()
-		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
-			return r.receive(m, trouble)
-		}), Closed: trouble}
+		return transport.Handler{Closed: trouble, Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+			arrived := r.p.loop.Now()
+			results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
+			return func() {
+				if l == r.scout.line {
+					r.greeted(m)
+				} else if err := r.heard(l, m, arrived, results); err != nil {
+					trouble(err)
+				}
+			}, err
+		})}
 	}, trouble)
+	return l
 }
 
-func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
-	arrived := r.p.loop.Now()
-	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
-	if err != nil {
-		return nil, err
+func (r *route) dial(to *wire.StreamInfo) {
+	if to == nil {
+		r.watch.restart()
+		r.leave()
+	} else {
+		r.use(r.connect(to))
 	}
-	return func() {
-		r.asked = min(max(time.Duration(m.Pace), 0), lastPatience) // one that owes a result is left by then
-		if r.p.pace = min(r.asked, credit.SlowestPace); r.guest() {
-			r.p.pace = min(r.p.pace, maxPace)
+}
+
+func (r *route) use(l *line) {
+	r.hangUp()
+	r.line, r.current, r.slowUntil = l, l.to, time.Time{}
+	r.sent, r.bytes, r.grant, r.beat = 0, 0, fullBytes, beat{rested: true}
+	r.watch.restart()
+}
+
+func (r *route) opened() {
+	r.conn, r.base, r.total = r.line.conn, r.line.conn.Taken(), 0
+	r.send()
+	r.p.flow()
+}
+
+// heard takes a relay's message. An error means that the relay is at fault.
+func (r *route) heard(from *line, m *wire.ToProducer, arrived time.Time, results []*wire.BatchResult) error {
+	r.obey(m, arrived)
+	for _, result := range results {
+		if err := r.p.settle(result); err != nil {
+			return err
 		}
-		r.beat.follow(m, arrived)
-		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
-		r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
-		if !r.guest() {
-			r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), len(results) == 0)
-		}
-		for _, result := range results {
-			if err := r.p.settle(result); err != nil {
-				trouble(err)
-				return
-			}
-		}
-		r.send()
-		r.p.flow()
-	}, nil
+	}
+	if from == r.line { // a result may have ended the session
+		r.noteSlowness(stall.Slowness(m.Slowness))
+		r.moveIfReady()
+	}
+	r.send()
+	r.p.flow()
+	return nil
+}
+
+func (r *route) obey(m *wire.ToProducer, arrived time.Time) {
+	r.asked = min(max(time.Duration(m.Pace), 0), lastPatience) // one that owes a result is left by then
+	if r.p.pace = min(r.asked, credit.SlowestPace); r.guest() {
+		r.p.pace = min(r.p.pace, maxPace)
+	}
+	r.beat.follow(m, arrived)
+	r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
+	r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
+	if !r.guest() {
+		r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), m.Result == nil)
+	}
 }
 
 func (r *route) hangUp() {
 	r.attempt++
-	if r.conn != nil {
-		r.conn.Close()
-		r.conn = nil
+	r.line.close()
+	r.line, r.conn = nil, nil
+	r.recall()
+}
+
+// close may be called on nil.
+func (l *line) close() {
+	if l != nil && l.conn != nil {
+		l.conn.Close()
 	}
 }
 
@@ -165,15 +203,6 @@ func (r *route) answered(b *Batch) {
 	}
 	r.watch.answered(b)
 	r.beat.rested = len(r.p.inFlight) == 0 && r.p.buffer.empty()
-	if r.better != nil && len(r.p.inFlight) == 0 {
-		r.move()
-	}
-}
-
-// move goes to the better relay.
-func (r *route) move() {
-	r.noteLeaving(r.whyBetter, "next", r.better.Address)
-	r.dial(r.better)
 }
 
 func (r *route) guest() bool {
@@ -187,66 +216,6 @@ func (r *route) pace() time.Duration {
 		return r.beat.gap(r.p.lastSealed, r.asked)
 	}
 	return r.beat.gap(r.p.lastSealed, r.p.pace)
-}
-
-// moving reports whether new batches must wait for a move to a better relay.
-func (r *route) moving() bool { return r.better != nil }
-
-// review asks for news of relays now and then, unless this is the best that there can be.
-func (r *route) review() {
-	if r.current == nil || r.watch.judging() {
-		return
-	}
-	home := r.relays.rank(r.current) == ownStandalone
-	if home && r.watch.lag.Mean < slowAfter {
-		r.stayed = 0
-		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
-		return
-	}
-	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {
-		r.reviewed = r.p.loop.Now()
-		r.watch.ask()
-	} else if home {
-		r.shed()
-	}
-}
-
-// reconsider moves to a better relay. Unless this one is slow, it waits until nothing is
-// in flight, so that nothing is sent twice.
-func (r *route) reconsider(news client.RelayNews) {
-	r.relays.learn(news)
-	if r.conn == nil {
-		return
-	}
-	// Another member's relay may be answering just often enough to keep its guests.
-	slow := r.guest() && r.watch.slow()
-	why := betterRelay
-	if slow {
-		why = slowRelay
-		r.relays.blame(r.current)
-	}
-	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
-		r.better, r.whyBetter = best, why
-		if slow || len(r.p.inFlight) == 0 {
-			r.move()
-		}
-	}
-}
-
-// shed moves from a slow relay of the producer's own member to the next, once nothing is in flight.
-func (r *route) shed() {
-	if r.better != nil || len(r.p.inFlight) == 0 || !r.watch.slow() {
-		return
-	}
-	if r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
-		r.stayed++
-		return
-	}
-	r.stayed = 0
-	r.relays.turn++
-	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.better, r.whyBetter = next, slowRelay
-	}
 }
 
 func (r *route) close() {

@@ -31,9 +31,10 @@ type ToProducer struct {
 	Earlier [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	Grant   int64    `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
 	// Only a relay of the producer's own member is believed about this.
-	Wait          int64 `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                         // it waits for the brokers' credit, and will speak again this soon
-	Beat          int64 `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                         // the time between the small batches of a producer that does not wait for results
-	NextBeat      int64 `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"` // how soon one is due, or 0 if that does not matter
+	Wait          int64  `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                         // it waits for the brokers' credit, and will speak again this soon
+	Beat          int64  `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                         // the time between the small batches of a producer that does not wait for results
+	NextBeat      int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"` // how soon one is due, or 0 if that does not matter
+	Slowness      uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                 // of the relay itself, as a stall.Slowness
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,13 @@ func (x *ToProducer) GetBeat() int64 {
 func (x *ToProducer) GetNextBeat() int64 {
 	if x != nil {
 		return x.NextBeat
+	}
+	return 0
+}
+
+func (x *ToProducer) GetSlowness() uint32 {
+	if x != nil {
+		return x.Slowness
 	}
 	return 0
 }
@@ -632,7 +640,7 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xbf\x01\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xdb\x01\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
@@ -641,7 +649,8 @@ const file_append_proto_rawDesc = "" +
 	"\x05grant\x18\x04 \x01(\x03R\x05grant\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04beat\x18\x06 \x01(\x03R\x04beat\x12\x1b\n" +
-	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\"V\n" +
+	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\x12\x1a\n" +
+	"\bslowness\x18\b \x01(\rR\bslowness\"V\n" +
 	"\n" +
 	"RelayQuery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +

@@ -1,0 +1,149 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/stall"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
+)
+
+// This file moves a producer from a relay that works to one that is better. It asks that one how it is first.
+
+const (
+	reviewEvery, askEvery = time.Second, 5 * time.Second
+	// A producer whose results take over slowAfter asks whether the brokers explain that. If not, it leaves
+	// at one of its next shedOneIn chances, by lot, so that a relay sheds some producers and not all.
+	slowAfter = credit.MaxQueueing
+	shedOneIn = 3
+)
+
+// scout is a connection to a relay that the producer would rather use.
+type scout struct {
+	line     *line // nil if there is none
+	why      reason
+	since    time.Time
+	greeting *wire.ToProducer // nil until the relay has said that it is well
+}
+
+// moving reports whether new batches must wait for a move to a better relay.
+func (r *route) moving() bool { return r.scout.greeting != nil }
+
+// look sends a scout to the best relay, if that is better than this one.
+func (r *route) look(why reason) {
+	best := r.relays.choose()
+	if r.scout.line != nil || r.conn == nil || best == nil || r.relays.rank(best) >= r.relays.rank(r.current) {
+		return
+	}
+	// A relay that is kept for emergencies looks well only because it is idle, and spends a voter's link.
+	if !r.guest() && r.relays.rank(best) >= spareEmbedded {
+		return
+	}
+	r.scout = scout{line: r.connect(best), why: why, since: r.p.loop.Now()}
+}
+
+func (r *route) recall() {
+	r.scout.line.close()
+	r.scout = scout{}
+}
+
+// reject avoids the scout's relay for a time.
+func (r *route) reject() {
+	r.relays.blameSlow(r.scout.line.to)
+	r.recall()
+}
+
+func (r *route) greeted(m *wire.ToProducer) {
+	if stall.Slowness(m.Slowness) > stall.Well {
+		r.reject()
+		r.p.flow()
+		return
+	}
+	r.scout.greeting = m
+	r.moveIfReady()
+}
+
+// moveIfReady waits until nothing is in flight, so that nothing is sent twice. Another member's slow relay might never get there.
+func (r *route) moveIfReady() {
+	s := r.scout
+	if !r.moving() || len(r.p.inFlight) > 0 && (s.why != slowRelay || !r.guest()) {
+		return
+	}
+	r.noteLeaving(s.why, "next", s.line.to.Address)
+	r.scout = scout{}
+	r.use(s.line)
+	r.obey(s.greeting, r.p.loop.Now())
+	r.opened()
+}
+
+// flee looks for a way off a slow relay.
+func (r *route) flee() {
+	if r.relays.rank(r.current) != blamed {
+		r.relays.blameSlow(r.current)
+	}
+	r.look(slowRelay)
+}
+
+// noteSlowness takes the relay's word on itself, which can only cost it producers. They go at different times, in case a few are enough.
+func (r *route) noteSlowness(said stall.Slowness) {
+	switch now := r.p.loop.Now(); {
+	case said < stall.Slow:
+		r.slowUntil = time.Time{}
+	case r.slowUntil.IsZero():
+		r.slowUntil = now.Add(time.Duration(r.p.loop.Rand().Int64N(int64(reviewEvery))))
+	case now.After(r.slowUntil):
+		r.slowUntil = now.Add(reviewEvery)
+		r.flee()
+	}
+}
+
+// review asks for news of relays now and then, unless this is the best that there can be.
+func (r *route) review() {
+	if r.scout.line != nil && !r.moving() && r.p.loop.Now().Sub(r.scout.since) > max(reviewEvery, 2*r.watch.patience()) {
+		r.reject()
+	}
+	if r.current == nil || r.watch.judging() {
+		return
+	}
+	home := !r.guest() && !r.current.Embedded
+	if home && r.watch.lag.Mean < slowAfter {
+		r.stayed = 0
+		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
+		return
+	}
+	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {
+		r.reviewed = r.p.loop.Now()
+		r.watch.ask()
+	} else if home {
+		r.shed()
+	}
+}
+
+// reconsider takes the brokers' news.
+func (r *route) reconsider(news client.RelayNews) {
+	switch r.relays.learn(news); {
+	case r.conn == nil:
+	case r.guest() && r.watch.slow(): // it may be answering just often enough to keep its guests
+		r.flee()
+	case r.guest() || r.current.Embedded:
+		r.look(betterRelay)
+	}
+}
+
+// shed leaves a relay of the producer's own member that is slow only from here, as over a bad link.
+// The producer's own link or machine may be the cause, so it tries only its member's next.
+func (r *route) shed() {
+	if r.scout.line != nil || r.conn == nil || len(r.p.inFlight) == 0 || !r.watch.slow() {
+		return
+	}
+	if r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
+		r.stayed++
+		return
+	}
+	r.stayed = 0
+	r.relays.turn++
+	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
+		r.scout = scout{line: r.connect(next), why: slowRelay, since: r.p.loop.Now()}
+	}
+}

@@ -1,0 +1,75 @@
+package producer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+// stutter loads the senders while the processes run for only a part of each period.
+func stutter(c *brokertest.Cluster, d, frozen, thawed time.Duration, processes []*simhost.Process, senders ...*sender) {
+	for range d / (frozen + thawed) {
+		for _, p := range processes {
+			p.Freeze()
+		}
+		load(c, frozen, senders...)
+		for _, p := range processes {
+			p.Thaw()
+		}
+		load(c, thawed, senders...)
+	}
+}
+
+func (s *sender) batchesAt(relay *simhost.Process) int {
+	return int(relay.Usage.With(simhost.Party{Channel: channel.Produce.Name, Member: s.core.Credential.Member, Calls: true}).Frames)
+}
+
+func TestAProducerLeavesAStutteringRelayAndReturnsOnlyWhenItIsWell(t *testing.T) {
+	t.Parallel()
+	for _, shape := range [][2]time.Duration{{75, 25}, {60, 190}, {90, 410}} {
+		c := start(t)
+		relay := c.Relay(1)
+		c.Relay(2)
+		s := open(t, c, 1, "")
+		frozen, thawed := shape[0]*time.Millisecond, shape[1]*time.Millisecond
+		stutter(c, 5*time.Second, frozen, thawed, []*simhost.Process{relay}, s)
+		s.longest = 0
+		if stutter(c, 10*time.Second, frozen, thawed, []*simhost.Process{relay}, s); s.longest > 40*time.Millisecond {
+			t.Errorf("%v: it still went %v without an outcome", shape, s.longest)
+		}
+		before := s.batchesAt(relay)
+		c.RunFor(25 * time.Second)
+		if load(c, time.Second, s); s.batchesAt(relay) < before+50 {
+			t.Errorf("%v: it did not return", shape)
+		}
+		s.expectAllOnceInOrder()
+	}
+}
+
+func TestAProducerStaysIfOtherRelaysStutterToo(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	relays := []*simhost.Process{c.Relay(1), c.Relay(2), c.Relay(3)}
+	s := open(t, c, 1, "")
+	stutter(c, 6*time.Second, 75*time.Millisecond, 25*time.Millisecond, relays, s)
+	if s.expectAllOnceInOrder(); s.batchesAt(relays[1])+s.batchesAt(relays[2]) > 0 {
+		t.Error("it sent through another relay")
+	}
+}
+
+func TestAProducerLeavesARelayWhoseLinksToBrokersHaveSlowed(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	relay := c.Relay(1)
+	c.Relay(2)
+	s := open(t, c, 1, "")
+	load(c, 200*time.Millisecond, s)
+	relay.Machine.Latency += 40 * time.Millisecond
+	load(c, 3*time.Second, s)
+	last := s.send(nil)
+	c.Await("it has a quick result", 50*time.Millisecond, func() bool { return final(last) })
+	s.expectAllOnceInOrder()
+}
