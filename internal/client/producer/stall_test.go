@@ -176,3 +176,20 @@ func TestAProducerLearnsOfANewRelay(t *testing.T) {
 		t.Error("the new relay got no batch")
 	}
 }
+
+func TestAnOutageLeavesAProducerNoMorePatientWithAFrozenRelay(t *testing.T) {
+	c := start(t)
+	relay := c.Relay(1)
+	s := open(t, c, 1, "")
+	for _, step := range []func(*simhost.Process){(*simhost.Process).Freeze, (*simhost.Process).Thaw} {
+		load(c, 1500*time.Millisecond, s)
+		for _, node := range c.Nodes[4:] {
+			step(node.Process)
+		}
+	}
+	s.expectAllOnceInOrder()
+	load(c, 200*time.Millisecond, s)
+	relay.Freeze()
+	ticket := s.send(nil)
+	c.Await("the event is appended", 500*time.Millisecond, func() bool { return final(ticket) })
+}

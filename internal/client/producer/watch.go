@@ -27,6 +27,7 @@ type watch struct {
 	lag     measure.Average[time.Duration] // the same, with the time that a guest waits for credit
 	worst   time.Duration                  // of those times, of late
 	heard   time.Time                      // when the relay last answered, or was dialled
+	came    time.Time                      // to this relay, which answers for no earlier wait
 	allowed time.Duration                  // the silence that the relay has asked for
 
 	// longest bounds the patience. It doubles once f+1 relays have been left for silence, since f may be liars.
@@ -38,8 +39,8 @@ type watch struct {
 	taken   uint64
 	sending bool
 
-	asked  time.Time
-	cancel func() // nil unless the brokers owe an answer
+	asked, told time.Time // when the brokers were last asked, and last answered
+	cancel      func()    // nil unless the brokers owe an answer
 	// By their last answer, a result should take expected, and a relay that was silent
 	// when they were asked must have spoken by due. Both are zero for a new relay.
 	expected time.Duration
@@ -55,7 +56,7 @@ func newWatch(r *route) *watch {
 // restart gives a new relay its full time.
 func (w *watch) restart() {
 	w.heard, w.allowed, w.expected, w.due = w.p.loop.Now(), 0, 0, time.Time{}
-	w.began, w.taken, w.sending = w.heard, 0, false
+	w.came, w.began, w.taken, w.sending, w.lag.Mean = w.heard, w.heard, 0, false, 0
 	w.arm()
 }
 
@@ -72,12 +73,23 @@ func (w *watch) answered(b *Batch) {
 	w.longest, w.left = min(max(2*took, maxPatience), w.longest), 0
 	w.began, w.sending = w.heard, false
 	// One stall must not make the relay look slow after it.
-	w.typical.Add(min(took, 2*w.typical.Mean+minPatience), 8)
-	w.worst = max(w.worst-w.worst/64, min(took, maxGrace))
+	w.typical.Add(min(took, w.heard.Sub(w.came), 2*w.typical.Mean+minPatience), 8)
+	w.worst = max(w.worst-w.worst/64, min(w.unexplained(b.sentAt), maxGrace))
 	if w.route.guest() { // or a hostile relay could slow it unseen, by granting little
 		took += b.creditWait(max(w.p.pace, w.route.beat.every))
 	}
-	w.lag.Add(min(took, 2*w.lag.Mean+minPatience), 8)
+	w.lag.Add(min(took, w.heard.Sub(w.came), 2*w.lag.Mean+minPatience), 8)
+}
+
+// unexplained returns the part of a batch's wait that was at this relay, and not for the brokers.
+// An outage must not teach the producer to bear with a relay that freezes afterwards.
+func (w *watch) unexplained(sent time.Time) time.Duration {
+	wait := min(w.heard.Sub(sent), w.heard.Sub(w.came))
+	explained := min(w.heard.Sub(w.asked), wait)
+	if w.cancel == nil {
+		explained -= min(w.heard.Sub(w.told), wait)
+	}
+	return wait - explained
 }
 
 func (w *watch) patience() time.Duration {
@@ -167,7 +179,7 @@ func (w *watch) ask() {
 	about, attempt := w.route.current, w.route.attempt
 	w.asked, w.due = w.p.loop.Now(), time.Time{}
 	w.cancel = w.p.cfg.Client.AskOfRelay(about, func(news client.RelayNews) {
-		w.cancel = nil
+		w.cancel, w.told = nil, w.p.loop.Now()
 		if now := w.p.loop.Now(); attempt == w.route.attempt {
 			// The batch may have missed the block that brought the answer.
 			w.expected = now.Sub(w.asked) + min(news.Delay, maxPatience)

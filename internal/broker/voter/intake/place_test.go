@@ -145,6 +145,32 @@ func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
 	}
 }
 
+func TestStreamsLeaveAStoreThatIsMerelySlowUnlessItsSiblingIsToo(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]func(*loaded, *simhost.Process){
+		"its disk": func(_ *loaded, p *simhost.Process) { p.Machine.SyncTime = 50 * time.Millisecond },
+		"its machine": func(l *loaded, p *simhost.Process) {
+			clock := l.relays[0].Loop
+			loop.Every(clock, 130*time.Millisecond, func() {
+				p.Freeze()
+				clock.After(70*time.Millisecond, p.Thaw)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+			for _, store := range []*simhost.Process{l.Nodes[1].Stores[0], l.Nodes[2].Stores[0], l.Nodes[2].Stores[1]} {
+				slow(l, store)
+			}
+			l.RunFor(4 * time.Second)
+			if one, both := l.counts(1), l.counts(2); !slices.Equal(one, []int{0, 4}) || !slices.Equal(both, []int{2, 2}) {
+				t.Errorf("stores have %v streams where one is slow, and %v where both are", one, both)
+			}
+		})
+	}
+}
+
 func TestStreamsLeaveAStoreThatShowsRoomAndRefusesBundles(t *testing.T) {
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 	l.Nodes[1].Stores[0].Machine.Disk.SetCapacity(4 << 20)
