@@ -25,9 +25,10 @@ type Peers struct {
 
 type server struct {
 	transport.Target
-	link  *transport.Link
-	asks  []*ask    // on its connection, oldest first
-	heard time.Time // its last answer, or when it began to owe one
+	link     *transport.Link
+	asks     []*ask    // on its connection, oldest first
+	heard    time.Time // its last answer, or when it began to owe one
+	supplied time.Time // its last answer, if it has owed another ever since
 
 	mu sync.Mutex
 	// expected counts the answers that have yet to be read, so that nothing else costs a check.
@@ -96,7 +97,7 @@ func (p *Peers) Ask(from wire.Seat, m *wire.Pull, done func(*batch.Bundle)) {
 	s := p.servers[best]
 	p.servers = append(slices.Delete(p.servers, best, best+1), s)
 	if len(s.asks) == 0 {
-		s.heard = now
+		s.heard, s.supplied = now, time.Time{}
 	}
 	s.asks = append(s.asks, &ask{ref, done})
 	s.mu.Lock()
@@ -141,6 +142,7 @@ func (s *server) receive(cfg *Config, m *wire.Pull, body []byte) (func(), error)
 		if i := slices.IndexFunc(s.asks, func(a *ask) bool { return a.ref == ref }); i >= 0 {
 			done := s.asks[i].done
 			s.asks, s.heard = slices.Delete(s.asks, i, i+1), cfg.Loop.Now()
+			s.supplied = s.heard
 			done(b)
 		}
 	}, nil
@@ -155,4 +157,17 @@ func (s *server) closed(error) {
 	for _, a := range failed {
 		a.done(nil)
 	}
+}
+
+// Arriving returns the brokers that owe answers, and whose bytes are coming.
+func (p *Peers) Arriving() (seats []uint32) {
+	now := p.cfg.Loop.Now()
+	for _, s := range p.servers {
+		conn := s.link.Conn()
+		if seat, votes := p.follows.SeatOf(s.Member); votes && conn != nil && len(s.asks) > 0 &&
+			(now.Sub(s.supplied) < credit.Silence || now.Before(conn.Strain().Until)) {
+			seats = append(seats, uint32(seat))
+		}
+	}
+	return seats
 }

@@ -1,6 +1,8 @@
 package hub
 
 import (
+	"slices"
+
 	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -21,6 +23,13 @@ func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.Seat, ref batch.Ref, d
 		} else {
 			finish(nil)
 		}
+	})
+}
+
+// Arriving reports whether the answers to pulls are coming from a peer, here or at a store. Call it on the hub's loop.
+func (h *Hub) Arriving(from wire.Seat) bool {
+	return slices.Contains(h.peers.Arriving(), uint32(from)) || slices.ContainsFunc(h.up, func(r *remote) bool {
+		return h.ticks-r.heardAt <= slowAfter && slices.Contains(r.health.Arriving, uint32(from))
 	})
 }
 

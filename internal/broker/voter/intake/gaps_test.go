@@ -103,3 +103,29 @@ func TestAMembersStoresTogetherSupplyNoMoreThanAVoterWould(t *testing.T) {
 		t.Errorf("it was sent %d MiB in a second", (*read-before)>>20)
 	}
 }
+
+func TestANarrowLinkCarriesEachPulledBundleAboutOnce(t *testing.T) {
+	t.Parallel()
+	for stores := range 2 {
+		r := newRogue(t, start(t, identitytest.Stores(stores)))
+		link, machine := &simhost.Link{BytesPerSecond: 500_000}, r.Nodes[6].Machine
+		if stores > 0 {
+			machine = r.Nodes[6].Stores[0].Machine
+		}
+		machine.Link = link
+		const count, size = 10, 1_000_000
+		for number := range uint64(count) {
+			r.send(everyone[:6], r.bundle(number, r.batch(size)))
+			r.Await("the others execute it", time.Second, func() bool { return r.executed[0] > number })
+			height := r.Nodes[0].Broker.Status().Executed
+			for waited := 0; r.Nodes[6].Broker.Status().Executed < height; waited++ {
+				if r.RunFor(time.Second / 2); waited > 40 {
+					t.Fatalf("with %d stores, bundle %d did not come", stores, number)
+				}
+			}
+		}
+		if read := traffic(r.Cluster, 6, pull.Channel.Name, false).Read; read > count*size*3/2+size/2 {
+			t.Errorf("with %d stores, it pulled %d bytes for %d", stores, read, count*size)
+		}
+	}
+}

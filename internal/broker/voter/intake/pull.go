@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
@@ -19,6 +20,8 @@ const (
 	maxGapPulls = maxPulls / 4
 	// A peer that takes three times its usual delay, and at least twice a relay's grace, is passed over for the next.
 	firstDelay, maxHedge = 2 * time.Millisecond, 2 * time.Second
+	// While all are slow, one whose bytes are arriving has arrivingFor times as long as the quickest takes.
+	arrivingFor = 8
 	// failureDelay is added to the time of an answer that has no bundle.
 	failureDelay = 20 * time.Millisecond
 	// retryRound is the pause after every peer has been tried.
@@ -32,6 +35,7 @@ type holder struct {
 	id    wire.Seat
 	delay measure.Average[time.Duration] // raised by each failure
 	owed  int                            // answers to come
+	owes  map[batch.Ref]int              // the same, by bundle
 }
 
 func (h *holder) cost() time.Duration { return h.delay.Mean * time.Duration(1+h.owed) }
@@ -66,7 +70,7 @@ func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batc
 	cluster := cfg.Trust.Cluster()
 	for _, id := range cluster.Roster().Held() {
 		if cluster.MemberAt(id) != cfg.Self {
-			p.holders = append(p.holders, &holder{id: id, delay: measure.Average[time.Duration]{Mean: firstDelay}})
+			p.holders = append(p.holders, &holder{id: id, owes: map[batch.Ref]int{}, delay: measure.Average[time.Duration]{Mean: firstDelay}})
 		}
 	}
 	return p
@@ -74,7 +78,7 @@ func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batc
 
 // quickest returns the least time that any peer takes to answer, which no f of them can raise.
 func (p *puller) quickest() time.Duration {
-	least := maxHedge
+	least := maxPatience
 	for _, h := range p.holders {
 		least = min(least, h.delay.Mean)
 	}
@@ -120,7 +124,7 @@ func (p *puller) offer(member wire.MemberID, ref batch.Ref, from []wire.Seat) {
 
 func (p *puller) start(s *search) {
 	p.pulls[s.ref] = s
-	p.ask(s, 1)
+	p.outwait(s, time.Time{}, func() { p.ask(s, 1) })
 }
 
 func (p *puller) cancel(ref batch.Ref) {
@@ -136,7 +140,7 @@ func (p *puller) cancel(ref batch.Ref) {
 // ask turns to the next few peers at once.
 func (p *puller) ask(s *search, peers int) {
 	s.asked = nil
-	s.untried = slices.DeleteFunc(s.untried, func(h *holder) bool { return h.owed >= pull.MaxAsked })
+	s.untried = slices.DeleteFunc(s.untried, func(h *holder) bool { return h.owed >= pull.MaxAsked || p.bringing(h, s.ref) })
 	slices.SortStableFunc(s.untried, func(a, b *holder) int { return int(a.cost() - b.cost()) })
 	for len(s.asked) < peers && len(s.untried) > 0 && p.askOf(s.untried[0], s) {
 		s.asked, s.untried = append(s.asked, s.untried[0]), s.untried[1:]
@@ -152,9 +156,10 @@ func (p *puller) ask(s *search, peers int) {
 	}
 	least := 2 * p.cfg.graces().ordered
 	hedge := min(max(3*s.asked[0].delay.Mean, least, p.queueing), maxHedge)
-	s.timer = p.cfg.Loop.After(hedge, func() {
+	since := p.cfg.Loop.Now()
+	passOver := func() {
 		for _, h := range s.asked {
-			h.observe(hedge)
+			h.observe(p.cfg.Loop.Now().Sub(since))
 		}
 		// Where pulls are quick there is room for more, so f silent peers cost one wait between them.
 		if p.cfg.split() && hedge <= 2*least && peers == 1 {
@@ -162,7 +167,27 @@ func (p *puller) ask(s *search, peers int) {
 		} else {
 			p.ask(s, 1)
 		}
-	})
+	}
+	s.timer = p.cfg.Loop.After(hedge, func() { p.outwait(s, since, passOver) })
+}
+
+// bringing reports whether a peer owes a bundle, and its bytes are arriving.
+func (p *puller) bringing(h *holder, ref batch.Ref) bool {
+	return h.owes[ref] > 0 && p.cfg.Arriving(h.id)
+}
+
+// outwait calls next once it is worth asking another peer, given when the last was asked. One of any f+1
+// that are bringing the bundle is honest. Fewer may be dragging it out, and get only what all peers' times explain.
+func (p *puller) outwait(s *search, asked time.Time, next func()) {
+	waited, faulty := p.cfg.Loop.Now().Sub(asked), p.cfg.Trust.Cluster().Faulty()
+	owing := quorum.Count(p.holders, func(h *holder) bool { return h.owes[s.ref] > 0 })
+	bringing := quorum.Count(p.holders, func(h *holder) bool { return p.bringing(h, s.ref) })
+	// It takes a moment to see that bytes are arriving.
+	if bringing > faulty || bringing > 0 && waited < arrivingFor*p.lag() || owing > faulty && waited < credit.Silence {
+		s.timer = p.cfg.Loop.After(retryRound, func() { p.outwait(s, asked, next) })
+	} else {
+		next()
+	}
 }
 
 func (p *puller) askOf(h *holder, s *search) bool {
@@ -171,16 +196,20 @@ func (p *puller) askOf(h *holder, s *search) bool {
 		return false
 	}
 	h.owed++
+	h.owes[s.ref]++
 	p.cfg.Stores.Pull(p.cfg.Loop, at.id, h.id, s.ref, func(b *batch.Bundle) {
 		h.owed--
+		if h.owes[s.ref]--; h.owes[s.ref] == 0 {
+			delete(h.owes, s.ref)
+		}
 		delay, i := p.cfg.Loop.Now().Sub(since), slices.Index(s.asked, h)
 		if b == nil {
 			delay += failureDelay
 		} else {
 			p.fitRoom(delay)
 		}
-		if i >= 0 {
-			h.observe(min(delay, maxHedge))
+		if i >= 0 || b != nil && delay > slowPull {
+			h.observe(min(delay, maxPatience))
 		}
 		switch {
 		case b != nil && p.pulls[s.ref] != nil && at.takes():
