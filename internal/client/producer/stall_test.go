@@ -188,7 +188,7 @@ func TestAnOutageLeavesAProducerNoMorePatientWithAFrozenRelay(t *testing.T) {
 		}
 	}
 	s.expectAllOnceInOrder()
-	load(c, 200*time.Millisecond, s)
+	load(c, 500*time.Millisecond, s)
 	relay.Freeze()
 	ticket := s.send(nil)
 	c.Await("the event is appended", 500*time.Millisecond, func() bool { return final(ticket) })

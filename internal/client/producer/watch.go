@@ -39,8 +39,9 @@ type watch struct {
 	taken   uint64
 	sending bool
 
-	asked, told time.Time // when the brokers were last asked, and last answered
-	cancel      func()    // nil unless the brokers owe an answer
+	asked   time.Time
+	resumed time.Time // when they last answered after a stall
+	cancel  func()    // nil unless the brokers owe an answer
 	// By their last answer, a result should take expected, and a relay that was silent
 	// when they were asked must have spoken by due. Both are zero for a new relay.
 	expected time.Duration
@@ -84,12 +85,10 @@ func (w *watch) answered(b *Batch) {
 // unexplained returns the part of a batch's wait that was at this relay, and not for the brokers.
 // An outage must not teach the producer to bear with a relay that freezes afterwards.
 func (w *watch) unexplained(sent time.Time) time.Duration {
-	wait := min(w.heard.Sub(sent), w.heard.Sub(w.came))
-	explained := min(w.heard.Sub(w.asked), wait)
-	if w.cancel == nil {
-		explained -= min(w.heard.Sub(w.told), wait)
+	if w.stalled() {
+		return 0
 	}
-	return wait - explained
+	return min(w.heard.Sub(sent), w.heard.Sub(w.came), w.heard.Sub(w.resumed))
 }
 
 func (w *watch) patience() time.Duration {
@@ -179,7 +178,10 @@ func (w *watch) ask() {
 	about, attempt := w.route.current, w.route.attempt
 	w.asked, w.due = w.p.loop.Now(), time.Time{}
 	w.cancel = w.p.cfg.Client.AskOfRelay(about, func(news client.RelayNews) {
-		w.cancel, w.told = nil, w.p.loop.Now()
+		if w.stalled() {
+			w.resumed = w.p.loop.Now()
+		}
+		w.cancel = nil
 		if now := w.p.loop.Now(); attempt == w.route.attempt {
 			// The batch may have missed the block that brought the answer.
 			w.expected = now.Sub(w.asked) + min(news.Delay, maxPatience)
