@@ -24,9 +24,10 @@ type lag struct {
 
 func (l *lag) note(trip time.Duration) { l.least, l.latest = min(cmp.Or(l.least, trip), trip), trip }
 
-// tick takes the brokers' delay, and how long ago the last result came. None come while the cluster is stalled.
-func (l *lag) tick(delay, quiet time.Duration) {
-	if quiet < min(l.latest, stalledAfter/2) && l.latest > l.least+2*delay+lagMargin {
+// tick takes the brokers' delay, and how long ago the last result came. None come while the cluster
+// is stalled. Brokers that are late may have a queue at their own doors too, which their delay leaves out.
+func (l *lag) tick(delay, quiet time.Duration, late bool) {
+	if !late && quiet < min(l.latest, stalledAfter/2) && l.latest > l.least+2*delay+lagMargin {
 		l.slowness = min(l.slowness+lagStep, stall.Slow+2*lagStep)
 	} else {
 		l.slowness -= min(l.slowness, 2*lagStep)

@@ -80,6 +80,7 @@ func (w *watch) answered(b *Batch) {
 		took += b.creditWait(max(w.p.pace, w.route.beat.every))
 	}
 	w.lag.Add(min(took, w.heard.Sub(w.came), 2*w.lag.Mean+minPatience), 8)
+	w.alarm.Within(w.patience()) // which may have shrunk
 }
 
 // unexplained returns the part of a batch's wait that was at this relay, and not for the brokers.
