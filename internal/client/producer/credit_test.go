@@ -142,15 +142,15 @@ func TestAGuestSoonLeavesARelayThatAnswersEverMoreSlowly(t *testing.T) {
 }
 
 // On a starved machine, brokers' answers can overtake the results that a relay has sent.
-func TestAProducerStaysAtItsOwnRelayIfThatIsOftenBrieflyLate(t *testing.T) {
+func TestAProducerStaysAtItsOwnRelayIfResultsAreOftenBrieflyHeldUp(t *testing.T) {
 	c := start(t)
 	relay := c.Relay(1)
 	s := open(t, c, 1, "")
 	for _, pause := range []time.Duration{120, 300, 200, 300} {
 		load(c, 100*time.Millisecond, s)
-		relay.Freeze()
+		c.Cut(relay.Machine, s.machine)
 		load(c, pause*time.Millisecond, s)
-		relay.Thaw()
+		c.Heal()
 	}
 	if s.expectAllOnceInOrder(); s.dials != 1 {
 		t.Errorf("%d relays were dialled", s.dials)

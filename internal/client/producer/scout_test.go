@@ -24,7 +24,7 @@ func stutter(c *brokertest.Cluster, d, frozen, thawed time.Duration, processes [
 }
 
 func (s *sender) batchesAt(relay *simhost.Process) int {
-	return int(relay.Usage.With(simhost.Party{Channel: channel.Produce.Name, Member: s.core.Credential.Member, Calls: true}).Frames)
+	return relay.Usage.With(simhost.Party{Channel: channel.Produce.Name, Member: s.core.Credential.Member, Calls: true}).Frames
 }
 
 func TestAProducerLeavesAStutteringRelayAndReturnsOnlyWhenItIsWell(t *testing.T) {

@@ -13,7 +13,10 @@ type Slowness uint32
 
 // Slow is the least for which a server is left, and Well the most for which it is chosen instead.
 // So nothing moves when all servers are about as slow.
-const Slow, Well Slowness = 100, 40
+const (
+	Slow Slowness = 100
+	Well Slowness = 40
+)
 
 const (
 	// Timers are set at random, so that no rhythm of stalls can miss them.
