@@ -34,7 +34,7 @@ func TestAClientNeverAgainTrustsAKeyThatItSawReplaced(t *testing.T) {
 		path := filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile)
 		old, err := os.ReadFile(path)
 		must(t, err)
-		key := replaceLastMember(t, cluster)
+		key := replaceMember(t, cluster, "bank-3")
 
 		brief, err := tallylog.Dial(t.Context(), cluster.Profile(0), madeup.Dialer(t))
 		must(t, err)
@@ -63,7 +63,7 @@ func TestAClientThatCannotWriteBesideItsFileKeepsAChangeOfKeys(t *testing.T) {
 	brief, err := tallylog.Dial(t.Context(), profile)
 	must(t, err)
 	must(t, os.Rename(folder, folder+"-away")) // no mode would keep root from writing there
-	key := replaceLastMember(t, cluster)
+	key := replaceMember(t, cluster, "bank-3")
 	_, err = brief.DescribeCluster(t.Context())
 	must(t, err)
 	must(t, brief.Close())
@@ -71,9 +71,9 @@ func TestAClientThatCannotWriteBesideItsFileKeepsAChangeOfKeys(t *testing.T) {
 	wantStartFrom(t, profile, key)
 }
 
-// replaceLastMember returns its new broker key.
-func replaceLastMember(t *testing.T, cluster *tallytest.Cluster) []byte {
-	fresh, err := member.Create(t.TempDir(), config.Card{Name: "bank-3", Address: "127.0.0.1:1"}, "")
+// replaceMember returns its new broker key.
+func replaceMember(t *testing.T, cluster *tallytest.Cluster, name string) []byte {
+	fresh, err := member.Create(t.TempDir(), config.Card{Name: name, Address: "127.0.0.1:1"}, "")
 	must(t, err)
 	var card tallylog.Card
 	must(t, config.Read(fresh.Path(member.CardFile), &card))
@@ -351,7 +351,7 @@ func TestAClientThatCanKeepNoFileFollowsAChangeOfKeysAndGoesOn(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
 		credentials := credentialsOf(t, cluster.Profile(0))
-		replaceLastMember(t, cluster)
+		replaceMember(t, cluster, "bank-3")
 		c, err := tallylog.DialWith(t.Context(), credentials, madeup.Dialer(t))
 		must(t, err)
 		defer func() { must(t, c.Close()) }()

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
@@ -20,6 +22,9 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -259,6 +264,47 @@ func TestAReaderWhoseBanWasLiftedCanDiscloseAnEvent(t *testing.T) {
 		finding, err := tallylog.Verify(exportFile(t, r.cluster), proof)
 		if must(t, err); string(finding.Event.Value) != "secret" || finding.Event.Err != nil {
 			t.Errorf("got %+v", finding.Event)
+		}
+	})
+}
+
+func TestARenewedProofOutlastsMoreChangesOfKeys(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		c := cluster.Client(0)
+		appendPayments(t, c, 2, 0, 4)
+		settle(t, c, 2)
+		file, err := c.Prove(t.Context(), tallytest.Topic, 0, 1)
+		must(t, err)
+		p, _, _ := dispute.Decode(file)
+		p.Event.Attestations = p.Event.Attestations[:2]
+		worn, last := dispute.EncodeEvent(p), p.Event.Attestations[1].Broker
+		if f, err := c.Verify(worn); err != nil || !f.Event.Renew || f.Event.SpareSigners != 0 {
+			t.Fatalf("a proof with f+1 signers: %+v, %v", f.Event, err)
+		}
+		renewed, err := c.RenewProof(t.Context(), worn)
+		must(t, err)
+		if f, err := c.Verify(renewed); err != nil || f.Event.Renew || len(f.Event.Rejections) != 1 {
+			t.Fatalf("the renewed proof: %+v, %v", f.Event, err)
+		}
+
+		replaceMember(t, cluster, devnet.MemberName(int(last)))
+		for errorOf(c.Verify(worn)) == nil {
+			time.Sleep(time.Second)
+		}
+		if f, err := c.Verify(renewed); err != nil || f.Event.Offset != 1 {
+			t.Errorf("after a change of keys: %v", err)
+		}
+		// Brokers judge for themselves.
+		old := &wire.Renewal{Statement: evidence.Attestation(p.Event.Query, p.Event.Answer), Attestations: p.Event.Attestations}
+		if _, err := sdk.Of(c).Ask(t.Context(), &wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: old}}); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Errorf("renewing what rests on a replaced key: %v", err)
+		}
+		must(t, cluster.StopBroker(int(last+1)%4))
+		p, _, _ = dispute.Decode(renewed)
+		old.Attestations = p.Event.Attestations
+		if _, err := sdk.Of(c).Ask(t.Context(), &wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: old}}); err == nil {
+			t.Error("brokers that cannot know the present keys have renewed a proof")
 		}
 	})
 }

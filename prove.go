@@ -37,6 +37,10 @@ type ProvenEvent struct {
 	DisclosedBy string
 	// Claimed is the event as any other key opens it. Record.Err is then set.
 	Claimed *Record
+	// SpareSigners is how many more of the brokers that signed the proof may leave or change their keys before it
+	// fails. Renew says that it has fewer than f, so that it is time for [Client.RenewProof].
+	SpareSigners int
+	Renew        bool
 	// Height is that of the block that appended the event.
 	Height uint64
 	// ProducerKey signed the event, in the producer session Session of Record.Member.
@@ -236,6 +240,7 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 		Topic:  cmp.Or(e.Facts.TopicName, cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: e.Discloser,
+		SpareSigners: e.Spare, Renew: e.Spare < cluster.Faulty(),
 	}
 	if in := e.Inputs(); in != nil {
 		topic := cmp.Or(cluster.Topic(wire.TopicID(in.Topic)).GetName(), fmt.Sprint(in.Topic))

@@ -55,7 +55,7 @@ func TestARecoveryThatWasWrittenIntoAFileHidesNoRealOne(t *testing.T) {
 		judge("a client", first.Verify)
 		must(t, first.Close())
 
-		key := replaceLastMember(t, cluster)
+		key := replaceMember(t, cluster, "bank-3")
 		c := cluster.Client(0)
 		_, err = c.DescribeCluster(t.Context())
 		must(t, err)
@@ -191,7 +191,7 @@ func TestAnExportLeadsPastAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
 			for _, topic := range topics {
 				backup.CreateTopic(topic, 1)
 			}
-			key := replaceLastMember(t, cluster)
+			key := replaceMember(t, cluster, "bank-3")
 			if known := exported(); !bytes.Equal(known.Cluster.Member(3).BrokerKey, key) {
 				t.Errorf("the export has %d changes up to version %d, and lacks the new key", len(known.Chain.Changes()), known.Cluster.Version())
 			}

@@ -62,7 +62,24 @@ On real processes, a wiped broker of seven refilled 1 GB, from its start until i
 | After | 211 | 170 | 319 |
 | A first backup, with reading it back | 139 | 178 | 248 |
 
-What is left is that chapters go one at a time, each with several round trips in which nothing flows, and that an extract comes piece by piece from one peer. Neither a refill nor a backup was measured beside full load.
+### Several chapters at once, and patience
+
+Chapters then went one at a time, each with several round trips in which nothing flowed. And a store dropped whatever had not come by a fixed time, so on a narrow link it fetched everything twice.
+
+- Four chapters now get their bundles through one window, which may have 64 pieces for each store. While new events are late, they go one at a time as before. Without that, `TestFillingGivesWayToLateEventsButGoesOn` failed.
+- A store waits for as long as a member's bytes keep coming, up to 15 s. A liar that drags them out is then the slowest peer, and is asked last.
+
+`BenchmarkRefill` gives the share of the member's links that history took, on the simulated host. Each machine has its own link, and the history is eight chapters. The first change accounts for the rows at 1 Gbit/s, where no wait ran out.
+
+| Link, round trip, history | No store | One store | Four stores |
+|---|---|---|---|
+| 4 Mbit/s, 60 ms, 40 MB | 88% to 92% | 49% to 90% | 42% to 75% |
+| Times that each byte came | 1.11 to 1.08 | 2.08 to 1.13 | 1.22 to 1.03 |
+| 1 Gbit/s, none, 600 MB | 94% to 98% | 93% to 98% | 72% to 91% |
+| 1 Gbit/s, 60 ms, 600 MB | 52% to 74% | 58% to 81% | 23% to 43% |
+| The same with 2,400 MB, afterwards | 85% | 84% | 65% |
+
+Four distant stores still miss 80%. The window takes several round trips to open, and each chapter's summary takes two, one after another. An extract still comes piece by piece from one peer. Neither a refill nor a backup was measured beside full load.
 
 ## What went
 

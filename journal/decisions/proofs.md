@@ -122,3 +122,18 @@ The topic's name is now among the facts that brokers sign. A cluster file knows 
 
 Since that warning is all that stands between a leaked old key and a forged proof, it should be rare. So `prove` now also gathers 2f+1 signatures where it can, and a new proof
 needs no old key until more than f members have replaced theirs.
+
+## Renewing a proof
+
+A saved proof failed once more than f of its signers had changed keys, and voters can now leave too. `prove --renew` sends each signed statement to the brokers. A statement is two hashes, so a broker needs no history, and learns nothing of a private event. It signs in the statement's own era, so a proof of blocks that a recovery gave up is refused as before.
+
+The first design had a broker check the old signatures against the configuration that it knew. But one that is cut off knows an old one. With f liars and one replaced key, it would sign a forgery, and its signature with the liars' would make f+1 for ever.
+
+| Way to know that a broker is current | Outcome |
+|---|---|
+| Its last block is recent by its clock | Leaves a window, and makes safety rest on clocks |
+| An ordered read, as a client makes | Its result is proved by f+1 of the same old keys |
+| It has executed some blocks since | Liars can feed it old ones slowly |
+| **It executes a ping that it made after the question came** | Chosen. Questions share pings, so each broker has one in flight |
+
+The last case of `TestARenewedProofOutlastsMoreChangesOfKeys` has f+1 brokers without a quorum, and they sign nothing. Evidence of a lie cannot be renewed, since it rests on the liar's own key.

@@ -88,6 +88,7 @@ type Query struct {
 	//	*Query_Ends
 	//	*Query_Outline
 	//	*Query_Readership
+	//	*Query_Renew
 	//	*Query_Dictionary
 	//	*Query_StartOf
 	Question      isQuery_Question `protobuf_oneof:"question"`
@@ -209,6 +210,15 @@ func (x *Query) GetReadership() *ReadershipQuery {
 	return nil
 }
 
+func (x *Query) GetRenew() *Renewal {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetDictionary() *Dictionary {
 	if x != nil {
 		if x, ok := x.Question.(*Query_Dictionary); ok {
@@ -259,6 +269,10 @@ type Query_Readership struct {
 	Readership *ReadershipQuery `protobuf:"bytes,21,opt,name=readership,proto3,oneof"`
 }
 
+type Query_Renew struct {
+	Renew *Renewal `protobuf:"bytes,31,opt,name=renew,proto3,oneof"` // the reply's attestation is then of its statement
+}
+
 type Query_Dictionary struct {
 	Dictionary *Dictionary `protobuf:"bytes,30,opt,name=dictionary,proto3,oneof"` // by its number, or else by its hash
 }
@@ -280,6 +294,8 @@ func (*Query_Ends) isQuery_Question() {}
 func (*Query_Outline) isQuery_Question() {}
 
 func (*Query_Readership) isQuery_Question() {}
+
+func (*Query_Renew) isQuery_Question() {}
 
 func (*Query_Dictionary) isQuery_Question() {}
 
@@ -818,6 +834,67 @@ func (x *Attestation) GetAnswer() []byte {
 	return nil
 }
 
+// Renewal is a statement that brokers have attested in some era.
+type Renewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Opening       []byte                 `protobuf:"bytes,1,opt,name=opening,proto3" json:"opening,omitempty"` // of that era, unless it is the first
+	Statement     *Attestation           `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
+	Attestations  []*Signed              `protobuf:"bytes,3,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Renewal) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+func (x *Renewal) GetStatement() *Attestation {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *Renewal) GetAttestations() []*Signed {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
 type QueryAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -839,7 +916,7 @@ type QueryAnswer struct {
 
 func (x *QueryAnswer) Reset() {
 	*x = QueryAnswer{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +928,7 @@ func (x *QueryAnswer) String() string {
 func (*QueryAnswer) ProtoMessage() {}
 
 func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +941,7 @@ func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryAnswer.ProtoReflect.Descriptor instead.
 func (*QueryAnswer) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QueryAnswer) GetRefusal() *Refusal {
@@ -982,7 +1059,7 @@ type EventFacts struct {
 
 func (x *EventFacts) Reset() {
 	*x = EventFacts{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1071,7 @@ func (x *EventFacts) String() string {
 func (*EventFacts) ProtoMessage() {}
 
 func (x *EventFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1084,7 @@ func (x *EventFacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventFacts.ProtoReflect.Descriptor instead.
 func (*EventFacts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EventFacts) GetEvent() []byte {
@@ -1122,7 +1199,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xe2\x03\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x8d\x04\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
@@ -1134,7 +1211,8 @@ const file_query_proto_rawDesc = "" +
 	"\aoutline\x18\x0f \x01(\tH\x00R\aoutline\x12;\n" +
 	"\n" +
 	"readership\x18\x15 \x01(\v2\x19.tallylog.ReadershipQueryH\x00R\n" +
-	"readership\x126\n" +
+	"readership\x12)\n" +
+	"\x05renew\x18\x1f \x01(\v2\x11.tallylog.RenewalH\x00R\x05renew\x126\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryH\x00R\n" +
 	"dictionary\x12\x1b\n" +
@@ -1184,7 +1262,11 @@ const file_query_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"\x96\x04\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\x8e\x01\n" +
+	"\aRenewal\x12\x18\n" +
+	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
+	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\x96\x04\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1239,7 +1321,7 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_query_proto_goTypes = []any{
 	(*QueryCall)(nil),       // 0: tallylog.QueryCall
 	(*Query)(nil),           // 1: tallylog.Query
@@ -1251,17 +1333,18 @@ var file_query_proto_goTypes = []any{
 	(*RecordsPlace)(nil),    // 7: tallylog.RecordsPlace
 	(*QueryReply)(nil),      // 8: tallylog.QueryReply
 	(*Attestation)(nil),     // 9: tallylog.Attestation
-	(*QueryAnswer)(nil),     // 10: tallylog.QueryAnswer
-	(*EventFacts)(nil),      // 11: tallylog.EventFacts
-	(*Dictionary)(nil),      // 12: tallylog.Dictionary
-	(GroupRecord_Kind)(0),   // 13: tallylog.GroupRecord.Kind
-	(*Signed)(nil),          // 14: tallylog.Signed
-	(*Refusal)(nil),         // 15: tallylog.Refusal
-	(*GroupRecord)(nil),     // 16: tallylog.GroupRecord
-	(*Evidence)(nil),        // 17: tallylog.Evidence
-	(*Topic)(nil),           // 18: tallylog.Topic
-	(*Result)(nil),          // 19: tallylog.Result
-	(*Readership)(nil),      // 20: tallylog.Readership
+	(*Renewal)(nil),         // 10: tallylog.Renewal
+	(*QueryAnswer)(nil),     // 11: tallylog.QueryAnswer
+	(*EventFacts)(nil),      // 12: tallylog.EventFacts
+	(*Dictionary)(nil),      // 13: tallylog.Dictionary
+	(GroupRecord_Kind)(0),   // 14: tallylog.GroupRecord.Kind
+	(*Signed)(nil),          // 15: tallylog.Signed
+	(*Refusal)(nil),         // 16: tallylog.Refusal
+	(*GroupRecord)(nil),     // 17: tallylog.GroupRecord
+	(*Evidence)(nil),        // 18: tallylog.Evidence
+	(*Topic)(nil),           // 19: tallylog.Topic
+	(*Result)(nil),          // 20: tallylog.Result
+	(*Readership)(nil),      // 21: tallylog.Readership
 }
 var file_query_proto_depIdxs = []int32{
 	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
@@ -1270,28 +1353,31 @@ var file_query_proto_depIdxs = []int32{
 	3,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
 	4,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
 	2,  // 5: tallylog.Query.readership:type_name -> tallylog.ReadershipQuery
-	12, // 6: tallylog.Query.dictionary:type_name -> tallylog.Dictionary
-	3,  // 7: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
-	5,  // 8: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	13, // 9: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	7,  // 10: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	10, // 11: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	14, // 12: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
-	15, // 13: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	16, // 14: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	7,  // 15: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	11, // 16: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
-	17, // 17: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	18, // 18: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
-	19, // 19: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
-	20, // 20: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
-	12, // 21: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
-	12, // 22: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 6: tallylog.Query.renew:type_name -> tallylog.Renewal
+	13, // 7: tallylog.Query.dictionary:type_name -> tallylog.Dictionary
+	3,  // 8: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
+	5,  // 9: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	14, // 10: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	7,  // 11: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	11, // 12: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	15, // 13: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	9,  // 14: tallylog.Renewal.statement:type_name -> tallylog.Attestation
+	15, // 15: tallylog.Renewal.attestations:type_name -> tallylog.Signed
+	16, // 16: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	17, // 17: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	7,  // 18: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	12, // 19: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	18, // 20: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	19, // 21: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	20, // 22: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	21, // 23: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
+	13, // 24: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
+	13, // 25: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1312,6 +1398,7 @@ func file_query_proto_init() {
 		(*Query_Ends)(nil),
 		(*Query_Outline)(nil),
 		(*Query_Readership)(nil),
+		(*Query_Renew)(nil),
 		(*Query_Dictionary)(nil),
 		(*Query_StartOf)(nil),
 	}
@@ -1322,7 +1409,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,6 +81,8 @@ type Event struct {
 	// Discloser names the member that signed for the key, if any did.
 	Discloser string
 	Facts     *wire.EventFacts
+	// Spare is how many of its signers it can lose.
+	Spare int
 	// Records are the commits and rejections that cover the event.
 	Records []*wire.GroupRecord
 	// WorkerKeys has the key that signed each record, where the proof holds its request.
@@ -140,6 +142,10 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	}
 	if err := e.checkWhole(p.Records); err != nil {
 		return nil, err
+	}
+	e.Spare = identity.MaxSeats
+	for _, page := range Pages(p) {
+		e.Spare = min(e.Spare, evidence.Spare(c, page))
 	}
 	return e, nil
 }

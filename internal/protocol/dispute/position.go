@@ -26,6 +26,11 @@ func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
 	return height
 }
 
+// Pages returns all the parts of a proof that brokers sign.
+func Pages(p *wire.EventProof) []*wire.Attested {
+	return slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords())
+}
+
 // Stands judges the blocks of a proof by the latest era that its reader knows, and by any recoveries that the
 // reader knows of within the first. Nobody can compare a doubted block without the brokers, so that counts as lost.
 func Stands(p *wire.EventProof, known *identity.Cluster, doubts control.Recoveries) error {
@@ -34,7 +39,7 @@ func Stands(p *wire.EventProof, known *identity.Cluster, doubts control.Recoveri
 		return err
 	}
 	at := identity.Position{Era: made.Era(), Term: p.GetEvent().GetAnswer().GetRecovery()}
-	for _, page := range slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords()) {
+	for _, page := range Pages(p) {
 		if page.GetAnswer().GetRecovery() != at.Term || at.Era.Parent == nil && at.Term < doubts.Term() {
 			return errMixedEra
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -18,22 +19,57 @@ func Attestation(query *wire.Query, answer *wire.QueryAnswer) *wire.Attestation 
 	return &wire.Attestation{Query: q[:], Answer: a[:]}
 }
 
-// Attests reports whether one broker stands by an answer.
+// Attests reports whether one broker stands by an answer, or by the statement that it was asked to renew.
 func Attests(c *identity.Cluster, signed *wire.Signed, a *wire.Attested) bool {
-	return bytes.Equal(signed.GetBody(), wire.Encode(Attestation(a.GetQuery(), a.GetAnswer()))) &&
-		c.Open(DomainAttestation, signed, &wire.Attestation{}) == nil
+	statement := Attestation(a.GetQuery(), a.GetAnswer())
+	if old := a.GetQuery().GetRenew(); old != nil && a.GetAnswer().GetRefusal() == nil {
+		var err error
+		if c, err = c.Opened(old.GetOpening()); err != nil {
+			return false
+		}
+		statement = old.GetStatement()
+	}
+	return len(soundOf(c, statement, []*wire.Signed{signed})) > 0
+}
+
+// soundOf returns, of some untrusted signatures, one for each present voter that has signed a statement.
+func soundOf(c *identity.Cluster, statement *wire.Attestation, all []*wire.Signed) (sound []*wire.Signed) {
+	body := wire.Encode(statement)
+	for _, signed := range all[:min(len(all), 2*identity.MaxSeats)] {
+		repeated := slices.ContainsFunc(sound, func(other *wire.Signed) bool { return other.GetBroker() == signed.GetBroker() })
+		if !repeated && bytes.Equal(signed.GetBody(), body) && c.Open(DomainAttestation, signed, &wire.Attestation{}) == nil {
+			sound = append(sound, signed)
+		}
+	}
+	return sound
+}
+
+// Spare returns how many more than f+1 distinct brokers stand by an untrusted answer.
+func Spare(c *identity.Cluster, a *wire.Attested) int {
+	return len(soundOf(c, Attestation(a.GetQuery(), a.GetAnswer()), a.GetAttestations())) - c.Witnesses()
 }
 
 // VerifyAttested returns nil if f+1 distinct brokers stand by an untrusted answer.
 func VerifyAttested(c *identity.Cluster, a *wire.Attested) error {
-	signers, all := map[uint32]bool{}, a.GetAttestations()
-	for _, signed := range all[:min(len(all), c.Roster().Size())] {
-		if Attests(c, signed, a) {
-			signers[signed.Broker] = true
-		}
-	}
-	if len(signers) < c.Witnesses() {
-		return fmt.Errorf("it is not signed by %d brokers of this cluster", c.Witnesses())
+	if Spare(c, a) < 0 {
+		return tooFewSigners(c)
 	}
 	return nil
+}
+
+func tooFewSigners(c *identity.Cluster) error {
+	return fmt.Errorf("it is not signed by %d brokers of this cluster", c.Witnesses())
+}
+
+// OpenRenewal returns c in the era of an untrusted statement, and the signatures that count, if f+1 do.
+func OpenRenewal(c *identity.Cluster, r *wire.Renewal) (*identity.Cluster, []*wire.Signed, error) {
+	c, err := c.Opened(r.GetOpening())
+	if err != nil {
+		return nil, nil, err
+	}
+	sound := soundOf(c, r.GetStatement(), r.GetAttestations())
+	if len(sound) < c.Witnesses() {
+		return nil, nil, tooFewSigners(c)
+	}
+	return c, sound, nil
 }

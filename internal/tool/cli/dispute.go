@@ -27,7 +27,23 @@ func (a *app) prove() *cobra.Command {
 	}
 	lie.Flags().IntVar(&broker, "broker", 0, "the broker's id")
 	require(lie, "broker")
-	return parent("prove", "Write a small file that anyone can check with verify", a.proveEvent(), lie)
+	cmd := parent("prove", "Write a small file that anyone can check with verify", a.proveEvent(), lie)
+	cmd.Example = "  tallylog prove --renew payment.proof > renewed.proof"
+	old, help := cmd.Flags().String("renew", "", "have the present voters sign the proof in this `FILE` again"), cmd.RunE
+	renew := a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+		proof, err := config.ReadSaved(*old)
+		if err != nil {
+			return badInput(err)
+		}
+		return a.printProof(c.RenewProof(ctx, proof))
+	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("renew") && len(args) == 0 {
+			return renew(cmd, args)
+		}
+		return help(cmd, args)
+	}
+	return cmd
 }
 
 func (a *app) printProof(proof []byte, err error) error {
@@ -78,6 +94,9 @@ func (a *app) printFinding(f tallylog.Finding) error {
 			basis(t)
 		})
 	}
+	if f.Event.Renew {
+		note("This proof fails once %d more of the brokers that signed it leave or change their keys. Run tallylog prove --renew before then.", f.Event.SpareSigners+1)
+	}
 	return a.print(newProvenView(f.Event, f.Fingerprint, replaced), func(t *table) {
 		printProven(t, f.Event)
 		basis(t)
@@ -98,6 +117,7 @@ type provenView struct {
 	Height      uint64                   `json:"height"`
 	ProducerKey string                   `json:"producer_key"`
 	Session     uint64                   `json:"session"`
+	Spare       int                      `json:"spare_signers"`
 	Inputs      *tallylog.ProvenInputs   `json:"inputs,omitempty"`
 	Commits     []tallylog.ProvenCommit  `json:"commits"`
 	Rejections  []tallylog.RejectedEvent `json:"rejections"`
@@ -111,7 +131,7 @@ func newProvenView(e *tallylog.ProvenEvent, fingerprint string, replaced []strin
 		claimed = newRecordLine(e.Claimed, nil)
 	}
 	return provenView{
-		DisclosedBy: e.DisclosedBy, Claimed: claimed,
+		DisclosedBy: e.DisclosedBy, Claimed: claimed, Spare: e.SpareSigners,
 		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Fingerprint: fingerprint, Replaced: replaced,
 		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session, Inputs: e.Inputs,
 		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),

@@ -11,16 +11,18 @@ import (
 
 // lastBlock is what some questions need of the last executed block. It holds on to no payloads.
 type lastBlock struct {
-	height   uint64
-	cluster  *identity.Cluster
-	lanes    *state.LaneView
-	versions control.Versions
-	recovery uint64
+	height     uint64
+	cluster    *identity.Cluster
+	lanes      *state.LaneView
+	versions   control.Versions
+	steady     int64
+	recoveries control.Recoveries
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Recoveries.Term()})
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries})
+	s.notePing(o.Answers)
 }
 
 // outline describes a topic as of the last executed block, so that a read can start without a quorum.

@@ -18,7 +18,7 @@ func (s *Server) readership(peer identity.Peer, q *wire.ReadershipQuery) (*wire.
 	if last == nil || id.Number >= last.cluster.Topic(id.Topic).GetLanes() || last.lanes.End(id) <= q.Event.GetOffset() {
 		return nil, datadir.ErrMissing
 	}
-	answer := &wire.QueryAnswer{Recovery: last.recovery}
+	answer := &wire.QueryAnswer{Recovery: last.recoveries.Term()}
 	if readers := last.versions.Readership(id.Topic, q.Version); q.Version <= readers.LatestVersion {
 		answer.Readership = &wire.Readership{Keys: readers.Keys, Generations: readers.Generations, Beacon: readers.Beacon, LatestVersion: q.Version}
 	}

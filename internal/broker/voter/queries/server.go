@@ -53,6 +53,9 @@ type Config struct {
 	History  History
 	Stores   payloads.Reader
 	Evidence *evidence.Keeper
+	// Credential signs the requests that Submit offers for ordering.
+	Credential *identity.Credential
+	Submit     func(*identity.Request)
 	// Recoveries, if set, returns those of the last executed block, from any goroutine.
 	Recoveries func() control.Recoveries
 }
@@ -64,14 +67,19 @@ type Server struct {
 	last     atomic.Pointer[lastBlock]
 	queue    *fair.Queue[job]
 	running  int
+	renewals renewals
 	meterOf  func(wire.MemberID) fair.Meter
 }
 
 type job struct {
 	conn   transport.Conn
 	call   *wire.QueryCall
+	charge int
 	bundle fetch
 }
+
+// putOff says that the broker cannot answer now.
+func (j job) putOff() { transport.Send(j.conn, &wire.QueryReply{Id: j.call.Id}) }
 
 // fetch is a query's read of the stores. The first try sets wanted, and the second has found.
 type fetch struct {
@@ -99,19 +107,23 @@ func (s *Server) accept(conn transport.Conn) transport.Handler {
 		if err == nil && call.Query != nil && wire.Dropped(f.Head, call) {
 			call.Query.Question = nil // so that it is refused as unknown
 		}
-		return func() { s.enqueue(job{conn: conn, call: call}, chargeFor(1, size)) }, err
+		j := job{conn: conn, call: call, charge: chargeFor(1+len(call.GetQuery().GetRenew().GetAttestations()), size)}
+		if call.GetQuery().GetRenew() != nil {
+			return func() { s.awaitPing(j) }, err
+		}
+		return func() { s.enqueue(j) }, err
 	}})
 }
 
 func chargeFor(queries, bytes int) int { return max(queries*queryCharge, bytes*decodedBytes) }
 
-func (s *Server) enqueue(j job, charge int) {
+func (s *Server) enqueue(j job) {
 	member := j.conn.Peer().Member
 	if s.executed.Load() < j.call.Query.GetHeight() || s.queue.Bytes(member) >= maxWaiting {
-		transport.Send(j.conn, &wire.QueryReply{Id: j.call.Id})
+		j.putOff()
 		return
 	}
-	s.queue.Push(member, j, charge)
+	s.queue.Push(member, j, j.charge)
 	s.start()
 }
 
@@ -158,6 +170,11 @@ func (s *Server) era() *identity.Era {
 // reply runs off the loop.
 func (s *Server) reply(j *job) *wire.QueryReply {
 	q, era := j.call.Query, s.era()
+	if old := q.GetRenew(); old != nil {
+		if renewed := s.renew(old); renewed != nil {
+			return &wire.QueryReply{Id: j.call.Id, Answer: &wire.QueryAnswer{}, Era: era.Serial, Attestation: renewed}
+		}
+	}
 	answer, err := s.answer(j.conn.Peer(), q, &j.bundle)
 	switch {
 	case errors.Is(err, datadir.ErrTrimmed):
@@ -207,6 +224,8 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*
 	case *wire.Query_Dictionary:
 		found, err := s.dictionary(q.Dictionary)
 		return &wire.QueryAnswer{Dictionary: found}, err
+	case *wire.Query_Renew:
+		return refuse(wire.Refusal_INVALID, "too few of the present voters have signed the proof"), nil
 	case *wire.Query_EvidenceAgainst:
 		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.Seat(q.EvidenceAgainst))}, nil
 	}
