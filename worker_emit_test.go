@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -174,6 +175,28 @@ func TestResultsThatAreTooLargeGetASmallerBatchOrAnError(t *testing.T) {
 		})
 		rejects.Store(true)
 		wantNumbers(t, allNetted(t, client), 20, 1)
+	})
+}
+
+func TestResultsThatOutgrowTheirBatchAreMadeAgain(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := withNetted(t, 1)
+		client := cluster.Client(0)
+		setReaders := func(readers ...string) {
+			carry(t, cluster, tallylog.UpdateTopic(netted, func(c *tallylog.TopicConfig) { c.Readers = readers }))
+		}
+		setReaders("*")
+		const events, each = 4, 6000
+		sendNumbers(t, client, 0, events)
+		makePrivate := sync.OnceFunc(func() { setReaders("bank-0", "bank-1", "bank-2") })
+		runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) (err error) {
+			for i := range len(b.Events) * each {
+				err = b.Emit(tallylog.Event{Topic: netted, Key: []byte("key"), Value: append(fmt.Append(nil, int(b.Offset)*each+i), make([]byte, 110)...)})
+			}
+			makePrivate()
+			return err
+		})
+		wantNumbers(t, allNetted(t, client), events*each, 1)
 	})
 }
 

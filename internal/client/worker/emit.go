@@ -2,16 +2,17 @@ package worker
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
@@ -85,20 +86,17 @@ func (s *session) inRoutine(l *Lane) bool {
 
 // gather takes as much as fits in one batch, from the lanes that have waited longest.
 func (s *session) gather(lanes []*Lane) *commit {
-	// A topic may have become private, and no call must be refused for another's size.
-	growth := private.Overhead(min(int(s.holder.Client.Trust.Cluster().Members()), identity.MaxPrivateReaders))
 	slices.SortFunc(lanes, func(a, b *Lane) int { return cmp.Compare(a.results[0].turn, b.results[0].turn) })
 	entries := map[*Lane]*wire.LaneCommit{}
 	var bytes, events, rejections int
 	for _, l := range lanes[:min(len(lanes), group.MaxCommitLanes)] {
 		entry := l.entry()
 		for _, r := range l.resultsTo(entry.Offset) {
-			size := r.Bytes + growth*len(r.Events)
-			if events > 0 && (bytes+size > MaxResultBytes || events+len(r.Events) > batch.MaxEvents) {
+			if bytes+r.Bytes > MaxResultBytes || events+len(r.Events) > batch.MaxEvents {
 				cut(entry, r.from)
 				break
 			}
-			bytes, events = bytes+size, events+len(r.Events)
+			bytes, events = bytes+r.Bytes, events+len(r.Events)
 		}
 		if rejections += len(entry.Rejections); rejections > group.MaxRejections {
 			break
@@ -154,9 +152,12 @@ func (s *session) sendResults(c *commit, v fetch.Vouched) {
 		emission.From, emission.Results = append(emission.From, l.committed), append(emission.Results, uint32(len(events)-before))
 		l.releasing = c.entries[i].Release
 	}
-	h.outlet.send(s.request(c, v.Vouchers), emission, events, func(result *wire.GroupResult, accepted bool) {
-		h.arrived(c)
-		s.concludeResults(c, emission, result, accepted)
+	h.outlet.send(s.request(c, v.Vouchers), emission, events, func(result *wire.GroupResult, err error) {
+		if h.arrived(c); errors.Is(err, client.ErrLimit) {
+			s.redoGrown(c, err)
+		} else {
+			s.concludeResults(c, emission, result, err == nil)
+		}
 		h.stopIfLeft()
 	})
 }
@@ -181,4 +182,17 @@ func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wi
 		}
 	}
 	s.flushSoon()
+}
+
+// redoGrown is for results that no longer fit, since a topic has become private or gained readers. New calls allow for that.
+func (s *session) redoGrown(c *commit, why error) {
+	for _, l := range c.lanes {
+		switch {
+		case l.lost:
+		case l.unsure:
+			s.holder.Stop(fmt.Errorf("appending the worker's results: %w", why))
+		default:
+			s.redo(l, 0)
+		}
+	}
 }

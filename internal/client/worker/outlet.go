@@ -21,7 +21,7 @@ type outlet struct {
 	everOpened bool
 	fresh      bool // the session has had no result yet
 	ticket     producer.Ticket
-	done       func(_ *wire.GroupResult, accepted bool) // set while a batch is on its way
+	done       func(*wire.GroupResult, error) // set while a batch is on its way
 }
 
 // ready reports whether send may be called. If not, the worker's session is told when that may have changed.
@@ -67,7 +67,7 @@ func (o *outlet) wake() {
 }
 
 // send calls done with the outcome. If that is unknown, the commit counts as not accepted, and the next one finds out.
-func (o *outlet) send(commit *wire.Commit, emission *wire.Emission, events []lane.Fields, done func(*wire.GroupResult, bool)) {
+func (o *outlet) send(commit *wire.Commit, emission *wire.Emission, events []lane.Fields, done func(*wire.GroupResult, error)) {
 	c := o.holder.Client
 	o.done, emission.Session = done, uint64(o.producer.Session())
 	commit.Emission = wire.Encode(emission)
@@ -96,14 +96,13 @@ func (o *outlet) resolve(result *wire.GroupResult, err error) {
 		}
 		done := o.done
 		o.done, o.fresh = nil, false
-		done(result, err == nil)
+		done(result, err)
 		o.wake()
 	})
 }
 
 func refusesResults(err error) bool {
-	return errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrLimit) ||
-		errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrSessionIdled)
+	return errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrSessionIdled)
 }
 
 func (o *outlet) close() {

@@ -119,11 +119,11 @@ func (s *session) resumeCalls() {
 	}
 }
 
-// redo has a lane's uncommitted events handled again, by calls of which one ends at an offset.
+// redo has a lane's uncommitted events handled again, by calls that do not go across an offset.
 func (s *session) redo(old *Lane, callEnd uint64) {
 	s.drop(old, wire.Cause_CAUSE_RELEASE)
 	l := new(*old)
-	l.lost, l.released, l.laneResults = false, false, laneResults{callEnd: callEnd}
+	l.lost, l.released, l.releasing, l.laneResults = false, false, false, laneResults{callEnd: callEnd}
 	l.taken, l.done, l.reached = l.committed, l.committed, l.committed
 	l.rejections, l.entries, l.uncommitted = nil, 0, measure.Cohort{}
 	s.lanes[l.Number] = l
