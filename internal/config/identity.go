@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 // ExpiryWarning is how long before a certificate expires the warnings begin.
@@ -118,8 +119,9 @@ func (id Identity) Expires() time.Time { return time.Unix(0, id.Credential.Curre
 func (id Identity) KeepRenewed(ctx context.Context, log *slog.Logger) {
 	log = log.With("certificate", cmp.Or(id.CertificatePath, id.Credential.Peer.Name))
 	var warned time.Time
+	var settled []byte
 	for tick := time.Tick(renewalPoll); ; {
-		renewed, err := id.renew()
+		renewed, err := id.renew(&settled)
 		if renewed {
 			log.Info("using the renewed certificate", "expires", id.Expires())
 		}
@@ -140,13 +142,26 @@ func (id Identity) KeepRenewed(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func (id Identity) renew() (bool, error) {
+// renew keeps in settled the bytes of a file that holds the certificate in use, which need no parsing.
+func (id Identity) renew(settled *[]byte) (bool, error) {
 	if id.CertificatePath == "" {
 		return false, nil
 	}
-	certificate, err := ReadCertificate(id.CertificatePath)
-	if err != nil || bytes.Equal(certificate, id.Credential.Current().Certificate) {
+	saved, err := ReadSaved(id.CertificatePath)
+	if err != nil || *settled != nil && bytes.Equal(saved, *settled) {
 		return false, err
+	}
+	text, err := pemtext.Tidy(saved)
+	if *settled = nil; err != nil {
+		return false, in(id.CertificatePath, err)
+	}
+	certificate, err := decodePEM(id.CertificatePath, text, pemCertificate)
+	if err != nil {
+		return false, err
+	}
+	if bytes.Equal(certificate, id.Credential.Current().Certificate) {
+		*settled = saved
+		return false, nil
 	}
 	cluster := id.Filed().Cluster
 	peer, err := cluster.Authenticate(id.Credential.Member, certificate)

@@ -20,6 +20,9 @@ const (
 	slowTenths = 1
 )
 
+// beatInstants is how many instants of a period heartbeats gather at. More would save less, and fewer would make long bursts.
+const beatInstants = 18
+
 // slowBeats is how many heartbeats say so after each such one.
 const slowBeats = 8
 
@@ -98,7 +101,9 @@ func (p *pulse) beat(due time.Time) {
 		p.ableBeats++
 	}
 	reached := p.send()
-	p.next = sent.Add(periodTenths * p.tenth)
+	// Workers whose calendars agree beat at the same few instants, so a broker wakes once for many.
+	period := periodTenths * p.tenth
+	p.next = sent.Add(period - time.Duration(wire.Time(l.Wall()))%(period/beatInstants))
 	p.timer = l.After(slowTenths*p.tenth, func() {
 		need := p.links.client.Trust.Cluster().Quorum()
 		// Brokers that are out of reach are no sign of slowness.

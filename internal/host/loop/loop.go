@@ -49,11 +49,25 @@ func Every(l Loop, period time.Duration, f func()) Timer {
 	t := &ticker{}
 	var tick func()
 	tick = func() {
-		t.next = l.After(period, tick)
+		t.next = l.After(inStep(l, period), tick)
 		f()
 	}
 	t.next = l.After(period, tick)
 	return t
+}
+
+// inStep returns a wait within an eighth of the period, which draws the ticks of a loop and its forks to the
+// same instants. One wake-up then serves them all.
+func inStep(l Loop, period time.Duration) time.Duration {
+	s, ok := l.(*System)
+	if !ok {
+		return period
+	}
+	late := time.Since(s.began) % period
+	if late <= period/8 {
+		return period - late
+	}
+	return period + min(period-late, period/8)
 }
 
 type ticker struct{ next Timer }

@@ -122,7 +122,7 @@ func (s *System) Measures() *measure.Set { return s.measures }
 // Fork implements Loop.
 func (s *System) Fork() Loop {
 	fork := newSystem(s.measures)
-	fork.driven = true
+	fork.began, fork.driven = s.began, true
 	s.Post(func() {
 		fork.mu.Lock()
 		fork.driven = false

@@ -44,6 +44,27 @@ func TestStopEndsForksAndTheirTickers(t *testing.T) {
 	})
 }
 
+func TestTickersOfALoopAndItsForksComeToTickTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := loop.New(), time.Now()
+		time.Sleep(330 * time.Millisecond)
+		fork, last := l.Fork(), time.Now()
+		fork.Post(func() {
+			loop.Every(fork, time.Second, func() {
+				if gap := time.Since(last); (gap - time.Second).Abs() > time.Second/8 {
+					t.Errorf("ticks were %v apart", gap)
+				}
+				last = time.Now()
+			})
+		})
+		time.Sleep(10 * time.Second)
+		l.Stop()
+		if l.Wait(); last.Sub(began)%time.Second != 0 {
+			t.Errorf("the last tick was at %v", last.Sub(began))
+		}
+	})
+}
+
 // A time from time.Now steps with the calendar in all but Sub and comparisons.
 func TestNowReadsOnlyTheMonotonicClock(t *testing.T) {
 	l := loop.New()

@@ -39,6 +39,7 @@ const (
 type silence struct {
 	now, lookedAt time.Time
 	listedAt      time.Time // the unheard, which are all listed at once so that overload draws few statements
+	calmUntil     time.Time // no pass over the workers can find anything before this
 	steady        int64
 	delayedFor    time.Duration // in all
 	// The latest outage ended at resumedAt, and its backlog ends at settledAt.
@@ -91,6 +92,7 @@ func (s *silence) excuse(w *watch, gap time.Duration) {
 
 // follow watches exactly the live sessions.
 func (s *silence) follow(workers group.Workers) {
+	s.calmUntil = time.Time{}
 	maps.DeleteFunc(s.watches, func(id wire.WorkerID, _ *watch) bool {
 		_, live := workers.Get(id)
 		return !live
@@ -127,7 +129,7 @@ func (s *silence) heard(c *caller, now time.Time) bool {
 
 func (s *silence) hungUp(c *caller, now time.Time) {
 	if w := s.watches[c.worker]; w != nil && w.caller == c {
-		w.caller, w.hungUpAt = nil, now
+		w.caller, w.hungUpAt, s.calmUntil = nil, now, time.Time{}
 	}
 }
 
@@ -154,8 +156,12 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	if s.now.Sub(s.lookedAt) < lookEvery {
 		return nil, nil
 	}
-	s.reviewStranded(cluster, workers, s.now.Sub(s.lookedAt))
-	s.lookedAt = s.now
+	passed := s.now.Sub(s.lookedAt)
+	if s.lookedAt = s.now; s.now.Before(s.calmUntil) {
+		return nil, nil
+	}
+	s.reviewStranded(cluster, workers, passed)
+	calm := outage
 	listing := !cluster.Rules().Retired() && s.now.Sub(s.listedAt) >= restateEvery
 	for worker := range workers.All() {
 		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
@@ -166,7 +172,11 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 		if listing && s.now.Sub(w.heardAt) >= timeout/2 {
 			unheard, s.listedAt = append(unheard, uint64(worker.ID)), s.now
 		}
+		if calm = min(calm, timeout/2-s.now.Sub(w.heardAt)); !w.hungUpAt.IsZero() || !w.strandedAt.IsZero() {
+			calm = 0
+		}
 	}
+	s.calmUntil = s.now.Add(calm)
 	slices.Sort(unheard)
 	slices.Sort(silent)
 	silent = silent[:min(len(silent), maxAccused)]

@@ -29,7 +29,7 @@ func (s *silence) disregards(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
 	switch c.unanswered.Reach {
 	case wire.Heartbeat_STRANDED:
-		w.enoughAt, w.strandedAt = time.Time{}, now
+		w.enoughAt, w.strandedAt, s.calmUntil = time.Time{}, now, time.Time{}
 	case wire.Heartbeat_ENOUGH:
 		w.reach = reach{enoughAt: now}
 	default:
