@@ -28,6 +28,9 @@ func (p *plug) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
+	if bare, ok := conn.(*net.TCPConn); ok {
+		conn = transport.Quiet(bare)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open = append(p.open, conn)
