@@ -180,6 +180,30 @@ func TestEachKeyKeepsItsOrderAcrossSplitsWithNoClientRestarted(t *testing.T) {
 	}
 }
 
+func TestASplitTakesNoLaneFromItsOwnerAndOpensChildrenWithinAHandoff(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 4})
+		for member := range 4 {
+			runWorker(t, cluster.Client(member), tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
+		}
+		defer sendCounts(t, cluster.Client(0))()
+		time.Sleep(time.Second)
+		applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 8))
+		split := time.Now()
+		time.Sleep(time.Second)
+		opened := 0
+		for move, err := range cluster.Client(0).Moves(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Since: split.Add(-100 * time.Millisecond)}) {
+			// In made-up time, a handoff takes a few blocks, and a worker's routine commits are half a second apart.
+			if opened++; err != nil || move.Lane < 4 || move.Time.Sub(split) > 100*time.Millisecond {
+				t.Errorf("%v after the split: %+v, %v", move.Time.Sub(split), move, err)
+			}
+		}
+		if opened != 4 {
+			t.Errorf("%d lanes were granted", opened)
+		}
+	})
+}
+
 func TestASplitMovesOnlyEventsThatWereGivenNoLane(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster, key := madeup.Cluster(t, tallytest.Config{Lanes: 1}), movingKey(1, 2)

@@ -62,10 +62,8 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 		all["group "+g.Name] = fields(struct {
 			Group
 			Start  []uint64 `json:"start,omitempty"`
-			Paused []int    `json:"paused,omitempty"`
-			// The same lanes among fewer stand for their children too.
-			Among int `json:"paused_among,omitempty"`
-		}{GroupOf(whole, g), g.Start, lane.Set(g.Paused).Numbers(), len(g.Paused)})
+			Paused string   `json:"paused,omitempty"`
+		}{GroupOf(whole, g), g.Start, lane.Set(g.Paused).String()})
 	}
 	return all
 }

@@ -71,13 +71,15 @@ type journal struct {
 	handled  map[string]int                  // by program
 	reached  map[uint32]uint64
 	names    map[uint64]string // of the group's workers
+	// scattered is set from a split on. A batch's offset may then be -1, to which some clients add each record's place.
+	scattered bool
 }
 
 // acknowledged takes a negative offset for one that the client did not learn.
 func (j *journal) acknowledged(p payment, lane int32, offset int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if content := p.content(devnet.MemberName(0)); offset < 0 {
+	if content := p.content(devnet.MemberName(0)); offset < 0 || j.scattered {
 		j.outcomes.Unknown(content)
 	} else {
 		j.outcomes.Acknowledged(uint32(lane), uint64(offset), content)
@@ -192,6 +194,21 @@ func (j *journal) pay(f family) (finish func()) {
 	}
 }
 
+// split doubles the lanes, and waits for a program to get events from a new one.
+func (j *journal) split() {
+	lanes := len(j.watch().Lanes)
+	j.mu.Lock()
+	j.scattered = true
+	j.mu.Unlock()
+	j.propose(tallylog.SplitTopic(topic, 2*lanes))
+	eventually(j, "a new lane is handled", func() bool {
+		j.watch()
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return len(j.reached) > lanes
+	})
+}
+
 func (j *journal) drain() {
 	eventually(j, "every event is delivered and committed", func() bool {
 		lanes := j.watch().Lanes
@@ -277,6 +294,7 @@ func churnNow(t *testing.T, f family) {
 	killB()
 	j.await("c", "go")
 	leaveGo()
+	j.split()
 	finish()
 	j.drain()
 	leaveC()

@@ -60,7 +60,36 @@ func TestABatchForAnEarlierCountIsPlacedAgainAndStoredOnce(t *testing.T) {
 		wantOffset(t, w.produce(7, 0, 5, moves+"f"), -1)
 		wantCode(t, w.produce(7, 0, 6, stays+"beside it", moves+"overtaken").ErrorCode, kerr.InvalidRecord)
 		wantOffset(t, w.produce(7, 0, 6, stays+"h"), 4)
-		r.wantPlaces("0/0 a", "0/1 b", "0/2 d", "0/3 e", "0/4 h", "6/0 c", "6/1 f", "6/2 g")
+		time.Sleep(time.Second)
+		wantOffset(t, w.produce(7, 6, 0, moves+"i"), 3)
+		r.wantPlaces("0/0 a", "0/1 b", "0/2 d", "0/3 e", "0/4 h", "6/0 c", "6/1 f", "6/2 g", "6/3 i")
+	})
+}
+
+func TestANewPartitionWaitsForTheClientsBacklogInTheOld(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2})
+		r.propose(tallylog.SplitTopic(topic, 4))
+		w, next := r.dial("p"), map[int32]int32{}
+		send := func(partition int32, lane, records int, want error) {
+			t.Helper()
+			wantCode(t, w.produce(7, partition, next[partition], slices.Repeat([]string{keyIn(lane, 4)}, records)...).ErrorCode, want)
+			if want == nil {
+				next[partition] += int32(records)
+			}
+		}
+		send(0, 0, 1, nil)
+		send(0, 2, 200, nil)
+		for range 3 {
+			send(1, 3, 200, nil)
+			time.Sleep(5 * time.Second)
+			send(2, 2, 1, kerr.NotEnoughReplicas)
+		}
+		send(0, 2, 200, nil)
+		send(0, 0, 200, nil) // so the client now goes by the new count there
+		send(2, 2, 1, nil)
+		send(3, 3, 1, kerr.NotEnoughReplicas)
+		send(3, 3, 1, nil) // it had nothing else to send
 	})
 }
 

@@ -1,8 +1,11 @@
 package lane
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
-// Set is some of a topic's lanes, and all that later splits make of them. It has a byte for each lane of some count that the topic has had.
+// Set is some of a topic's lanes, and all that later splits make of them. It has a byte for each lane of some count that the topic has had, or just one if it has all.
 type Set []byte
 
 // Has reports whether a lane is in the set.
@@ -18,16 +21,25 @@ func (s Set) With(lanes int, numbers []int, in bool) Set {
 	}
 	if !slices.Contains(next, 1) {
 		return nil
+	} else if !slices.Contains(next, 0) {
+		return next[:1]
 	}
 	return next
 }
 
-// Numbers lists the lanes that the set was made with.
-func (s Set) Numbers() (numbers []int) {
+// String is empty for no set.
+func (s Set) String() string {
+	var numbers []int
 	for number := range s {
 		if s.Has(number) {
 			numbers = append(numbers, number)
 		}
 	}
-	return numbers
+	switch len(s) {
+	case 0:
+		return ""
+	case len(numbers):
+		return "all lanes"
+	}
+	return fmt.Sprintf("lanes %v of %d", numbers, len(s))
 }

@@ -91,11 +91,11 @@ type Conn struct {
 	appender *Appender
 	port     *port // for numbered runs
 	writer   *Writer
-	moves    moves
+	moves    *moves
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
-func (a *Appender) NewConn() *Conn { return &Conn{appender: a, moves: moves{}} }
+func (a *Appender) NewConn() *Conn { return &Conn{appender: a, moves: newMoves()} }
 
 // Close frees the connection's session once all its runs have their answers.
 func (c *Conn) Close() {

@@ -14,31 +14,72 @@ import (
 // new lanes. Once the client learns the count, it can have a key's records queued in two partitions, which have no order.
 // The cluster refuses the older if the newer came first. So that this is rare, the newer are put off while older ones come.
 
-// movesPause is longer than a client with a backlog leaves between two batches of a partition.
-const movesPause = 250 * time.Millisecond
-
 var (
 	errStillMoving = fmt.Errorf("the producer's records from before a split must be stored first: %w", kerr.NotEnoughReplicas)
 	errOvertaken   = fmt.Errorf("the batch was made before a split, and later ones have been stored in its keys' new partitions, "+
 		"so it would break their order. None of it is stored: %w", kerr.InvalidRecord)
 )
 
-// moves has, for each lane, when one connection last sent a record that had to be moved there.
-type moves map[lane.ID]time.Time
+const (
+	// A run of fullRun bytes may have left others in its client's queue, and a client with a backlog can take
+	// backlogWait to come back to a partition. After a smaller run, the next is at most lingering.
+	fullRun     = 4 << 10
+	backlogWait = 30 * time.Second
+	lingerWait  = 250 * time.Millisecond
+)
+
+// moves is what one connection's numbered runs have shown of its client's queues.
+type moves struct {
+	to map[lane.ID]*move
+	// unmoved has, for each partition, the last run in which no record moved.
+	unmoved map[lane.ID]uint64
+	runs    uint64 // admitted so far
+}
+
+// move is the last run that had a record moved to some lane.
+type move struct {
+	from  lane.ID
+	run   uint64
+	until time.Time
+	// putOff is how many runs had been admitted when the lane's first was last put off, or 0.
+	putOff uint64
+}
+
+func newMoves() *moves { return &moves{to: map[lane.ID]*move{}, unmoved: map[lane.ID]uint64{}} }
 
 // admit notes a numbered run's moves, unless the run must be put off.
-func (m moves) admit(r *Run, topic *wire.Topic, now time.Time) error {
+func (m *moves) admit(r *Run, topic *wire.Topic, now time.Time) error {
 	if lane.CountOf(topic) == 0 {
 		return nil
 	}
 	own := r.Events[0].Lane
-	if r.Sequence == 0 && now.Sub(m[own]) < movesPause {
+	// The older records are through once their partition has gone on to newer ones, or the client had nothing else to send between two tries.
+	switch last := m.to[own]; {
+	case last == nil, r.Sequence > 0 && last.putOff == 0:
+	case now.After(last.until), m.unmoved[last.from] > last.run, r.Sequence == 0 && last.putOff == m.runs:
+		delete(m.to, own)
+	case r.Sequence == 0:
+		last.putOff = m.runs
+		fallthrough
+	default:
 		return errStillMoving
 	}
+	m.runs++
+	this, size, moved := move{from: own, run: m.runs, until: now.Add(lingerWait)}, 0, map[lane.ID]bool{}
 	for _, e := range r.Events {
 		if e.Place(topic); e.Lane != own {
-			m[e.Lane] = now
+			moved[e.Lane] = true
 		}
+		size += lane.EventOverhead + e.Size()
+	}
+	if size >= fullRun {
+		this.until = now.Add(backlogWait)
+	}
+	for id := range moved {
+		m.to[id] = new(this)
+	}
+	if len(moved) == 0 {
+		m.unmoved[own] = m.runs
 	}
 	return nil
 }
