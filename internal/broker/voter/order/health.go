@@ -32,7 +32,7 @@ func (o *Order) Health() *Health { return o.health.Load() }
 
 // BlockGap is the time that the leader leaves between blocks.
 func (o *Order) BlockGap() time.Duration {
-	return max(conditions{split: o.view.Load().cluster.AllListStores()}.hasten(minGap), o.Shortage())
+	return max(o.leastGap(), o.Shortage())
 }
 
 // Shortage is that of Health.

@@ -28,10 +28,8 @@ const (
 	strainDecay = 2 * time.Second
 
 	// A leader is slow in a window if the mean wait is over twice what is explained,
-	// plus slowMargin. It gets a complaint once slow windows lead by slowWindows.
-	// The margin covers the least gap between blocks, and what is explained covers a longer one.
+	// plus the least gap between blocks. It gets a complaint once slow windows lead by slowWindows.
 	slowWindow  = 400 * time.Millisecond
-	slowMargin  = minGap
 	slowWindows = 4
 )
 
@@ -219,7 +217,9 @@ func (o *Order) noteFailedTerm() {
 }
 
 // usualWait bounds the mean wait under a leader that is not slow.
-func (o *Order) usualWait() time.Duration { return 2*o.quorumDelay((*delays).typical) + slowMargin }
+func (o *Order) usualWait() time.Duration {
+	return 2*o.quorumDelay((*delays).typical) + max(o.leastGap(), minGap)
+}
 
 func (o *Order) judgeWait(wait time.Duration) {
 	w, timeout := &o.watch, o.timeout()
