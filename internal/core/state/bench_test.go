@@ -77,7 +77,7 @@ func (l *load) step() time.Duration {
 }
 
 func BenchmarkExecute(b *testing.B) {
-	for _, c := range []struct{ lanes, producers, events int }{{512, 200, 10}, {512, 200, 40}, {512, 20, 100}, {512, 1250, 3}, {4096, 200, 10}, {4096, 1, 1}} {
+	for _, c := range []struct{ lanes, producers, events int }{{512, 200, 10}, {512, 200, 40}, {512, 20, 100}, {512, 1250, 3}, {512, 100, 160}, {512, 2400, 7}, {4096, 200, 10}, {4096, 1, 1}} {
 		b.Run(fmt.Sprintf("lanes=%d/batches=%d/events=%d", c.lanes, c.producers, c.events), func(b *testing.B) {
 			l := newLoad(c.lanes, c.producers, c.events)
 			l.spread = spreadOf(b)
