@@ -11,10 +11,11 @@ import (
 )
 
 // BenchmarkTopics appends events of 1 KB to random lanes as fast as four brokers take them, while retention removes as many.
+// The topic changes after each run of events.
 func BenchmarkTopics(b *testing.B) {
 	const members, retention, size, perSend = 4, 200 << 20, 1000, 100
-	for _, shape := range []struct{ topics, lanes int }{{1, 512}, {256, 256}} {
-		b.Run(fmt.Sprintf("%dx%d", shape.topics, shape.lanes), func(b *testing.B) {
+	for _, shape := range []struct{ topics, lanes, run int }{{1, 512, perSend}, {256, 256, perSend}, {256, 256, 1}} {
+		b.Run(fmt.Sprintf("topics=%d/lanes=%d/run=%d", shape.topics, shape.lanes, shape.run), func(b *testing.B) {
 			config := tallytest.Config{Settings: tallylog.Settings{RetentionBytes: retention}}
 			for i := range shape.topics {
 				everyone := []string{"*"}
@@ -28,8 +29,11 @@ func BenchmarkTopics(b *testing.B) {
 				}
 				events := make([]tallylog.Event, perSend)
 				for range 2 * retention / size / perSend / members {
-					topic := config.Topics[rand.N(shape.topics)].Name
+					var topic string
 					for i := range events {
+						if i%shape.run == 0 {
+							topic = config.Topics[rand.N(shape.topics)].Name
+						}
 						events[i] = tallylog.Event{Topic: topic, Lane: new(rand.N(shape.lanes)), Value: value}
 					}
 					if _, err := p.Send(b.Context(), nil, events...); err != nil {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"encoding/binary"
 	reflect "reflect"
 	"slices"
 	"strings"
@@ -134,6 +135,12 @@ func (f *field) appendList(b []byte, list reflect.Value) []byte {
 	}
 	b = append(b, f.tag...)
 	start := len(b)
+	if offsets, ok := list.Addr().Interface().(*[]uint64); ok { // most of a snapshot with many lanes
+		for _, n := range *offsets {
+			b = binary.AppendUvarint(b, n)
+		}
+		return insertLength(b, start)
+	}
 	for i := range list.Len() {
 		b = f.appendValue(b, list.Index(i))
 	}

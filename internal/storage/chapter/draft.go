@@ -1,8 +1,10 @@
 package chapter
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -42,7 +44,7 @@ type Draft struct {
 	Table      Table
 	digests    Digests
 	records    []draftRecords
-	lanes      map[lane.ID]*DraftLane
+	lanes      map[wire.TopicID][]DraftLane // in order
 	seals      []*wire.ExtractSeal
 	floors     *wire.Floors
 	cut        bool // as in the summary of an extract
@@ -57,19 +59,21 @@ type draftRecords struct {
 
 // DraftLane is one lane of a Draft.
 type DraftLane struct {
+	number     uint32
 	start, end lane.Head
-	chunks     []*chunk
+	chunks     []*chunk // all full
+	rest       []byte   // the rows after them
 }
 
 // NewDraft starts the chapter after a summary's, or with nil, the first. It takes up an unfinished one.
 func NewDraft(previous *Summary) *Draft {
-	d := &Draft{lanes: map[lane.ID]*DraftLane{}}
+	d := &Draft{lanes: map[wire.TopicID][]DraftLane{}}
 	if previous != nil {
 		if d.Bounds = previous.Bounds; !previous.Unfinished {
 			d.Bounds = previous.next()
 		}
 		for _, l := range previous.lanes {
-			d.lanes[l.id] = &DraftLane{start: l.end, end: l.end}
+			d.startLane(l.id, l.end)
 		}
 	}
 	return d
@@ -77,9 +81,13 @@ func NewDraft(previous *Summary) *Draft {
 
 // Next starts the chapter after d.
 func (d *Draft) Next() *Draft {
-	next := &Draft{Bounds: d.next(), lanes: make(map[lane.ID]*DraftLane, len(d.lanes))}
-	for id, l := range d.lanes {
-		next.lanes[id] = &DraftLane{start: l.end, end: l.end}
+	next := &Draft{Bounds: d.next(), lanes: make(map[wire.TopicID][]DraftLane, len(d.lanes))}
+	for topic, old := range d.lanes {
+		lanes := make([]DraftLane, len(old))
+		for i := range old {
+			lanes[i] = DraftLane{number: old[i].number, start: old[i].end, end: old[i].end}
+		}
+		next.lanes[topic] = lanes
 	}
 	return next
 }
@@ -111,31 +119,46 @@ func (d *Draft) Add(b Block) {
 	}
 }
 
+// lane returns one that is good until the next call.
 func (d *Draft) lane(id lane.ID) *DraftLane {
-	l := d.lanes[id]
-	if l == nil {
-		l = &DraftLane{}
-		d.lanes[id] = l
+	lanes := d.lanes[id.Topic]
+	i, found := findLane(lanes, id.Number)
+	if !found {
+		lanes = slices.Insert(lanes, i, DraftLane{number: id.Number})
+		d.lanes[id.Topic] = lanes
 	}
-	return l
+	return &lanes[i]
+}
+
+func findLane(lanes []DraftLane, number uint32) (int, bool) {
+	if uint64(number) < uint64(len(lanes)) && lanes[number].number == number {
+		return int(number), true
+	}
+	return sort.Find(len(lanes), func(i int) int { return cmp.Compare(number, lanes[i].number) })
+}
+
+func (d *Draft) startLane(id lane.ID, at lane.Head) {
+	l := d.lane(id)
+	l.start, l.end = at, at
 }
 
 func (l *DraftLane) add(run *lane.Run, firstBundle uint32) {
-	count := l.count()
 	for i := range run.Entries {
 		e := &run.Entries[i]
 		row := Row{firstBundle + e.Bundle, e.At, e.Size, e.Origin.Member, e.Origin.Producer, e.Chain}
-		row.put(l.grow(count + i))
+		row.put(l.grow())
 	}
 	l.end = run.After()
 }
 
-// grow returns room for a row after the count that the lane has.
-func (l *DraftLane) grow(count int) []byte {
-	if count%chunkRows == 0 {
-		l.chunks = append(l.chunks, new(chunk))
+// grow returns room for one more row. The first chunk starts small, since most of many lanes get only a few.
+func (l *DraftLane) grow() []byte {
+	if len(l.rest) == len(chunk{}) {
+		l.chunks, l.rest = append(l.chunks, (*chunk)(l.rest)), new(chunk)[:0]
 	}
-	return l.chunks[count/chunkRows][count%chunkRows*RowSize:]
+	at := len(l.rest)
+	l.rest = slices.Grow(l.rest, RowSize)[:at+RowSize]
+	return l.rest[at:]
 }
 
 func (l *DraftLane) count() int { return int(l.end.End - l.start.End) }
@@ -145,7 +168,11 @@ func (l *DraftLane) AppendRows(b []byte, first, count int) []byte {
 	for count > 0 {
 		skip := first % chunkRows
 		n := min(count, chunkRows-skip)
-		b = append(b, l.chunks[first/chunkRows][skip*RowSize:(skip+n)*RowSize]...)
+		rows := l.rest
+		if first/chunkRows < len(l.chunks) {
+			rows = l.chunks[first/chunkRows][:]
+		}
+		b = append(b, rows[skip*RowSize:(skip+n)*RowSize]...)
 		first, count = first+n, count-n
 	}
 	return b
@@ -162,8 +189,8 @@ func (d *Draft) addRecord(height uint64, encoded []byte) {
 // Lane returns a lane as it is now.
 func (d *Draft) Lane(id lane.ID) (Extent, DraftLane) {
 	var l DraftLane
-	if found := d.lanes[id]; found != nil {
-		l = *found
+	if i, found := findLane(d.lanes[id.Topic], id.Number); found {
+		l = d.lanes[id.Topic][i]
 	}
 	return Extent{d.Bounds, l.start, l.end}, l
 }
@@ -184,42 +211,43 @@ func (d *Draft) Encode(previous proof.Hash) (summary, body []byte) { return d.en
 
 // encode makes an extract if it is given a topic, and adds the rest of the body to its batches.
 func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summary, body []byte) {
-	m := &wire.ChapterSummary{
-		After: d.After, Height: d.Height, Since: d.Since, Time: d.Time, Bundles: uint32(d.Table.Len()),
-		Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic, Unfinished: d.Unfinished,
+	m := &wire.ChapterSummary{After: d.After, Height: d.Height, Time: d.Time, Bundles: uint32(d.Table.Len())}
+	afterLanes := &wire.ChapterSummary{
+		Since: d.Since, Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic, Unfinished: d.Unfinished,
 		Cut: d.cut, Skipped: d.skipped.batches, SkippedCount: d.skipped.count, SkippedPlaces: d.skipped.places,
 		Digests: uint32(len(d.digests) / digestSize), Unsealed: d.unsealed,
 	}
 	if d.After > 0 {
 		m.Previous = previous[:]
 	}
-	body = append(append(slices.Grow(batches, d.bodySize()), d.Table...), d.digests...)
+	lanes, bodySize := d.measure()
+	body = append(append(slices.Grow(batches, bodySize), d.Table...), d.digests...)
 	for _, span := range d.records {
 		m.Records = append(m.Records, &wire.ChapterRecords{Through: span.through, Size: uint32(len(span.Records))})
 		body = append(body, span.Records...)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(d.lanes), lane.ID.Compare) {
-		l := d.lanes[id]
-		entry := &wire.ChapterLane{Topic: uint32(id.Topic), Number: id.Number, First: l.start.End, Events: uint64(l.count()), Chain: l.end.Chain[:]}
-		if l.count() > 0 {
-			entry.ChainBefore = l.start.Chain[:]
+	summary = slices.Grow(wire.Encode(m), lanes*mostLaneSize)
+	for _, topic := range slices.Sorted(maps.Keys(d.lanes)) {
+		for _, l := range d.lanes[topic] {
+			summary, body = l.appendTo(summary, topic), l.AppendRows(body, 0, l.count())
 		}
-		m.Lanes, body = append(m.Lanes, entry), l.AppendRows(body, 0, l.count())
 	}
 	for piece := range slices.Chunk(body, PieceSize) {
 		hash := pieceHash(piece)
-		m.Pieces = append(m.Pieces, hash[:]...)
+		afterLanes.Pieces = append(afterLanes.Pieces, hash[:]...)
 	}
-	return wire.Encode(m), body
+	return append(summary, wire.Encode(afterLanes)...), body
 }
 
-func (d *Draft) bodySize() int {
-	size := len(d.Table) + len(d.digests)
+func (d *Draft) measure() (lanes, bodySize int) {
+	bodySize = len(d.Table) + len(d.digests)
 	for _, span := range d.records {
-		size += len(span.Records)
+		bodySize += len(span.Records)
 	}
-	for _, l := range d.lanes {
-		size += l.count() * RowSize
+	for _, topic := range d.lanes {
+		for i := range topic {
+			lanes, bodySize = lanes+1, bodySize+topic[i].count()*RowSize
+		}
 	}
-	return size
+	return lanes, bodySize
 }

@@ -54,7 +54,7 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 	for number := range seal.Lanes {
 		id := lane.ID{Topic: wire.TopicID(seal.Topic), Number: number}
 		if extent, _ := starts.Lane(id); extent.Start.End > 0 {
-			x.draft.lanes[id] = &DraftLane{start: extent.Start, end: extent.Start}
+			x.draft.startLane(id, extent.Start)
 		}
 	}
 	return x
@@ -74,7 +74,7 @@ func (x *Extractor) AddBatch(b extract.Appended) {
 			l := d.lane(item.Lane)
 			head := l.end.Next(origin, &item.Leaf)
 			row := Row{uint32(d.Table.Len()), uint32(at - start), uint32(len(item.Event)), b.Member, b.Session, head.Chain}
-			row.put(l.grow(l.count()))
+			row.put(l.grow())
 			x.places, l.end = x.places.With(index, l.end.End), head
 		}
 	})
@@ -102,8 +102,8 @@ func (x *Extractor) AddRecords(records Records) {
 // Finish returns the extract, which is the same whatever it was built from.
 func (x *Extractor) Finish() (*Summary, []byte, error) {
 	heads := make([]lane.Head, x.want.Lanes)
-	for id, l := range x.draft.lanes {
-		heads[id.Number] = l.end
+	for _, l := range x.draft.lanes[wire.TopicID(x.want.Topic)] {
+		heads[l.number] = l.end
 	}
 	if extract.CloseTrees(x.got); x.draft.unsealed {
 		x.got.Batches = x.want.Batches

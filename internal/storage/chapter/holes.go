@@ -97,7 +97,7 @@ func (x *Extractor) addHole(h hole) {
 			if i == s.Rows.Len()-1 {
 				row.Chain = s.Rows.At(i).Chain
 			}
-			row.put(l.grow(l.count()))
+			row.put(l.grow())
 			l.end = lane.Head{End: l.end.End + 1, Chain: row.Chain}
 		}
 	}

@@ -74,10 +74,11 @@ func Hash(summary []byte) proof.Hash { return proof.Sum(proof.KindChapter, summa
 // ParseSummary reads a summary. Check the hash of a peer's first: parsed, it may be far larger.
 func ParseSummary(b []byte) (*Summary, error) {
 	var m wire.ChapterSummary
-	if err := wire.Decode(b, &m); err != nil || m.After >= m.Height || m.Batches > maxBody || m.Topic != 0 && len(m.Seals) != 1 {
+	lanes, rest, ok := cutLanes(b)
+	if err := wire.Decode(rest, &m); !ok || err != nil || m.After >= m.Height || m.Batches > maxBody || m.Topic != 0 && len(m.Seals) != 1 {
 		return nil, ErrMalformed
 	}
-	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
+	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), lanes: lanes, pieces: m.Pieces}
 	s.Topic, s.Seals, s.Floors, s.BodySize = wire.TopicID(m.Topic), m.Seals, m.Floors, int64(m.Batches)
 	s.Unfinished, s.Cut, s.Unsealed = m.Unfinished, m.Cut, m.Unsealed
 	s.skipped = skipped{m.Skipped, m.SkippedCount, m.SkippedPlaces}
@@ -87,26 +88,17 @@ func ParseSummary(b []byte) (*Summary, error) {
 	for _, r := range m.Records {
 		s.Records = append(s.Records, RecordsSpan{s.extend(int64(r.Size)), r.Through})
 	}
-	s.lanes = make([]laneSummary, len(m.Lanes))
-	for i, l := range m.Lanes {
-		if l.Events > maxBody || s.BodySize > maxBody {
+	for i := range lanes {
+		events := lanes[i].end.End - lanes[i].start.End
+		if events > maxBody || s.BodySize > maxBody {
 			return nil, ErrMalformed
 		}
-		s.lanes[i] = parseLane(l, s.extend(int64(l.Events)*RowSize).Offset)
+		lanes[i].rowsAt = s.extend(int64(events) * RowSize).Offset
 	}
 	if s.BodySize > maxBody || len(s.pieces) != s.Pieces()*proof.Size {
 		return nil, ErrMalformed
 	}
 	return s, nil
-}
-
-func parseLane(m *wire.ChapterLane, rowsAt int64) laneSummary {
-	l := laneSummary{id: lane.ID{Topic: wire.TopicID(m.Topic), Number: m.Number}, rowsAt: rowsAt}
-	l.end.End = m.First + m.Events
-	copy(l.end.Chain[:], m.Chain)
-	l.start = lane.Head{End: m.First, Chain: l.end.Chain}
-	copy(l.start.Chain[:], m.ChainBefore)
-	return l
 }
 
 func (s *Summary) extend(length int64) Span {

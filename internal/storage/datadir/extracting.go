@@ -23,6 +23,8 @@ const (
 	retryEvery = 10
 	// awaitedBytes bounds one read from the stores, which shares the voter's link with votes.
 	awaitedBytes = 4 << 20
+	// togetherBytes bounds the extracts that are built in one pass over a chapter's bundles.
+	togetherBytes = 128 << 20
 )
 
 // errAwaiting means that an extract goes on once the stores have been read.
@@ -137,10 +139,11 @@ func (x *extracts) noteNewest(height uint64, seals []*wire.ExtractSeal, link fun
 
 // buildExtracts tries each topic once, over as many calls as the stores take.
 func (s *Dir) buildExtracts(f *filed) error {
-	e, x, failure := &s.extracting, s.History.extracts, error(nil)
+	e, x := &s.extracting, s.History.extracts
 	if e.builds == nil || e.chapter != f.Hash {
 		e.chapter, e.builds = f.Hash, map[wire.TopicID]*building{}
 	}
+	var builds []*building
 	for _, seal := range f.Seals {
 		topic := wire.TopicID(seal.Topic)
 		floor, _ := x.floor(topic)
@@ -155,22 +158,21 @@ func (s *Dir) buildExtracts(f *filed) error {
 		if e.builds[topic] == nil {
 			e.builds[topic] = &building{seal: seal}
 		}
-		b := e.builds[topic]
-		err := b.failed
-		if err == nil {
-			err = s.buildExtract(f, b)
-		}
-		switch {
-		case err == nil:
-			delete(e.builds, topic)
-		case errors.Is(err, errAwaiting) || !IsAbsent(err) && !errors.Is(err, ErrFull):
-			return err
-		default:
-			b.failed, failure = err, err
-		}
+		builds = append(builds, e.builds[topic])
 	}
-	for _, b := range e.builds {
-		b.failed = nil
+	for left := builds; len(left) > 0; {
+		count := 1
+		for size := left[0].seal.Disk; count < len(left) && size+left[count].seal.Disk <= togetherBytes; count++ {
+			size += left[count].seal.Disk
+		}
+		if err := s.buildTogether(f, left[:count]); err != nil {
+			return err
+		}
+		left = left[count:]
+	}
+	var failure error
+	for _, b := range builds {
+		failure, b.failed = cmp.Or(b.failed, failure), nil
 	}
 	if e.rest = 0; failure != nil {
 		e.rest = retryEvery
@@ -193,31 +195,64 @@ type building struct {
 	body    []byte
 }
 
-func (s *Dir) buildExtract(f *filed, b *building) (err error) {
-	if b.extractor == nil {
-		if b.appended, err = f.appendedTo(wire.TopicID(b.seal.Topic)); err != nil {
-			return err
+// buildTogether reads each bundle once for all the topics in it. One that is missing, or a want of room, stops only the builds that it concerns.
+func (s *Dir) buildTogether(f *filed, builds []*building) error {
+	wanting := map[uint32][]*building{}
+	for _, b := range builds {
+		if b.extractor == nil && b.failed == nil {
+			if b.appended, b.failed = f.appendedTo(wire.TopicID(b.seal.Topic)); b.failed == nil {
+				b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
+			}
 		}
-		b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
+		for _, index := range b.left {
+			wanting[index] = append(wanting[index], b)
+		}
 	}
 	v, err := s.catalog.open(keyOf(f.Summary))
 	if err != nil {
 		return err
 	}
-	for len(b.left) > 0 {
-		entry := v.table.At(int(b.left[0]))
-		switch bundle, err := s.bundleToExtract(v, b.left); {
-		case err == nil:
-			b.add(bundle, entry, b.appended[b.left[0]])
-		case !IsAbsent(err) || errors.Is(err, errAwaiting):
+	for left := slices.Sorted(maps.Keys(wanting)); len(left) > 0; left = left[1:] {
+		if err := s.extractBundle(v, left, wanting[left[0]]); err != nil {
 			return err
-		default:
-			if passed, readErr := s.passLost(f, b, entry); !passed {
-				return cmp.Or(readErr, err)
-			}
+		}
+	}
+	for _, b := range builds {
+		if b.failed == nil {
+			b.failed = s.finishExtract(f, b)
+		}
+		if b.failed == nil {
+			*b = building{seal: b.seal}
+		} else if !IsAbsent(b.failed) && !errors.Is(b.failed, ErrFull) {
+			return b.failed
+		}
+	}
+	return nil
+}
+
+// extractBundle gives the first of some bundles to the builds that want it.
+func (s *Dir) extractBundle(v *payloadIndex, indexes []uint32, builds []*building) error {
+	if builds = slices.DeleteFunc(builds, func(b *building) bool { return b.failed != nil }); len(builds) == 0 {
+		return nil
+	}
+	entry := v.table.At(int(indexes[0]))
+	bundle, err := s.bundleToExtract(v, indexes)
+	if err != nil && (!IsAbsent(err) || errors.Is(err, errAwaiting)) {
+		return err
+	}
+	for _, b := range builds {
+		if err == nil {
+			b.add(bundle, entry, b.appended[indexes[0]])
+		} else if passed, readErr := s.passLost(v.filed, b, entry); !passed {
+			b.failed = cmp.Or(readErr, err)
+			continue
 		}
 		b.left = b.left[1:]
 	}
+	return nil
+}
+
+func (s *Dir) finishExtract(f *filed, b *building) (err error) {
 	if b.summary == nil {
 		if err := b.finish(f); err != nil {
 			*b = building{seal: b.seal}
