@@ -65,6 +65,14 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 // Spread calls piece with each number below n, in any order or at once, and returns when all have.
 type Spread func(n int, piece func(int))
 
+// when keeps to one processor unless the work is worth waking others.
+func (s Spread) when(worthIt bool) Spread {
+	if worthIt {
+		return s
+	}
+	return inTurn
+}
+
 func inTurn(n int, piece func(int)) {
 	for i := range n {
 		piece(i)

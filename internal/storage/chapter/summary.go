@@ -32,6 +32,9 @@ type Extent struct {
 // Span is a range of a body's bytes.
 type Span struct{ Offset, Length int64 }
 
+// To returns the span that goes on to the end of a later one.
+func (s Span) To(last Span) Span { return Span{s.Offset, last.Offset + last.Length - s.Offset} }
+
 // RecordsSpan holds the records of some blocks, up to a height.
 type RecordsSpan struct {
 	Span

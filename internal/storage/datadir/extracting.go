@@ -184,9 +184,9 @@ func (s *Dir) buildExtracts(f *filed) error {
 type building struct {
 	seal      *wire.ExtractSeal
 	extractor *chapter.Extractor
-	appended  map[uint32]map[uint32]wire.MemberID
-	left      []uint32 // the bundles still to add
-	failed    error    // in this try
+	appended  map[uint32]map[uint32]wire.MemberID // of each event, by its bundle and its first byte in that
+	left      []uint32                            // the bundles still to add
+	failed    error                               // in this try
 	// These are read once a bundle is missing.
 	events  map[uint32][]chapter.Stretch
 	digests chapter.Digests
@@ -197,13 +197,11 @@ type building struct {
 
 // buildTogether reads each bundle once for all the topics in it. One that is missing, or a want of room, stops only the builds that it concerns.
 func (s *Dir) buildTogether(f *filed, builds []*building) error {
+	if err := f.begin(builds); err != nil {
+		return err
+	}
 	wanting := map[uint32][]*building{}
 	for _, b := range builds {
-		if b.extractor == nil && b.failed == nil {
-			if b.appended, b.failed = f.appendedTo(wire.TopicID(b.seal.Topic)); b.failed == nil {
-				b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
-			}
-		}
 		for _, index := range b.left {
 			wanting[index] = append(wanting[index], b)
 		}
@@ -213,13 +211,14 @@ func (s *Dir) buildTogether(f *filed, builds []*building) error {
 		return err
 	}
 	for left := slices.Sorted(maps.Keys(wanting)); len(left) > 0; left = left[1:] {
-		if err := s.extractBundle(v, left, wanting[left[0]]); err != nil {
+		if err := s.extractBundle(f, v, left, wanting[left[0]]); err != nil {
 			return err
 		}
 	}
+	records := sync.OnceValues(f.allRecords)
 	for _, b := range builds {
 		if b.failed == nil {
-			b.failed = s.finishExtract(f, b)
+			b.failed = s.finishExtract(b, records)
 		}
 		if b.failed == nil {
 			*b = building{seal: b.seal}
@@ -231,7 +230,7 @@ func (s *Dir) buildTogether(f *filed, builds []*building) error {
 }
 
 // extractBundle gives the first of some bundles to the builds that want it.
-func (s *Dir) extractBundle(v *payloadIndex, indexes []uint32, builds []*building) error {
+func (s *Dir) extractBundle(f *filed, v *payloadIndex, indexes []uint32, builds []*building) error {
 	if builds = slices.DeleteFunc(builds, func(b *building) bool { return b.failed != nil }); len(builds) == 0 {
 		return nil
 	}
@@ -243,7 +242,7 @@ func (s *Dir) extractBundle(v *payloadIndex, indexes []uint32, builds []*buildin
 	for _, b := range builds {
 		if err == nil {
 			b.add(bundle, entry, b.appended[indexes[0]])
-		} else if passed, readErr := s.passLost(v.filed, b, entry); !passed {
+		} else if passed, readErr := s.passLost(f, b, entry); !passed {
 			b.failed = cmp.Or(readErr, err)
 			continue
 		}
@@ -252,9 +251,9 @@ func (s *Dir) extractBundle(v *payloadIndex, indexes []uint32, builds []*buildin
 	return nil
 }
 
-func (s *Dir) finishExtract(f *filed, b *building) (err error) {
+func (s *Dir) finishExtract(b *building, records func() ([]byte, error)) (err error) {
 	if b.summary == nil {
-		if err := b.finish(f); err != nil {
+		if err := b.finish(records); err != nil {
 			*b = building{seal: b.seal}
 			return err
 		}
@@ -299,32 +298,49 @@ func (b *building) add(bundle *batch.Bundle, entry chapter.Bundle, members map[u
 	}
 }
 
-func (b *building) finish(f *filed) (err error) {
-	for _, span := range f.Records {
-		records, err := f.readChecked(span.Span)
-		if err != nil {
-			return err
-		}
-		b.extractor.AddRecords(records)
+func (b *building) finish(read func() ([]byte, error)) error {
+	records, err := read()
+	if err != nil {
+		return err
 	}
+	b.extractor.AddRecords(records)
 	if b.summary, b.body, err = b.extractor.Finish(); err != nil {
 		return errors.Join(ErrDamaged, err) // so the chapter stays, and peers are asked
 	}
 	return nil
 }
 
-// appendedTo returns the member of each of a topic's events, by its bundle and its first byte in that.
-func (f *filed) appendedTo(topic wire.TopicID) (map[uint32]map[uint32]wire.MemberID, error) {
-	rows, err := f.readChecked(f.RowsOf(topic))
-	appended := map[uint32]map[uint32]wire.MemberID{}
-	for i := range chapter.Rows(rows).Len() {
-		row := chapter.Rows(rows).At(i)
-		if appended[row.Bundle] == nil {
-			appended[row.Bundle] = map[uint32]wire.MemberID{}
-		}
-		appended[row.Bundle][row.At] = row.Member
+func (f *filed) allRecords() ([]byte, error) {
+	if len(f.Records) == 0 {
+		return nil, nil
 	}
-	return appended, err
+	return f.readChecked(f.Records[0].To(f.Records[len(f.Records)-1].Span))
+}
+
+// begin tells each new build where its events are. The builds are in order of topic.
+func (f *filed) begin(builds []*building) error {
+	if builds = slices.DeleteFunc(slices.Clone(builds), func(b *building) bool { return b.extractor != nil }); len(builds) == 0 {
+		return nil
+	}
+	rowsOf := func(b *building) chapter.Span { return f.RowsOf(wire.TopicID(b.seal.Topic)) }
+	all := rowsOf(builds[0]).To(rowsOf(builds[len(builds)-1]))
+	read, err := f.readChecked(all)
+	if err != nil {
+		return err
+	}
+	for _, b := range builds {
+		rows := chapter.Rows(read[rowsOf(b).Offset-all.Offset:][:rowsOf(b).Length])
+		b.appended = map[uint32]map[uint32]wire.MemberID{}
+		for i := range rows.Len() {
+			row := rows.At(i)
+			if b.appended[row.Bundle] == nil {
+				b.appended[row.Bundle] = map[uint32]wire.MemberID{}
+			}
+			b.appended[row.Bundle][row.At] = row.Member
+		}
+		b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
+	}
+	return nil
 }
 
 // PutExtract stores an extract that a chapter.Extractor has made.
