@@ -46,7 +46,8 @@ func (r *Runner) keepPace() {
 		pace.Speed = asRate(g.speed)
 	}
 	if g.intake.rate > 0 {
-		pace.Speed, pace.Behind = min(cmp.Or(pace.Speed, group.MaxSpeed), asRate(g.intake.rate)), g.behind || g.intake.starved
+		pace.Speed = min(cmp.Or(pace.Speed, group.MaxSpeed), asRate(g.intake.rate))
+		pace.Late, pace.Behind = true, g.behind || g.intake.starved
 	}
 	for i, l := range lanes {
 		if named := g.standsOut(held[i].Number, l); named != nil && len(pace.Lanes) < group.MaxPaceLanes {
@@ -54,16 +55,16 @@ func (r *Runner) keepPace() {
 		}
 	}
 	s.pace = pace
-	if !s.stating && (isNews(pace, s.stated, g.intake.rate > 0) || (g.behind || g.wary()) && g.periods%restatePeriods == 0) {
+	if !s.stating && (isNews(pace, s.stated) || (g.behind || g.wary()) && g.periods%restatePeriods == 0) {
 		s.statePace()
 	}
 }
 
 // isNews reports whether the group might act otherwise on a pace than on the last one.
-func isNews(pace, last *wire.Pace, late bool) bool {
+func isNews(pace, last *wire.Pace) bool {
 	differ := func(a, b uint64) bool { return min(a, b) < max(a, b)*3/4 }
 	return group.Behind(pace) != group.Behind(last) || pace.Behind != last.GetBehind() ||
-		group.Behind(pace) && differ(pace.Speed, last.GetSpeed()) || late && pace.Speed < last.GetSpeed()/2
+		group.Behind(pace) && differ(pace.Speed, last.GetSpeed()) || pace.Late && !last.GetLate()
 }
 
 // statePace sends a commit of no lane, since one with lanes waits for vouchers, and those queue behind events.
