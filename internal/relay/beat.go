@@ -65,7 +65,7 @@ func (b *beat) wait(now, lastSent time.Time, gap time.Duration) time.Duration {
 }
 
 // setBeat counts the steady producers. Guests keep to the beat, but cannot lengthen it.
-func (r *Relay) setBeat() {
+func (r *Relay) setBeat(least time.Duration) {
 	b, now := &r.beat, r.loop.Now()
 	steady := func(p *producerConn) bool { return now.Sub(p.onBeat) < 2*b.every }
 	b.until(now)
@@ -74,8 +74,9 @@ func (r *Relay) setBeat() {
 		b.steady += quorum.Count(m.producers, steady)
 	}
 	b.rate.Add(float64(b.bytes)/tickEvery.Seconds(), 4)
-	b.bytes, b.every = 0, max(credit.Beat(quorum.Count(r.host.producers, steady)), r.paces.Batches)
+	own := credit.Beat(quorum.Count(r.host.producers, steady))
+	b.bytes, b.every = 0, max(own, least, r.paces.Batches)
 	if b.steady > 0 {
-		r.paces = r.paces.Beside(min(b.every, credit.MaxBeat))
+		r.paces = r.paces.Beside(own)
 	}
 }

@@ -25,3 +25,10 @@ func TestThePaceFollowsBlocksAndTheBrokersDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTwoMembersCanLengthenTheOthersBeat(t *testing.T) {
+	honest := LeastBeat(2, []float64{3, 3, 3, 3, 3, 3, 3})
+	if got := LeastBeat(2, []float64{3, 1000, 3, 3, 1000, 3, 3}); got != honest || honest != Beat(6) {
+		t.Errorf("the least beat is %v, and %v beside two crowds", honest, got)
+	}
+}

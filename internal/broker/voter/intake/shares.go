@@ -86,6 +86,7 @@ func (s *share) punish() { s.waste(batch.MaxBundleBytes) }
 type shares struct {
 	cfg     *Config
 	members wire.PerMember[share]
+	beat    time.Duration
 	counted time.Time
 }
 
@@ -133,6 +134,7 @@ func (ss *shares) tick() {
 	for i, s := range all {
 		busy[i] = s.count(now, ss.budget())
 	}
+	ss.beat = credit.LeastBeat(ss.cfg.Trust.Cluster().Faulty(), busy)
 	for i, pace := range credit.BudgetPaces(credit.Batches(ss.budget()), busy) {
 		all[i].pace = pace
 		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
