@@ -47,11 +47,12 @@ type model struct {
 
 // run returns each stream's rate and the longest time from sending to execution, in the last 2 s of a run.
 func (m model) run(length time.Duration) (rates []float64, longest time.Duration) {
-	return m.runSpaced(length, 0)
+	rates, longest, _ = m.runSpaced(length, 0)
+	return rates, longest
 }
 
-// runSpaced is run, with a gap between blocks.
-func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longest time.Duration) {
+// runSpaced is run, with a gap between blocks. It also returns the longest that any bundle was late, counted from when it was offered.
+func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longest, latest time.Duration) {
 	type bundle struct {
 		stream              wire.StreamID
 		number              uint64
@@ -94,6 +95,7 @@ func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longe
 			if int(b.stream) >= n-m.hasty {
 				add(b, now-ms)
 			}
+			latest = max(latest, now-seconds(float64(b.number*size)/(m.offered[b.stream]*mib)))
 			w.Executed(b.stream, b.number+1, start.Add(now))
 			if outstanding[b.stream] -= size; now > length-measured {
 				rates[b.stream] += float64(size) / mib / measured.Seconds()
@@ -104,7 +106,18 @@ func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longe
 			w.Tick(start.Add(now), blockGap)
 		}
 	}
-	return rates, longest
+	return rates, longest, latest
+}
+
+func TestALoadThatStepsUpFromNothingIsSoonCarried(t *testing.T) {
+	full := []float64{60, 45, 35, 25, 20, 15, 10, 60, 45, 35, 25, 20, 15, 10}
+	for _, offered := range [][]float64{full, {120, 90, 70, 50, 40, 30, 20}, {12, 9, 7, 5, 4, 3, 2}} {
+		for _, trip := range []time.Duration{25 * ms, 60 * ms, 100 * ms, 150 * ms} {
+			if _, _, latest := (model{offered, 800, 0, trip, trip, 0}).runSpaced(4*time.Second, 0); latest > 4*trip {
+				t.Errorf("with %.0f MiB a second and trips of %v, a bundle was %v late", offered, trip, latest)
+			}
+		}
+	}
 }
 
 func TestGrantsKeepAClusterFullAndItsQueueShort(t *testing.T) {
@@ -154,7 +167,7 @@ func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
 // At the end of an overload, the busiest member is the last to have a backlog, and so looks like a flood.
 func TestTheGapBetweenBlocksIsNotBlamedOnTheBusiestMember(t *testing.T) {
 	offered := []float64{200, 10, 8, 6, 5, 4, 2}
-	if rates, _ := (model{offered, 2000, 0, 10 * ms, 80 * ms, 0}).runSpaced(7*time.Second, 40*ms); rates[0] < 0.9*offered[0] {
+	if rates, _, _ := (model{offered, 2000, 0, 10 * ms, 80 * ms, 0}).runSpaced(7*time.Second, 40*ms); rates[0] < 0.9*offered[0] {
 		t.Errorf("members get %.0f of %.0f MiB a second", rates, offered)
 	}
 }
