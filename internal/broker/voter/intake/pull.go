@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -22,6 +23,8 @@ const (
 	firstDelay, maxHedge = 2 * time.Millisecond, 2 * time.Second
 	// While all are slow, one whose bytes are arriving has arrivingFor times as long as the quickest takes.
 	arrivingFor = 8
+	// seenAfter is how long it can take to see that they are, and for a store to say so.
+	seenAfter = credit.Silence + storelink.TickEvery
 	// failureDelay is added to the time of an answer that has no bundle.
 	failureDelay = 20 * time.Millisecond
 	// retryRound is the pause after every peer has been tried.
@@ -162,13 +165,17 @@ func (p *puller) ask(s *search, peers int) {
 			h.observe(p.cfg.Loop.Now().Sub(since))
 		}
 		// Where pulls are quick there is room for more, so f silent peers cost one wait between them.
-		if p.cfg.split() && hedge <= 2*least && peers == 1 {
+		if p.cfg.split() && hedge <= 2*least && peers == 1 && p.owing(s.ref) <= 1 {
 			p.ask(s, max(p.cfg.Trust.Cluster().Faulty(), 1))
 		} else {
 			p.ask(s, 1)
 		}
 	}
 	s.timer = p.cfg.Loop.After(hedge, func() { p.outwait(s, since, passOver) })
+}
+
+func (p *puller) owing(ref batch.Ref) int {
+	return quorum.Count(p.holders, func(h *holder) bool { return h.owes[ref] > 0 })
 }
 
 // bringing reports whether a peer owes a bundle, and its bytes are arriving.
@@ -180,10 +187,8 @@ func (p *puller) bringing(h *holder, ref batch.Ref) bool {
 // that are bringing the bundle is honest. Fewer may be dragging it out, and get only what all peers' times explain.
 func (p *puller) outwait(s *search, asked time.Time, next func()) {
 	waited, faulty := p.cfg.Loop.Now().Sub(asked), p.cfg.Trust.Cluster().Faulty()
-	owing := quorum.Count(p.holders, func(h *holder) bool { return h.owes[s.ref] > 0 })
 	bringing := quorum.Count(p.holders, func(h *holder) bool { return p.bringing(h, s.ref) })
-	// It takes a moment to see that bytes are arriving.
-	if bringing > faulty || bringing > 0 && waited < arrivingFor*p.lag() || owing > faulty && waited < credit.Silence {
+	if bringing > faulty || bringing > 0 && waited < arrivingFor*p.lag() || p.owing(s.ref) > faulty && waited < seenAfter {
 		s.timer = p.cfg.Loop.After(retryRound, func() { p.outwait(s, asked, next) })
 	} else {
 		next()
