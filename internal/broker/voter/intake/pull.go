@@ -62,6 +62,7 @@ type puller struct {
 	pulls    map[batch.Ref]*search
 	room     int                 // for pulls of ordered bundles at once
 	queueing time.Duration       // on this member's own links, which any answer must wait for
+	narrow   trail               // how long f+1 peers have lately been bringing one bundle
 	answered time.Time           // when a pull last brought a bundle
 	gaps     wire.PerMember[int] // pulls of unordered bundles, by member
 	store    func() *store       // for the next pull, or nil if there is none to keep what it would bring
@@ -184,11 +185,15 @@ func (p *puller) bringing(h *holder, ref batch.Ref) bool {
 }
 
 // outwait calls next once it is worth asking another peer, given when the last was asked. One of any f+1
-// that are bringing the bundle is honest. Fewer may be dragging it out, and get only what all peers' times explain.
+// that are bringing the bundle is honest. Fewer may be dragging it out, and get only what others' times explain.
 func (p *puller) outwait(s *search, asked time.Time, next func()) {
 	waited, faulty := p.cfg.Loop.Now().Sub(asked), p.cfg.Trust.Cluster().Faulty()
 	bringing := quorum.Count(p.holders, func(h *holder) bool { return p.bringing(h, s.ref) })
-	if bringing > faulty || bringing > 0 && waited < arrivingFor*p.lag() || p.owing(s.ref) > faulty && waited < seenAfter {
+	if bringing > faulty && waited > slowPull && !asked.IsZero() {
+		p.narrow = trail{lag: min(waited, maxPatience), until: p.cfg.Loop.Now().Add(maxPatience)}
+	}
+	patience, owing := max(arrivingFor*p.lag(), p.narrow.lagAt(p.cfg.Loop.Now())), p.owing(s.ref)
+	if bringing > faulty || bringing > 0 && waited < patience || waited < seenAfter && (owing > faulty || owing > 0 && patience > 0) {
 		s.timer = p.cfg.Loop.After(retryRound, func() { p.outwait(s, asked, next) })
 	} else {
 		next()

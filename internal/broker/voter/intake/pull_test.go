@@ -1,13 +1,17 @@
 package intake
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
 func noStore() *store { return nil }
@@ -34,5 +38,34 @@ func TestEachMemberHasItsOwnRoomForPullsOfUnorderedBundles(t *testing.T) {
 	world.RunFor(3 * retryRound)
 	if started := offer(6, 2); started != maxGapPulls {
 		t.Errorf("pulls that failed made room for %d", started)
+	}
+}
+
+// draggers are stores to which all but the first two peers that are asked supply a bundle at once.
+type draggers struct {
+	payloads.Stores
+	liars []wire.Seat
+}
+
+func (d *draggers) Pull(l loop.Loop, _ payloads.ID, from wire.Seat, ref batch.Ref, done func(*batch.Bundle)) {
+	if len(d.liars) < 2 {
+		d.liars = append(d.liars, from)
+	} else if !slices.Contains(d.liars, from) {
+		l.After(time.Millisecond, func() { done(&batch.Bundle{Ref: ref}) })
+	}
+}
+
+func TestTwoPeersWhoseBytesNeverStopArrivingHoldUpNoPull(t *testing.T) {
+	world, keys, stores := simhost.New(1), identitytest.New(7, 1).Cheap(), &draggers{}
+	trust := identity.NewTrust(keys.Cluster)
+	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
+	cfg := &Config{Loop: process.Loop, Trust: trust, Stores: stores, Arriving: func(from wire.Seat) bool { return slices.Contains(stores.liars, from) }}
+	var p *puller
+	p = newPuller(cfg, func() *store { return &store{state: wire.StoreCondition_SERVING} }, func(_ payloads.ID, b *batch.Bundle) { p.cancel(b.Ref) })
+	for number := range uint64(100) {
+		p.need(batch.Ref{Stream: 1, Number: number})
+		if world.RunFor(50 * time.Millisecond); len(p.pulls) > 0 {
+			t.Fatalf("bundle %d has not come", number)
+		}
 	}
 }
