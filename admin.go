@@ -112,7 +112,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		}
 	}
 	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {
-		return nil, fmt.Errorf("version %d of the rules has no stores, skips, reading keys or overlap of CAs: run tallylog cluster upgrade first", rules)
+		return nil, fmt.Errorf("version %d of the rules cannot make this change: run tallylog cluster upgrade first", rules)
 	}
 	checked, err := current.Next(next)
 	if err != nil {

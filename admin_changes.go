@@ -99,7 +99,7 @@ func UpdateGroup(name string, edit func(*GroupConfig)) Change {
 		edit((*GroupConfig)(&group))
 		was := c.Groups[i]
 		if c.Groups[i], err = group.Wire(c, was.Start); err == nil {
-			c.Groups[i].Paused = was.Paused
+			c.Groups[i].Paused, c.Groups[i].Bounds = was.Paused, was.Bounds
 		}
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -47,6 +48,7 @@ type HistoryEntry struct {
 }
 
 // LedgerEntry credits a worker with the offsets [From, To). Each committed offset is in exactly one of its group's.
+// One that a vote rejected has no Worker or Member.
 type LedgerEntry struct {
 	HistoryEntry
 	From uint64 `json:"from"`
@@ -61,6 +63,8 @@ type RejectedEvent struct {
 	HistoryEntry
 	Offset uint64 `json:"offset"`
 	Reason string `json:"reason"`
+	// Approvers names the members that voted for it, with commas between, if no worker rejected it.
+	Approvers string `json:"approvers,omitempty"`
 }
 
 // LaneMove is a lane passing from Previous to Worker. Either is 0 for no owner.
@@ -114,7 +118,11 @@ func newLedgerEntry(cluster *identity.Cluster, r *wire.GroupRecord) LedgerEntry 
 }
 
 func newRejectedEvent(cluster *identity.Cluster, r *wire.GroupRecord, offset uint64) RejectedEvent {
-	return RejectedEvent{newHistoryEntry(cluster, r), offset, r.Reason}
+	var approvers []string
+	for _, member := range r.Approvers {
+		approvers = append(approvers, cluster.Member(wire.MemberID(member)).GetName())
+	}
+	return RejectedEvent{newHistoryEntry(cluster, r), offset, r.Reason, strings.Join(approvers, ",")}
 }
 
 func newLaneMove(cluster *identity.Cluster, r *wire.GroupRecord) LaneMove {

@@ -64,6 +64,13 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 			Start  []uint64 `json:"start,omitempty"`
 			Paused string   `json:"paused,omitempty"`
 		}{GroupOf(whole, g), g.Start, lane.Set(g.Paused).String()})
+		bounds := identity.BoundsOf(g)
+		if len(bounds.Until) > 0 {
+			all["group "+g.Name]["until"] = fmt.Sprint(bounds.Until)
+		}
+		for _, r := range bounds.Rejections {
+			all["group "+g.Name][fmt.Sprintf("rejects lane %d, offset %d", r.Lane, r.Offset)] += r.Reason
+		}
 	}
 	return all
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -23,6 +24,7 @@ type Lane struct {
 	wanted  wire.Cause
 	lost    bool
 	births  []uint64 // as in its grant
+	until   *uint64  // likewise
 
 	taken, done, committed uint64
 	reached                uint64      // the most that was taken before a Rewind
@@ -51,18 +53,26 @@ func (l *Lane) Take() (first uint64, events []fetch.Event) {
 // take is Take for a user that tells the fetcher itself when it begins on the events.
 func (l *Lane) take() (first uint64, events []fetch.Event) {
 	owed := l.Owes()
-	if l.released && !owed || !l.Leased() {
+	if l.released && !owed || !l.Leased() || l.left(l.taken) == 0 {
 		return l.taken, nil
 	}
 	if _, events = l.session.fetcher.Take(l.Number); len(events) == 0 {
 		return l.taken, nil
 	}
-	first = l.taken
+	first, events = l.taken, events[:min(uint64(len(events)), l.left(l.taken))]
 	if l.taken += uint64(len(events)); owed && !l.Owes() {
 		l.Hurry()
 		l.discardUnwanted()
 	}
 	return first, events
+}
+
+// left returns how many events the grant covers from an offset on.
+func (l *Lane) left(offset uint64) uint64 {
+	if l.until == nil {
+		return math.MaxUint64
+	}
+	return *l.until - min(offset, *l.until)
 }
 
 // Ready returns the cost of what Take would return, and the lane's share of memory.
@@ -126,9 +136,9 @@ func (l *Lane) Hurry() {
 	l.session.flushSoon()
 }
 
-// hurryAtBirth commits at once what a child of a split waits for.
+// hurryAtBirth commits at once what a child of a split waits for, or the last that the grant covers.
 func (l *Lane) hurryAtBirth() {
-	if slices.ContainsFunc(l.births, func(birth uint64) bool { return l.committed < birth && birth <= l.done }) {
+	if slices.ContainsFunc(l.births, func(birth uint64) bool { return l.committed < birth && birth <= l.done }) || l.advanced() && l.left(l.done) == 0 {
 		l.Hurry()
 	}
 }

@@ -75,3 +75,13 @@ func (s *State) historyFrom(version uint64) []*wire.AppliedChange {
 	}
 	return s.history[first:end:end]
 }
+
+// Approvers returns those of the last change that made something true of the parts that it changed.
+func (s *State) Approvers(holds func(*wire.Cluster) bool) []uint32 {
+	for _, change := range slices.Backward(s.history) {
+		if holds(change.GetAfter()) && !holds(change.GetBefore()) {
+			return change.GetProposal().GetApprovers()
+		}
+	}
+	return nil
+}

@@ -38,7 +38,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity}
 	for number, l := range g.Lanes {
 		info.Lanes = append(info.Lanes, &wire.GroupLaneInfo{
-			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: env.Lanes.End(g.laneID(number)),
+			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: g.laneEnd(env, number),
 			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l), Birth: l.Birth, Paused: l.Paused, Pausers: l.Pausers,
 		})
 		if env.Cluster.Rules() >= identity.FifthRules {

@@ -29,8 +29,8 @@ func (gs *Groups) Figures(env Env, expired func(lane.ID) uint64) []Figures {
 		stallAge := g.config(env).GetStallAge()
 		for number, l := range g.Lanes {
 			id := g.laneID(number)
-			f.Lag += env.Lanes.End(id) - l.Committed
-			f.Holding = f.Holding || l.Committed < expired(id)
+			f.Lag += g.laneEnd(env, int(id.Number)) - l.Committed
+			f.Holding = f.Holding || l.Committed < expired(id) && !finished(l)
 			f.Oldest = max(f.Oldest, time.Duration(lag(env, l)))
 			if waits(l) {
 				continue

@@ -34,6 +34,8 @@ type Env struct {
 	Checkpoints func(wire.TopicID) []*wire.RetentionMark
 	// Splits may be nil if no topic has had any.
 	Splits func(wire.TopicID) lane.Splits
+	// Approvers returns those of the last change that made something true of the configuration.
+	Approvers func(holds func(*wire.Cluster) bool) []uint32
 	// Room is that of the block.
 	Room wire.Room
 	// Reserve is nil unless the disks are known to be down to it, under the fourth rules.
@@ -164,6 +166,9 @@ func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
 	gs.keepReserve(env)
 	for _, g := range gs.groups {
+		if len(g.config(env).GetBounds()) > 0 {
+			g.reviewBounds(env)
+		}
 		g.openChildren(env)
 		if env.Elapsed-g.ReviewedAt >= reviewPeriod && len(g.Lanes) > 0 {
 			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it
@@ -185,7 +190,7 @@ func (gs *Groups) EndBlock(env Env) Changes {
 // whether any group reads it.
 func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
 	for _, g := range gs.groups {
-		if wire.TopicID(g.Topic) != id.Topic || int(id.Number) >= len(g.Lanes) {
+		if wire.TopicID(g.Topic) != id.Topic || int(id.Number) >= len(g.Lanes) || finished(g.Lanes[id.Number]) {
 			continue
 		}
 		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {

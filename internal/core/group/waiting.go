@@ -11,7 +11,7 @@ import (
 // A child of a split waits until its keys' earlier events are committed: those of its parent
 // below its birth, and those that the parent itself waits for.
 
-func waits(l *wire.GroupLaneState) bool { return l.Birth != nil || l.Paused }
+func waits(l *wire.GroupLaneState) bool { return l.Birth != nil || l.Paused || finished(l) }
 
 func (env Env) birth(id lane.ID) *wire.Birth {
 	if env.Splits == nil {

@@ -55,7 +55,7 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 
 	"tallylog.Commit.emission": true, "tallylog.Topic.only_from": true,
 
-	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true,
+	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true, "tallylog.Group.bounds": true,
 
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true, "tallylog.Topic.lost": true,
 	"tallylog.Member.topic_keys": true, "tallylog.Revoke.publication": true,

@@ -89,8 +89,8 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 	usesFifthRules := func(t *wire.Topic) bool {
 		return len(t.OnlyFrom) > 0 || len(t.Dictionary) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
 	}
-	paused := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused) > 0 })
-	if r < FifthRules && (paused || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
+	inGroups := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused)+len(g.Bounds) > 0 })
+	if r < FifthRules && (inGroups || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
 		config.Roster = nil
 		for _, m := range config.Members {
@@ -101,7 +101,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 			t.Private, t.Lost, t.FirstLanes = false, nil, 0
 		}
 		for _, g := range config.Groups {
-			g.Paused = nil
+			g.Paused, g.Bounds = nil, nil
 		}
 	}
 	return config

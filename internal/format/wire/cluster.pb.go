@@ -590,6 +590,7 @@ type Group struct {
 	Start           []uint64               `protobuf:"varint,8,rep,packed,name=start,proto3" json:"start,omitempty"`                      // first offset of each lane; empty for the oldest kept
 	AllowSkips      bool                   `protobuf:"varint,9,opt,name=allow_skips,json=allowSkips,proto3" json:"allow_skips,omitempty"` // gateways let Kafka consumers seek past uncommitted events
 	Paused          []byte                 `protobuf:"bytes,12,opt,name=paused,proto3" json:"paused,omitempty"`                           // from the fifth rules: a lane.Set, by vote
+	Bounds          []byte                 `protobuf:"bytes,15,opt,name=bounds,proto3" json:"bounds,omitempty"`                           // likewise: an encoded GroupBounds
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -690,6 +691,13 @@ func (x *Group) GetAllowSkips() bool {
 func (x *Group) GetPaused() []byte {
 	if x != nil {
 		return x.Paused
+	}
+	return nil
+}
+
+func (x *Group) GetBounds() []byte {
+	if x != nil {
+		return x.Bounds
 	}
 	return nil
 }
@@ -1020,7 +1028,7 @@ const file_cluster_proto_rawDesc = "" +
 	"dictionary\x18\x0f \x01(\fR\n" +
 	"dictionary\"\x1b\n" +
 	"\x05Split\x12\x12\n" +
-	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xb5\x02\n" +
+	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xcd\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
@@ -1032,7 +1040,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05start\x18\b \x03(\x04R\x05start\x12\x1f\n" +
 	"\vallow_skips\x18\t \x01(\bR\n" +
 	"allowSkips\x12\x16\n" +
-	"\x06paused\x18\f \x01(\fR\x06paused\"\xc9\x02\n" +
+	"\x06paused\x18\f \x01(\fR\x06paused\x12\x16\n" +
+	"\x06bounds\x18\x0f \x01(\fR\x06bounds\"\xc9\x02\n" +
 	"\bSettings\x12#\n" +
 	"\rretention_age\x18\x01 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12)\n" +

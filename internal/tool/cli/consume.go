@@ -19,7 +19,7 @@ type consumeFlags struct {
 	emit, emitFormat string
 	lanes            []int
 	offset           offsetFlag
-	since            timeFlag
+	since, until     timeFlag
 	untilEnd         bool
 	count            uint64
 }
@@ -87,12 +87,14 @@ batch is committed.`,
 	// It makes the command end by itself (gain not measured). It is off, since a consumer should also get
 	// later events. Turn it on in scripts and batch jobs. See journal/decisions/settling.md.
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
+	f.Var(&flags.until, "until", "wait for this "+timeUsage+", and exit after the last event from before it")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
 	f.StringVar(&flags.key, "key", "", "print only events with this `KEY`, and read only its lane")
 	startFlags(cmd, &flags.offset, &flags.since)
 	f.Uint64VarP(&flags.count, "count", "n", 0, "exit after `N` events")
 	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value, and read emitted lines so too")
 	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
+	cmd.MarkFlagsMutuallyExclusive("until", "until-end")
 	cmd.MarkFlagsMutuallyExclusive("group", "lanes")
 	cmd.MarkFlagsMutuallyExclusive("group", "key")
 	cmd.MarkFlagsMutuallyExclusive("group", "count")

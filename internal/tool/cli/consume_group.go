@@ -96,7 +96,7 @@ func (r *consumption) awaitCommitted(ctx context.Context) error {
 			err = fmt.Errorf("%w: group %q %w: it was deleted and made again", tallylog.ErrRefused, r.group, tallylog.ErrNotFound)
 		}
 		return err == nil && !slices.ContainsFunc(group.Lanes[:len(r.ranges)], func(l tallylog.GroupLane) bool {
-			return l.Committed < r.ranges[l.Lane].End
+			return l.Committed < min(l.End, r.ranges[l.Lane].End)
 		}), err
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -34,13 +36,31 @@ type consumption struct {
 }
 
 func (r *consumption) run(ctx context.Context, topic string) error {
-	if err := r.open(ctx, topic); err != nil {
+	r.untilEnd = r.untilEnd || !r.until.IsZero()
+	if err := r.openUntil(ctx, topic); err != nil {
 		return r.ended(ctx, err)
 	}
 	if r.group != "" {
 		return r.work(ctx, topic)
 	}
 	return cmp.Or(r.read(ctx, topic), r.out.flush())
+}
+
+// openUntil has the lanes end at the cut, if one is asked for.
+func (r *consumption) openUntil(ctx context.Context, name string) error {
+	if r.until.IsZero() {
+		return r.open(ctx, name)
+	}
+	cut, err := r.app.awaitCut(ctx, r.client, name, r.until.Time)
+	if err == nil {
+		err = r.open(ctx, name)
+	}
+	for i, l := range r.ranges {
+		if r.ranges[i].End = lane.At(cut.Ends, i); r.ranges[i].End < l.Start {
+			return fmt.Errorf("the events of lane %d before the cut are %w", i, tallylog.ErrTrimmed)
+		}
+	}
+	return err
 }
 
 func (r *consumption) open(ctx context.Context, name string) error {

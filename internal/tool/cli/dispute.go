@@ -164,13 +164,16 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 		t.row("Result of", fmt.Sprintf("topic %s, lane %d, offsets %d to %d, committed with it by worker %d of group %s", in.Topic, in.Lane, in.From, in.To-1, in.Worker, in.Group))
 	}
 	for _, c := range e.Commits {
+		if c.Worker == 0 {
+			continue
+		}
 		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", groupOf(c.HistoryEntry), c.Worker, c.Member, cellText(c.Time)))
 		if len(c.WorkerKey) > 0 {
 			t.row("", fmt.Sprintf("which signed that with key %x", c.WorkerKey))
 		}
 	}
 	for _, r := range e.Rejections {
-		t.row("Rejected", fmt.Sprintf("in group %s: %s", groupOf(r.HistoryEntry), r.Reason))
+		t.row("Rejected", fmt.Sprintf("in group %s%s: %s", groupOf(r.HistoryEntry), when(r.Approvers != "", ", by the vote of "+r.Approvers), r.Reason))
 	}
 	if len(e.Commits) == 0 {
 		t.row("Committed", "the proof shows no commit")

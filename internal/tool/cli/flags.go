@@ -44,7 +44,7 @@ func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
 	return err
 }
 
-const timeUsage = "`TIME`, as in 2027-01-04T09:00:00Z, or so long ago, as in 15m"
+const timeUsage = "`TIME`, as in 2027-01-04T09:00:00Z, 17:00 for today in this zone, or 15m ago as 15m"
 
 func startFlags(cmd *cobra.Command, offset *offsetFlag, since *timeFlag) {
 	cmd.Flags().Var(offset, "offset", "start each lane at `OFFSET`: a number, -N for its last N events, start or end")
@@ -122,8 +122,11 @@ func (f *timeFlag) Set(text string) (err error) {
 		f.Time = time.Now().Add(-ago.Abs())
 		return nil
 	}
+	if f.Time, err = time.ParseInLocation("2006-01-02 15:04", time.Now().Format("2006-01-02 ")+text, time.Local); err == nil {
+		return nil
+	}
 	if f.Time, err = time.Parse(time.RFC3339, text); err != nil {
-		return errors.New("give a time with its zone, as in 2027-01-04T09:00:00Z, or how long ago, as in 15m")
+		return errors.New("give a time with its zone, as in 2027-01-04T09:00:00Z, one of today, as in 17:00, or how long ago, as in 15m")
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 func (a *app) group() *cobra.Command {
 	return parent("group", "List, describe and change consumer groups, and look up their history",
 		a.groupList(), a.groupDescribe(), a.groupLedger(), a.groupRejected(), a.groupMoves(),
-		a.groupCreate(), a.groupUpdate(), a.groupDelete(), a.groupPause(), a.groupResume())
+		a.groupCreate(), a.groupUpdate(), a.groupDelete(), a.groupPause(), a.groupResume(), a.groupReject(), a.groupWait())
 }
 
 // groupSummary has no activity if the profile may not read the group's topic.

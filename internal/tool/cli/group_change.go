@@ -34,6 +34,7 @@ type groupStart struct {
 func (a *app) groupCreate() *cobra.Command {
 	var group tallylog.GroupConfig
 	var start groupStart
+	var until timeFlag
 	cmd := &cobra.Command{
 		Use:   "create GROUP --topic TOPIC --members MEMBERS",
 		Short: "Propose a new group, from the oldest kept events or any later place",
@@ -46,10 +47,15 @@ func (a *app) groupCreate() *cobra.Command {
 	require(cmd, "members")
 	startFlags(cmd, &start.offset, &start.since)
 	cmd.Flags().Var(&start.lanes, "lane-offsets", "start some lanes elsewhere: `LANE=OFFSET`,...")
+	cmd.Flags().Var(&until, "until", "end before the first event appended from this "+timeUsage)
 	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
 		group.Name = args[0]
 		offsets, err := start.resolve(ctx, c, group.Topic)
-		return tallylog.CreateGroup(group, offsets), err
+		if err != nil || until.IsZero() {
+			return tallylog.CreateGroup(group, offsets), err
+		}
+		cut, err := c.Cut(ctx, group.Topic, until.Time)
+		return tallylog.CreateGroupUntil(group, offsets, cut), err
 	})
 }
 

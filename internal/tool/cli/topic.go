@@ -13,7 +13,7 @@ import (
 
 func (a *app) topic() *cobra.Command {
 	return parent("topic", "List, describe, create and change topics",
-		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate(), a.topicDictionary(), a.topicSplit())
+		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate(), a.topicDictionary(), a.topicCut(), a.topicSplit())
 }
 
 func printTopics(t *table, all ...tallylog.TopicConfig) {

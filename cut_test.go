@@ -1,0 +1,105 @@
+package tallylog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestEveryMemberGetsOneCutAndAGroupCanEndThere(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		c, at, stop := cluster.Client(1), time.Now().Add(time.Second), sendCounts(t, cluster.Client(3))
+		cut, err := c.Cut(t.Context(), tallytest.Topic, at)
+		must(t, err)
+		applyChanges(t, cluster, tallylog.CreateGroupUntil(tallylog.GroupConfig{Name: "day", Topic: tallytest.Topic, Members: []string{"*"}}, nil, cut))
+		applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 4), tallylog.DeleteGroup(tallytest.Group))
+		time.Sleep(500 * time.Millisecond)
+		stop()
+		if again, err := cluster.Client(2).Cut(t.Context(), tallytest.Topic, at); !slices.Equal(again.Ends, append(slices.Clone(cut.Ends), 0, 0)) || cut.Ends[0] == 0 {
+			t.Fatalf("the cuts are %v and %v: %v", cut, again, err)
+		}
+		for r, err := range c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}) {
+			if before := r.Lane < 2 && r.Offset < cut.Ends[r.Lane]; err != nil || before != r.Appended.Before(at) {
+				t.Fatalf("%+v is on the wrong side of %v: %v", r, cut, err)
+			}
+		}
+
+		var handled atomic.Uint64
+		w, err := c.NewWorker(tallylog.WorkerConfig{Group: "day"}, func(_ context.Context, b tallylog.Batch) error {
+			handled.Add(uint64(len(b.Events)))
+			return nil
+		})
+		must(t, err)
+		go func() { _ = w.Run(t.Context()) }()
+		must(t, c.AwaitCommitted(t.Context(), "day", cut))
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = time.Second }))
+		time.Sleep(5 * time.Second)
+		ranges, err := c.DescribeTopic(t.Context(), tallytest.Topic)
+		if handled.Load() != cut.Ends[0]+cut.Ends[1] || err != nil || ranges[0].Start != ranges[0].End {
+			t.Errorf("%d events were handled for %v, and %v are kept: %v", handled.Load(), cut, ranges, err)
+		}
+		cut.Ends = []uint64{ranges[0].End}
+		if err := c.AwaitCommitted(t.Context(), "day", cut); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Errorf("a wait past the group's end: %v", err)
+		}
+	})
+}
+
+func TestAVotePassesAnEventThatNoHandlerCanGetPast(t *testing.T) {
+	for name, poisoned := range map[string]func(context.Context) error{
+		"it fails": func(context.Context) error { return errors.New("poison") },
+		"it hangs": func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			madeup.Test(t, func(t *testing.T) {
+				cluster := oneLane(t, "a", "poison", "poison", "b", "poison", "c")
+				applyChanges(t, cluster, tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.HandoffDeadline.Duration = time.Second }))
+				c, settled := cluster.Client(1), make(chan string, 100)
+				runWorker(t, c, tallylog.WorkerConfig{}, func(ctx context.Context, b tallylog.Batch) error {
+					if slices.ContainsFunc(b.Events, func(r tallylog.Record) bool { return string(r.Value) == "poison" }) {
+						return poisoned(ctx)
+					}
+					for _, r := range b.Events {
+						settled <- string(r.Value)
+					}
+					return nil
+				})
+				reject := func(offset uint64) tallylog.Change {
+					return tallylog.RejectEvent(tallytest.Group, tallylog.Position{Offset: offset}, "no parser takes it")
+				}
+				time.Sleep(time.Second)
+				applyChanges(t, cluster, reject(4), reject(1), reject(2))
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				must(t, c.AwaitCommitted(ctx, tallytest.Group, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{6}}))
+				if got := <-settled + <-settled + <-settled; got != "abc" || len(settled) > 0 {
+					t.Errorf("the worker settled %s, and %d more", got, len(settled))
+				}
+				ledger, err := collect(c.Ledger(ctx, tallylog.HistoryFilter{Group: tallytest.Group}))
+				var credited []string
+				for _, e := range ledger {
+					credited = append(credited, fmt.Sprint(e.From, e.To, e.Member))
+				}
+				if got := strings.Join(credited, ","); got != "0 1bank-1,1 2,2 3,3 4bank-1,4 5,5 6bank-1" {
+					t.Errorf("the ledger has %s: %v", got, err)
+				}
+				proof, err := c.Prove(ctx, tallytest.Topic, 0, 4)
+				must(t, err)
+				f, err := c.Verify(proof)
+				if must(t, err); len(f.Event.Rejections) != 1 || strings.Count(f.Event.Rejections[0].Approvers, "bank-") != 3 {
+					t.Errorf("the proof has the rejections %+v", f.Event.Rejections)
+				}
+			})
+		})
+	}
+}
