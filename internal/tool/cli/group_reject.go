@@ -13,7 +13,7 @@ func (a *app) groupReject() *cobra.Command {
 	var reason string
 	cmd := &cobra.Command{
 		Use: "reject GROUP --lane N --offset N --reason TEXT", Short: "Propose that a group pass an event which no handler can get past",
-		Example: "  tallylog group reject settlement --lane 7 --offset 12 --reason 'it crashes the parser'",
+		Example: "  tallylog group reject settlement --lane 7 --offset 12 --reason unparsable",
 		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
 	}
 	cmd.Flags().IntVar(&at.Lane, "lane", 0, "the event's lane")
