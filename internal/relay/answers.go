@@ -64,7 +64,7 @@ func (r *Relay) tellDue() {
 // tell sends a producer its pace and grant, and any results that have gathered.
 func (r *Relay) tell(p *producerConn) {
 	p.pace = r.paceOf(p)
-	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slowness())}
+	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slownessFor(p.member))}
 	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
 	if p.member.own {
 		m.Wait = int64(r.nextWord())

@@ -34,10 +34,14 @@ func (l *lag) tick(delay, quiet time.Duration, late bool) {
 	}
 }
 
-// slowness is what producers are told, so that they can go to a relay that is well.
-func (r *Relay) slowness() stall.Slowness {
-	if r.stream == nil {
-		return r.stalls.Slowness()
+// slownessFor is what a member's producers are told, so that they can go to a relay that is well.
+func (r *Relay) slownessFor(m *member) stall.Slowness {
+	slowness := r.stalls.Slowness()
+	if s := r.stream; s != nil {
+		slowness = max(slowness, s.lag.slowness)
 	}
-	return max(r.stalls.Slowness(), r.stream.lag.slowness)
+	if !m.own && (r.stream == nil || r.stream.late) { // guests would get only the least window
+		slowness = max(slowness, stall.Well+1)
+	}
+	return slowness
 }

@@ -32,9 +32,10 @@ type route struct {
 	asked time.Duration
 	beat  beat
 	// attempt counts connections, so that an old one's callbacks do nothing.
-	attempt int
-	redial  time.Duration
-	scout   scout
+	attempt  int
+	redial   time.Duration
+	scout    scout
+	slowness stall.Slowness // as the relay last said
 	// slowUntil is how long it stays at a relay that says that it is slow, and zero at any other.
 	slowUntil time.Time
 	stayed    int // chances to leave a slow relay that it has passed
@@ -104,7 +105,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 
 func (r *route) use(l *line) {
 	r.hangUp()
-	r.line, r.current, r.slowUntil = l, l.to, time.Time{}
+	r.line, r.current, r.slowness, r.slowUntil = l, l.to, 0, time.Time{}
 	r.sent, r.bytes, r.grant, r.beat = 0, 0, fullBytes, beat{rested: true}
 	r.watch.restart()
 }

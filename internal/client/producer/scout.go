@@ -55,13 +55,22 @@ func (r *route) reject() {
 }
 
 func (r *route) greeted(m *wire.ToProducer) {
-	if stall.Slowness(m.Slowness) > stall.Well {
+	if !r.worthMoving(stall.Slowness(m.Slowness)) {
 		r.reject()
 		r.p.flow()
 		return
 	}
 	r.scout.greeting = m
 	r.moveIfReady()
+}
+
+// worthMoving takes what the scout's relay says of itself.
+func (r *route) worthMoving(slowness stall.Slowness) bool {
+	if r.scout.why == betterRelay {
+		return slowness <= max(stall.Well, r.slowness)
+	}
+	// Any relay is better than another member's that is far slower than the brokers explain, which may be on purpose.
+	return slowness <= stall.Well || r.guest() && r.watch.slow()
 }
 
 // moveIfReady waits until nothing is in flight, so that nothing is sent twice. Another member's slow relay might never get there.
@@ -87,6 +96,7 @@ func (r *route) flee() {
 
 // noteSlowness takes the relay's word on itself, which can only cost it producers. They go at different times, in case a few are enough.
 func (r *route) noteSlowness(said stall.Slowness) {
+	r.slowness = said
 	switch now := r.p.loop.Now(); {
 	case said < stall.Slow:
 		r.slowUntil = time.Time{}

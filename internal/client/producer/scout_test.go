@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/stall"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -72,4 +74,19 @@ func TestAProducerLeavesARelayWhoseLinksToBrokersHaveSlowed(t *testing.T) {
 	last := s.send(nil)
 	c.Await("it has a quick result", 50*time.Millisecond, func() bool { return final(last) })
 	s.expectAllOnceInOrder()
+}
+
+func TestAGuestLeavesAHostileRelayThoughNoOtherIsWell(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	hostile := c.Relay(2)
+	c.Nodes[1].Kill()
+	s := open(t, c, 1, "", func(m *wire.ToProducer) { m.Slowness = uint32(stall.Slow) })
+	load(c, 200*time.Millisecond, s)
+	for range 80 {
+		hostile.Machine.Latency += 2 * time.Millisecond
+		load(c, 100*time.Millisecond, s)
+	}
+	last := s.send(nil)
+	c.Await("it has a quick result", 100*time.Millisecond, func() bool { return final(last) })
 }
