@@ -41,6 +41,8 @@ type Config struct {
 	Delayed func() bool
 	// Storeless, if set, says whether all of the member's stores are down. It is called on Loop.
 	Storeless func() bool
+	// Away, if set, says whether a member has a broker that this one has not heard lately. It is called on Loop.
+	Away func(wire.MemberID) bool
 	Log       *slog.Logger
 }
 
@@ -63,7 +65,7 @@ type caller struct {
 
 // New starts answering workers.
 func New(config Config) *Presence {
-	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
+	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}, away: config.Away}}
 	p.meterOf = fair.Meters(config.Loop, allowance, allowance)
 	config.Network.Serve(config.Loop, channel.Presence, p.open)
 	return p
@@ -79,6 +81,7 @@ func (p *Presence) Executed(block *state.Executed) {
 		changed := !workers.Same(p.workers)
 		p.workers = workers
 		if changed {
+			p.silence.follow(cluster, workers)
 			p.refresh()
 		}
 		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
@@ -110,7 +113,6 @@ func (p *Presence) open(conn transport.Conn) transport.Handler {
 // refresh acts on a change of sessions. Nobody pays for that, so it pushes a worker's assignment
 // on one connection only, the newest that lacks it. Others get it with their next heartbeat.
 func (p *Presence) refresh() {
-	p.silence.follow(p.workers)
 	pushed := map[wire.WorkerID]bool{}
 	for _, c := range slices.Backward(p.callers) {
 		if !pushed[c.worker] && p.update(c) > 0 {

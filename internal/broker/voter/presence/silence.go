@@ -46,12 +46,15 @@ type silence struct {
 	resumedAt, settledAt time.Time
 	watches              map[wire.WorkerID]*watch
 	storeless            bool
+	away func(wire.MemberID) bool // as in Config
 }
 
 type watch struct {
+	timeout time.Duration // of its session
 	caller       *caller // that was last heard
 	heardAt      time.Time
 	beatAt       time.Time     // likewise, but no outage moves it
+	promisedUntil time.Time // its lease ends before
 	slow         bool          // as it said then
 	delayedFor   time.Duration // the broker's total then
 	grants       []*wire.Grant
@@ -91,7 +94,7 @@ func (s *silence) excuse(w *watch, gap time.Duration) {
 }
 
 // follow watches exactly the live sessions.
-func (s *silence) follow(workers group.Workers) {
+func (s *silence) follow(cluster *identity.Cluster, workers group.Workers) {
 	s.calmUntil = time.Time{}
 	maps.DeleteFunc(s.watches, func(id wire.WorkerID, _ *watch) bool {
 		_, live := workers.Get(id)
@@ -99,7 +102,8 @@ func (s *silence) follow(workers group.Workers) {
 	})
 	for w := range workers.All() {
 		if s.watches[w.ID] == nil {
-			s.watches[w.ID] = &watch{heardAt: s.now, delayedFor: s.delayedFor}
+			timeout := time.Duration(cluster.Group(w.Group).GetSessionTimeout())
+			s.watches[w.ID] = &watch{timeout: timeout, heardAt: s.now, promisedUntil: s.now.Add(timeout), delayedFor: s.delayedFor}
 		}
 		s.watches[w.ID].noteGrants(w.Assignment.Grants, s.now)
 	}
@@ -122,6 +126,10 @@ func (w *watch) noteGrants(grants []*wire.Grant, now time.Time) {
 // still end the session.
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
+	promise := min(max(cmp.Or(time.Duration(c.unanswered.Promise), w.timeout), w.timeout/2), slowTimeouts*w.timeout)
+	if c.unanswered.Promise = int64(promise); now.Add(promise).After(w.promisedUntil) {
+		w.promisedUntil = now.Add(promise)
+	}
 	w.caller, w.heardAt, w.hungUpAt, w.grantedAt = c, now, time.Time{}, time.Time{}
 	w.beatAt, w.slow, w.delayedFor, w.spared = now, c.unanswered.Slow, s.delayedFor, false
 	return s.steady >= w.accusedUntil
@@ -133,10 +141,14 @@ func (s *silence) hungUp(c *caller, now time.Time) {
 	}
 }
 
-// allowed is how long a worker may go unheard. Leases rely on its being at least the timeout.
-func (s *silence) allowed(w *watch, timeout time.Duration) time.Duration {
-	allowed := slowTimeouts * timeout
-	if !w.slow {
+// allowed is how long a worker may go unheard, if no promise lasts longer.
+func (s *silence) allowed(w *watch, member wire.MemberID) time.Duration {
+	timeout, allowed := w.timeout, slowTimeouts*w.timeout
+	switch {
+	case w.slow:
+	case !w.spared && s.away != nil && s.away(member): // so its site is lost, and it has not merely paused
+		allowed = timeout / 2
+	default:
 		allowed = min(timeout+s.delayedFor-w.delayedFor, allowed)
 	}
 	if !w.grantedAt.IsZero() {
@@ -164,12 +176,12 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	calm := outage
 	listing := !cluster.Rules().Retired() && s.now.Sub(s.listedAt) >= restateEvery
 	for worker := range workers.All() {
-		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
+		w := s.watches[worker.ID]
 		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
-		if (gone || s.now.Sub(w.heardAt) >= s.allowed(w, timeout)) && s.now.Sub(w.statedAt) >= restateEvery {
+		if (gone || !s.now.Before(w.promisedUntil) && s.now.Sub(w.heardAt) >= s.allowed(w, worker.Member)) && s.now.Sub(w.statedAt) >= restateEvery {
 			silent = append(silent, uint64(worker.ID))
 		}
-		if listing && s.now.Sub(w.heardAt) >= timeout/2 {
+		if listing && s.now.Sub(w.heardAt) >= w.timeout/2 {
 			unheard, s.listedAt = append(unheard, uint64(worker.ID)), s.now
 		}
 		if calm = min(calm, timeout/2-s.now.Sub(w.heardAt)); !w.hungUpAt.IsZero() || !w.strandedAt.IsZero() {
