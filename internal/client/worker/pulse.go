@@ -56,10 +56,10 @@ type pulse struct {
 type brokerWord struct {
 	version uint64
 	hash    proof.Hash // of its assignment
-	// answered is when the heartbeat that it last answered was sent. That becomes
-	// promised once the worker has caught up with the broker's assignment.
-	answered, promised time.Time
-	echoed             time.Time // likewise, but it promises nothing
+	// answered is its last answer. That becomes promised once the worker has caught up with the broker's assignment.
+	answered, promised promise
+	trip               time.Duration // until that answer was read
+	echoed             time.Time     // when the last heartbeat was sent that it only echoed
 }
 
 func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func(), served func() bool) *pulse {
@@ -88,7 +88,7 @@ func (p *pulse) leased() bool { return p.lease.Load().Holds(p.links.client.Loop)
 func (p *pulse) heartbeat() *wire.Heartbeat {
 	now := p.now()
 	p.sleep.note(now, p.links.client.Loop.Wall(), p.tenth/4)
-	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(now.Sub(p.began)), Slow: p.slowFor > 0, Reach: p.reach()}
+	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(now.Sub(p.began)), Slow: p.slowFor > 0, Reach: p.reach(), Promise: int64(p.needs())}
 }
 
 // beat sends the heartbeat that was due then, and sees how soon it is answered.
@@ -107,7 +107,7 @@ func (p *pulse) beat(due time.Time) {
 	p.timer = l.After(slowTenths*p.tenth, func() {
 		need := p.links.client.Trust.Cluster().Quorum()
 		// Brokers that are out of reach are no sign of slowness.
-		if reached >= need && quorum.Count(p.brokers, func(word brokerWord) bool { return !word.answered.Before(sent) }) < need {
+		if reached >= need && quorum.Count(p.brokers, func(word brokerWord) bool { return !word.answered.sent.Before(sent) }) < need {
 			known := p.slowFor > 0
 			if p.slowFor = slowBeats; !known {
 				p.send() // while it still can
@@ -140,7 +140,8 @@ func (p *pulse) send() (reached int) {
 func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash) {
 	word := &p.brokers[broker]
 	if wire.WorkerID(update.Answer.GetWorker()) == p.worker {
-		word.answered = p.began.Add(time.Duration(update.Answer.Stamp))
+		word.answered = p.promiseOf(update.Answer)
+		word.trip = p.now().Sub(word.answered.sent)
 	}
 	if wire.WorkerID(update.Echo.GetWorker()) == p.worker {
 		word.echoed, p.echoed = p.began.Add(time.Duration(update.Echo.Stamp)), true
@@ -166,7 +167,10 @@ func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash
 // hungUp forgets a broker's promise, since it no longer waits out the session timeout.
 func (p *pulse) hungUp(broker int) {
 	word := &p.brokers[broker]
-	word.answered, word.promised, word.echoed = time.Time{}, time.Time{}, time.Time{}
+	brief := p.needs() < p.timeout()
+	if *word = (brokerWord{version: word.version, hash: word.hash}); brief && p.needs() >= p.timeout() {
+		p.send() // to show that it has outlived its member's broker
+	}
 	p.renew()
 }
 
@@ -175,21 +179,21 @@ func (p *pulse) witnessed(hash proof.Hash) bool {
 	return copies >= p.links.client.Trust.Cluster().Witnesses()
 }
 
-// renew dates the lease from the latest heartbeat that n-f brokers have answered.
+// renew takes the longest lease that n-f brokers have promised.
 // A broker that knows of a newer assignment does not count, since a lane may be gone.
 func (p *pulse) renew() {
-	promises := make([]time.Time, len(p.brokers))
+	need := p.links.client.Trust.Cluster().Quorum()
+	leases := make([]Lease, max(len(p.brokers), need))
 	for i := range p.brokers {
 		word := &p.brokers[i]
 		if word.version <= p.version {
 			word.promised = word.answered
 		}
-		promises[i] = word.promised
+		leases[i] = p.sleep.lease(word.promised.sent, word.promised.lasts)
 	}
-	slices.SortFunc(promises, time.Time.Compare)
+	slices.SortFunc(leases, func(a, b Lease) int { return a.end.Compare(b.end) })
 	lapsed := p.sleep.refused.Swap(false) || !p.leased()
-	sent := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()]
-	p.lease.Store(new(p.sleep.lease(sent, leaseTenths*p.tenth)))
+	p.lease.Store(&leases[len(leases)-need])
 	if lapsed && p.leased() {
 		p.resumed()
 	}

@@ -24,7 +24,7 @@ const (
 func (p *pulse) reach() wire.Heartbeat_Reach {
 	since := p.now().Add(-leaseTenths * p.tenth)
 	replying := quorum.Count(p.brokers, func(word brokerWord) bool {
-		return word.promised.After(since) || word.echoed.After(since) && word.version <= p.version
+		return word.promised.sent.After(since) || p.now().Sub(word.promised.sent) < word.promised.lasts || word.echoed.After(since) && word.version <= p.version
 	})
 	if replying < p.links.client.Trust.Cluster().Quorum() || !p.served() {
 		return wire.Heartbeat_STRANDED

@@ -73,11 +73,14 @@ func (Heartbeat_Reach) EnumDescriptor() ([]byte, []int) {
 
 // Heartbeat is all that a worker sends on the presence channel.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"` // the worker's own clock, which the answer repeats
-	Slow          bool                   `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`   // its heartbeats have been late, so it asks for more time until the next
-	Reach         Heartbeat_Reach        `protobuf:"varint,4,opt,name=reach,proto3,enum=tallylog.Heartbeat_Reach" json:"reach,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Stamp  int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"` // the worker's own clock, which the answer repeats
+	Slow   bool                   `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`   // its heartbeats have been late, so it asks for more time until the next
+	Reach  Heartbeat_Reach        `protobuf:"varint,4,opt,name=reach,proto3,enum=tallylog.Heartbeat_Reach" json:"reach,omitempty"`
+	// For how long it asks not to be called silent, from half a session timeout to four. The answer has
+	// what is granted. Earlier releases leave it out, and then it is one timeout.
+	Promise       int64 `protobuf:"varint,5,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,11 +143,18 @@ func (x *Heartbeat) GetReach() Heartbeat_Reach {
 	return Heartbeat_UNSAID
 }
 
+func (x *Heartbeat) GetPromise() int64 {
+	if x != nil {
+		return x.Promise
+	}
+	return 0
+}
+
 // PresenceUpdate is all that a broker sends on the presence channel.
 type PresenceUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Assignment    *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"` // if it is new on this connection
-	Answer        *Heartbeat             `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`         // a promise not to call the worker silent for a session timeout
+	Answer        *Heartbeat             `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`         // a promise not to call the worker silent for so long, unless the connection ends
 	Echo          *Heartbeat             `protobuf:"bytes,3,opt,name=echo,proto3" json:"echo,omitempty"`             // in place of that, for a stranded worker: it arrived, but does not count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -205,12 +215,13 @@ var File_presence_proto protoreflect.FileDescriptor
 
 const file_presence_proto_rawDesc = "" +
 	"\n" +
-	"\x0epresence.proto\x12\btallylog\x1a\vgroup.proto\"\xad\x01\n" +
+	"\x0epresence.proto\x12\btallylog\x1a\vgroup.proto\"\xc7\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x12\n" +
 	"\x04slow\x18\x03 \x01(\bR\x04slow\x12/\n" +
-	"\x05reach\x18\x04 \x01(\x0e2\x19.tallylog.Heartbeat.ReachR\x05reach\"-\n" +
+	"\x05reach\x18\x04 \x01(\x0e2\x19.tallylog.Heartbeat.ReachR\x05reach\x12\x18\n" +
+	"\apromise\x18\x05 \x01(\x03R\apromise\"-\n" +
 	"\x05Reach\x12\n" +
 	"\n" +
 	"\x06UNSAID\x10\x00\x12\n" +

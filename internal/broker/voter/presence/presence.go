@@ -43,7 +43,7 @@ type Config struct {
 	Storeless func() bool
 	// Away, if set, says whether a member has a broker that this one has not heard lately. It is called on Loop.
 	Away func(wire.MemberID) bool
-	Log       *slog.Logger
+	Log  *slog.Logger
 }
 
 // Presence keeps in touch with every worker of every group.

@@ -46,23 +46,23 @@ type silence struct {
 	resumedAt, settledAt time.Time
 	watches              map[wire.WorkerID]*watch
 	storeless            bool
-	away func(wire.MemberID) bool // as in Config
+	away                 func(wire.MemberID) bool // as in Config
 }
 
 type watch struct {
-	timeout time.Duration // of its session
-	caller       *caller // that was last heard
-	heardAt      time.Time
-	beatAt       time.Time     // likewise, but no outage moves it
-	promisedUntil time.Time // its lease ends before
-	slow         bool          // as it said then
-	delayedFor   time.Duration // the broker's total then
-	grants       []*wire.Grant
-	grantedAt    time.Time // of the first lane that it was given since it was last heard, if any
-	hungUpAt     time.Time // zero unless that caller's connection has closed
-	spared       bool      // it has had a fresh start since it was last heard
-	statedAt     time.Time
-	accusedUntil int64 // in steady time
+	timeout       time.Duration // of its session
+	caller        *caller       // that was last heard
+	heardAt       time.Time
+	beatAt        time.Time     // likewise, but no outage moves it
+	promisedUntil time.Time     // its lease ends before
+	slow          bool          // as it said then
+	delayedFor    time.Duration // the broker's total then
+	grants        []*wire.Grant
+	grantedAt     time.Time // of the first lane that it was given since it was last heard, if any
+	hungUpAt      time.Time // zero unless that caller's connection has closed
+	spared        bool      // it has had a fresh start since it was last heard
+	statedAt      time.Time
+	accusedUntil  int64 // in steady time
 	reach
 }
 
@@ -138,6 +138,7 @@ func (s *silence) heard(c *caller, now time.Time) bool {
 func (s *silence) hungUp(c *caller, now time.Time) {
 	if w := s.watches[c.worker]; w != nil && w.caller == c {
 		w.caller, w.hungUpAt, s.calmUntil = nil, now, time.Time{}
+		w.promisedUntil = w.heardAt.Add(w.timeout) // which counts if an outage erases the hang-up
 	}
 }
 
@@ -157,7 +158,7 @@ func (s *silence) allowed(w *watch, member wire.MemberID) time.Duration {
 	}
 	// The backlog reaches every machine at once, with the lanes of all who left meanwhile, and before
 	// a worker can say that it is slow. One that was there to the end of the outage has time for that.
-	if w.caller != nil && s.resumedAt.Sub(w.beatAt) < timeout {
+	if w.caller != nil && s.resumedAt.Sub(w.beatAt) < timeout && w.heardAt.Before(s.settledAt) {
 		allowed = max(allowed, min(max(s.settledAt.Sub(w.heardAt), 0)+timeout, slowTimeouts*timeout))
 	}
 	return allowed
@@ -184,7 +185,7 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 		if listing && s.now.Sub(w.heardAt) >= w.timeout/2 {
 			unheard, s.listedAt = append(unheard, uint64(worker.ID)), s.now
 		}
-		if calm = min(calm, timeout/2-s.now.Sub(w.heardAt)); !w.hungUpAt.IsZero() || !w.strandedAt.IsZero() {
+		if calm = min(calm, w.timeout/2-s.now.Sub(w.heardAt)); !w.hungUpAt.IsZero() || !w.strandedAt.IsZero() {
 			calm = 0
 		}
 	}
