@@ -92,12 +92,13 @@ func (f *Fetcher) narrow(now time.Time) bool { return f.linkFull(now.Add(-spareS
 
 // unexcused is when a wait that began then starts to count.
 func (f *Fetcher) unexcused(since time.Time) time.Time {
-	return later(since, earlier(f.choice.fullUntil, since.Add(fullPatience)))
+	full, busy := earlier(f.choice.fullUntil, since.Add(fullPatience)), earlier(f.choice.busyUntil, since.Add(busyPatience))
+	return later(since, later(full, busy))
 }
 
 // unexcused is the same for a wait for this source, which is excused only while its own bytes were coming.
 func (s *source) unexcused(since time.Time) time.Time {
-	return later(since, earlier(s.fetcher.unexcused(since), s.strainedUntil()))
+	return later(since, earlier(s.fetcher.unexcused(since), s.sendingUntil()))
 }
 
 func earlier(a, b time.Time) time.Time {

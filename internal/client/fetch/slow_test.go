@@ -49,7 +49,7 @@ func TestSourcesThatAreMerelySlowAreLeftInSeconds(t *testing.T) {
 }
 
 func TestWorkersDoNotChurnWhenEverySourceIsSlow(t *testing.T) {
-	eachSlowness(t, []wire.Seat{0, 1, 2, 3, 4, 5, 6}, func(t *testing.T, r *rig) {
+	eachSlowness(t, everyBroker, func(t *testing.T, r *rig) {
 		r.flow(5*time.Second, 0)
 		for _, c := range r.consumers {
 			if c.added() >= brokers || len(c.active) > c.cluster().Quorum() {

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
 )
@@ -13,7 +14,7 @@ const muteSurveys = 4
 // Fewer do only as long as they deliver.
 func (f *Fetcher) Stranded() bool {
 	now := f.loop.Now()
-	usable := quorum.Count(f.sources, func(s *source) bool { return s.usable() && (s.quiet < muteSurveys || f.narrow(now)) })
+	usable := f.reachable(now)
 	if usable < f.witnesses() {
 		return true
 	}
@@ -22,4 +23,8 @@ func (f *Fetcher) Stranded() bool {
 	}
 	return slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.holdup(now).stuck }) ||
 		slices.ContainsFunc(f.vouchers, func(r *voucherRequest) bool { return f.voucherHoldup(r, now).stuck })
+}
+
+func (f *Fetcher) reachable(now time.Time) int {
+	return quorum.Count(f.sources, func(s *source) bool { return s.usable() && (s.quiet < muteSurveys || f.narrow(now)) })
 }

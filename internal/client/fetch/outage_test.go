@@ -1,0 +1,55 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// afterOutage returns a worker whose f+1 sources are back, after some brokers have served nothing for 2 s.
+func afterOutage(r *rig, down ...wire.Seat) *consumer {
+	c := r.consume(1, 0)
+	r.flow(100*ms, 0)
+	for _, serving := range []bool{false, true} {
+		for _, id := range down {
+			r.brokers[id].feed.SetServing(serving)
+		}
+		r.idle(2 * time.Second)
+	}
+	r.flow(100*ms, 0)
+	c.delay = 0
+	return c
+}
+
+var everyBroker = []wire.Seat{0, 1, 2, 3, 4, 5, 6}
+
+func TestASourceThatTrailsIsExcusedOnlyJustAfterAnOutage(t *testing.T) {
+	bringsASpare := func(r *rig, c *consumer) bool {
+		added := c.added()
+		r.brokers[c.active[0].id].lateUntil = r.world.Now().Add(time.Second)
+		r.flow(1100*ms, 0)
+		return c.added() > added
+	}
+	r := newRig(t, setup{})
+	c := afterOutage(r, everyBroker...)
+	if bringsASpare(r, c) {
+		t.Error("it was not excused")
+	}
+	if r.idle(6 * time.Second); !bringsASpare(r, c) {
+		t.Error("it was excused long after the outage")
+	}
+	if r = newRig(t, setup{}); !bringsASpare(r, afterOutage(r, 5, 6)) {
+		t.Error("it was excused when only f brokers had been away")
+	}
+}
+
+func TestAnOutageExcusesNoSourceThatWithholds(t *testing.T) {
+	for seed := range uint64(4) {
+		r := newRig(t, setup{seed: seed, lies: map[wire.Seat]string{1: "withhold", 2: "withhold"}})
+		c := afterOutage(r, everyBroker...)
+		r.flow(time.Second, 0)
+		c.mustCatchUp(100 * ms)
+		c.mustHaveWaitedAtMost(100 * ms)
+	}
+}
