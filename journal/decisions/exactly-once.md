@@ -1,0 +1,59 @@
+# Results that are appended exactly once
+
+## The problem
+
+A worker reads a payment and writes a result. The best that a user could do was a named producer for each lane, with the lane's offset as its cursor. That passed every test at one member. With workers of three members being killed, it netted 1,998 of 47,995 payments twice, because names belong to one member.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| A named producer for each lane | Doubles results, as above |
+| Names that members share | Not built. A hostile cursor could skip payments with no voucher |
+| Transactions, as in Kafka | Not built. Readers would wait behind a hostile member's open transaction, and lanes would hold events that never count |
+| The signed commit rides in the trailer of the batch that holds its results | Chosen. Execution applies both or neither, and keeps no new state. Stores, extracts and proofs carried trailers already |
+
+## How it works, and why
+
+- **Each lane names its start, which must be the committed offset.** That makes every retry safe, so the worker never has to learn a lost outcome. It opens another producer and sends again, and the verdict tells it where the lane stands.
+- **Only lanes with results leave the ordinary path.** The plan was to switch off overtaking and repeats for the whole worker. But a lane with no results can be committed by a request, which also works on full disks. A batch has its own overtaking, or late sources would cost a worker its lanes.
+- **The commit counts each lane's results,** so a proof names one lane and range, and not all that the worker held.
+- **Any failure of `Emit` fails the call.** Otherwise a handler that ignored the error would commit events whose results were dropped.
+- **A commit that does not open is turned back, and its session goes on.** An honest one may be signed in the era before.
+- **Commits are checked when their bundle arrives,** and again only if keys have changed. Those of bundles that were pulled or replayed are checked in parallel by execution. They took 5.4% of brokers' processor time in a profile with four brokers, 42 emitting workers and 40,000 events/s. Their checks count in the member's budget of signatures, and toward its pace.
+- **No commit divides a call.** Rounding down is not enough when vouchers end inside the first call, since the lane would then never move. So the worker has those events handled again, by a call that ends there. A call with more rejections than a commit can list comes again with half its events, as one with too many results does.
+
+## What failed
+
+- The new request fields were first a message and a string. A torn one then failed to decode here, and not in the last release, so both are bytes.
+- A batch first left room for every result to be encrypted for all members, in case its topic became private. That cut a batch of small results to about a quarter. Now the calls are made again in that rare case.
+- A test of late sources had f+1 brokers hide one lane for ever, and passed only while its last reader happened to choose others.
+
+## Full disks
+
+Full disks take no batches, so an emitting group cannot commit to free them. The rule that holds back a stuck topic leaves an eighth of the retention and two checkpoints for other topics. In the simulator, a group drained a held topic with retentions and checkpoints of 96 and 12 MiB, and of 16 and 10 MiB, where it also did so with results twice the size of their inputs. With 24 and 3 MiB, and with 2 MiB and 256 KiB, it stuck. In the first of those, disks refused a batch of 3 MB with 8 MiB left, and the group went on once they were grown. To let such batches into the reserve would let a hostile worker use it up, so the limit stays.
+
+## How it was checked
+
+- The simulator's workers emit in about a quarter of all seeds, and 211 of those passed. Each of five planted bugs was caught by seed 259 at the latest.
+- The audit's `results` held through 200 faults, three outages and a recovery, beside two liars. With the timer allowed to commit past results, it reported events with no result.
+- The lab's three passes held with stores, private topics, two liars and an outage of three more brokers, at 2,000 payments a second.
+- On `tallylog dev` with stores, the workers of three members were killed twelve times each way, from Go and from the command line. All 1,048,000 payments were copied once and in their keys' order, and every account's net sum was right.
+
+These are single runs of one worker there, on a crowded machine, and before batches were filled:
+
+| Payments | `settlement net` | `consume --exec cat --emit`, to a private topic | The same with no `--emit` |
+|---|---|---|---|
+| 10 | 0.39 s | 0.30 s | |
+| 1,000,000 | 7.8 s | 17.8 s | 13.5 s |
+
+## Latency
+
+`scenarios/three-passes.toml` appends 100,000 events/s in all, and ran on a quiet machine of 32 cores. The goal is that each pass adds at most 120 ms to the p99 of a plain delivery. Each cell has three runs, in ms.
+
+| Build | Plain p99 | After one pass | After three | p50 after three |
+|---|---|---|---|---|
+| Every 100 ms, with the producer opened at the first result | 155, 79, 77 | 333, 220, 218 | 778, 645, 666 | 374, 315, 317 |
+| The same, every 50 ms | 111, 123, 104 | 353, 294, 284 | 829, 829, 819 | 348, 379, 333 |
+
+Both miss the goal. The quicker pace made even plain deliveries slower, probably because the machine was then short of processors.
