@@ -30,7 +30,7 @@ func TestOneVersionOfAGroupHasOneContent(t *testing.T) {
 				c.disturb(action, n)
 			}
 			now := c.describe()
-			now.Penalties = nil
+			now.Penalties, now.ArrivalRate, now.CommitRate = nil, 0, 0
 			for _, l := range now.Lanes {
 				l.Committed, l.End, l.Lag = 0, 0, 0
 			}
