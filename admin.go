@@ -107,7 +107,11 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		if change.apply == nil {
 			return nil, errors.New("a Change must come from one of this package's functions")
 		}
-		if err := change.apply(next); err != nil {
+		err := change.apply(next)
+		if err == nil && change.faulty != nil {
+			err = identity.SetFaulty(next, current.Roster(), *change.faulty)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -118,7 +122,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(control.CheckOneMember(current, checked), checkReadingKeys(current, checked)); err != nil {
+	if err := cmp.Or(control.CheckOneMember(current, checked), current.CheckVote(checked), checkReadingKeys(current, checked)); err != nil {
 		return nil, err
 	}
 	if len(config.Differences(current.Config, checked.Config)) == 0 {

@@ -19,6 +19,7 @@ type Change struct {
 	apply        func(*wire.Cluster) error
 	createsGroup string
 	dictionary   []byte
+	faulty       *int
 }
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}

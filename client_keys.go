@@ -32,7 +32,7 @@ func (c *Client) rememberKeys(ctx context.Context) {
 		}
 		kept = chain.Cluster()
 		if err := c.conn.Profile.Remember(chain, c.conn.Core.FirstEraDoubts()); err != nil {
-			c.log.Warn("the cluster has replaced keys or been recovered since its file was made: give this client a file from tallylog cluster export", "error", err)
+			c.log.Warn("the cluster has changed keys or voters, or been recovered since its file was made: give this client a file from tallylog cluster export", "error", err)
 		}
 	}
 }
@@ -46,5 +46,5 @@ func (c *Client) exportChain(ctx context.Context, patience time.Duration) (*iden
 
 // lacksKeysOrEra reports whether a client that started from then would believe signatures that count no more.
 func lacksKeysOrEra(then, now *identity.Cluster) bool {
-	return then.Era().Serial < now.Era().Serial || len(replacedSince(then, now)) > 0
+	return then.Era().Serial < now.Era().Serial || then.Roster().Number() < now.Roster().Number() || len(replacedSince(then, now)) > 0
 }

@@ -6,20 +6,25 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 )
 
 // ClusterInfo is a cluster's configuration, and its open relays, as of one block.
 type ClusterInfo struct {
 	Name string `json:"name"`
 	// Fingerprint is that of the cluster file, and never changes.
-	Fingerprint string        `json:"fingerprint"`
-	Version     uint64        `json:"version"`
-	Settings    Settings      `json:"settings"`
-	Members     []MemberInfo  `json:"members"`
-	Topics      []TopicConfig `json:"topics"`
-	Groups      []GroupConfig `json:"groups"`
-	Relays      []RelayInfo   `json:"relays"`
+	Fingerprint string   `json:"fingerprint"`
+	Version     uint64   `json:"version"`
+	Settings    Settings `json:"settings"`
+	// Faulty is f, the number of voters that may be hostile.
+	Faulty  int           `json:"faulty"`
+	Members []MemberInfo  `json:"members"`
+	Topics  []TopicConfig `json:"topics"`
+	Groups  []GroupConfig `json:"groups"`
+	Relays  []RelayInfo   `json:"relays"`
 }
 
 // MemberInfo is one member. Its ID is its broker's too.
@@ -30,6 +35,8 @@ type MemberInfo struct {
 	Banned bool `json:"banned"`
 	// Revoked lists the serial numbers of certificates, in hexadecimal.
 	Revoked []string `json:"revoked"`
+	// Standing is "voter", "candidate", "leaving", "draining" or "left".
+	Standing string `json:"standing"`
 	// FormerCA is set from ChangeCA until RetireCA.
 	FormerCA config.Base64 `json:"former_ca,omitempty"`
 }
@@ -51,9 +58,13 @@ func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
 		return nil, err
 	}
 	current := answer.GetCluster()
+	roster, err := identity.RosterOf(current)
+	if err != nil {
+		return nil, err
+	}
 	terms := config.TermsOf(current)
 	info := &ClusterInfo{
-		Name: terms.Name, Fingerprint: c.conn.Profile.Cluster.ID.String(), Version: current.Version,
+		Name: terms.Name, Fingerprint: c.conn.Profile.Cluster.ID.String(), Version: current.Version, Faulty: roster.Faulty(),
 		Settings: Settings(terms.Settings), Topics: []TopicConfig{}, Groups: []GroupConfig{}, Relays: []RelayInfo{},
 	}
 	for _, topic := range terms.Topics {
@@ -63,7 +74,7 @@ func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
 		info.Groups = append(info.Groups, GroupConfig(group))
 	}
 	for id, m := range current.Members {
-		member := MemberInfo{id, Card(config.CardOf(m)), m.Banned, []string{}, m.FormerCa}
+		member := MemberInfo{id, Card(config.CardOf(m)), m.Banned, []string{}, health.Standing(roster, wire.MemberID(id), m), m.FormerCa}
 		for _, serial := range m.Revoked {
 			member.Revoked = append(member.Revoked, hex.EncodeToString(serial))
 		}

@@ -228,7 +228,8 @@ func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := c.conn.EvidenceAgainst(ctx, broker, blocking.Accusers(broker, statuses))
+	seat, _ := c.conn.Cluster().SeatOf(wire.MemberID(broker)) // no evidence holds against one that has none
+	e := c.conn.EvidenceAgainst(ctx, int(seat), blocking.Accusers(int(seat), statuses))
 	if e == nil {
 		return nil, fmt.Errorf("%w: evidence against broker %d %w", ErrRefused, broker, ErrNotFound)
 	}

@@ -3,6 +3,7 @@ package tallylog
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/sdk/health"
@@ -17,6 +18,10 @@ type Status struct {
 	Rules int `json:"rules"`
 	// Quorum is how many brokers must be voting for anything to be written.
 	Quorum int `json:"quorum"`
+	// Faulty is f, the number of voters that may be hostile.
+	Faulty int `json:"faulty"`
+	// Change says what a change of voters or of f waits for, while one is under way. No other can begin until then.
+	Change string `json:"change,omitempty"`
 	// Spare is how many more brokers may fail before writes stop: the most sound ones
 	// that all hear each other, less the quorum. A hostile broker that has not shown itself counts as sound.
 	Spare int `json:"spare_faults"`
@@ -26,8 +31,9 @@ type Status struct {
 	// Late lists the groups with lanes past their stall age, by the word of f+1 brokers.
 	Late []LateGroup `json:"late"`
 	// Problems is empty for a healthy cluster.
-	Problems []Problem      `json:"problems"`
-	Brokers  []BrokerStatus `json:"brokers"`
+	Problems []Problem `json:"problems"`
+	// Brokers is in order of their members' ids, which are never used again.
+	Brokers []BrokerStatus `json:"brokers"`
 
 	report *health.Report
 }
@@ -54,6 +60,7 @@ const (
 	ProblemReadingKey    ProblemKind = health.ProblemReadingKey
 	ProblemLate          ProblemKind = health.ProblemLate
 	ProblemConfiguration ProblemKind = health.ProblemConfiguration
+	ProblemSeat          ProblemKind = health.ProblemSeat
 	ProblemLied          ProblemKind = health.ProblemLied
 	ProblemDown          ProblemKind = health.ProblemDown
 	ProblemUnready       ProblemKind = health.ProblemUnready
@@ -88,7 +95,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 func newStatus(r *health.Report) Status {
-	s := Status{Leader: r.Leader, Rules: r.Rules, Quorum: r.Quorum, Spare: r.Spare, HeldBy: r.HeldBy, Late: []LateGroup{}, Problems: []Problem{}, report: r}
+	s := Status{Faulty: r.Faulty, Change: r.Change, Rules: r.Rules, Quorum: r.Quorum, Spare: r.Spare, HeldBy: r.HeldBy, Late: []LateGroup{}, Problems: []Problem{}, report: r}
 	for _, g := range r.Late {
 		s.Late = append(s.Late, LateGroup(g))
 	}
@@ -96,7 +103,18 @@ func newStatus(r *health.Report) Status {
 		s.Problems = append(s.Problems, Problem{ProblemKind(p.Kind), p.Member, p.Text})
 	}
 	for _, b := range r.Brokers {
-		s.Brokers = append(s.Brokers, newBrokerStatus(b))
+		if b.Member != "" {
+			s.Brokers = append(s.Brokers, newBrokerStatus(r, b))
+		}
+	}
+	if r.Attendee != nil {
+		b := newBrokerStatus(r, *r.Attendee)
+		b.State = BrokerState(r.Attendee.Standing)
+		s.Brokers = append(s.Brokers, b)
+	}
+	slices.SortFunc(s.Brokers, func(a, b BrokerStatus) int { return a.ID - b.ID })
+	if r.Leader != nil {
+		s.Leader = &r.Brokers[*r.Leader].MemberID
 	}
 	return s
 }
@@ -106,7 +124,7 @@ func newStatus(r *health.Report) Status {
 func (s Status) ClockAhead() time.Duration {
 	var ahead []time.Duration
 	for _, b := range s.Brokers {
-		if b.State != Unreachable {
+		if b.State == Voting || b.State == Recovering {
 			ahead = append(ahead, b.ClockAhead.Duration)
 		}
 	}
@@ -119,5 +137,5 @@ func (s Status) SafeToStop(broker, spare int) error {
 	if s.report == nil {
 		return errors.New("this Status is not from Client.Status")
 	}
-	return s.report.SafeToStop(broker, spare)
+	return s.report.SafeToStop(s.report.SeatOf(broker), spare)
 }

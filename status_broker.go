@@ -11,11 +11,14 @@ import (
 // BrokerState says whether a broker takes part in agreement.
 type BrokerState string
 
-// A recovering broker is running, but does not yet vote or serve.
+// A recovering broker is running, but does not yet vote or serve. A candidate's
+// and a draining one count for nothing, and have those states even if they do not answer.
 const (
 	Voting      BrokerState = "voting"
 	Recovering  BrokerState = "recovering"
 	Unreachable BrokerState = "unreachable"
+	Candidate   BrokerState = "candidate"
+	Draining    BrokerState = "draining"
 )
 
 // BrokerStatus is what one broker says of itself. A hostile broker may lie in it.
@@ -24,6 +27,8 @@ type BrokerStatus struct {
 	Member  string      `json:"member"`
 	Address string      `json:"address"`
 	State   BrokerState `json:"state"`
+	// Leaving says that the members have voted to remove or replace it.
+	Leaving bool `json:"leaving,omitempty"`
 	// Problem is why it is unreachable, or what it is recovering from.
 	Problem string `json:"problem,omitempty"`
 	// MustRejoin says that its disk is new, restored or damaged, so that it votes only once a quorum lets it.
@@ -123,9 +128,9 @@ type StoreStatus struct {
 // Listed reports whether the member's list of stores has it.
 func (s StoreStatus) Listed() bool { return s.State != StoreUnlisted }
 
-func newBrokerStatus(a health.Broker) BrokerStatus {
+func newBrokerStatus(r *health.Report, a health.Broker) BrokerStatus {
 	b := BrokerStatus{
-		ID: a.ID, Member: a.Member, Address: a.Address, State: BrokerState(strings.ToLower(a.State.String())), Problem: a.Problem,
+		ID: a.MemberID, Leaving: a.Standing == "leaving", Member: a.Member, Address: a.Address, State: BrokerState(strings.ToLower(a.State.String())), Problem: a.Problem,
 		MustRejoin: a.MustRejoin, Version: a.Version, NewestRules: int(a.NewestRules), Lied: a.Lied, Sound: a.Sound,
 		Behind: Duration{Duration: a.Behind}, Term: a.Term, Height: a.Height, Executed: a.Executed, Checkpoint: a.Checkpoint,
 		DiskFree: a.DiskFree, DiskTotal: a.DiskTotal, Stored: a.StoredBytes, DiskRoom: a.DiskRoom, DiskLow: a.DiskLow,
@@ -138,7 +143,7 @@ func newBrokerStatus(a health.Broker) BrokerStatus {
 		b.CertificateExpires = time.Unix(0, a.CertificateExpires).UTC()
 	}
 	for _, l := range a.Links {
-		b.Links = append(b.Links, BrokerLink{int(l.Broker), l.Voting, nanoseconds(l.RoundTrip), l.Late})
+		b.Links = append(b.Links, BrokerLink{r.Brokers[l.Broker].MemberID, l.Voting, nanoseconds(l.RoundTrip), l.Late})
 	}
 	for _, s := range a.Stores {
 		b.Stores = append(b.Stores, StoreStatus{

@@ -67,7 +67,9 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, doubts contro
 		}
 	}
 	for _, then := range earlier {
-		if _, unsound := verifyUnder(then, latest, p, e); unsound == nil {
+		if _, unsound := verifyUnder(then, latest, p, e); unsound == nil && !identity.SameRoster(then, latest) {
+			return Finding{}, fmt.Errorf("the voters have changed since it was made, and fewer than %d of the present ones signed it", latest.Witnesses())
+		} else if unsound == nil {
 			return Finding{}, fmt.Errorf("it rests on keys that have since been replaced, and whoever has one of those could have forged it: the members with new keys are %s",
 				strings.Join(replacedSince(then, latest), ", "))
 		}
@@ -80,18 +82,20 @@ func certified(c *identity.Cluster, d *wire.Disclosure) bool {
 	return err == nil
 }
 
-// withBrokersOf returns an earlier configuration with the latest one's broker keys and bans.
+// withBrokersOf returns the latest configuration with an earlier one's CAs.
 func withBrokersOf(latest, then *identity.Cluster) (*identity.Cluster, error) {
-	mixed := proto.CloneOf(then.Config)
-	mixed.Version++
-	for id, m := range latest.Config.GetMembers() {
-		mixed.Members[id].BrokerKey, mixed.Members[id].Banned = m.BrokerKey, m.Banned
+	mixed := proto.CloneOf(latest.Config)
+	for id, m := range then.Config.GetMembers()[:min(then.Members(), latest.Members())] {
+		mixed.Members[id].Ca, mixed.Members[id].FormerCa = m.Ca, m.FormerCa
 	}
-	return then.Next(mixed)
+	if identity.SameRoster(then, latest) {
+		mixed.Rules = then.Config.Rules // the first read certificates in another way
+	}
+	return latest.Instead(mixed)
 }
 
 func replacedSince(then, now *identity.Cluster) (members []string) {
-	for id, m := range now.Config.GetMembers() {
+	for id, m := range now.Config.GetMembers()[:min(then.Members(), now.Members())] {
 		old := then.Member(wire.MemberID(id))
 		if retired := len(old.FormerCa) > 0 && !bytes.Equal(old.FormerCa, m.FormerCa); retired || !bytes.Equal(old.BrokerKey, m.BrokerKey) || !bytes.Equal(old.Ca, m.Ca) {
 			members = append(members, m.Name)
@@ -103,7 +107,7 @@ func replacedSince(then, now *identity.Cluster) (members []string) {
 func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.Evidence) (Finding, error) {
 	if e != nil {
 		lie, err := evidence.Verify(cluster, e)
-		return Finding{Fingerprint: cluster.ID.String(), Lie: &ProvenLie{int(e.Broker), cluster.Broker(wire.Seat(e.Broker)).GetName(), lie}}, err
+		return Finding{Fingerprint: cluster.ID.String(), Lie: &ProvenLie{int(cluster.MemberAt(wire.Seat(e.Broker))), cluster.Broker(wire.Seat(e.Broker)).GetName(), lie}}, err
 	}
 	event, err := dispute.VerifyEvent(cluster, p)
 	if err != nil {

@@ -145,8 +145,8 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context, spec Config, port int) error {
 	members := cmp.Or(spec.Members, defaultMembers)
-	if members < identity.MinSeats || members > identity.MaxSeats {
-		return fmt.Errorf("a cluster has from %d to %d members, not %d", identity.MinSeats, identity.MaxSeats, members)
+	if members < identity.MinSeats || members > identity.MaxVoters {
+		return fmt.Errorf("a cluster has from %d to %d members, not %d", identity.MinSeats, identity.MaxVoters, members)
 	}
 	if err := c.dir.Lay(devnet.Spec{Terms: spec.terms(), Brokers: devnet.Loopback(port, members), CacheBytes: cacheBytes}); err != nil {
 		return err

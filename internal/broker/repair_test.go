@@ -108,7 +108,7 @@ func TestAProofOfAChangeThatIsNotYetInForceCutsOffNoBroker(t *testing.T) {
 	for name, show := range map[string]bool{"withheld": false, "shown": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := startLoaded(t, 7, keepAll())
+			l := startLoadedWith(t, 7, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.FourthRules) })
 			gang := &earlyProvers{l: l, show: show}
 			for _, node := range l.Nodes {
 				node.Kill()

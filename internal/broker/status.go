@@ -70,6 +70,8 @@ func (b *Broker) unready(status *wire.BrokerStatus, health *order.Health, voting
 		return fmt.Sprintf("a recovery has ended its era, and it has yet to enter the next, at height %d", status.Height)
 	case voting || status.Executed < status.Target:
 		return fmt.Sprintf("catching up, at height %d of %d", status.Executed, status.Target)
+	case b.serving.Load() && !cluster.Votes(b.cfg.Notary.Member):
+		return "following, without a vote"
 	case health.MustRejoin:
 		return fmt.Sprintf("its disk is new or restored, so %d other brokers must order its return", cluster.Quorum())
 	case health.Unenrolled != nil:

@@ -39,7 +39,7 @@ func (c *Client) Export(known *identity.Chain, deadline time.Duration, done func
 	c.Connect()
 	e := &export{
 		Client: c, from: known, known: known.Cluster(), latest: known, done: done,
-		stages: make([]identity.Stage, known.Cluster().Seats()), asking: make([]bool, known.Cluster().Seats()),
+		stages: make([]identity.Stage, identity.MaxSeats), asking: make([]bool, identity.MaxSeats),
 	}
 	e.timers = []loop.Timer{
 		loop.Every(c.Loop, exportPause, e.ask),
@@ -48,7 +48,7 @@ func (c *Client) Export(known *identity.Chain, deadline time.Duration, done func
 			e.judge()
 		}),
 		c.Loop.After(deadline, func() {
-			e.end(fmt.Errorf("%w: it takes %d brokers that have every change of keys and addresses, and every recovery,, and %d said so in time%s",
+			e.end(fmt.Errorf("%w: it takes %d brokers that have every change of keys, addresses and voters, and every recovery, and %d said so in time%s",
 				ErrRefused, e.needed(), e.witnesses(), c.brokersDown()))
 		}),
 	}
@@ -62,7 +62,7 @@ func (e *export) ask() {
 		e.end(fmt.Errorf("%w: %w", ErrRefused, err))
 		return
 	}
-	for id := range e.known.Seats() {
+	for _, id := range e.Trust.Cluster().Roster().Held() {
 		if e.asking[id] || e.stages[id] == e.latest.Cluster().Stage() {
 			continue
 		}
@@ -84,7 +84,8 @@ func (e *export) ask() {
 // channelTo does not ask who answers for a broker whose key is replaced. That one cannot show the new key
 // until it has this export, and may be among the only f+1 that have the change.
 func (e *export) channelTo(id wire.Seat) transport.Channel {
-	if bytes.Equal(e.known.Broker(id).GetBrokerKey(), e.Trust.Cluster().Broker(id).GetBrokerKey()) {
+	now := e.Trust.Cluster()
+	if then := e.known.Member(now.MemberAt(id)); then == nil || bytes.Equal(then.BrokerKey, now.Broker(id).GetBrokerKey()) {
 		return channel.Request
 	}
 	return channel.Members
@@ -99,12 +100,12 @@ func (e *export) needed() int {
 	if e.latest == e.from {
 		return e.known.Quorum()
 	}
-	return e.known.Witnesses()
+	return e.latest.Cluster().Witnesses()
 }
 
 // judge waits a while for n-f brokers, since any f+1 may be liars and one that is behind.
 func (e *export) judge() {
-	if n := e.witnesses(); n >= e.known.Quorum() || e.settled && n >= e.needed() {
+	if n := e.witnesses(); n >= e.latest.Cluster().Quorum() || e.settled && n >= e.needed() {
 		e.end(nil)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // outdated returns identity.ErrOutdated once f+1 brokers say that they follow rules that
 // this build lacks. It could no longer be sure what their results mean.
 func (c *Client) outdated() error {
-	said := make([]identity.Rules, c.Trust.Cluster().Seats())
+	said := make([]identity.Rules, len(c.brokers))
 	for id, b := range c.brokers {
 		said[id] = b.rules
 	}

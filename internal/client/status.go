@@ -35,9 +35,9 @@ func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus))
 	c.lastPoll++
 	p := &poll{
 		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done, cluster: c.Trust.Cluster(),
-		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Seats()),
-		asked:    make([]time.Time, c.Trust.Cluster().Seats()),
-		askedAt:  make([]string, c.Trust.Cluster().Seats()),
+		statuses: make([]*wire.BrokerStatus, identity.MaxSeats),
+		asked:    make([]time.Time, identity.MaxSeats),
+		askedAt:  make([]string, identity.MaxSeats),
 		ticker:   loop.Every(c.Loop, pollEvery, c.settlePolls),
 	}
 	c.polls = append(c.polls, p)
@@ -78,13 +78,15 @@ func (c *Client) settlePolls() {
 
 // outcome returns nil while some broker may yet answer, or a newer configuration may yet come.
 func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
-	statuses, late := slices.Clone(p.statuses), !c.Loop.Now().Before(p.deadline)
+	statuses, late := slices.Clone(p.statuses[:len(c.brokers)]), !c.Loop.Now().Before(p.deadline)
 	if c.isStale() && !late && !c.closed {
 		return nil
 	}
 	for id := range statuses {
 		var problem string
 		switch address := c.Target(wire.Seat(id)).Address; {
+		case address == "":
+			problem = transport.ErrEmptySeat.Error()
 		case statuses[id] != nil && p.askedAt[id] == address:
 			continue
 		case statuses[id] != nil && late:
@@ -128,5 +130,6 @@ func (c *Client) Stale() bool { return c.isStale() }
 // If not, a failed dial says nothing about its broker.
 func (c *Client) knewMember(p *poll, id wire.Seat) bool {
 	now := c.Trust.Cluster()
-	return now.Issuer(now.MemberAt(id)) == p.cluster.Issuer(p.cluster.MemberAt(id)) && now.Broker(id).GetAddress() == p.cluster.Broker(id).GetAddress()
+	m := now.Roster().RunnerAt(id)
+	return p.cluster.Member(m) == nil || now.Issuer(m) == p.cluster.Issuer(m) && now.Member(m).Address == p.cluster.Member(m).Address
 }

@@ -20,7 +20,7 @@ func (c *Client) Unwelcome() error {
 	var commonest string
 	refusals := 0
 	for _, b := range c.brokers {
-		if refusal, ok := errors.AsType[transport.Refusal](b.link.Err()); ok && refusal.Unwelcome {
+		if refusal, ok := errors.AsType[transport.Refusal](b.link.Err()); ok && refusal.Unwelcome && b.votes {
 			refusals++
 			if reasons[refusal.Reason]++; reasons[refusal.Reason] > reasons[commonest] {
 				commonest = refusal.Reason

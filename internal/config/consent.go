@@ -15,7 +15,7 @@ func (k Known) CheckOwn(m wire.MemberID, ca identity.PublicKey, fingerprint stri
 	switch id := k.Cluster.ID.String(); {
 	case fingerprint != "" && !strings.EqualFold(fingerprint, id):
 		return fmt.Errorf("%s is another cluster's: its fingerprint is %s, and the settings ask for %.80s", k.path, id, fingerprint)
-	case fingerprint != "" || k.Genesis.Issuer(m) == ca || k.Cluster.NamedBy(m, ca):
+	case fingerprint != "" || m < k.Genesis.Members() && k.Genesis.Issuer(m) == ca || k.Cluster.NamedBy(m, ca):
 		return nil
 	}
 	return fmt.Errorf("%s may be forged, since the CA of %s never signed its fingerprint. If that CA was made without one, "+

@@ -31,6 +31,9 @@ func Differences(old, next *wire.Cluster) []Difference { return DifferencesOfPar
 // topics and groups. A whole one, no older than either, supplies the names that they refer to.
 func DifferencesOfParts(whole, old, next *wire.Cluster) []Difference {
 	before, after := subjects(whole, old), subjects(whole, next)
+	if len(old.Roster) == 0 { // an upgrade only writes the founders' down
+		delete(after, "roster")
+	}
 	var differences []Difference
 	for _, subject := range keysOfBoth(before, after) {
 		for _, setting := range keysOfBoth(before[subject], after[subject]) {
@@ -45,12 +48,14 @@ func DifferencesOfParts(whole, old, next *wire.Cluster) []Difference {
 func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	all := map[string]map[string]string{"cluster": fields(SettingsOf(c.Settings))}
 	all["cluster"]["rules"] = fmt.Sprint(identity.RulesOf(c))
+	all["roster"] = rosterFields(whole, c.Roster)
 	for _, m := range c.Members {
 		all["member "+m.Name] = fields(struct {
 			Card
 			Banned   bool   `json:"banned"`
 			FormerCA Base64 `json:"former_ca,omitempty"`
-		}{CardOf(m), m.Banned, m.FormerCa})
+			Left     bool   `json:"left,omitempty"`
+		}{CardOf(m), m.Banned, m.FormerCa, m.Left})
 	}
 	for _, t := range c.Topics {
 		all["topic "+t.Name] = fields(TopicOf(whole, t))
@@ -73,6 +78,46 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 		}
 	}
 	return all
+}
+
+func rosterFields(whole *wire.Cluster, encoded []byte) map[string]string {
+	var roster wire.Roster
+	if len(encoded) == 0 || wire.Decode(encoded, &roster) != nil {
+		return nil
+	}
+	var spelt struct {
+		Voters    []string `json:"voters"`
+		F         uint32   `json:"f"`
+		Candidate string   `json:"candidate,omitempty"`
+		Leaving   string   `json:"leaving,omitempty"`
+		Draining  string   `json:"draining,omitempty"`
+		NextF     uint32   `json:"next_f,omitempty"`
+	}
+	if spelt.F = roster.Faulty; roster.Pending.GetFaulty() != roster.Faulty {
+		spelt.NextF = roster.Pending.GetFaulty()
+	}
+	const empty = "(empty)"
+	if roster.Draining {
+		spelt.Draining = empty
+	}
+	for seat, s := range roster.Seats {
+		name := empty
+		if s.Member != nil {
+			name = whole.Members[*s.Member].Name
+		}
+		switch {
+		case !s.Closed:
+			spelt.Voters = append(spelt.Voters, name)
+		case s.Member != nil && roster.Draining:
+			spelt.Draining = name
+		case s.Member != nil:
+			spelt.Candidate = name
+		}
+		if change := roster.Pending; change != nil && change.Closes != nil && int(*change.Closes) == seat {
+			spelt.Leaving = name
+		}
+	}
+	return fields(spelt)
 }
 
 // fields goes by way of JSON, so that a setting added to a struct cannot be left out.

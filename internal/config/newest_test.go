@@ -41,7 +41,7 @@ func rekeyed(t *testing.T, keys *identitytest.Keys, version uint64) *identity.Ch
 	}
 	key := keys.Key(fmt.Sprint("key-", version)).Public().(ed25519.PublicKey)
 	chain.Decide(nil, chain.Change(func(c *wire.Cluster) { c.Members[3].BrokerKey = key })...)
-	return following(t, identity.NewChain(keys.Cluster), identity.Links(chain.Decide(nil).MembersChanges...)...)
+	return following(t, identity.NewChain(keys.Cluster), identity.Links(chain.Proofs()...)...)
 }
 
 func following(t *testing.T, chain *identity.Chain, links ...*wire.Link) *identity.Chain {

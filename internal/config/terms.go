@@ -198,7 +198,7 @@ func memberIDs(c *wire.Cluster, names []string) ([]uint32, error) {
 	for _, name := range names {
 		before := len(ids)
 		for id, m := range c.Members {
-			if name == m.Name || name == Everyone {
+			if name == m.Name || name == Everyone && !m.Left {
 				ids = append(ids, uint32(id))
 			}
 		}

@@ -33,7 +33,7 @@ func (s *stream) check(from wire.Seat, m *wire.ToRelay) ([]claim, error) {
 	}
 	settled := s.settled.Load()
 	fresh := slices.DeleteFunc(m.Bundles, func(b *wire.BundleOutcome) bool { return b.Number < settled })
-	if len(fresh) == 0 {
+	if len(fresh) == 0 || s.relay.Client.Trust.Cluster().Broker(from) == nil {
 		return nil, nil
 	}
 	root, err := delivery.OpenRoot(s.relay.Client.Trust.Cluster(), m.Root, false)
@@ -64,7 +64,7 @@ func (s *stream) count(c claim) {
 	var roots []*wire.Signed
 	for _, w := range b.witnesses {
 		// The results must match too: a liar could offer another bundle's under a true root.
-		if bytes.Equal(w.root.Body, c.root.Body) && w.results == c.tree.Root() {
+		if bytes.Equal(w.root.Body, c.root.Body) && w.results == c.tree.Root() && s.relay.brokers[w.root.Broker].votes {
 			roots = append(roots, w.root)
 		}
 	}

@@ -23,3 +23,11 @@ func FoundData(cfg *config.Broker, isSole func() (bool, error)) error {
 		return datadir.Vouch(dir, dir.Birth)
 	})
 }
+
+// JoinData makes that of a candidate. It is marked, as an empty one is, so its broker votes only after an ordered rejoin.
+func JoinData(cfg *config.Broker) error {
+	return withData(cfg, func(dir *disk.Dir) error {
+		_, err := datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
+		return err
+	})
+}

@@ -65,7 +65,7 @@ func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait 
 // heardFrom returns when bytes were last coming from one of a member's servers that owe answers.
 func (p *Peers) heardFrom(from wire.Seat) (last time.Time) {
 	for _, s := range p.servers {
-		if conn := s.link.Conn(); s.Member == p.follows.MemberAt(from) && conn != nil && len(s.asks) > 0 {
+		if conn := s.link.Conn(); s.Member == p.follows.Roster().RunnerAt(from) && conn != nil && len(s.asks) > 0 {
 			last = slices.MaxFunc([]time.Time{last, s.heard, conn.Strain().Until}, time.Time.Compare)
 		}
 	}

@@ -55,12 +55,12 @@ func (p *Peers) Follow(pulls bool) {
 	old := p.servers
 	p.follows, p.servers = cluster, nil
 	for seat := wire.Seat(0); pulls && seat < cluster.Seats(); seat++ {
-		id := cluster.MemberAt(seat)
+		id := cluster.Roster().RunnerAt(seat)
 		for _, to := range Channel.ServersOf(cluster, id) {
 			if i := slices.IndexFunc(old, func(s *server) bool { return s.Target == to }); i >= 0 {
 				p.servers = append(p.servers, old[i])
 				old = slices.Delete(old, i, i+1)
-			} else if id != p.cfg.Self || p.cfg.kind == follower {
+			} else if id != wire.NoMember && (id != p.cfg.Self || p.cfg.kind == follower) {
 				p.servers = append(p.servers, p.dial(to))
 			}
 		}
@@ -85,7 +85,7 @@ func (p *Peers) dial(to transport.Target) *server {
 func (p *Peers) Ask(from wire.Seat, m *wire.Pull, done func(*batch.Bundle)) {
 	best, now := -1, p.cfg.Loop.Now()
 	for i, s := range p.servers {
-		if s.Member == p.follows.MemberAt(from) && s.link.Conn() != nil && (best < 0 || s.burden(now) < p.servers[best].burden(now)) {
+		if s.Member == p.follows.Roster().RunnerAt(from) && s.link.Conn() != nil && (best < 0 || s.burden(now) < p.servers[best].burden(now)) {
 			best = i
 		}
 	}

@@ -42,11 +42,11 @@ func Follow(cfg FollowerConfig) *Follower {
 		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Store: cfg.Store, Fatal: cfg.Fatal,
 		Log: slog.New(slog.DiscardHandler), Delayed: func() bool { return false },
 	}}
-	peers := dialPeers(&f.cfg, FollowerChannel, func(*peer) {})
 	f.folder = &folder{Store: cfg.Store.Bundles.Store, pulls: pull.AsFollower(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust})}
-	f.keeper = newKeeper(&f.cfg, peers, f.folder)
+	f.keeper = newKeeper(&f.cfg, f.folder)
 	f.folder.onDisk = f.keeper.onDisk
-	f.transfer = &transfer{cfg: &f.cfg, peers: peers}
+	f.transfer = &transfer{cfg: &f.cfg}
+	dialPeers(&f.cfg, FollowerChannel, f.keeper, f.transfer, func(*peer) {})
 	f.folder.pulls.Follow(true)
 	loop.Every(cfg.Loop, time.Second, func() { f.folder.pulls.Follow(true) })
 	return f

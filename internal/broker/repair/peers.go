@@ -45,20 +45,26 @@ type call struct {
 	done  func(answer)
 }
 
-func dialPeers(cfg *Config, ch transport.Channel, connected func(*peer)) []*peer {
-	var peers []*peer
-	for id := range cfg.Trust.Cluster().Seats() {
-		if cfg.isSelf(id) {
-			continue
+// dialPeers keeps the peers of a keeper and a transfer those of the roster. Each list is never changed in place.
+func dialPeers(cfg *Config, ch transport.Channel, k *keeper, t *transfer, connected func(*peer)) {
+	transport.FollowSeats(cfg.Loop, cfg.Trust, func(id wire.Seat, _ bool) {
+		i := slices.IndexFunc(k.peers, func(p *peer) bool { return p.id == id })
+		switch runs := cfg.Trust.Cluster().Roster().RunnerAt(id) != wire.NoMember && !cfg.isSelf(id); {
+		case i >= 0 && runs:
+			k.peers[i].link.Retarget()
+		case i >= 0:
+			k.peers[i].link.Close()
+			k.peers = slices.Concat(k.peers[:i], k.peers[i+1:])
+		case runs:
+			p := &peer{id: id, loop: cfg.Loop, delay: measure.Average[time.Duration]{Mean: firstDelay}}
+			p.link = transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, id, func(c transport.Conn) transport.Handler {
+				connected(p)
+				return p.open(c)
+			})
+			k.peers = append(slices.Clip(k.peers), p)
 		}
-		p := &peer{id: id, loop: cfg.Loop, delay: measure.Average[time.Duration]{Mean: firstDelay}}
-		p.link = transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, id, func(c transport.Conn) transport.Handler {
-			connected(p)
-			return p.open(c)
-		})
-		peers = append(peers, p)
-	}
-	return peers
+		t.peers = k.peers
+	})
 }
 
 func (p *peer) open(c transport.Conn) transport.Handler {

@@ -45,11 +45,12 @@ var FollowerChannel = channel("tallylog/repair-follower/1", identity.Reader)
 
 func channel(name string, callers identity.Roles) transport.Channel {
 	return transport.Channel{
-		Name:    name,
-		Callers: callers,
-		Server:  identity.Broker,
-		Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},
-		Down:    transport.Limits{Head: 4 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
+		Name:     name,
+		Callers:  callers,
+		Attended: callers == identity.Broker,
+		Server:   identity.Broker,
+		Up:       transport.Limits{Head: 1 << 10, Queue: 64 << 10},
+		Down:     transport.Limits{Head: 4 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
 	}
 }
 
@@ -107,11 +108,11 @@ func New(cfg Config) *Repair {
 	r := &Repair{cfg: cfg}
 	r.transfer = &transfer{cfg: &r.cfg}
 	// A broker that missed changes of keys must learn them before it can reach everyone.
-	r.transfer.peers = dialPeers(&r.cfg, Channel, func(p *peer) {
+	r.keeper = startKeeper(&r.cfg)
+	dialPeers(&r.cfg, Channel, r.keeper, r.transfer, func(p *peer) {
 		r.transfer.askOffer(p, func(*wire.Signed) {})
 		r.keeper.retrySoon()
 	})
-	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	r.transfer.keeper = r.keeper
 	r.countDown()
 	r.skipped = startSkipped(&r.cfg, r.keeper.scrubber.startOver)

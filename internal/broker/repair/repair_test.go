@@ -197,7 +197,7 @@ func TestReplacedKeysCannotProveACheckpoint(t *testing.T) {
 		chain.Decide(nil)
 		restarted = []*control.Report{control.SignReport(chain.State.Cluster(), fresh.Notary(id), &wire.Report{Height: chain.State.Height()})}
 	}
-	c.changes = chain.State.MembersChanges()
+	c.changes = chain.Certified
 	c.machines[1].Latency = 100 * time.Millisecond
 	c.start(1)
 	n := c.start(0)

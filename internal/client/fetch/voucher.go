@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -51,7 +52,7 @@ type ask struct {
 // committed or dropped meanwhile, so there may be no voucher at all. Where gaps in
 // brokers' histories leave no f+1 with all of it, it settles for less.
 func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
-	r := &voucherRequest{done: done, short: map[uint32]uint64{}, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
+	r := &voucherRequest{done: done, short: map[uint32]uint64{}, since: f.loop.Now(), asked: make([]bool, identity.MaxSeats)}
 	for _, span := range spans {
 		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
 			r.needs = append(r.needs, need{c, min(span.To, c.end())})

@@ -20,10 +20,11 @@ const shutOutSeconds = 10
 // links are the presence connections to all brokers. They outlast sessions, so that
 // a new one has no dialling to wait for.
 type links struct {
-	client *client.Client
-	links  []*transport.Link
-	pulse  *pulse // of the session, if there is one
-	watch  loop.Timer
+	client      *client.Client
+	links       []*transport.Link
+	pulse       *pulse // of the session, if there is one
+	watch       loop.Timer
+	stopSeating func()
 	// silenced says that the last session ended by silence, so the next begins as slow.
 	silenced bool
 	// rest is how long it stays away then, and stopWaiting is set while it does.
@@ -35,10 +36,15 @@ type links struct {
 // of the session can come then.
 func newLinks(c *client.Client, shutOut func(error)) *links {
 	ls := &links{client: c}
-	for broker := range c.Trust.Cluster().Seats() {
-		open := func(conn transport.Conn) transport.Handler { return ls.open(int(broker), conn) }
-		ls.links = append(ls.links, c.Keep(channel.Presence, broker, open))
-	}
+	ls.stopSeating = transport.FollowSeats(c.Loop, c.Trust, func(broker wire.Seat, changed bool) {
+		if int(broker) == len(ls.links) {
+			open := func(conn transport.Conn) transport.Handler { return ls.open(int(broker), conn) }
+			ls.links = append(ls.links, c.Keep(channel.Presence, broker, open))
+		}
+		if ls.links[broker].Retarget(); changed && ls.pulse != nil {
+			ls.pulse.brokers = wire.Vacate(ls.pulse.brokers, broker)
+		}
+	})
 	seconds := 0
 	ls.watch = loop.Every(c.Loop, time.Second, func() {
 		if err := ls.denial(); err == nil {
@@ -89,6 +95,7 @@ func (ls *links) open(broker int, conn transport.Conn) transport.Handler {
 }
 
 func (ls *links) close() {
+	ls.stopSeating()
 	if ls.watch.Stop(); ls.stopWaiting != nil {
 		ls.stopWaiting()
 	}

@@ -22,7 +22,7 @@ func (c *Core) Complained() bool { return c.complaints.reaches(c.cfg.Notary.Brok
 
 func (c *Core) complain(term uint64) {
 	self := c.cfg.Notary.Broker
-	if !c.complaints.reaches(self, term) {
+	if !c.complaints.reaches(self, term) && c.keys.MemberAt(self) == c.cfg.Notary.Member {
 		c.complaints[self] = &Message{Vote: Sign(c.cfg.Notary, c.instance.Complaint(term))}
 		c.broadcast(c.complaints[self])
 	}
@@ -41,6 +41,9 @@ func (c *Core) followKeys() {
 	moved := c.instance.of(Complaint) != c.cfg.Instance().of(Complaint)
 	if c.keys, c.instance = now, c.cfg.Instance(); before == now {
 		return
+	}
+	if moved {
+		c.complaints, c.shown = newTally(now), newTally(now)
 	}
 	replaced := func(broker wire.Seat) bool {
 		old, _ := before.BrokerKey(broker)

@@ -24,7 +24,7 @@ func (c *Core) count(t tally, m *Message) {
 
 // reaches reports whether the broker has a vote of this term or a later one.
 func (t tally) reaches(broker wire.Seat, term uint64) bool {
-	return t[broker] != nil && t[broker].Vote.Term >= term
+	return int(broker) < len(t) && t[broker] != nil && t[broker].Vote.Term >= term
 }
 
 func (t tally) certify(need int) *Certificate {

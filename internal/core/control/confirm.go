@@ -12,7 +12,7 @@ import (
 
 // Approvals alone cannot prove that members' keys changed: hostile members can sign
 // theirs in secret, for a proposal that was then withdrawn or overtaken. So such a
-// proposal is first locked, which is final. Brokers confirm that in their reports, under
+// proposal is first locked, which is final. Before the fifth rules, brokers confirm that in their reports, under
 // the old keys, and the block with f+1 confirmations puts it in force and keeps them.
 
 // DomainConfirmation is the domain of a broker's signature on the wire.Approve of a
@@ -24,7 +24,7 @@ const confirmationBytes = 2 + proof.Size
 
 // Confirmation returns what the broker's reports must carry now, which is usually nil.
 func (s *State) Confirmation(notary *identity.Notary) *wire.Signed {
-	if s.locked == nil {
+	if s.locked == nil || s.AtBoundary() {
 		return nil
 	}
 	return notary.In(s.cluster.Era()).Sign(DomainConfirmation, s.locked.approve())
@@ -58,7 +58,7 @@ func (p *proposal) confirming(confirmations []*wire.Signed) (kept []*wire.Signed
 // confirmedBy returns the confirmations in these reports, or nil unless they are enough
 // to put a locked proposal in force.
 func (s *State) confirmedBy(reports []*Report) []*wire.Signed {
-	if s.locked == nil {
+	if s.locked == nil || s.AtBoundary() {
 		return nil
 	}
 	all := make([]*wire.Signed, len(reports))
@@ -74,11 +74,15 @@ func (s *State) confirmedBy(reports []*Report) []*wire.Signed {
 // enactConfirmed puts the locked proposal in force if a block's reports confirm it.
 func (s *State) enactConfirmed(reports []*Report) {
 	if confirmations := s.confirmedBy(reports); confirmations != nil {
-		change := s.locked.signed()
-		change.Confirmations = confirmations
-		next := s.after(s.locked)
-		s.await(next)
-		s.enact(s.locked, next)
-		s.changes, s.locked = append(s.changes, change), nil
+		change := s.enactLocked()
+		change.Confirmations, s.changes = confirmations, append(s.changes, change)
 	}
+}
+
+func (s *State) enactLocked() *wire.MembersChange {
+	p, next := s.locked, s.after(s.locked)
+	s.await(next)
+	s.enact(p, next)
+	s.locked = nil
+	return p.signed()
 }

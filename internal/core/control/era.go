@@ -40,20 +40,22 @@ func (s *State) upgradesOpening() *Block {
 	return newBlock(body, wire.Encode(body))
 }
 
-// NewerContacts returns the keys and addresses for an era that opens next: a plan's, unless this state has later ones.
-// A locked change counts, since liars may hold its proof. So no recovery gives up a change of keys.
-func (s *State) NewerContacts(planned []*wire.Member, stage identity.Stage) []*wire.Member {
+// NewerContacts returns the keys, addresses and roster for an era that opens next: a plan's, unless this state has later ones.
+// A locked change counts, since liars may hold its proof. So no recovery gives up a change of keys, or brings back a leaver.
+func (s *State) NewerContacts(plan *wire.RecoveryStatement) (members []*wire.Member, roster []byte) {
 	own, version := s.cluster, uint64(0)
 	if s.locked != nil {
 		own = s.after(s.locked)
+	}
+	if s.locked != nil || own.Rules() >= identity.FifthRules {
 		version = own.Version()
 	} else if n := len(s.changes); n > 0 {
 		version = s.changes[n-1].GetVersion()
 	}
-	if stage.Compare(identity.Stage{Serial: own.Era().Serial, Version: version}) < 0 {
-		return own.Contacts()
+	if identity.StageOf(plan.GetKeys()).Compare(identity.Stage{Serial: own.Era().Serial, Version: version}) < 0 {
+		return own.Contacts(), own.Roster().Later()
 	}
-	return planned
+	return plan.GetMembers(), plan.GetRoster()
 }
 
 // openedBy returns the configuration that an opening puts in force. It keeps its version unless the rules or contacts change.
@@ -66,7 +68,7 @@ func (s *State) openedBy(b *Block) (*identity.Cluster, error) {
 	if era.Parent.ID != s.cluster.Era().ID || era.Last != s.height {
 		return nil, fmt.Errorf("the opening follows block %d of another era or height", era.Last)
 	}
-	config, err := next.WithContacts(era.Terms.GetMembers())
+	config, err := next.WithContacts(era.Terms)
 	if err != nil || proto.Equal(config, next.Config) {
 		return next, err
 	}

@@ -39,7 +39,7 @@ func TestOnlyAChangeOfKeysThatARecoveryGaveUpIsNotFollowed(t *testing.T) {
 	before := c.State.Clone()
 	replace(c, "first")
 	locked := c.State.Clone()
-	first := c.Decide(nil).MembersChanges[0]
+	first := c.Proofs()[0]
 
 	for name, kept := range map[string]*control.State{"locked": locked, "in force": c.State.Clone()} {
 		if _, err := recoveredFrom(t, c, kept).State.Recoveries().Follow(keys.Cluster, first); err != nil {
@@ -51,7 +51,7 @@ func TestOnlyAChangeOfKeysThatARecoveryGaveUpIsNotFollowed(t *testing.T) {
 		t.Error("the lost change is followed")
 	}
 	replace(c, "second")
-	if _, err := c.State.Recoveries().Follow(keys.Cluster, c.Decide(nil).MembersChanges[0]); err != nil {
+	if _, err := c.State.Recoveries().Follow(keys.Cluster, c.Proofs()[0]); err != nil {
 		t.Errorf("a change after the recovery: %v", err)
 	}
 }

@@ -35,6 +35,7 @@ type governance struct {
 	beacon    []byte                // as in wire.AppliedChange
 	paidAt    wire.PerMember[int64] // elapsed time at which each member's changes stop counting
 	awaited   []uint32              // brokers that have not yet reported under their new keys
+	ready     []int64               // as in wire.ControlSnapshot
 	rooms     revocationRooms
 
 	dictionaries Dictionaries
@@ -142,7 +143,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
-	if refusal := s.checkMembers(next); refusal != nil {
+	if refusal := cmp.Or(s.checkMembers(next), s.checkRoster(next)); refusal != nil {
 		return nil, refusal
 	}
 	if refusal := s.checkDictionaries(op, next); refusal != nil {
@@ -193,11 +194,11 @@ func (p *proposal) dropApproval(member wire.MemberID) (dropped bool) {
 	return len(p.approvals) < before
 }
 
-// carry puts a proposal in force, or locks it if it changes keys or addresses. Before the
+// carry puts a proposal in force, or locks it if it changes keys, addresses or the roster. Before the
 // third rules, that voids all others.
 func (s *State) carry(p *proposal) {
 	s.proposals = slices.DeleteFunc(s.proposals, func(other *proposal) bool { return other == p || s.cluster.Rules() < identity.ThirdRules })
-	if next := s.after(p); len(changedMembers(s.cluster, next)) == 0 {
+	if next := s.after(p); !needsProof(s.cluster, next) {
 		s.enact(p, next)
 	} else {
 		s.locked = p

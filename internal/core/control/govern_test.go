@@ -62,7 +62,7 @@ func TestAChangeTakesAdminsOfFiveOfSevenMembers(t *testing.T) {
 		t.Fatalf("at version %d, open proposals are %v", c.State.Cluster().Version(), open)
 	}
 	decided := c.Decide(nil, c.Approve(admin(c, 3), proposal))
-	if !decided.Results[0].GetProposal().GetApplied() || decided.Cluster.TopicNamed("fees") == nil || len(decided.MembersChanges) > 0 {
+	if !decided.Results[0].GetProposal().GetApplied() || decided.Cluster.TopicNamed("fees") == nil || c.State.AtBoundary() {
 		t.Fatalf("the fifth approval gave %v", decided.Results[0])
 	}
 }
@@ -208,7 +208,12 @@ func TestReplacedKeysCountNowhereFromTheNextHeight(t *testing.T) {
 }
 
 func TestTheClusterFileAloneFollowsChangesOfKeys(t *testing.T) {
-	c, fresh := newChain(), identitytest.New(7, 2)
+	followChangesOfKeys(t, identity.FourthRules)
+	followChangesOfKeys(t, identity.FifthRules)
+}
+
+func followChangesOfKeys(t *testing.T, rules identity.Rules) {
+	c, fresh := newChain(func(c *wire.Cluster) { c.Rules = uint32(rules) }), identitytest.New(7, 2)
 	do(c, c.Revoke(c.Keys.Credential(1, identity.Reader)))
 	c.Decide(nil, c.Change(addTopic)...)
 	c.Decide(nil, c.Change(rekey(fresh))...)
@@ -217,7 +222,7 @@ func TestTheClusterFileAloneFollowsChangesOfKeys(t *testing.T) {
 	restart(t, c)
 	c.Decide(nil)
 	restart(t, c)
-	changes := c.State.MembersChanges()
+	changes := c.Proofs()
 
 	followed, err := control.Follow(c.Keys.Cluster, changes...)
 	if err != nil {
@@ -280,7 +285,7 @@ func TestSecretApprovalsOfAWithdrawnProposalProveNothing(t *testing.T) {
 }
 
 func TestALockedChangeIsFinalAndALeaderOwesIt(t *testing.T) {
-	c := newChain()
+	c := newChain(func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
 	stale, change := c.Reports(), c.Change(rekey(identitytest.New(7, 2)))
 	c.Decide(nil, change...)
 

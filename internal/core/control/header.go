@@ -17,9 +17,12 @@ func placeOf(b *wire.Block) place {
 	return place{b.GetEra(), string(b.GetParent()), string(b.GetNextRoster())}
 }
 
-// place is that of the next block. None can change the roster yet.
+// place is that of the next block.
 func (s *State) place() place {
 	i := s.Instance()
+	if s.AtBoundary() {
+		return place{i.Era, string(i.Parent.OrNil()), string(s.locked.approve().Proposal)}
+	}
 	return place{i.Era, string(i.Parent.OrNil()), string(i.Roster.OrNil())}
 }
 
@@ -51,11 +54,21 @@ func hashOf(b *wire.Block, encoded []byte) proof.Hash {
 	if !hasHeader(b) {
 		return proof.Sum(proof.KindBlock, encoded)
 	}
+	return proof.Sum(proof.KindHeader, headerOf(b))
+}
+
+func (b *Block) header() []byte {
+	var body wire.Block
+	_ = wire.Decode(b.Bytes, &body) // as it was when it was parsed
+	return headerOf(&body)
+}
+
+func headerOf(b *wire.Block) []byte {
 	body := proof.Sum(proof.KindBlock, wire.Encode(&wire.Block{
 		Reports: b.Reports, Requests: b.Requests, Eager: b.Eager, Reinstated: b.Reinstated, OldDecision: b.OldDecision,
 	}))
-	return proof.Sum(proof.KindHeader, wire.Encode(&wire.BlockHeader{
+	return wire.Encode(&wire.BlockHeader{
 		Height: b.Height, Term: b.Term, ClusterVersion: b.ClusterVersion, Ahead: b.Ahead,
 		Era: b.Era, Parent: b.Parent, NextRoster: b.NextRoster, Body: body[:],
-	}))
+	})
 }

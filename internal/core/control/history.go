@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -15,6 +16,10 @@ const pageBytes = 128 << 10
 
 // enact puts the configuration of a carried proposal in force, and records that for ever.
 func (s *State) enact(p *proposal, next *identity.Cluster) {
+	if p.Signed == nil {
+		s.change(next, &wire.ProposalInfo{Applied: true}, stepNote(s.cluster.Roster()))
+		return
+	}
 	if s.cluster.Rules() >= identity.FifthRules {
 		s.dictionaries = s.dictionaries.with(p.Body.GetPropose())
 	}
@@ -29,6 +34,7 @@ func (s *State) change(next *identity.Cluster, proposal *wire.ProposalInfo, note
 			Before: partsNotIn(before, after), After: partsNotIn(after, before), Beacon: s.beacon,
 		})
 	}
+	s.reseat(next)
 	s.rebaseProposals(next)
 	s.renewRooms(next)
 	s.cluster = next
@@ -38,8 +44,12 @@ func (s *State) change(next *identity.Cluster, proposal *wire.ProposalInfo, note
 // partsNotIn returns c with only those members, topics and groups that other lacks or has
 // differently. Revocations are left out, since no vote decides them.
 func partsNotIn(c, other *wire.Cluster) *wire.Cluster {
+	var roster []byte
+	if len(other.Roster) > 0 && !bytes.Equal(c.Roster, other.Roster) {
+		roster = c.Roster
+	}
 	return &wire.Cluster{
-		Version: c.Version, Rules: c.Rules, Settings: c.Settings,
+		Version: c.Version, Roster: roster, Rules: c.Rules, Settings: c.Settings,
 		Members: notIn(unrevoked(c.Members), unrevoked(other.Members)), Topics: notIn(c.Topics, other.Topics), Groups: notIn(c.Groups, other.Groups),
 	}
 }

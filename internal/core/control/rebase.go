@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -16,21 +17,37 @@ import (
 // rebaseProposals moves the open proposals on to the cluster that is about to take force, and drops those that it voids.
 func (s *State) rebaseProposals(now *identity.Cluster) {
 	base := s.cluster
-	membersChanged := len(changedMembers(base, now)) > 0
 	s.proposals = slices.DeleteFunc(s.proposals, func(p *proposal) bool {
-		wanted := s.after(p)
-		// Other rules may give the same words another meaning, and one change of members limits the next.
-		if now.Rules() != base.Rules() || membersChanged && len(changedMembers(base, wanted)) > 0 {
-			return true
-		}
-		merged, ok := merge(Unchanged(base), base.Rules().Read(Unchanged(wanted)), Unchanged(now))
-		if !ok || proto.Size(merged) > MaxRequestBytes {
+		merged := rebased(base, s.after(p), now)
+		if merged == nil || proto.Size(merged) > MaxRequestBytes {
 			return true
 		}
 		p.rebased = merged
-		_, err := now.Succeed(merged)
-		return err != nil
+		next, err := now.Succeed(merged)
+		// A topic that was made beside an admission would leave the newcomer out, and so be private.
+		return err != nil || s.checkAbsent(next) != nil || now.Rules() >= identity.FifthRules &&
+			!slices.EqualFunc(merged.Topics, next.Config.Topics, func(a, b *wire.Topic) bool { return a.Private == b.Private })
 	})
+}
+
+// rebased returns what a proposal that led from base to wanted makes of now, or nil if it is void.
+func rebased(base, wanted, now *identity.Cluster) *wire.Cluster {
+	if out := base.Expelled(wanted); out != wire.NoMember && len(changedMembers(base, now)) == 0 && base.Members() == now.Members() {
+		// A plain expulsion means the same whatever has become of the lists and the roster.
+		plain, again := Unchanged(base), Unchanged(now)
+		if plain.Version++; identity.Expel(plain, out) == nil && proto.Equal(plain, Unchanged(wanted)) && identity.Expel(again, out) == nil &&
+			(base.Votes(out) || !now.Votes(out)) { // to drop a candidate is not to expel a voter
+			return again
+		}
+	}
+	// Other rules may give the same words another meaning, and one change of members limits the next.
+	if now.Rules() != base.Rules() || needsProof(base, now) && needsProof(base, wanted) {
+		return nil
+	}
+	if merged, ok := merge(Unchanged(base), base.Rules().Read(Unchanged(wanted)), Unchanged(now)); ok {
+		return merged
+	}
+	return nil
 }
 
 // merge makes in now the changes that lead from base to wanted, unless now has changed one of
@@ -54,7 +71,9 @@ func merge(base, wanted, now *wire.Cluster) (*wire.Cluster, bool) {
 		}
 		now.Settings = wanted.Settings
 	}
-	now.Rules = wanted.Rules
+	if now.Rules = wanted.Rules; !bytes.Equal(base.Roster, wanted.Roster) {
+		now.Roster = wanted.Roster
+	}
 	return now, mergeList(base.Members, wanted.Members, &now.Members) &&
 		mergeList(base.Topics, wanted.Topics, &now.Topics) && mergeList(base.Groups, wanted.Groups, &now.Groups)
 }

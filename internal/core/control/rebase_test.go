@@ -112,7 +112,7 @@ func TestTheProofOfARebasedChangeCoversWhatItMade(t *testing.T) {
 	c.Decide(nil, c.Change(addTopic)...)
 	between := c.State.Cluster()
 	do(c, waiting[4])
-	change := c.Decide(nil).MembersChanges[0]
+	change := c.Proofs()[0]
 	if followed, err := control.Follow(between, change); err != nil || !proto.Equal(followed.Config, c.State.Cluster().Config) {
 		t.Fatalf("following gave %v, %v", followed, err)
 	}

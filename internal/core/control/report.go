@@ -87,8 +87,8 @@ func (r *Report) Follows(other *Report) bool {
 
 // Current reports whether the key that signed the report is still its broker's, and its era the cluster's.
 func (r *Report) Current(c *identity.Cluster) bool {
-	key, _ := c.BrokerKey(r.Broker())
-	return r.key == key && r.era == c.Era().ID
+	key, held := c.BrokerKey(r.Broker())
+	return held && r.key == key && r.era == c.Era().ID
 }
 
 func count(h *wire.Holding) int { return len(h.GetHashes()) / proof.Size }

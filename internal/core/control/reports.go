@@ -14,10 +14,13 @@ const smallReport = 4 << 10
 // Counts reports whether the next block may hold a report. Its signer may since have
 // lost its disk, so a report ends with age, when that broker rejoins, and with a recovery.
 func (s *State) Counts(r *Report) bool {
+	if !r.Current(s.cluster) {
+		return false
+	}
 	height := r.Body.GetHeight()
 	fresh := height >= s.reportsFrom[r.Broker()] && s.height-min(height, s.height) < ReportLife
 	fresh = fresh && !s.recoveries.Outdate(r)
-	return r.Current(s.cluster) && !r.padded && (fresh || s.firstRules())
+	return !r.padded && (fresh || s.firstRules())
 }
 
 // counting returns those of some reports that count.
@@ -29,6 +32,9 @@ func (s *State) counting(reports []*Report) []*Report {
 func (s *State) voidReports(broker wire.Seat) {
 	if !s.firstRules() {
 		s.reportsFrom[broker] = s.height
+	}
+	if s.isReady(broker) {
+		s.ready[broker] = 0
 	}
 }
 

@@ -59,7 +59,7 @@ func (d Disks) atMost(c *identity.Cluster, figure func(*wire.DiskReport) uint64)
 
 // witnessed returns the highest figure that f+1 brokers reach.
 func witnessed[T cmp.Ordered](c *identity.Cluster, d Disks, figure func(*wire.DiskReport) T) T {
-	highest := make([]T, c.Seats())
+	highest := make([]T, len(d))
 	for broker, r := range d {
 		highest[broker] = max(highest[broker], figure(r))
 	}

@@ -108,6 +108,9 @@ func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.Strea
 	if s.cluster.Member(peer.Member).GetBanned() {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "the member's relays are banned")
 	}
+	if !s.cluster.Votes(peer.Member) {
+		return nil, wire.Refuse(wire.Refusal_DENIED, "only a voter's relays have streams")
+	}
 	rest := s.streams.without(func(old Stream) bool {
 		return old.Member == peer.Member && old.Address == op.GetAddress()
 	})
@@ -133,6 +136,6 @@ func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.Strea
 func (s *State) closeStreams() {
 	s.streams = s.streams.without(func(stream Stream) bool {
 		return s.elapsed-stream.active >= int64(StreamIdle) || uint64(stream.ID) <= s.recoveries.IDFloor() ||
-			StillAdmits(s.cluster, stream.holder, s.settledTime()) != nil || s.cluster.Member(stream.Member).GetBanned()
+			StillAdmits(s.cluster, stream.holder, s.settledTime()) != nil || s.cluster.Member(stream.Member).GetBanned() || !s.cluster.Votes(stream.Member)
 	})
 }

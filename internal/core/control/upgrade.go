@@ -46,14 +46,7 @@ func (s *State) checkRules(op *wire.Propose) *wire.Refusal {
 }
 
 // Unchanged returns the configuration of a proposal that changes nothing.
-func Unchanged(c *identity.Cluster) *wire.Cluster {
-	next := proto.CloneOf(c.Config)
-	next.Version++
-	for _, m := range next.Members {
-		m.Revoked, m.TopicKeys = nil, nil
-	}
-	return next
-}
+func Unchanged(c *identity.Cluster) *wire.Cluster { return c.Unchanged() }
 
 // Upgraded returns the configuration of a proposal that puts other rules in force.
 func Upgraded(c *identity.Cluster, rules identity.Rules) *wire.Cluster {
@@ -91,7 +84,7 @@ func (s *State) allHave(rules identity.Rules, reports []*Report, without []uint3
 
 // enacts reports whether a block with these reports would put a waiting proposal in force.
 func (s *State) enacts(reports []*Report) bool {
-	return s.confirmedBy(reports) != nil || s.readyUpgrade(reports) != nil
+	return s.AtBoundary() || s.confirmedBy(reports) != nil || s.readyUpgrade(reports) != nil
 }
 
 // enactUpgrade comes after a block's requests, so that all of them ran under one version.

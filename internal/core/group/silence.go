@@ -23,9 +23,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
 	}
 	state := func(untils *[]int64) (stands bool) {
-		if *untils == nil {
-			*untils = make([]int64, env.Cluster.Seats())
-		}
+		*untils = lengthened(*untils, int(env.Cluster.Seats()))
 		(*untils)[seat] = max((*untils)[seat], until)
 		return quorumStands(env, *untils)
 	}

@@ -22,8 +22,8 @@ func Confirmation(proposal RequestID, rebased *wire.Cluster) *wire.Approve {
 	return &wire.Approve{Proposal: proposal[:]}
 }
 
-// followChange takes the admins of a quorum of members, and f+1 brokers of the cluster's own era. So a change
-// that a recovery gave up counts for nothing after it.
+// followChange takes the admins of a quorum of members, unless they have voted for the change of which this is a step,
+// and brokers of the cluster's own era. So a change that a recovery gave up counts for nothing after it.
 func (c *Cluster) followChange(change *wire.MembersChange) (*Cluster, error) {
 	if change.GetVersion() <= c.Stage().Version {
 		return c, nil
@@ -33,38 +33,67 @@ func (c *Cluster) followChange(change *wire.MembersChange) (*Cluster, error) {
 		return nil, err
 	}
 	// An approver may have been revoked since the lock. The confirmations show that it counted then.
-	admins := map[wire.MemberID]bool{}
+	admins, approved := map[wire.MemberID]bool{}, proposal.Body.GetPropose().GetNext()
 	for _, r := range append(approvals, proposal) {
 		if r.Peer.Roles.Has(Admin) && c.Votes(r.Peer.Member) {
 			admins[r.Peer.Member] = true
 		}
 	}
-	if len(admins) < c.Quorum() {
+	step := change.Proposal == nil && c.roster.Changing()
+	if step {
+		approved = c.Stepped()
+	} else if len(admins) < c.Quorum() {
 		return nil, fmt.Errorf("approved by %d members, not %d", len(admins), c.Quorum())
 	}
-	brokers, confirmed := map[uint32]bool{}, wire.Encode(Confirmation(proposal.ID, change.Rebased))
+	config := cmp.Or(change.Rebased, approved)
+	if err := c.checkConfirmed(change, max(c.Rules(), RulesOf(config)), Confirmation(proposal.ID, change.Rebased)); err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) {
+		return nil, errors.New("its keys and addresses are not those that were approved")
+	}
+	next, err := c.Succeed(config)
+	if err != nil {
+		return nil, err
+	}
+	// An expulsion may have outlived a step.
+	if out := c.Expelled(next); !bytes.Equal(config.Roster, approved.Roster) && (step || out == wire.NoMember || !approved.Members[out].Left) {
+		return nil, errors.New("its roster is not the one that was approved")
+	} else if step {
+		return next, nil
+	}
+	return next, c.CheckVote(next)
+}
+
+func (c *Cluster) checkConfirmed(change *wire.MembersChange, rules Rules, locked *wire.Approve) error {
+	if rules >= FifthRules {
+		var header wire.BlockHeader
+		if wire.Decode(change.Header, &header) != nil || !bytes.Equal(header.NextRoster, locked.Proposal) {
+			return errors.New("it is not confirmed by the header of a block")
+		}
+		return c.checkAccepts(change.Confirmations, proof.Sum(proof.KindHeader, change.Header))
+	}
+	brokers, confirmed := map[uint32]bool{}, wire.Encode(locked)
 	for _, signed := range change.Confirmations {
 		if bytes.Equal(signed.GetBody(), confirmed) && c.Open(DomainConfirmation, signed, new(wire.Approve)) == nil {
 			brokers[signed.Broker] = true
 		}
 	}
 	if len(brokers) < c.Witnesses() {
-		return nil, fmt.Errorf("confirmed by %d brokers, not %d", len(brokers), c.Witnesses())
+		return fmt.Errorf("confirmed by %d brokers, not %d", len(brokers), c.Witnesses())
 	}
-	approved := proposal.Body.GetPropose().GetNext()
-	config := cmp.Or(change.Rebased, approved)
-	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) {
-		return nil, errors.New("its keys and addresses are not those that were approved")
-	}
-	return c.Succeed(config)
+	return nil
 }
 
 // OpenChange checks the admins' signatures in a change, which may still be open. They may be from before a recovery.
+// A step's proposal is the zero Request.
 func (c *Cluster) OpenChange(change *wire.MembersChange) (proposal *Request, approvals []*Request, err error) {
 	if max(len(change.GetApprovals()), len(change.GetConfirmations())) > c.roster.Size() {
 		return nil, nil, errors.New("more approvals or confirmations than members")
 	}
-	if proposal, err = c.OpenKeptRequest(change.GetProposal()); err != nil {
+	if change.GetProposal() == nil && change.GetRebased() != nil {
+		proposal = &Request{}
+	} else if proposal, err = c.OpenKeptRequest(change.GetProposal()); err != nil {
 		return nil, nil, err
 	}
 	if cmp.Or(change.Rebased, proposal.Body.GetPropose().GetNext()).GetVersion() != change.Version {
@@ -96,10 +125,14 @@ func (c *Cluster) OpenKeptRequest(s *wire.SignedRequest) (r *Request, err error)
 // Succeed returns the cluster that a proposed configuration makes of c. Topic keys and revocations
 // are each member's own: they are no part of a proposal. Revocations last until no certificate of their time counts.
 func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
-	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > len(c.members)+MaxTopics+MaxGroups {
+	members := len(c.members)
+	if RulesOf(proposed) >= FifthRules && c.Rules() > FirstRules { // which hash the words of a refusal
+		members++
+	}
+	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > members+MaxTopics+MaxGroups {
 		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", MaxTopics, MaxGroups)
 	}
-	banned := c.roster.Size() - len(c.roster.Held()) // an empty seat has no admins either
+	banned := 0
 	for id, m := range proposed.GetMembers() {
 		if len(m.GetRevoked()) > 0 {
 			return nil, fmt.Errorf("a proposal cannot list revoked certificates, as it does for member %.80q", m.GetName())

@@ -29,7 +29,7 @@ func (c *Cluster) followEra(certificate *wire.EraCertificate) (*Cluster, error) 
 	if err := c.In(agreement).checkAccepts(certificate.Accepts, era.ID); err != nil {
 		return nil, err
 	}
-	config, err := c.WithContacts(era.Terms.Members)
+	config, err := c.WithContacts(era.Terms)
 	if err != nil {
 		return nil, err
 	}
@@ -62,24 +62,47 @@ func (c *Cluster) checkAccepts(accepts []*wire.Signed, id proof.Hash) error {
 	return fmt.Errorf("it is not signed by %d of the brokers whose keys are known", c.Quorum())
 }
 
-// WithContacts returns the configuration as an era's opening leaves it: with those members' keys and addresses, and rules that have eras.
-func (c *Cluster) WithContacts(members []*wire.Member) (*wire.Cluster, error) {
-	config := proto.CloneOf(c.Config)
-	if !slices.EqualFunc(config.Members, members, func(a, b *wire.Member) bool { return a.GetName() == b.GetName() }) {
-		return nil, errors.New("the cluster's list of members cannot change")
+// Contacts are what an opening or a recovery's plan says of the members and their roster.
+type Contacts interface {
+	GetMembers() []*wire.Member
+	GetRoster() []byte
+}
+
+// WithContacts returns the configuration as an era's opening leaves it: with those contacts, and rules that have eras.
+// A member whose admission was given up reads the open topics, since it stores them, and is on no other list.
+func (c *Cluster) WithContacts(contacts Contacts) (*wire.Cluster, error) {
+	config, members := proto.CloneOf(c.Config), contacts.GetMembers()
+	if !extends(members, c.first.Members) {
+		return nil, errors.New("the cluster's founders cannot change")
 	}
-	for i, m := range config.Members {
-		to := members[i]
-		m.Ca, m.FormerCa, m.BrokerKey, m.Address, m.Stores = to.Ca, to.FormerCa, to.BrokerKey, to.Address, to.Stores
+	config.Members = config.Members[:min(len(members), len(config.Members))]
+	for i, to := range members {
+		if i == len(config.Members) {
+			config.Members = append(config.Members, &wire.Member{})
+			for _, t := range config.Topics {
+				if !c.PrivateUnder(c.Rules(), t) {
+					t.Readers = append(t.Readers, uint32(i))
+				}
+			}
+		}
+		m := config.Members[i]
+		m.Name, m.Ca, m.FormerCa, m.BrokerKey, m.Address, m.Stores, m.Left = to.Name, to.Ca, to.FormerCa, to.BrokerKey, to.Address, to.Stores, to.Left
+	}
+	if config.Roster = contacts.GetRoster(); len(config.Roster) == 0 {
+		config.Roster = c.first.Roster
+		if c.roster.Number() == 1 {
+			config.Roster = c.Config.Roster
+		}
 	}
 	config.Rules = uint32(max(c.Rules(), FifthRules))
+	unlistLeavers(config)
 	return config, nil
 }
 
 // Contacts returns what an opening says of the members.
 func (c *Cluster) Contacts() (members []*wire.Member) {
 	for _, m := range c.Config.Members {
-		members = append(members, &wire.Member{Name: m.Name, Ca: m.Ca, FormerCa: m.FormerCa, BrokerKey: m.BrokerKey, Address: m.Address, Stores: m.Stores})
+		members = append(members, &wire.Member{Name: m.Name, Ca: m.Ca, FormerCa: m.FormerCa, BrokerKey: m.BrokerKey, Address: m.Address, Stores: m.Stores, Left: m.Left})
 	}
 	return members
 }

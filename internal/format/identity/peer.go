@@ -112,7 +112,9 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 	switch {
 	case m == nil || !slices.Contains(c.members[p.Member].issuers, p.Issuer):
 		return fmt.Errorf("certificate %s is not from the current CA of member %d", p.Name, p.Member)
-	case p.Roles.Has(Broker|Relay) && !c.Votes(p.Member):
+	case m.Left && (c.Gone(p.Member) || !p.Roles.Has(Broker)):
+		return fmt.Errorf("member %s %w", m.Name, ErrLeft)
+	case p.Roles.Has(Broker|Relay) && !c.Votes(p.Member) && c.roster.RunnerAt(c.roster.attended) != p.Member:
 		return fmt.Errorf("member %s has no seat, so it runs no broker or relay", m.Name)
 	case c.Revoked(p):
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)

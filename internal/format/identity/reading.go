@@ -21,9 +21,11 @@ func (c *Cluster) PrivateUnder(rules Rules, t *wire.Topic) bool {
 	return t != nil && len(t.Readers) < len(c.first.Members) && rules >= ThirdRules
 }
 
-// leavesOutVoter reports whether a topic must be private, since every voter stores its events.
+// leavesOutVoter reports whether a topic must be private, since every voter and candidate stores its events.
 func (c *Cluster) leavesOutVoter(t *wire.Topic) bool {
-	return slices.ContainsFunc(c.roster.Held(), func(seat wire.Seat) bool { return !slices.Contains(t.Readers, uint32(c.MemberAt(seat))) })
+	_, candidate := c.roster.Candidate()
+	unlisted := func(m wire.MemberID) bool { return m != wire.NoMember && !slices.Contains(t.Readers, uint32(m)) }
+	return unlisted(candidate) || slices.ContainsFunc(c.roster.members, unlisted)
 }
 
 // Readers lists the members that may read a topic.

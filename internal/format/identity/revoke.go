@@ -69,7 +69,7 @@ func (c *Cluster) HasIssuer(m wire.MemberID, ca PublicKey) bool {
 
 // SharesIssuer reports whether some certificates of a member count in both configurations.
 func (c *Cluster) SharesIssuer(other *Cluster, m wire.MemberID) bool {
-	return c.members[m].sharesIssuer(other.members[m])
+	return m < min(c.Members(), other.Members()) && c.members[m].sharesIssuer(other.members[m])
 }
 
 // Revocations counts revoked certificates. Revoking needs no vote and keeps the

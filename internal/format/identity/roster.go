@@ -2,7 +2,6 @@ package identity
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,19 +10,22 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// maxRosterFields allows for its own two, and for three of each seat.
-const maxRosterFields = 2 + 3*MaxSeats
+// maxRosterFields allows for its own six, and for three of each seat.
+const maxRosterFields = 6 + 3*MaxSeats
 
 // Roster is the numbered list of seats, with f. Nothing else counts seats. It is immutable.
+//
+// One member may attend at a closed seat, as a candidate or a leaver. Only the methods that say so know of it.
 type Roster struct {
-	number  uint64
-	encoded []byte
-	hash    proof.Hash
-	size    int
-	faulty  int
-	members []wire.MemberID // by seat
-	held    []wire.Seat
-	closed  [MaxSeats]bool
+	terms    *wire.Roster
+	encoded  []byte
+	hash     proof.Hash
+	size     int
+	faulty   int
+	members  []wire.MemberID // by seat
+	held     []wire.Seat
+	closed   [MaxSeats]bool
+	attended wire.Seat // or MaxSeats
 }
 
 // MostFaulty is the highest f that so many seats allow, and the one that founders start with.
@@ -38,47 +40,80 @@ func foundersRoster(members int) *wire.Roster {
 	return w
 }
 
-// rosterOf checks the roster of a configuration. One that names none has the founders'.
-func rosterOf(config *wire.Cluster) (*Roster, error) {
+// RosterOf checks the roster of a configuration. One that names none has the founders'.
+func RosterOf(config *wire.Cluster) (*Roster, error) {
+	r, err := readRoster(config)
+	if err != nil || r.Pending() == nil {
+		return r, err
+	}
+	seats, quorum := r.Coming()
+	if err := checkSize(quorum+int(r.Pending().Faulty), len(seats), r.Pending().Faulty); err != nil {
+		return nil, fmt.Errorf("the change would be unsafe: %w", err)
+	}
+	return r, nil
+}
+
+// readRoster does not judge where a pending change leads, which may have yet to get its f.
+func readRoster(config *wire.Cluster) (*Roster, error) {
 	w, members := &wire.Roster{}, len(config.Members)
 	switch {
-	case RulesOf(config) < FifthRules && (members%3 != 1 || members < MinSeats || members > MaxSeats):
-		return nil, fmt.Errorf("a cluster has 3f+1 members (4, 7, 10, ... %d), not %d", MaxSeats, members)
+	case RulesOf(config) < FifthRules && (members%3 != 1 || members < MinSeats || members > MaxVoters):
+		return nil, fmt.Errorf("a cluster has 3f+1 members (4, 7, 10, ... %d), not %d", MaxVoters, members)
 	case len(config.Roster) == 0:
 		w = foundersRoster(members)
 	case wire.DecodeAtMost(maxRosterFields, config.Roster, w) != nil || !bytes.Equal(wire.Encode(w), config.Roster):
 		return nil, errors.New("the roster is malformed")
 	}
 	encoded := wire.Encode(w)
-	r := &Roster{number: w.Number, encoded: encoded, hash: proof.Sum(proof.KindRoster, encoded), faulty: int(w.Faulty)}
+	r := &Roster{terms: w, attended: MaxSeats, encoded: encoded, hash: proof.Sum(proof.KindRoster, encoded), faulty: int(w.Faulty)}
 	if len(w.Seats) > MaxSeats {
-		return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxSeats, len(w.Seats))
+		return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxVoters, len(w.Seats))
 	}
 	for seat, s := range w.Seats {
-		m := wire.NoMember
-		if s.Member != nil {
-			if m = wire.MemberID(*s.Member); s.Closed || int64(m) >= int64(members) || slices.Contains(r.members, m) {
-				return nil, fmt.Errorf("seat %d must be open, and held by a member that has no other", seat)
-			}
-			r.held = append(r.held, wire.Seat(seat))
+		m := r.RunnerAt(wire.Seat(seat))
+		switch place, _ := r.PlaceOf(m); {
+		case s.Member == nil:
+		case int64(m) >= int64(members) || int(place) != seat || s.Closed && (r.attended < MaxSeats || !r.Changing()):
+			return nil, fmt.Errorf("seat %d must be open, and held by a member that has no other", seat)
+		case config.Members[m].GetLeft() != (s.Closed && w.Draining):
+			return nil, fmt.Errorf("seat %d must be that of a member which has left if it is draining, and not otherwise", seat)
+		case s.Closed:
+			r.attended, m = place, wire.NoMember
+		default:
+			r.held = append(r.held, place)
 		}
 		if r.members, r.closed[seat] = append(r.members, m), s.Closed; !s.Closed {
 			r.size++
 		}
 	}
-	switch {
-	case r.size < MinSeats:
-		return nil, fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxSeats, r.size)
-	case r.number == 0:
-		return nil, errors.New("rosters are numbered from 1")
+	if err := checkSize(r.size, len(r.held), w.Faulty); err != nil {
+		return nil, err
 	}
-	return r, cmp.Or(within("f", int64(w.Faulty), 1, int64(MostFaulty(r.size))), within("empty seats", r.size-len(r.held), 0, r.faulty))
+	switch change := w.Pending; {
+	case w.Number == 0:
+		return nil, errors.New("rosters are numbered from 1")
+	case change == nil:
+		return r, nil
+	case w.Draining || change.Closes != nil && r.Closed(wire.Seat(*change.Closes)):
+		return nil, errors.New("a pending change must follow the last, and can close only an open seat")
+	}
+	return r, nil
+}
+
+func checkSize(n, held int, f uint32) error {
+	switch {
+	case n < MinSeats || n > MaxVoters:
+		return fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxVoters, n)
+	case f < 1 || f > uint32(MostFaulty(n)):
+		return fmt.Errorf("it takes 3f+1 voters, so with %d, f must be from 1 to %d, not %d", n, MostFaulty(n), f)
+	}
+	return within("empty seats", n-held, 0, int(f))
 }
 
 // Number is 1 for the founders' roster.
-func (r *Roster) Number() uint64 { return r.number }
+func (r *Roster) Number() uint64 { return r.terms.Number }
 
-// Hash covers the number, f, and who holds each seat.
+// Hash covers the number, f, who has each seat, and any change under way.
 func (r *Roster) Hash() proof.Hash { return r.hash }
 
 // Size is n. An empty seat counts, as a broker that is down, and a closed one does not.
@@ -120,7 +155,7 @@ func (r *Roster) Closed(seat wire.Seat) bool { return seat >= r.Seats() || r.clo
 
 // Counted returns a list by seat without the entries of closed seats, which would move its median.
 func Counted[T any](r *Roster, bySeat []T) []T {
-	if r.size == len(bySeat) {
+	if r.size == len(bySeat) && r.size == len(r.members) {
 		return bySeat
 	}
 	counted := make([]T, 0, r.size)
@@ -134,3 +169,70 @@ func Counted[T any](r *Roster, bySeat []T) []T {
 
 // Leader returns whose turn a term is. Turns skip the seats that nobody holds.
 func (r *Roster) Leader(term uint64) wire.Seat { return r.held[term%uint64(len(r.held))] }
+
+// Changing reports whether a change is pending or draining.
+func (r *Roster) Changing() bool { return r.terms.Pending != nil || r.terms.Draining }
+
+// Draining reports whether the last change closed a seat, whose history may still be needed.
+func (r *Roster) Draining() bool { return r.terms.Draining }
+
+// Pending returns the change that is voted for and not yet in force, or nil. The caller must not change it.
+func (r *Roster) Pending() *wire.RosterChange { return r.terms.Pending }
+
+// Coming returns the held seats and the quorum once any pending change is in force.
+func (r *Roster) Coming() (held []wire.Seat, quorum int) {
+	held, size, change := slices.Clone(r.held), r.size, r.terms.Pending
+	if change == nil {
+		return held, r.Quorum()
+	}
+	if r.attended < MaxSeats {
+		held, size = append(held, r.attended), size+1
+	}
+	if change.Closes != nil {
+		held, size = slices.DeleteFunc(held, func(seat wire.Seat) bool { return uint32(seat) == *change.Closes }), size-1
+	}
+	return held, size - int(change.Faulty)
+}
+
+// Attendee returns the candidate or the leaver that is draining, or else wire.NoMember.
+func (r *Roster) Attendee() (wire.Seat, wire.MemberID) { return r.attended, r.RunnerAt(r.attended) }
+
+// Candidate is Attendee, unless that is a leaver.
+func (r *Roster) Candidate() (wire.Seat, wire.MemberID) {
+	if r.terms.Draining {
+		return MaxSeats, wire.NoMember
+	}
+	return r.Attendee()
+}
+
+// Leaving reports whether a seat is draining, or the pending change will close it.
+func (r *Roster) Leaving(seat wire.Seat) bool {
+	change := r.terms.Pending
+	return r.terms.Draining && seat == r.attended || change != nil && change.Closes != nil && *change.Closes == uint32(seat)
+}
+
+// RunnerAt is MemberAt, but returns an attendee too.
+func (r *Roster) RunnerAt(seat wire.Seat) wire.MemberID {
+	if int64(seat) >= int64(len(r.terms.Seats)) || r.terms.Seats[seat].Member == nil {
+		return wire.NoMember
+	}
+	return wire.MemberID(*r.terms.Seats[seat].Member)
+}
+
+// PlaceOf is SeatOf, but finds an attendee too.
+func (r *Roster) PlaceOf(m wire.MemberID) (wire.Seat, bool) {
+	for seat := range wire.Seat(len(r.terms.Seats)) {
+		if r.RunnerAt(seat) == m && m != wire.NoMember {
+			return seat, true
+		}
+	}
+	return MaxSeats, false
+}
+
+// Later returns the roster's encoding, or nil for the founders'.
+func (r *Roster) Later() []byte {
+	if r.Number() == 1 {
+		return nil
+	}
+	return r.encoded
+}

@@ -14,7 +14,7 @@ import (
 const closed = identitytest.Closed
 
 func TestAtEverySizeQuorumsShareAnHonestBrokerAndOutlastTheFaulty(t *testing.T) {
-	for n := identity.MinSeats; n <= identity.MaxSeats; n++ {
+	for n := identity.MinSeats; n <= identity.MaxVoters; n++ {
 		r := identitytest.New(n, 1).Cluster.Roster()
 		f, shared := r.Faulty(), 2*r.Quorum()-n
 		if r.Size() != n || 3*f >= n || 3*(f+1) < n || shared <= f || r.Quorum() > n-f || r.Witnesses()+r.Quorum() <= n {
@@ -50,7 +50,7 @@ func TestAMemberWithNoSeatRunsClientsAndSignsNothingThatCounts(t *testing.T) {
 	wantError(t, c.Admits(broker.Peer, 1), "has no seat")
 	wantError(t, c.Admits(keys.Credential(0, identity.Relay).Peer, 1), "has no seat")
 	signed := identity.NewNotary(c, 0, broker.Signer).Sign(identity.DomainRoot, &wire.Root{})
-	for signed.Broker = range uint32(identity.MaxSeats + 1) {
+	for signed.Broker = range uint32(identity.MaxVoters + 1) {
 		wantError(t, c.Open(identity.DomainRoot, signed, &wire.Root{}), "bad signature")
 	}
 }

@@ -56,6 +56,7 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Commit.emission": true, "tallylog.Topic.only_from": true,
 
 	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true, "tallylog.Group.bounds": true,
+	"tallylog.Member.left": true, "tallylog.Ping.whole_under": true,
 
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true, "tallylog.Topic.lost": true,
 	"tallylog.Member.topic_keys": true, "tallylog.Revoke.publication": true,

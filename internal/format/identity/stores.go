@@ -24,7 +24,7 @@ func (c *Cluster) Stores(id wire.MemberID) []string {
 
 // AllListStores reports whether no member's voter carries payloads.
 func (c *Cluster) AllListStores() bool {
-	return !slices.ContainsFunc(c.Config.GetMembers(), func(m *wire.Member) bool { return len(m.GetStores()) == 0 })
+	return !slices.ContainsFunc(c.roster.held, func(seat wire.Seat) bool { return len(c.Broker(seat).GetStores()) == 0 })
 }
 
 // maxScaledBatches is about what one core of a voter executes with time to spare. Stores do not raise that.
@@ -90,11 +90,11 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 		return len(t.OnlyFrom) > 0 || len(t.Dictionary) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
 	}
 	inGroups := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused)+len(g.Bounds) > 0 })
-	if r < FifthRules && (inGroups || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
+	if r < FifthRules && (inGroups || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetMembers(), (*wire.Member).GetLeft) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
 		config.Roster = nil
 		for _, m := range config.Members {
-			m.TopicKeys = nil
+			m.TopicKeys, m.Left = nil, false
 		}
 		for _, t := range config.Topics {
 			t.OnlyFrom, t.Dictionary = nil, nil

@@ -153,7 +153,7 @@ func (c *Cluster) Publishing(m wire.MemberID, entries [][]byte) (*Cluster, error
 // inheritTopicKeys is for a configuration that nothing shares yet. A member loses its own when a vote replaces its
 // CA, whose thief may have published them, or the reading key from which they came.
 func (c *Cluster) inheritTopicKeys(old *Cluster) {
-	for id := range c.Members() {
+	for id := range min(c.Members(), old.Members()) {
 		before, m := old.Member(id), c.Member(id)
 		sameKey := bytes.Equal(m.ReadingKey, before.ReadingKey) || bytes.Equal(m.ReadingKey, KeyInForce(before, "").Public)
 		if m.TopicKeys = nil; sameKey && c.SharesIssuer(old, id) {

@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,9 @@ type Trust struct {
 
 	following sync.Mutex
 	chain     atomic.Pointer[Chain]
+
+	watching sync.Mutex
+	watchers []*func()
 }
 
 // NewTrust starts from c.
@@ -70,7 +74,7 @@ func (t *Trust) Follow(links ...*wire.Link) error {
 func (t *Trust) Set(c *Cluster) {
 	for {
 		old := t.cluster.Load()
-		if c.ID != old.ID || !c.after(old) || t.cluster.CompareAndSwap(old, c) {
+		if c.ID != old.ID || !c.after(old) || t.Replace(old, c) {
 			return
 		}
 	}
@@ -92,7 +96,7 @@ func (t *Trust) Confirm(era *Era, info *wire.ClusterInfo) {
 		default:
 			next = next.WithBeacon(info.GetBeacon())
 		}
-		if t.cluster.CompareAndSwap(old, next) {
+		if t.Replace(old, next) {
 			return
 		}
 	}
@@ -101,7 +105,29 @@ func (t *Trust) Confirm(era *Era, info *wire.ClusterInfo) {
 // Replace moves to a configuration that is known to have been in force since the process held
 // known, even an earlier one. It reports false if the process has moved on meanwhile.
 func (t *Trust) Replace(known, inForce *Cluster) bool {
-	return t.cluster.CompareAndSwap(known, inForce)
+	if !t.cluster.CompareAndSwap(known, inForce) {
+		return false
+	}
+	if known.roster.hash != inForce.roster.hash {
+		t.watching.Lock()
+		defer t.watching.Unlock()
+		for _, changed := range t.watchers {
+			(*changed)()
+		}
+	}
+	return true
+}
+
+// WatchRoster calls changed after each change of the roster, on whichever goroutine made it. That must not block, or call the Trust.
+func (t *Trust) WatchRoster(changed func()) (stop func()) {
+	t.watching.Lock()
+	defer t.watching.Unlock()
+	t.watchers = append(t.watchers, &changed)
+	return func() {
+		t.watching.Lock()
+		defer t.watching.Unlock()
+		t.watchers = slices.DeleteFunc(t.watchers, func(w *func()) bool { return w == &changed })
+	}
 }
 
 // Instead is Next for a configuration that need not follow from c, which a recovery may have given up.
@@ -110,8 +136,8 @@ func (c *Cluster) Instead(config *wire.Cluster) (*Cluster, error) {
 		return c, nil
 	}
 	next, err := c.WithBeacon(nil).with(config)
-	if err == nil && (next.Members() != c.Members() || next.roster.Hash() != c.roster.Hash()) {
-		return nil, errors.New("the cluster's list of members cannot change")
+	if err == nil && next.roster.Number() == 1 && c.roster.Number() == 1 && !SameRoster(c, next) {
+		return nil, errors.New("the cluster's founders cannot change")
 	}
 	return next, err
 }

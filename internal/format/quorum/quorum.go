@@ -18,8 +18,11 @@ func Count[T any](list []T, test func(T) bool) (n int) {
 }
 
 // Reached returns the highest value that need of the values reach. With a need of f+1,
-// no liars can raise it above every honest one. There must be at least need values.
-func Reached[T cmp.Ordered](need int, values []T) T {
+// no liars can raise it above every honest one. With fewer values than that, as just after a roster has grown, it is zero.
+func Reached[T cmp.Ordered](need int, values []T) (reached T) {
+	if len(values) < need {
+		return reached
+	}
 	sorted := slices.Clone(values)
 	slices.Sort(sorted)
 	return sorted[len(sorted)-need]

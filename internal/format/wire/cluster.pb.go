@@ -175,6 +175,8 @@ type Roster struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // 1 is the founders'
 	Faulty        uint32                 `protobuf:"varint,2,opt,name=faulty,proto3" json:"faulty,omitempty"` // f
 	Seats         []*RosterSeat          `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
+	Pending       *RosterChange          `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`    // voted for, and not yet in force
+	Draining      bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"` // the last change closed a seat, and too few voters have since had all history
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,11 +232,25 @@ func (x *Roster) GetSeats() []*RosterSeat {
 	return nil
 }
 
+func (x *Roster) GetPending() *RosterChange {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *Roster) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // RosterSeat keeps its place in the list. With no member it is empty, and counts as a broker that is down.
 type RosterSeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        *uint32                `protobuf:"varint,1,opt,name=member,proto3,oneof" json:"member,omitempty"`
-	Closed        bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"` // it has no member and does not count at all
+	Closed        bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"` // it does not count at all. Its member, if any, is the pending change's candidate, or else is draining
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +299,58 @@ func (x *RosterSeat) GetClosed() bool {
 	return false
 }
 
+type RosterChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Closes        *uint32                `protobuf:"varint,1,opt,name=closes,proto3,oneof" json:"closes,omitempty"` // a seat
+	Faulty        uint32                 `protobuf:"varint,2,opt,name=faulty,proto3" json:"faulty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterChange) Reset() {
+	*x = RosterChange{}
+	mi := &file_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterChange) ProtoMessage() {}
+
+func (x *RosterChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
+func (*RosterChange) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RosterChange) GetCloses() uint32 {
+	if x != nil && x.Closes != nil {
+		return *x.Closes
+	}
+	return 0
+}
+
+func (x *RosterChange) GetFaulty() uint32 {
+	if x != nil {
+		return x.Faulty
+	}
+	return 0
+}
+
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -297,13 +365,14 @@ type Member struct {
 	FormerCa   []byte   `protobuf:"bytes,9,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"`       // DER certificate of the CA before ca, while what it issued still counts
 	// From the fifth rules, what the member has published with no vote, as in identity.TopicKey. No proposal decides them.
 	TopicKeys     [][]byte `protobuf:"bytes,10,rep,name=topic_keys,json=topicKeys,proto3" json:"topic_keys,omitempty"`
+	Left          bool     `protobuf:"varint,11,opt,name=left,proto3" json:"left,omitempty"` // from the fifth rules: it was removed or expelled, for good
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +384,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +397,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetName() string {
@@ -401,6 +470,13 @@ func (x *Member) GetTopicKeys() [][]byte {
 	return nil
 }
 
+func (x *Member) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
+}
+
 type Topic struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -421,7 +497,7 @@ type Topic struct {
 
 func (x *Topic) Reset() {
 	*x = Topic{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +509,7 @@ func (x *Topic) String() string {
 func (*Topic) ProtoMessage() {}
 
 func (x *Topic) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +522,7 @@ func (x *Topic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topic.ProtoReflect.Descriptor instead.
 func (*Topic) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Topic) GetId() uint32 {
@@ -543,7 +619,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +631,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +644,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Split) GetEnds() []uint64 {
@@ -597,7 +673,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +685,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +698,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Group) GetName() string {
@@ -718,7 +794,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +806,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +819,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetRetentionAge() int64 {
@@ -820,7 +896,7 @@ type CertifiedPeer struct {
 
 func (x *CertifiedPeer) Reset() {
 	*x = CertifiedPeer{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +908,7 @@ func (x *CertifiedPeer) String() string {
 func (*CertifiedPeer) ProtoMessage() {}
 
 func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +921,7 @@ func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedPeer.ProtoReflect.Descriptor instead.
 func (*CertifiedPeer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertifiedPeer) GetMember() uint32 {
@@ -923,7 +999,7 @@ type Dictionary struct {
 
 func (x *Dictionary) Reset() {
 	*x = Dictionary{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1011,7 @@ func (x *Dictionary) String() string {
 func (*Dictionary) ProtoMessage() {}
 
 func (x *Dictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1024,7 @@ func (x *Dictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dictionary.ProtoReflect.Descriptor instead.
 func (*Dictionary) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Dictionary) GetNumber() uint32 {
@@ -985,16 +1061,22 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x12.tallylog.SettingsR\bsettings\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
 	"\x05rules\x18\a \x01(\rR\x05rules\x12\x16\n" +
-	"\x06roster\x18\b \x01(\fR\x06roster\"d\n" +
+	"\x06roster\x18\b \x01(\fR\x06roster\"\xb2\x01\n" +
 	"\x06Roster\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06faulty\x18\x02 \x01(\rR\x06faulty\x12*\n" +
-	"\x05seats\x18\x03 \x03(\v2\x14.tallylog.RosterSeatR\x05seats\"L\n" +
+	"\x05seats\x18\x03 \x03(\v2\x14.tallylog.RosterSeatR\x05seats\x120\n" +
+	"\apending\x18\x04 \x01(\v2\x16.tallylog.RosterChangeR\apending\x12\x1a\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\"L\n" +
 	"\n" +
 	"RosterSeat\x12\x1b\n" +
 	"\x06member\x18\x01 \x01(\rH\x00R\x06member\x88\x01\x01\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closedB\t\n" +
-	"\a_member\"\x8c\x02\n" +
+	"\a_member\"N\n" +
+	"\fRosterChange\x12\x1b\n" +
+	"\x06closes\x18\x01 \x01(\rH\x00R\x06closes\x88\x01\x01\x12\x16\n" +
+	"\x06faulty\x18\x02 \x01(\rR\x06faultyB\t\n" +
+	"\a_closes\"\xa0\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +
@@ -1009,7 +1091,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tformer_ca\x18\t \x01(\fR\bformerCa\x12\x1d\n" +
 	"\n" +
 	"topic_keys\x18\n" +
-	" \x03(\fR\ttopicKeys\"\xcf\x02\n" +
+	" \x03(\fR\ttopicKeys\x12\x12\n" +
+	"\x04left\x18\v \x01(\bR\x04left\"\xcf\x02\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1086,32 +1169,34 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cluster_proto_goTypes = []any{
 	(Copies)(0),           // 0: tallylog.Copies
 	(*Cluster)(nil),       // 1: tallylog.Cluster
 	(*Roster)(nil),        // 2: tallylog.Roster
 	(*RosterSeat)(nil),    // 3: tallylog.RosterSeat
-	(*Member)(nil),        // 4: tallylog.Member
-	(*Topic)(nil),         // 5: tallylog.Topic
-	(*Split)(nil),         // 6: tallylog.Split
-	(*Group)(nil),         // 7: tallylog.Group
-	(*Settings)(nil),      // 8: tallylog.Settings
-	(*CertifiedPeer)(nil), // 9: tallylog.CertifiedPeer
-	(*Dictionary)(nil),    // 10: tallylog.Dictionary
+	(*RosterChange)(nil),  // 4: tallylog.RosterChange
+	(*Member)(nil),        // 5: tallylog.Member
+	(*Topic)(nil),         // 6: tallylog.Topic
+	(*Split)(nil),         // 7: tallylog.Split
+	(*Group)(nil),         // 8: tallylog.Group
+	(*Settings)(nil),      // 9: tallylog.Settings
+	(*CertifiedPeer)(nil), // 10: tallylog.CertifiedPeer
+	(*Dictionary)(nil),    // 11: tallylog.Dictionary
 }
 var file_cluster_proto_depIdxs = []int32{
-	4, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
-	5, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
-	7, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
-	8, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
+	5, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
+	6, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
+	8, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
+	9, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
 	3, // 4: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
-	0, // 5: tallylog.Group.copies:type_name -> tallylog.Copies
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 5: tallylog.Roster.pending:type_name -> tallylog.RosterChange
+	0, // 6: tallylog.Group.copies:type_name -> tallylog.Copies
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1120,13 +1205,14 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_cluster_proto_msgTypes[2].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

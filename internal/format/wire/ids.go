@@ -12,6 +12,13 @@ const NoMember = ^MemberID(0)
 // member's id, and never converts to one. A message's field that is called broker or leader holds one.
 type Seat uint32
 
+// Vacate zeroes a seat's entry in a list by seat, which it lengthens if it must.
+func Vacate[T any](bySeat []T, seat Seat) []T {
+	bySeat = append(bySeat, make([]T, max(int(seat)+1-len(bySeat), 0))...)
+	clear(bySeat[seat : seat+1])
+	return bySeat
+}
+
 // TopicID names a topic. Ids start at 1 and are never reused.
 type TopicID uint32
 

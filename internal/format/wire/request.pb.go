@@ -609,7 +609,9 @@ func (*Rejoin) Descriptor() ([]byte, []int) {
 
 // Ping does nothing. Its result shows that blocks are being executed.
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the fifth rules, a broker says with a roster's number that it has all history, up to that roster's first block at least.
+	WholeUnder    uint64 `protobuf:"varint,1,opt,name=whole_under,json=wholeUnder,proto3" json:"whole_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +644,13 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ping) GetWholeUnder() uint64 {
+	if x != nil {
+		return x.WholeUnder
+	}
+	return 0
 }
 
 type OpenProducer struct {
@@ -1179,17 +1188,17 @@ func (x *Publication) GetSignature() []byte {
 	return nil
 }
 
-// MembersChange is a proposal with its approvals. With those of n-f members, and f+1
-// brokers' confirmations that it was carried, it proves a change of keys or addresses to
-// anyone who knew the keys before.
+// MembersChange is a proposal with its approvals, or a step of a change of voters, which has only its rebased configuration.
+// With confirmations, it proves a change of keys, addresses or roster to anyone who knew those before.
 type MembersChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Proposal      *SignedRequest         `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	Approvals     []*SignedRequest       `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	Confirmations []*Signed              `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Confirmations []*Signed              `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"` // a quorum's ACCEPTs of the header. Before the fifth rules, f+1 brokers' word that it was locked
 	// What the proposal makes of the configuration, if it has outlived others. The confirmations cover it.
 	Rebased       *Cluster `protobuf:"bytes,5,opt,name=rebased,proto3" json:"rebased,omitempty"`
+	Header        []byte   `protobuf:"bytes,6,opt,name=header,proto3" json:"header,omitempty"` // an encoded BlockHeader, of the last block before the change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1264,13 @@ func (x *MembersChange) GetConfirmations() []*Signed {
 func (x *MembersChange) GetRebased() *Cluster {
 	if x != nil {
 		return x.Rebased
+	}
+	return nil
+}
+
+func (x *MembersChange) GetHeader() []byte {
+	if x != nil {
+		return x.Header
 	}
 	return nil
 }
@@ -2548,8 +2564,10 @@ const file_request_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bembedded\x18\x03 \x01(\bR\bembedded\"\b\n" +
-	"\x06Rejoin\"\x06\n" +
-	"\x04Ping\"Y\n" +
+	"\x06Rejoin\"'\n" +
+	"\x04Ping\x12\x1f\n" +
+	"\vwhole_under\x18\x01 \x01(\x04R\n" +
+	"wholeUnder\"Y\n" +
 	"\fOpenProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vunless_open\x18\x02 \x01(\bR\n" +
@@ -2588,13 +2606,14 @@ const file_request_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"topic_keys\x18\x03 \x03(\fR\ttopicKeys\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xfa\x01\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x92\x02\n" +
 	"\rMembersChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
 	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\x126\n" +
 	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\x12+\n" +
-	"\arebased\x18\x05 \x01(\v2\x11.tallylog.ClusterR\arebased\"\x83\x02\n" +
+	"\arebased\x18\x05 \x01(\v2\x11.tallylog.ClusterR\arebased\x12\x16\n" +
+	"\x06header\x18\x06 \x01(\fR\x06header\"\x83\x02\n" +
 	"\x0fDescribeCluster\x12\x1c\n" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
 	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\x12!\n" +

@@ -74,6 +74,9 @@ func KeepAny(l loop.Loop, network Network, ch Channel, targets func() []Target, 
 func KeepBroker(l loop.Loop, network Network, ch Channel, trust *identity.Trust, seat wire.Seat, open Opener) *Link {
 	return KeepAny(l, network, ch, func() []Target {
 		c := trust.Cluster()
+		if ch.Attended {
+			return ch.ServersOf(c, c.Roster().RunnerAt(seat))
+		}
 		return ch.ServersOf(c, c.MemberAt(seat))
 	}, open)
 }
@@ -130,7 +133,10 @@ func (k *Link) leave(c Conn) {
 	k.left = c
 }
 
-func (k *Link) dial() { k.attempt(k.choice.pick(), k.opened, k.down) }
+func (k *Link) dial() {
+	k.retry = nil
+	k.attempt(k.choice.pick(), k.opened, k.down)
+}
 
 // attempt is Network.Dial, cut short if there is another server to try.
 func (k *Link) attempt(to Target, open Opener, failed func(error)) {

@@ -32,7 +32,7 @@ func AdmitUnder(trust *identity.Trust, peer identity.Peer, roles identity.Roles,
 // ownCA returns the CA by which a process names its member. Peers that have not seen the proof know only the outgoing one.
 func ownCA(trust *identity.Trust, credential *identity.Credential) []byte {
 	cluster := trust.Cluster()
-	if outgoing := trust.Outgoing(); outgoing != nil && outgoing.Issuer(credential.Member) == credential.Peer.Issuer {
+	if outgoing := trust.Outgoing(); outgoing != nil && credential.Member < outgoing.Members() && outgoing.Issuer(credential.Member) == credential.Peer.Issuer {
 		cluster = outgoing
 	}
 	return cluster.Member(credential.Member).GetCa()

@@ -30,6 +30,8 @@ type Channel struct {
 	Appends bool
 	// AtStores says that a member's stores answer it, if the member lists any.
 	AtStores bool
+	// Attended has a link to a seat reach a candidate or leaver too. The caller must not count its word.
+	Attended bool
 	// Haste is how much sooner than Patience a caller that has a choice leaves a server that has gone silent.
 	Haste time.Duration
 }

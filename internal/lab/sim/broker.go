@@ -69,6 +69,24 @@ func (r *run) addBroker(id wire.Seat) {
 	}
 }
 
+// addBrokerOf starts a newcomer's, on empty disks and with the last export.
+func (r *run) addBrokerOf(member wire.MemberID, c character) *brokerNode {
+	cluster := r.exported.Cluster()
+	seat, _ := cluster.Roster().PlaceOf(member)
+	b := &brokerNode{id: seat, member: member, character: c, notary: r.keys.NotaryIn(cluster, seat)}
+	b.server = r.newServer(b, cluster.Member(member).Address, r.keys.In(cluster).Credential(member, identity.Broker), b.start)
+	if r.brokers = append(r.brokers, b); c == lying {
+		r.witness.hostile |= 1 << seat
+	}
+	for _, address := range cluster.Stores(member) {
+		b.addStore(address)
+	}
+	for _, s := range b.servers() {
+		s.takeFile()
+	}
+	return b
+}
+
 // perish takes for good the voter, some of its stores, or all.
 func (b *brokerNode) perish() {
 	doomed := some(b.run.rand, b.servers(), pick(b.run.rand, []float64{0, 0.5, 1}))

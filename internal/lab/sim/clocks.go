@@ -69,7 +69,7 @@ func (r *run) judgeTime() {
 	}
 	var off time.Duration
 	right := func() bool {
-		off = time.Duration(r.brokers[slices.Index(r.plan.characters, sound)].broker.Status().ExecutedTime - r.Now().UnixNano())
+		off = time.Duration(r.brokers[slices.IndexFunc(r.brokers, func(b *brokerNode) bool { return b.character == sound && !b.gone })].broker.Status().ExecutedTime - r.Now().UnixNano())
 		return off.Abs() < nearlyRight
 	}
 	for began := r.Elapsed(); !r.failed() && !right(); r.runUntil(time.Second, func() bool { return false }) {

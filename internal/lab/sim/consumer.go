@@ -50,6 +50,9 @@ func (r *run) addWorker(index int) {
 			},
 			Lost: func(l *worker.Lane, cause wire.Cause) {
 				process.Log.Info("lost", "worker", l.Worker, "lane", l.Number, "epoch", l.Epoch, "cause", cause)
+				if r.life.undisturbed() {
+					r.violate(Seamless, "lane %d moved, for %v", l.Number, cause)
+				}
 			},
 			Stopped: func(err error) {
 				process.Log.Info("stopped", "error", err)
@@ -84,7 +87,7 @@ func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause
 	switch luck := r.rand.IntN(60); {
 	case r.calm && call.Offset > longLane:
 		takes /= 10
-	case r.calm:
+	case r.calm || r.life != nil:
 	case luck == 0:
 		takes = between(r.rand, 100*time.Millisecond, 4*time.Second)
 	case luck == 1:

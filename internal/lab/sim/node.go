@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -72,6 +73,9 @@ func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 // addClient adds a node of a random member, whose program needs a client.
 func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
 	member := wire.MemberID(pick(r.rand, r.keys.Cluster.Config.Groups[0].Members))
+	if r.life != nil {
+		member %= seatless
+	}
 	return r.addClientAs(name, r.limited(member, roles, "group:"+identitytest.Group, "producer:outbox-*", "topic:"+identitytest.Topic, "topic:"+resultsName), program)
 }
 
@@ -85,7 +89,7 @@ func (r *run) addClientAs(name string, credential *identity.Credential, program 
 }
 
 func (r *run) accuse(broker wire.Seat) {
-	if r.plan.characters[broker].honest() {
+	if !slices.ContainsFunc(r.brokers, func(b *brokerNode) bool { return b.id == broker && !b.character.honest() }) {
 		r.violate(Blameless, "broker %d is taken for a liar", broker)
 	}
 }

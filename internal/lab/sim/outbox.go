@@ -48,6 +48,7 @@ type send struct {
 	row     int
 	content check.Content
 	ticket  producer.Ticket
+	at      time.Duration
 }
 
 // rowID is an event's key.
@@ -133,7 +134,7 @@ func (s *session) sendRows() error {
 			return err
 		}
 		content := check.ContentOf(uint32(s.client.Credential.Member), event.Timestamp, event.Key, event.Value)
-		s.pending = append(s.pending, send{s.next, content, ticket})
+		s.pending = append(s.pending, send{s.next, content, ticket, s.run.Elapsed()})
 		s.next++
 	}
 	return s.err
@@ -143,6 +144,9 @@ func (s *session) resolved(b *producer.Batch) {
 	for ; len(s.pending) > 0 && s.pending[0].ticket.Batch == b; s.pending = s.pending[1:] {
 		sent := s.pending[0]
 		lanes, offsets, err := sent.ticket.Outcome()
+		if r, took := s.run, s.run.Elapsed()-sent.at; r.life != nil && err != nil || r.life.undisturbed() && took > time.Second {
+			r.violate(Seamless, "an append took %v, with the error %v", took, err)
+		}
 		switch s.err = err; {
 		case err == nil:
 			s.notes.Acknowledged(lanes[0], offsets[0], sent.content)

@@ -14,7 +14,7 @@ const (
 	// One seed in seatingEvery founds a cluster whose ids are not its seats.
 	seatingEvery = 4
 	// Such a cluster has so many members, so that some ids fit in no array of seats.
-	seatingMembers = identity.MaxSeats + 9
+	seatingMembers = identity.MaxVoters + 9
 	// The first of them have no seat, and use the cluster all the same. Most steady clients are member 0's.
 	seatless = 2
 )

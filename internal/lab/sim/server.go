@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -50,10 +51,24 @@ func (s *server) corrupt(config *broker.Config) {
 		config.Network, config.Disk = liar.Wrap(liar.Config{
 			Loop: config.Loop, Network: liarsNetwork{config.Network, s.of}, Disk: config.Disk,
 			Trust: config.Trust, Credential: s.credential, Notary: config.Notary,
-			Lies: r.plan.lies, Gang: r.plan.gang(), Tally: &r.lies,
-			Active: func() bool { return r.Elapsed() >= r.plan.honestFor },
+			Lies: r.plan.lies, Gang: r.gang(), Tally: &r.lies,
+			Active: func() bool {
+				_, candidate := config.Trust.Cluster().Roster().Candidate() // which waits until it has its seat
+				return r.Elapsed() >= r.plan.honestFor && candidate != s.of.member
+			},
 		})
 	}
+}
+
+// gang is the plan's, with the liars that have joined since.
+func (r *run) gang() []wire.MemberID {
+	gang := r.plan.gang()
+	for _, b := range r.brokers {
+		if b.character == lying && !slices.Contains(gang, b.member) {
+			gang = append(gang, b.member)
+		}
+	}
+	return gang
 }
 
 // stopped judges why a server gave up.
@@ -67,6 +82,8 @@ func (s *server) stopped(p *simhost.Process, err error) {
 	switch b := s.of; {
 	case s.syncMayFail && errors.Is(err, syscall.EIO):
 	case s == b.server && s.run.upgrade.leftBehind(b, err):
+	case errors.Is(err, identity.ErrLeft):
+		b.retire()
 	case b.character != lying:
 		s.run.violate(StaysUp, "%s stopped: %v", s.Address, err)
 	}

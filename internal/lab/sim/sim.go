@@ -100,6 +100,7 @@ type run struct {
 	observer  *observer
 	registers *registers
 	upgrade   *upgrade
+	life      *life // nil in most runs
 	delivered deliveries
 	lies      liar.Tally
 
@@ -139,6 +140,10 @@ func (r *run) drawSeed() (script func()) {
 	if r.result.Seed%outliveEvery == outliveEvery-1 {
 		r.planLoss()
 		return r.outliveLoss
+	}
+	if r.result.Seed%lifeEvery == lifeEvery/2 {
+		r.planLife()
+		return r.life.live
 	}
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()

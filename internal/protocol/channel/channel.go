@@ -26,12 +26,13 @@ const (
 
 // Request carries wire.FrontCall up and wire.FrontReply down.
 var Request = transport.Channel{
-	Name:    "tallylog/request/2",
-	Idles:   true,
-	Callers: identity.Anyone,
-	Server:  identity.Broker,
-	Up:      transport.Limits{Head: max(control.MaxRequestBytes, evidence.MaxSize) + 1<<10, Queue: 16 << 20},
-	Down:    transport.Limits{Head: 4 << 20, Queue: 8 << 20},
+	Name:     "tallylog/request/2",
+	Attended: true,
+	Idles:    true,
+	Callers:  identity.Anyone,
+	Server:   identity.Broker,
+	Up:       transport.Limits{Head: max(control.MaxRequestBytes, evidence.MaxSize) + 1<<10, Queue: 16 << 20},
+	Down:     transport.Limits{Head: 4 << 20, Queue: 8 << 20},
 }
 
 // Members is like Request, for a client that may no longer know the
@@ -61,6 +62,7 @@ var Produce = transport.Channel{
 // Stream carries bundles to a broker, and results back.
 var Stream = transport.Channel{
 	Name:     "tallylog/stream/2",
+	Attended: true,
 	Callers:  identity.Relay,
 	Server:   identity.Broker,
 	Conns:    2 * identity.MaxStreams,

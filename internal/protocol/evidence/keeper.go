@@ -62,7 +62,7 @@ func fileName(broker wire.Seat) string { return fmt.Sprint("evidence-", broker) 
 func NewKeeper(cfg Config) *Keeper {
 	cluster := cfg.Trust.Cluster()
 	n := cluster.Seats()
-	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n)}
+	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], identity.MaxSeats)}
 	for broker := range n {
 		if err := k.load(cluster, broker); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			cfg.Log.Warn("ignoring evidence that is damaged, or signed by a replaced key", "peer", broker, "error", err)

@@ -44,7 +44,7 @@ func ParseFile(known *identity.Chain, file []byte) (*Plan, error) {
 	}
 	own, err := known.Follow(source.GetLinks()...)
 	if err != nil || own.Cluster().Stage() != chain.Cluster().Stage() ||
-		!slices.EqualFunc(own.Cluster().Contacts(), chain.Cluster().Contacts(), identity.SameContact) {
+		!slices.EqualFunc(own.Cluster().Contacts(), chain.Cluster().Contacts(), identity.SameContact) || !identity.SameRoster(own.Cluster(), chain.Cluster()) {
 		return nil, errors.New("this cluster file has a change of keys or addresses, or a recovery, that the plan lacks: make a new plan with this file")
 	}
 	p, err := NewPlan(chain, source.GetAccounts(), source.GetEarlier()...)

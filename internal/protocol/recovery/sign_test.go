@@ -87,7 +87,7 @@ func TestABanInAClusterFileKeepsNobodyFromSigning(t *testing.T) {
 func TestAnAdminWithNewerKeysRefusesAPlanThatLacksThem(t *testing.T) {
 	c := controltest.New(keys)
 	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Members[3].BrokerKey = keys.Key("new").Public().(ed25519.PublicKey) })...)
-	newest, err := identity.NewChain(keys.Cluster).Follow(identity.Links(c.Decide(nil).MembersChanges...)...)
+	newest, err := identity.NewChain(keys.Cluster).Follow(identity.Links(c.Proofs()...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -179,7 +179,7 @@ func TestNoAuthorCanUseUpTheSerials(t *testing.T) {
 func TestAnAdminWhoseFileHasAChangeOfKeysAndThenAnEraReadsTheNextPlan(t *testing.T) {
 	c := controltest.New(keys)
 	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Members[3].Address = "moved:1" })...)
-	links := identity.Links(c.Decide(nil).MembersChanges...)
+	links := identity.Links(c.Proofs()...)
 	moved := c.State.Cluster()
 	links = append(links, identitytest.Certify(moved, identitytest.Opening(moved, control.SerialStep, 2, 2), keys.Notaries()...))
 	chain, err := identity.NewChain(keys.Cluster).Follow(links...)

@@ -75,8 +75,8 @@ func NewSitting(keys *identity.Cluster, notary *identity.Notary, statement []byt
 	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(s.Plan.GetMembers(), keys.Config.GetMembers(), identity.SameContact) {
-		return nil, errors.New("the broker knows other keys or addresses than the plan has")
+	if !slices.EqualFunc(s.Plan.GetMembers(), keys.Config.GetMembers(), identity.SameContact) || !bytes.Equal(s.Plan.GetRoster(), keys.Roster().Later()) {
+		return nil, errors.New("the broker knows other keys or addresses, or another roster, than the plan has")
 	}
 	if slices.ContainsFunc(s.Plan.GetRuns(), func(r *wire.RecoveryRun) bool { return keys.Broker(wire.Seat(r.GetBroker())) == nil }) {
 		return nil, errors.New("the plan names an unknown broker")
@@ -267,7 +267,7 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 		carried, opening.Carried = append(carried, state.Apply(block)), append(opening.Carried, hash[:])
 	}
 	opening.Plan, opening.Time, opening.Term = s.Name(), s.Plan.GetTime(), state.Doubts().Term()
-	opening.Members = state.NewerContacts(s.Plan.GetMembers(), identity.StageOf(s.Plan.GetKeys()))
+	opening.Members, opening.Roster = state.NewerContacts(s.Plan)
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {
 		return nil, err

@@ -17,17 +17,22 @@ import (
 type Broker struct {
 	// BrokerStatus has only known states, printable text and lists of bounded length.
 	*wire.BrokerStatus
-	ID              int
+	ID, MemberID    int // ID is its seat
+	Standing        string
 	Member, Address string
 	Lied, Sound     bool
 	Behind          time.Duration
 }
 
 func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied bool) Broker {
-	member := cluster.Broker(wire.Seat(id))
+	runner := cluster.Roster().RunnerAt(wire.Seat(id))
+	member := cluster.Member(runner)
 	b := Broker{BrokerStatus: &wire.BrokerStatus{Problem: Printable(a.Problem)}, ID: id, Member: member.GetName(), Address: member.GetAddress(), Lied: lied}
+	if member != nil {
+		b.MemberID, b.Standing = int(runner), Standing(cluster.Roster(), runner, member)
+	}
 	if a.State != wire.BrokerStatus_VOTING && a.State != wire.BrokerStatus_RECOVERING {
-		for _, address := range cluster.Stores(cluster.MemberAt(wire.Seat(id))) {
+		for _, address := range cluster.Stores(runner) {
 			b.Stores = append(b.Stores, &wire.StoreCondition{Address: address, State: wire.StoreCondition_UNREACHABLE, Problem: "its broker does not answer"})
 		}
 		return b
@@ -37,7 +42,7 @@ func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied boo
 	b.MustRejoin = a.MustRejoin && a.State == wire.BrokerStatus_RECOVERING
 	b.Awaited = b.Awaited[:min(len(b.Awaited), int(cluster.Seats()))]
 	b.Stores, b.Links = vetStores(b.Stores), nil
-	for peer := range cluster.Seats() {
+	for _, peer := range cluster.Roster().Held() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return wire.Seat(l.Broker) == peer }); i >= 0 && int(peer) != id {
 			b.Links = append(b.Links, a.Links[i])
 		}

@@ -27,7 +27,10 @@ type Report struct {
 	HeldBy               []string
 	Late                 []LateGroup
 	Problems             []Problem
-	Brokers              []Broker
+	Brokers              []Broker // by seat, with no Member where that does not vote
+	Attendee             *Broker
+	Faulty               int
+	Change               string
 
 	witnesses int
 	// doubt is why the judgement is a guess, if it is.
@@ -36,10 +39,9 @@ type Report struct {
 
 // Judge takes one answer for each broker, and which of them are proven liars.
 func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool, now time.Time) *Report {
-	s := &Report{
-		Leader: leader(cluster, answers), Rules: rulesInForce(cluster, answers), Quorum: cluster.Quorum(),
-		HeldBy: heldBy(cluster, answers), Late: lateGroups(cluster, answers), witnesses: cluster.Witnesses(),
-	}
+	s := &Report{Quorum: cluster.Quorum(), Faulty: cluster.Faulty(), witnesses: cluster.Witnesses()}
+	answers = s.setAside(cluster, answers)
+	s.Leader, s.Rules, s.HeldBy, s.Late = leader(cluster, answers), rulesInForce(cluster, answers), heldBy(cluster, answers), lateGroups(cluster, answers)
 	for id, a := range answers {
 		s.Brokers = append(s.Brokers, newBroker(cluster, id, a, lied[id]))
 	}
@@ -47,6 +49,7 @@ func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool,
 	for id := range s.Brokers {
 		b := &s.Brokers[id]
 		if cluster.Roster().Closed(wire.Seat(id)) {
+			*b = Broker{BrokerStatus: &wire.BrokerStatus{}, ID: id}
 			continue
 		}
 		if b.ExecutedTime != 0 {

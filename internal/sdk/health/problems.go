@@ -31,6 +31,7 @@ const (
 	ProblemReadingKey    = "reading_key"
 	ProblemLate          = "late"
 	ProblemConfiguration = "configuration"
+	ProblemSeat          = "seat"
 	ProblemLied          = "lied"
 	ProblemDown          = "down"
 	ProblemUnready       = "unready"
@@ -93,8 +94,8 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 // recoveryAdvice says what to do if brokers wait to rejoin and too few others are there to let them.
 func (s *Report) recoveryAdvice() string {
 	marked := quorum.Count(s.Brokers, func(b Broker) bool { return b.MustRejoin })
-	down := quorum.Count(s.Brokers, Broker.down)
-	others := len(s.Brokers) - marked - down
+	down := quorum.Count(s.Brokers, func(b Broker) bool { return b.down() && b.Member != "" })
+	others := len(s.Brokers) - marked - quorum.Count(s.Brokers, Broker.down)
 	if marked == 0 || others >= s.Quorum {
 		return ""
 	}
@@ -108,6 +109,8 @@ func (s *Report) recoveryAdvice() string {
 // fault returns the first reason not to count on a broker, if there is one.
 func (s *Report) fault(b *Broker) (kind, text string) {
 	switch {
+	case b.Member == "":
+		return ProblemSeat, "an empty seat counts as a fault: fill it with tallylog member admit, or close it with member remove"
 	case b.Lied:
 		return ProblemLied, "it signed a lie: tallylog prove lie writes the evidence"
 	case b.down():
@@ -137,10 +140,8 @@ func (s *Report) warn(b *Broker, now time.Time) {
 		s.complain(ProblemDisk, b.Member, "its disk fills in %v at the recent rate", left)
 	}
 	s.warnOfStores(b)
-	if left := time.Duration(b.WholeIn).Round(time.Second); b.MissingBlocks > 0 && left > 0 {
-		s.complain(ProblemHistory, b.Member, "it has yet to fetch %d blocks of history, which takes %v at the recent pace", b.MissingBlocks, left)
-	} else if b.MissingBlocks > 0 {
-		s.complain(ProblemHistory, b.Member, "it has yet to fetch %d blocks of history", b.MissingBlocks)
+	if b.MissingBlocks > 0 {
+		s.complain(ProblemHistory, b.Member, "%s", b.lacking())
 	}
 	if expires := time.Unix(0, b.CertificateExpires).UTC(); expires.Sub(now) < config.ExpiryWarning {
 		s.complain(ProblemCertificate, b.Member, "its certificate expires at %s: run tallylog cert renew", expires.Format(time.RFC3339))

@@ -53,9 +53,9 @@ func (s scrape) process(ready bool) {
 
 func (m *Monitor) collect(s scrape) {
 	s.add("certificate_expiry_timestamp_seconds", float64(m.id.Expires().Unix()), "When this server's certificate expires.")
-	s.add("quorum", float64(m.id.Cluster.Quorum()), "Brokers that must vote for anything to be written.")
+	s.add("quorum", float64(m.cluster().Quorum()), "Brokers that must vote for anything to be written.")
 	if set := m.measures.Load(); set != nil {
-		s.measures(set.Snapshot(), m.id.Cluster.Config.GetMembers())
+		s.measures(set.Snapshot(), m.cluster().Config.GetMembers())
 	}
 	if r := m.relay.Load(); r != nil {
 		s.relay(r.Figures())
@@ -68,7 +68,7 @@ func (m *Monitor) collect(s scrape) {
 		s.agreement(status)
 		s.disk(status)
 		s.stores(status.Stores)
-		s.peers(status, m.id.Cluster.Config.GetMembers())
+		s.peers(status, m.cluster())
 		if figures := b.Figures(); figures != nil {
 			s.state(figures)
 		}
@@ -118,10 +118,11 @@ func (s scrape) space(b *wire.BrokerStatus) {
 	s.add("scrub_passes_total", float64(b.ScrubPasses), "Checks of the whole disk that have finished.")
 }
 
-func (s scrape) peers(b *wire.BrokerStatus, members []*wire.Member) {
-	voters := measure.Flag(b.State == wire.BrokerStatus_VOTING)
-	withRoom := measure.Flag(b.State == wire.BrokerStatus_VOTING && !b.DiskLow)
-	for id, member := range members {
+func (s scrape) peers(b *wire.BrokerStatus, cluster *identity.Cluster) {
+	votes := b.State == wire.BrokerStatus_VOTING && cluster.Broker(wire.Seat(b.Broker)) != nil
+	voters, withRoom := measure.Flag(votes), measure.Flag(votes && !b.DiskLow)
+	for _, seat := range cluster.Roster().Held() {
+		id, member := int(seat), cluster.Broker(seat)
 		if id == int(b.Broker) {
 			continue
 		}

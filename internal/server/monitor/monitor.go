@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/relay"
@@ -30,6 +31,7 @@ type Monitor struct {
 	store    atomic.Pointer[broker.Store]
 	relay    atomic.Pointer[relay.Relay]
 	measures atomic.Pointer[measure.Set]
+	trust    atomic.Pointer[identity.Trust]
 }
 
 // New returns a monitor of a server that is still starting.
@@ -37,6 +39,16 @@ func New(id config.Identity) *Monitor {
 	m := &Monitor{id: id}
 	m.handler = newHandler(m.readiness, collector(m.collect))
 	return m
+}
+
+// WatchTrust has the monitor follow the configuration past the cluster file's.
+func (m *Monitor) WatchTrust(t *identity.Trust) { m.trust.Store(t) }
+
+func (m *Monitor) cluster() *identity.Cluster {
+	if t := m.trust.Load(); t != nil {
+		return t.Cluster()
+	}
+	return m.id.Cluster
 }
 
 // Gateway is a server that is only a client of the cluster.
@@ -101,7 +113,7 @@ func (m *Monitor) readiness() readiness {
 		return readiness{s.State == wire.BrokerStatus_VOTING, s.Problem, &progress{s.Executed, s.Target, s.MissingBlocks}}
 	case r == nil:
 		return readiness{Problem: "starting"}
-	case r.Figures().Brokers < m.id.Cluster.Quorum():
+	case r.Figures().Brokers < m.cluster().Quorum():
 		return readiness{Problem: "it reaches too few brokers"}
 	case !r.Ready():
 		return readiness{Problem: "waiting for the cluster to open its stream"}

@@ -52,8 +52,8 @@ development only. Each server has its metrics 50 ports above its own.`,
 	cmd.Flags().Uint8Var(&brokers, "brokers", devBrokers, "the `NUMBER` of members, each with a broker, fixed by the first run")
 	cmd.Flags().Uint8Var(&stores, "stores", 0, "each broker's `NUMBER` of store processes, fixed by the first run")
 	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
-		if brokers < identity.MinSeats || brokers > identity.MaxSeats {
-			return badInputf("--brokers must be from %d to %d", identity.MinSeats, identity.MaxSeats)
+		if brokers < identity.MinSeats || brokers > identity.MaxVoters {
+			return badInputf("--brokers must be from %d to %d", identity.MinSeats, identity.MaxVoters)
 		}
 		if stores > identity.MaxStores {
 			return badInputf("--stores must be from 0 to %d", identity.MaxStores)
@@ -183,6 +183,8 @@ func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 		p, err := s.start(func(ended error) {
 			if ctx.Err() == nil {
 				note("%v", ended)
+			}
+			if ctx.Err() == nil && !errors.Is(ended, errCleanStop) { // as when its member has left
 				failed(ended)
 			}
 		})
@@ -197,6 +199,8 @@ func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 	<-ctx.Done()
 	return nil
 }
+
+var errCleanStop = errors.New("told to")
 
 // devServer is a process of dev. Its log and id go beside its settings, in files whose names start with prefix.
 type devServer struct{ name, command, settings, prefix string }
@@ -225,7 +229,7 @@ func (s devServer) start(ended func(error)) (*devnet.Process, error) {
 		return nil, err
 	}
 	go func() {
-		how := cmp.Or(p.Wait(), errors.New("told to"))
+		how := cmp.Or(p.Wait(), errCleanStop)
 		ended(fmt.Errorf("%s stopped (%w): see %s", s.name, how, log))
 	}()
 	return p, config.Replace(config.Beside(s.settings, s.prefix+"pid"), fmt.Appendln(nil, p.PID()), config.Public)
@@ -272,7 +276,7 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 func shellQuoted(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
 func notServing(b tallylog.BrokerStatus) bool {
-	return b.State != tallylog.Voting || slices.ContainsFunc(b.Stores, func(s tallylog.StoreStatus) bool { return s.State == tallylog.StoreUnreachable })
+	return !attends(b) && b.State != tallylog.Voting || b.State == tallylog.Voting && slices.ContainsFunc(b.Stores, func(s tallylog.StoreStatus) bool { return s.State == tallylog.StoreUnreachable })
 }
 
 func appendNothing(ctx context.Context, c *tallylog.Client) error {

@@ -65,6 +65,7 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 	if err != nil {
 		return err
 	}
+	status.Brokers = slices.DeleteFunc(status.Brokers, attends)
 	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()), checkRules(status))
 	// Only a quorum can list the relays. Asking also brings this client's list of stores up to date.
 	if status.Spare >= 0 {
@@ -108,7 +109,7 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 // lackingRelays names the members that have stores and no standalone relay.
 func lackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
 	for _, m := range cluster.Members {
-		if len(m.Stores) > 0 && !slices.ContainsFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Member == m.Name && !r.Embedded }) {
+		if len(m.Stores) > 0 && m.Standing == "voter" && !slices.ContainsFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Member == m.Name && !r.Embedded }) {
 			names = append(names, m.Name)
 		}
 	}

@@ -58,11 +58,12 @@ func checkLinks(status tallylog.Status, b tallylog.BrokerStatus) checkup {
 	}
 	for _, link := range b.Links {
 		slowest = max(slowest, link.RoundTrip.Duration)
+		name := status.Brokers[slices.IndexFunc(status.Brokers, func(peer tallylog.BrokerStatus) bool { return peer.ID == link.Broker })].Member
 		if link.Late {
-			faults = append(faults, "late votes or reports from "+status.Brokers[link.Broker].Member)
+			faults = append(faults, "late votes or reports from "+name)
 		}
 		if link.RoundTrip.Duration > maxRoundTrip {
-			faults = append(faults, brief(link.RoundTrip.Duration)+" to "+status.Brokers[link.Broker].Member)
+			faults = append(faults, brief(link.RoundTrip.Duration)+" to "+name)
 		}
 	}
 	found := cmp.Or(strings.Join(faults, ", "), fmt.Sprintf("%d up, the slowest %s", len(b.Links), brief(slowest)))

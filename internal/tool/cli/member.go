@@ -9,17 +9,18 @@ import (
 )
 
 func (a *app) member() *cobra.Command {
-	return parent("member", "List and describe members, ban them, and change their keys, address or stores",
+	return parent("member", "List, admit, remove and ban members, and change their keys, address or stores",
 		members.list(a, printMembers), members.describe(a, "NAME", "bank-0", printMember),
 		a.memberBan("ban", "Propose to shut out a member's clients and relays", true),
 		a.memberBan("unban", "Propose to let a banned member back", false),
+		a.memberAdmit(), a.memberRemove(), a.memberExpel(), a.memberFaulty(), a.memberCancel(),
 		a.memberMove(), a.memberStores(), a.memberReplace(), a.memberChangeCA(), a.memberRetireCA(), a.memberReadingKeys())
 }
 
 func printMembers(t *table, all ...tallylog.MemberInfo) {
-	t.row("ID", "MEMBER", "ADDRESS", "BANNED", "REVOKED", "STORES")
+	t.row("ID", "MEMBER", "ADDRESS", "BANNED", "REVOKED", "STORES", "STANDING")
 	for _, m := range all {
-		t.row(m.ID, m.Name, m.Address, m.Banned, len(m.Revoked), len(m.Stores))
+		t.row(m.ID, m.Name, m.Address, m.Banned, len(m.Revoked), len(m.Stores), m.Standing)
 	}
 }
 
@@ -42,7 +43,8 @@ func printMember(t *table, m tallylog.MemberInfo) {
 }
 
 const banLimits = `A ban shuts out a member's clients and relays, and new private events are not encrypted for it.
-Its broker still votes, and still gets every event of the topics that are not private, in the clear.`
+Its broker still votes, and still gets every event of the topics that are not private, in the clear.
+To end that too, use member expel.`
 
 func (a *app) memberBan(verb, short string, banned bool) *cobra.Command {
 	return a.proposing(&cobra.Command{

@@ -118,7 +118,7 @@ func giveDevReadingKeys(ctx context.Context, c *tallylog.Client, dir devnet.Dir)
 		return err
 	}
 	var cards []tallylog.Card
-	for _, m := range slices.DeleteFunc(cluster.Members, func(m tallylog.MemberInfo) bool { return len(m.ReadingKey) > 0 }) {
+	for _, m := range slices.DeleteFunc(cluster.Members, func(m tallylog.MemberInfo) bool { return m.Standing == "left" || len(m.ReadingKey) > 0 }) {
 		f, err := member.Open(dir.Member(m.ID))
 		if err == nil {
 			_, err = f.NewReadingKey(noneRevoked)

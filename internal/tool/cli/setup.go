@@ -19,7 +19,7 @@ import (
 
 func (a *app) setup() *cobra.Command {
 	cmd := parent("setup", "Found a cluster among members that keep their own secrets",
-		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish(), a.setupStore(), a.setupReadingKey(), a.setupNewCA())
+		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish(), a.setupJoin(), a.setupStore(), a.setupReadingKey(), a.setupNewCA())
 	cmd.Example = `  tallylog setup init --dir bank-a --name bank-a --address a.example:7400
   tallylog setup assemble terms.toml cards/*.toml --out draft.toml
   tallylog setup sign draft.toml --dir bank-a
@@ -72,7 +72,7 @@ func (a *app) setupInit() *cobra.Command {
 	requiredFlag(cmd, &name, "name", "the member's `NAME`")
 	requiredFlag(cmd, &address, "address", "the `HOST:PORT` at which others reach its broker")
 	sshKeyFlag(cmd, &sshKey, "the CA's")
-	cmd.Flags().BytesHexVar(&fingerprint, "fingerprint", nil, "the cluster's fingerprint in `HEX`, if these keys are to replace a member's")
+	cmd.Flags().BytesHexVar(&fingerprint, "fingerprint", nil, "the cluster's fingerprint in `HEX`, if it is already founded")
 	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `HOST:PORT,...` of its stores, if it starts with any")
 	return cmd
 }
@@ -184,14 +184,23 @@ func found(dir string, file *config.ClusterFile) (*identity.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	return cluster, install(dir, file, func(*config.Broker) error { return createData(dir) })
+}
+
+// install writes a folder's cluster file, and takes it away again unless the data folder can be made.
+func install(dir string, file *config.ClusterFile, makeData func(*config.Broker) error) error {
 	path := filepath.Join(dir, member.ClusterFile)
 	if err := config.Create(path, config.Encode(file), config.Public); err != nil {
-		return nil, err
+		return err
 	}
-	if err := createData(dir); err != nil {
-		return nil, errors.Join(err, os.Remove(path))
+	cfg, err := config.LoadBroker(filepath.Join(dir, member.BrokerFile))
+	if err == nil {
+		err = makeData(cfg)
 	}
-	return cluster, nil
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func createData(dir string) error {

@@ -60,8 +60,8 @@ func printBrokers(t *table, status tallylog.Status) {
 	t.row("ID", "MEMBER", "ADDRESS", "STATE", "HEIGHT", "BEHIND", "DISK FREE", "FULL IN", "CERTIFICATE", "RULES", "VERSION")
 	for _, b := range status.Brokers {
 		leads := status.Leader != nil && *status.Leader == b.ID
-		remark := strings.TrimSpace(when(b.Lied, "LIED ") + when(leads, "leader ") + b.Problem)
-		if b.State == tallylog.Unreachable {
+		remark := strings.TrimSpace(when(b.Lied, "LIED ") + when(leads, "leader ") + when(b.Leaving, "leaving ") + b.Problem)
+		if b.CertificateExpires.IsZero() { // it did not answer
 			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", "-", "-", "-", "-", "-", remark)
 			continue
 		}
@@ -98,6 +98,9 @@ func fullIn(b tallylog.BrokerStatus) string {
 func printHealth(t *table, status tallylog.Status) {
 	if status.Spare >= 0 {
 		t.section(fmt.Sprintf("The cluster follows version %d of the rules, and can take %s.", status.Rules, moreFaults(status.Spare)))
+	}
+	if status.Change != "" {
+		t.row(status.Change + ".")
 	}
 	for _, b := range status.Brokers {
 		if left := b.ScrubbedIn.Round(time.Minute); left > 0 {

@@ -47,7 +47,9 @@ func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChan
 			Approvers: config.MemberNames(current.Config, change.Proposal.GetApprovers()),
 			Without:   config.BrokerNames(current, change.Proposal.GetWithout()),
 		}
-		if p.ID == "" && len(p.Approvers) == 0 && len(topicKeyChanges(change)) == 0 { // an era's opening, which no one member proposed
+		if p.ID == "" && change.Proposal.GetApplied() { // a step of a change that was voted before
+			p.Proposer = "(brokers)"
+		} else if p.ID == "" && len(p.Approvers) == 0 && len(topicKeyChanges(change)) == 0 { // an era's opening, which no one member proposed
 			p.Proposer = "(recovery)"
 		}
 		p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
@@ -65,7 +67,7 @@ func topicKeyChanges(change *wire.AppliedChange) (changes []tallylog.Difference)
 		}
 		return fmt.Sprint("generation ", k.Generation)
 	}
-	for i, after := range change.After.GetMembers() {
+	for i, after := range change.After.GetMembers()[:len(change.Before.GetMembers())] {
 		before, seen := change.Before.GetMembers()[i], map[string]bool{}
 		for _, k := range slices.Concat(identity.TopicKeys(after), identity.TopicKeys(before)) {
 			was, is := identity.KeyInForce(before, k.Topic), identity.KeyInForce(after, k.Topic)

@@ -35,6 +35,7 @@ func (h *History) heldCheckpoints() (all []*held) {
 // or f+1 brokers have signed for. The two do not add up, since a signer can give its folder another's label.
 func (h *History) survey(filed *identity.Chain, doubts control.Recoveries, all []*held) (backed []*held) {
 	known, signers := h.followChains(filed, all), recovery.Backers{}
+	h.known = known
 	for _, c := range all {
 		signers.Expect(c.Checkpoint)
 		h.noteCheckpoint(c, false)
@@ -55,7 +56,9 @@ func (h *History) survey(filed *identity.Chain, doubts control.Recoveries, all [
 		}
 	}
 	for _, c := range all {
-		holders := quorum.Count(all, func(other *held) bool { return other.Checkpoint == c.Checkpoint && !other.folder.Label.IsBackup() })
+		holders := quorum.Count(all, func(other *held) bool {
+			return other.Checkpoint == c.Checkpoint && !other.folder.Label.IsBackup() && known.Votes(other.folder.Label.Member)
+		})
 		proven := max(holders, len(signers[c.Checkpoint])) >= known.Witnesses()
 		if h.noteCheckpoint(c, proven); proven {
 			backed = append(backed, c)

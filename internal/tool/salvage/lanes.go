@@ -136,7 +136,7 @@ func (h *History) witnessedBelow(scanned [][]piece, id lane.ID, gap uint64) (las
 			if p.after.End > last.End && quorum.Count(h.witnesses, func(f *datadir.View) bool {
 				run := read(f, id, p.after.End-1, p.after.End)
 				return run.After() == p.after
-			}) >= h.genesis.Witnesses() {
+			}) >= h.known.Witnesses() {
 				last = p.after
 			}
 		}

@@ -33,6 +33,7 @@ type History struct {
 	storesLacking bool
 
 	genesis  *identity.Cluster
+	known    *identity.Cluster // the latest keys and roster
 	ordering *control.State
 	loaded   [math.MaxUint8 + 1]*packed.Dictionary
 	folders  []*datadir.View // of brokers
@@ -48,7 +49,7 @@ type History struct {
 // stores. The chain and the doubts are the cluster file's. Blocks that a recovery gave up are taken only from one broker's folder, given alone.
 func Open(filed *identity.Chain, doubts control.Recoveries, folders []*datadir.View, topic string) (*History, error) {
 	genesis := filed.Cluster().First()
-	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, lineage: lineage{claims: map[*datadir.View]*claim{}}}
+	h := &History{genesis: genesis, known: filed.Cluster(), tail: map[lane.ID][]lane.Run{}, lineage: lineage{claims: map[*datadir.View]*claim{}}}
 	if err := h.take(folders); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func Open(filed *identity.Chain, doubts control.Recoveries, folders []*datadir.V
 		}
 	}
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
-	h.witnesses = witnessesOf(ordering, checkpoints)
+	h.witnesses = slices.DeleteFunc(witnessesOf(ordering, checkpoints), func(f *datadir.View) bool { return !h.known.Votes(f.Label.Member) })
 	h.replay(machine, ordering, topic)
 	h.ordering = ordering
 	h.doubtLostVotes()
@@ -97,7 +98,7 @@ func (h *History) take(folders []*datadir.View) error {
 			return fmt.Errorf("%w: folder %d belongs to cluster %s, not to %s", datadir.ErrForeign, i+1, f.Label.Cluster, h.genesis.ID)
 		case f.Label.IsBackup():
 			h.folders = append(h.folders, f)
-		case h.genesis.Member(f.Label.Member) == nil || !f.Label.IsStore() && anyOf(h.folders, f.Label.Member):
+		case h.known.Member(f.Label.Member) == nil || !f.Label.IsStore() && anyOf(h.folders, f.Label.Member):
 			return fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", datadir.ErrForeign, i+1, f.Label.Member)
 		case f.Label.IsStore():
 			h.stores = append(h.stores, f)
@@ -157,5 +158,5 @@ func (h *History) nameOf(f *datadir.View) string {
 	if f.Label.IsBackup() {
 		return "a backup"
 	}
-	return h.genesis.Member(f.Label.Member).GetName()
+	return h.known.Member(f.Label.Member).GetName()
 }

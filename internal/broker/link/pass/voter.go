@@ -48,13 +48,15 @@ func (n network) Serve(l loop.Loop, ch transport.Channel, open transport.Opener)
 	if ch.Name != channel.Stream.Name {
 		return
 	}
-	cluster := n.trust.Cluster()
-	for _, seat := range cluster.Roster().Held() { // no other member has relays
-		member := cluster.MemberAt(seat)
-		n.Network.Serve(l, Channel(member), Siblings(n.trust, n.self, func(c transport.Conn) transport.Handler {
-			return n.accept(l, member, c, open)
-		}))
-	}
+	served := map[wire.MemberID]bool{}
+	transport.FollowSeats(l, n.trust, func(seat wire.Seat, _ bool) { // no other member has relays
+		if member := n.trust.Cluster().Roster().RunnerAt(seat); member != wire.NoMember && !served[member] {
+			served[member] = true
+			n.Network.Serve(l, Channel(member), Siblings(n.trust, n.self, func(c transport.Conn) transport.Handler {
+				return n.accept(l, member, c, open)
+			}))
+		}
+	})
 }
 
 // accept learns who the relay is from the first frame. The store sends no other until that is answered.

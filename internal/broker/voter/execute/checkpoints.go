@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -40,7 +40,7 @@ type checkpoints struct {
 
 func startCheckpoints(cfg *Config, written func()) *checkpoints {
 	cs := &checkpoints{cfg: cfg, written: written, hashes: newComparison("checkpoint", cfg.Trust.Cluster(), cfg.Notary.Broker)}
-	cs.whole = make([]uint64, cfg.Trust.Cluster().Seats())
+	cs.whole = make([]uint64, identity.MaxSeats)
 	_ = cs.noteLatest() // no peer has been heard, so none can differ
 	cs.tend()
 	cs.extract()
@@ -69,7 +69,7 @@ func (cs *checkpoints) reported(r *control.Report) error {
 func (cs *checkpoints) noteWhole(broker wire.Seat, height uint64, lacksChapters bool) {
 	if height = min(height, cs.hashes.matched[broker]); !lacksChapters && height > cs.whole[broker] {
 		cs.whole[broker] = height
-		cs.cfg.Store.NoteCopied(quorum.Reached(cs.cfg.Trust.Cluster().Quorum(), cs.whole))
+		cs.cfg.Store.NoteCopied(cs.hashes.quorumReached(cs.whole))
 	}
 }
 

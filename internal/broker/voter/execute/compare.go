@@ -42,7 +42,7 @@ type comparison struct {
 }
 
 func newComparison(what string, c *identity.Cluster, self wire.Seat) *comparison {
-	n := c.Seats()
+	const n = identity.MaxSeats
 	return &comparison{what: what, self: self, cluster: c, ahead: make([]claim, n), differs: make([]bool, n), matched: make([]uint64, n), terms: make([]uint64, n)}
 }
 
@@ -95,7 +95,16 @@ func (c *comparison) compare(peer wire.Seat, theirs claim) {
 
 // stable returns the highest height that n-f brokers have reached with this broker's hashes.
 func (c *comparison) stable() uint64 {
-	return quorum.Reached(c.cluster.Quorum(), c.matched)
+	return c.quorumReached(c.matched)
+}
+
+// quorumReached leaves out the seats that do not vote, which this broker's may be among.
+func (c *comparison) quorumReached(bySeat []uint64) uint64 {
+	heights := make([]uint64, 0, identity.MaxSeats)
+	for _, seat := range c.cluster.Roster().Held() {
+		heights = append(heights, bySeat[seat])
+	}
+	return quorum.Reached(c.cluster.Quorum(), heights)
 }
 
 func (c *comparison) verdict() error {

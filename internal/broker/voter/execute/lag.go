@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
@@ -23,7 +24,7 @@ type lag struct {
 }
 
 func newLag(cfg *Config) *lag {
-	return &lag{cfg: cfg, theirs: make([]uint64, cfg.Trust.Cluster().Seats()), wiped: cfg.Store.Votes.MustRejoin()}
+	return &lag{cfg: cfg, theirs: make([]uint64, identity.MaxSeats), wiped: cfg.Store.Votes.MustRejoin()}
 }
 
 func (l *lag) note(r *control.Report) { l.theirs[r.Broker()] = r.Body.GetCheckpoint() }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
@@ -71,12 +72,15 @@ type puller struct {
 
 func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batch.Bundle)) *puller {
 	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, store: store, arrived: arrived}
-	cluster := cfg.Trust.Cluster()
-	for _, id := range cluster.Roster().Held() {
-		if cluster.MemberAt(id) != cfg.Self {
+	transport.FollowSeats(cfg.Loop, cfg.Trust, func(id wire.Seat, changed bool) {
+		if !changed {
+			return
+		}
+		p.holders = slices.DeleteFunc(p.holders, func(h *holder) bool { return h.id == id })
+		if roster := cfg.Trust.Cluster().Roster(); roster.RunnerAt(id) != cfg.Self && (roster.MemberAt(id) != wire.NoMember || roster.Leaving(id)) {
 			p.holders = append(p.holders, &holder{id: id, owes: map[batch.Ref]int{}, delay: measure.Average[time.Duration]{Mean: firstDelay}})
 		}
-	}
+	})
 	return p
 }
 

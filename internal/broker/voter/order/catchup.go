@@ -56,8 +56,8 @@ func (c *catchUp) keep(decision *wire.Agreement, height uint64) {
 
 // peersHeight returns a height that an honest, connected peer is deciding or has passed.
 func (o *Order) peersHeight() uint64 {
-	heights := make([]uint64, len(o.peers))
-	for i, p := range o.peers {
+	heights := make([]uint64, len(o.voters))
+	for i, p := range o.voters {
 		if p.link != nil {
 			heights[i] = p.height
 		}
@@ -96,7 +96,7 @@ func (o *Order) tendCatchUp() {
 		o.fetch()
 	}
 	height := o.height()
-	cannotHelp := quorum.Count(o.peers, func(p *peer) bool { return p.gone == o.firstWanted() || p.checkpoint > height+checkpointLead })
+	cannotHelp := quorum.Count(o.voters, func(p *peer) bool { return p.gone == o.firstWanted() || p.checkpoint > height+checkpointLead })
 	if (cannotHelp >= o.state.Cluster().Witnesses() || o.awaitsCheckpoint()) && now >= c.nextCall {
 		c.nextCall = now + behindPeriod
 		o.cfg.Behind(height)

@@ -16,12 +16,12 @@ type timekeeper struct {
 	stopwatch atomic.Pointer[control.Stopwatch]
 	pooledAt  time.Duration // no request has waited in the pool, with no block, since before this
 
-	behind []int64 // how far each broker's calendar was behind this one's at its last report
+	behind [identity.MaxSeats]int64 // how far each broker's calendar was behind this one's at its last report
 	ahead  atomic.Int64
 }
 
 func (o *Order) startClock() {
-	o.time.began, o.time.behind = o.cfg.Loop.Now(), make([]int64, len(o.peers))
+	o.time.began = o.cfg.Loop.Now()
 	o.time.stopwatch.Store(&control.Stopwatch{})
 	o.setStopwatch()
 }
@@ -51,7 +51,7 @@ func (o *Order) dropAbandoned() {
 // compareClocks notes the calendar in another broker's report.
 func (o *Order) compareClocks(r *control.Report) {
 	o.time.behind[r.Broker()] = wire.Time(o.cfg.Loop.Wall()) - max(r.Body.GetClock(), 0)
-	o.time.ahead.Store(quorum.Median(identity.Counted(o.state.Cluster().Roster(), o.time.behind)))
+	o.time.ahead.Store(quorum.Median(identity.Counted(o.seating, o.time.behind[:o.seating.Seats()])))
 }
 
 // ClockAhead is how far this broker's calendar is ahead of the middle one of all brokers.

@@ -39,7 +39,7 @@ func (o *Order) unenrolled() *Unenrolled {
 	if !o.rejoin.enrolment.pending || o.voting || o.quorumSaysItVotes() {
 		return nil
 	}
-	return &Unenrolled{Has: quorum.Count(o.peers, func(p *peer) bool { return p.enrolled }), Needs: o.enrolmentsNeeded()}
+	return &Unenrolled{Has: quorum.Count(o.voters, func(p *peer) bool { return p.enrolled }), Needs: o.enrolmentsNeeded()}
 }
 
 // loadEnrolment gives a log that has no block its name, which is on disk before any peer hears it. It blocks.
@@ -53,7 +53,7 @@ func (o *Order) loadEnrolment(before *past, name []byte) (enrolment, error) {
 	if stored.Roll != nil || before.reached > 1 {
 		err = wire.Decode(stored.Roll, roll)
 	} else {
-		stored.Pending, roll.Logs = true, make([][]byte, len(o.peers))
+		stored.Pending, roll.Logs = true, make([][]byte, o.cfg.Trust.Cluster().Seats())
 		roll.Logs[o.self] = name
 		err = votes.BeginEnrolment(wire.Encode(roll))
 	}
@@ -90,7 +90,7 @@ func (o *Order) meetLog(p *peer, name []byte) {
 	if len(name) != identity.NonceSize {
 		name = nil
 	}
-	if e := &o.rejoin.enrolment; len(e.roll) > 0 && len(e.roll[p.id]) == 0 {
+	if e := &o.rejoin.enrolment; int(p.id) < len(e.roll) && len(e.roll[p.id]) == 0 {
 		if e.roll[p.id], e.unsaved = name, true; name == nil || o.mayHaveRejoined(p.id) {
 			e.roll[p.id] = unnamed
 		}
@@ -116,7 +116,7 @@ func (o *Order) answerEnrolments() {
 	}
 	for _, p := range o.peers {
 		if l := p.link; l != nil && l.enrolling != nil {
-			answer := &wire.OrderEnrolment{Granted: len(e.roll) > 0 && bytes.Equal(e.roll[p.id], l.enrolling)}
+			answer := &wire.OrderEnrolment{Granted: int(p.id) < len(e.roll) && bytes.Equal(e.roll[p.id], l.enrolling)}
 			l.enrolling = nil
 			o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Enrolment{Enrolment: answer}})
 		}
@@ -153,9 +153,9 @@ func (o *Order) takeEnrolment(from *peer, granted bool) {
 		return
 	}
 	from.enrolled, from.refused = granted, !granted
-	if quorum.Count(o.peers, func(p *peer) bool { return p.enrolled }) >= o.enrolmentsNeeded() {
+	if quorum.Count(o.voters, func(p *peer) bool { return p.enrolled }) >= o.enrolmentsNeeded() {
 		o.endEnrolment()
-	} else if quorum.Count(o.peers, func(p *peer) bool { return p.refused }) >= o.state.Cluster().Witnesses() {
+	} else if quorum.Count(o.voters, func(p *peer) bool { return p.refused }) >= o.state.Cluster().Witnesses() {
 		o.distrustLog("it is new, and too many brokers have met an earlier one or cannot tell")
 	}
 }

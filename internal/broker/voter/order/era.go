@@ -23,6 +23,7 @@ var ErrGivenUp = errors.New("the data folder holds blocks that the cluster gave 
 type eras struct {
 	course control.Course
 	chain  *identity.Chain // that the course follows from; nil if it must be worked out again
+	kept   *identity.Chain // that keepChain last wrote
 	stored uint64          // the serial of the era that the chain on disk leads to
 
 	pledge *wire.Pledge // never nil, and immutable
@@ -219,7 +220,7 @@ func (o *Order) openEra(cut *identity.Era) {
 		}
 		o.log.addCarried(record)
 		o.catchUp.keep(record, block.Height)
-		o.apply(block)
+		o.apply(block, nil)
 	}
 	o.cfg.Log.Info("entered an era", "serial", cut.Serial, "height", o.state.Height())
 	o.log.hurry()
@@ -235,8 +236,8 @@ func (o *Order) enterEra() {
 	o.ahead, o.proposals, o.milestones = lookahead{}, [2]firstProposal{}, milestones{}
 	o.time.stopwatch.Store(&control.Stopwatch{})
 	o.watch.restart(o.clock.now())
-	o.changes.Store(new([]*wire.MembersChange))
-	o.showChanges(o.state.MembersChanges())
+	o.synced.Store(&synced{stage: identity.Stage{Serial: serial}})
+	o.showChanges()
 	if o.rejoin.past.era < serial {
 		o.rejoin.past = &past{era: serial, reached: o.height()}
 		o.rejoin.first.doubted, o.rejoin.traces = false, 0
@@ -273,9 +274,9 @@ func (o *Order) offCourse(m *agree.Message) bool {
 	return o.pledged() && o.state.OpensEra()
 }
 
-// showLink sends a peer that knows only an earlier era the next certificate, for each of its pings.
+// showLink sends a peer whose chain is shorter the next certificate, for each of its pings.
 func (o *Order) showLink(p *peer, known *wire.ChainStage) {
-	if chain := o.cfg.Trust.Chain(); known != nil && known.GetSerial() < chain.Cluster().Era().Serial {
+	if chain := o.cfg.Trust.Chain(); known != nil && chain.Cluster().Rules() >= identity.FifthRules {
 		if links := chain.Since(identity.StageOf(known)); len(links) > 0 {
 			frame := &wire.OrderFrame{Content: &wire.OrderFrame_Link{Link: links[0]}}
 			p.meter.Charge(proto.Size(frame) / bytesPerWork)

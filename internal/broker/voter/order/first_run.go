@@ -25,7 +25,7 @@ func (o *Order) checkFirstRun(b *control.Block) {
 	}
 	for _, r := range b.Reports {
 		switch {
-		case r.Broker() != o.self:
+		case r.Broker() != o.self || !o.isSeated():
 		case r.Body.GetClock() >= first.earliest:
 			first.doubted = false
 		case r.Body.GetHeight() > 0: // a run that saw no block may have left this very log empty

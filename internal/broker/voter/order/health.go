@@ -61,7 +61,7 @@ func (o *Order) publishHealth() {
 	}
 	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
 	h.Sealed, h.Awaited, h.Era = o.sealed(), o.awaited(), o.era().Serial
-	for _, p := range o.peers {
+	for _, p := range o.voters {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{
 				Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip), Late: p.voting && o.isLate(p), Full: p.full,

@@ -33,6 +33,8 @@ var Channel = transport.Channel{
 // peer is what this broker knows of another. All that a peer says of itself may be a lie.
 type peer struct {
 	id         wire.Seat
+	member     wire.MemberID
+	kept       *transport.Link // that dials it, if it has an earlier seat
 	meter      fair.Meter
 	link       *link         // nil while down
 	dropped    bool          // its last link closed
@@ -65,8 +67,8 @@ type peer struct {
 	serving    bool          // the vote log is being read for it
 }
 
-func newPeer(l loop.Loop, id wire.Seat) *peer {
-	return &peer{id: id, meter: fair.NewMeter(l, workPerSecond, workBurst)}
+func newPeer(l loop.Loop, id wire.Seat, member wire.MemberID) *peer {
+	return &peer{id: id, member: member, meter: fair.NewMeter(l, workPerSecond, workBurst)}
 }
 
 func (o *Order) connect() {
@@ -74,22 +76,24 @@ func (o *Order) connect() {
 	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
 		p := o.peerOf(c)
 		// Whoever has an outgoing key must not keep out the broker that has the new one.
-		succeeds := p.link != nil && o.succeeds(c, p.link.conn)
-		if p.id == o.self || !succeeds && (p.id < o.self && p.link != nil || p.meter.InDebt()) {
+		succeeds := p != nil && p.link != nil && o.succeeds(c, p.link.conn)
+		if p == nil || p.id == o.self || !succeeds && (p.id < o.self && p.link != nil || p.meter.InDebt()) {
 			c.Close()
 			return transport.Handler{}
 		}
 		return o.opened(c)
 	})
-	for id := range o.self {
-		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
-	}
+	o.connected = true
+	o.seatPeers()
+	o.dialEarlier()
 }
 
-// peerOf returns who is at the other end of a connection. Only a member with a seat is admitted as a broker.
+// peerOf returns who is at the other end of a connection, or nil if the roster has just changed.
 func (o *Order) peerOf(c transport.Conn) *peer {
-	seat, _ := o.state.Cluster().SeatOf(c.Peer().Member)
-	return o.peers[seat]
+	if seat, runs := o.seating.PlaceOf(c.Peer().Member); runs {
+		return o.peers[seat]
+	}
+	return nil
 }
 
 // succeeds reports whether one connection has the key that replaces the other's.
@@ -106,13 +110,12 @@ func (o *Order) isOutgoing(c transport.Conn) bool {
 // moved, and be unable to learn that without it. Both ends prefer the later one's connection.
 func (o *Order) dialBack() {
 	for _, p := range o.peers[o.self+1:] {
-		if p.link != nil || p.dialling || o.state.Cluster().Broker(p.id) == nil || o.clock.now()-max(p.heard, p.dialled) < deadAfter {
+		if p.link != nil || p.dialling || p.member == wire.NoMember || o.clock.now()-max(p.heard, p.dialled) < deadAfter {
 			continue
 		}
 		p.dialling = true
 		ended := func(error) { p.dialling, p.dialled = false, o.clock.now() }
-		cluster := o.cfg.Trust.Cluster()
-		o.cfg.Network.Dial(o.cfg.Loop, Channel, transport.BrokerOf(cluster, cluster.MemberAt(p.id)), func(c transport.Conn) transport.Handler {
+		o.cfg.Network.Dial(o.cfg.Loop, Channel, transport.BrokerOf(o.cfg.Trust.Cluster(), p.member), func(c transport.Conn) transport.Handler {
 			if ended(nil); p.link != nil {
 				c.Close()
 				return transport.Handler{}
@@ -126,11 +129,10 @@ func (o *Order) dialBack() {
 // An outgoing key never takes the place of the new one, whoever dialled.
 func (o *Order) opened(c transport.Conn) transport.Handler {
 	p := o.peerOf(c)
-	if p.link != nil {
-		if o.succeeds(p.link.conn, c) {
-			c.Close()
-			return transport.Handler{}
-		}
+	if p == nil || p.link != nil && o.succeeds(p.link.conn, c) {
+		c.Close()
+		return transport.Handler{}
+	} else if p.link != nil {
 		p.link.conn.Close()
 	}
 	l := &link{order: o, peer: p, conn: c, delays: delays{answered: o.clock.now()}}
@@ -187,7 +189,7 @@ func (o *Order) isLive(p *peer) bool {
 
 // quorumSaysItVotes rests on peers' own word, so liars can make it wrong either way.
 func (o *Order) quorumSaysItVotes() bool {
-	return quorum.Count(o.peers, o.isVoting) >= o.state.Cluster().Quorum()
+	return quorum.Count(o.voters, o.isVoting) >= o.state.Cluster().Quorum()
 }
 
 func (o *Order) isVoting(p *peer) bool {

@@ -61,7 +61,7 @@ func (o *Order) tendRejoin() {
 }
 
 func (o *Order) hearsQuorum() bool {
-	return quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum()
+	return quorum.Count(o.voters, o.isLive) >= o.state.Cluster().Quorum()
 }
 
 func (o *Order) askToRejoin(nonce []byte) {
@@ -107,12 +107,12 @@ func (o *Order) isWhole() bool {
 
 func (o *Order) mayTrustLog() bool {
 	cluster := o.state.Cluster()
-	answered := quorum.Count(o.peers, func(p *peer) bool { return p.answered || p.id == o.self })
-	if !o.isWhole() || answered < cluster.Quorum() || o.isBehind() {
+	answered := quorum.Count(o.voters, func(p *peer) bool { return p.answered || p.id == o.self })
+	if !o.isWhole() || answered < cluster.Quorum() || o.isBehind() || !o.isSeated() || o.seating.Hash() != cluster.Roster().Hash() {
 		return false
 	}
 	// It takes f+1 peers that have not been voting, so that liars alone cannot cut the wait short.
-	idle := quorum.Count(o.peers, func(p *peer) bool { return p.wasIdle })
+	idle := quorum.Count(o.voters, func(p *peer) bool { return p.wasIdle })
 	if answered == len(cluster.Roster().Held()) && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
 		return true
 	}
@@ -150,14 +150,14 @@ func (o *Order) takeHello(p *peer, own ...*wire.Signed) {
 	o.checkShown(p)
 }
 
-// checkShown keeps the votes of a later era, which can be checked only there.
+// checkShown keeps the votes of a later era, or from once the broker is a voter, which can be checked only there.
 func (o *Order) checkShown(p *peer) {
 	p.shown = slices.DeleteFunc(p.shown, func(signed *wire.Signed) bool {
-		if v, err := agree.OpenVote(o.state.Cluster(), signed); err == nil && v.Voter() == o.self && o.hasForgotten(v.Claim) {
+		if v, err := agree.OpenVote(o.state.Cluster(), signed); err == nil && v.Voter() == o.self && o.isSeated() && o.hasForgotten(v.Claim) {
 			o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, v.Height))
 		}
 		claim, err := agree.ReadClaim(signed)
-		return err != nil || claim.Era <= o.era().Serial
+		return err != nil || claim.Era <= o.era().Serial && o.isSeated()
 	})
 }
 
@@ -205,7 +205,9 @@ func (o *Order) storeMark() {
 // noteVotes remembers each broker's newest vote, to show it after its next start.
 func (o *Order) noteVotes(votes []*agree.Vote) {
 	for _, v := range votes {
-		o.peers[v.Voter()].noteVote(v, false)
+		if int(v.Voter()) < len(o.peers) {
+			o.peers[v.Voter()].noteVote(v, false)
+		}
 	}
 }
 

@@ -76,7 +76,7 @@ func TestComplaintsUnderReplacedKeysCountNoLonger(t *testing.T) {
 // The leader proposes two blocks that nobody hears of. Another takes the first one's place, and replaces its key.
 func TestAnAbandonedVoteUnderAReplacedKeyIsNoDamage(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4, 1)
+	c := newCluster(t, 4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }) // later, every block of that height is a boundary
 	c.runFar()
 	leader := c.brokers[0]
 	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}

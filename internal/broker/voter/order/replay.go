@@ -220,9 +220,9 @@ func (o *Order) applyAll(decisions []*wire.Agreement, done func()) {
 				o.cfg.Fatal(fmt.Errorf("replaying the vote log: %w", err))
 				return
 			}
-			for _, block := range blocks {
+			for i, block := range blocks {
 				if block.Height == o.height() { // unless a checkpoint was installed meanwhile
-					o.apply(block)
+					o.apply(block, decisions[i].GetCertificate())
 					o.history.follow(o.state)
 				}
 			}

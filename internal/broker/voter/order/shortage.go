@@ -35,5 +35,5 @@ func (o *Order) medianLateness() time.Duration {
 			all[i] = min(max(p.link.lateness, 0), maxSample)
 		}
 	}
-	return quorum.Median(identity.Counted(o.state.Cluster().Roster(), all))
+	return quorum.Median(identity.Counted(o.seating, all))
 }

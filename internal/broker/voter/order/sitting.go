@@ -66,7 +66,7 @@ func (o *Order) TakePlan(plan *wire.SignedRecovery, authorised func(*identity.Cl
 			return
 		}
 		o.cfg.Log.Warn("the members' admins have ended this era", "serial", s.Plan.GetSerial(), "keeps", s.Plan.GetHeight())
-		o.sitting = &sitting{Sitting: s, authorised: authorised, gathered: math.MaxUint64, looking: make([]bool, len(o.peers))}
+		o.sitting = &sitting{Sitting: s, authorised: authorised, gathered: math.MaxUint64, looking: make([]bool, identity.MaxSeats)}
 		o.keepPledge(o.applyLimit, func() { done(nil) })
 		o.settle()
 	})
@@ -177,7 +177,7 @@ func (o *Order) retry(s *sitting) { s.next = o.clock.now() + recovery.RoundPerio
 // seal first finds how far the broker can execute, if the plan gives up the rest.
 func (o *Order) seal(s *sitting) {
 	// Only now is the configuration known with all its revocations.
-	config, err := o.state.Cluster().WithContacts(s.Plan.GetMembers())
+	config, err := o.state.Cluster().WithContacts(s.Plan)
 	var signers *identity.Cluster
 	if err == nil {
 		signers, err = o.state.Cluster().Instead(config)

@@ -111,7 +111,7 @@ func (o *Order) tendWatch() {
 	if w.strain > 0 && now-w.strained >= strainDecay {
 		w.strain, w.strained = w.strain-1, now
 	}
-	if !o.voting || o.isFarBehind() {
+	if !o.voting || !o.isSeated() || o.isFarBehind() {
 		w.restart(now)
 		return
 	}

@@ -129,7 +129,7 @@ func (p *Presence) update(c *caller) (cost int) {
 	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
 		assignment = w.Assignment
 		switch now := p.config.Loop.Now(); {
-		case c.unanswered == nil:
+		case c.unanswered == nil || !p.config.Trust.Cluster().Votes(p.config.Credential.Member):
 		case p.silence.disregards(c, now):
 			echo = c.unanswered
 		case p.silence.heard(c, now):

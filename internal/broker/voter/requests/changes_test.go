@@ -36,7 +36,7 @@ func TestAnExportHasEveryChangeOnceEnoughBrokersShowTheLast(t *testing.T) {
 			cluster = identitytest.Changed(cluster, func(c *wire.Cluster) {
 				c.Members[6].BrokerKey = identitytest.New(7, uint64(version)).Cluster.Member(6).BrokerKey
 			})
-			proofs[version] = r.approved(t, cluster, admins...)
+			proofs[version] = r.approved(t, cluster, r.keys, admins...)
 		}
 		for id, b := range r.brokers {
 			if want.shown[id] == "x" {

@@ -165,7 +165,7 @@ func TestAClientFollowsNoChangeThatAnyRecoveryGaveUp(t *testing.T) {
 		for m := range wire.MemberID(5) {
 			admins = append(admins, r.keys.Credential(m, identity.Admin))
 		}
-		lost := r.approved(t, identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Members[6].Address = "moved:1" }), admins...)
+		lost := r.approved(t, identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Members[6].Address = "moved:1" }), r.keys, admins...)
 		c, _ := r.client()
 		c.Connect()
 		if link, _ := r.keys.Recover(1, 0, 0); era {

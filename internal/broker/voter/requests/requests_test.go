@@ -231,10 +231,10 @@ func TestClientFollowsChangesOfMostKeysAndAddressesByTheirApprovals(t *testing.T
 		return keys.Credential(m, identity.Admin)
 	}
 	proofs := []*wire.MembersChange{
-		r.approved(t, second, admin(r.keys, 0), admin(r.keys, 1), admin(r.keys, 2), admin(r.keys, 3), admin(r.keys, 4)),
-		r.approved(t, third, admin(r.keys, 0), admin(fresh, 3), admin(fresh, 4), admin(fresh, 5), admin(fresh, 6)),
+		r.approved(t, second, r.keys, admin(r.keys, 0), admin(r.keys, 1), admin(r.keys, 2), admin(r.keys, 3), admin(r.keys, 4)),
+		r.approved(t, third, fresh, admin(r.keys, 0), admin(fresh, 3), admin(fresh, 4), admin(fresh, 5), admin(fresh, 6)),
 	}
-	forged := r.approved(t, replace(r.keys.Cluster, 2), admin(r.keys, 1), admin(r.keys, 1), admin(fresh, 2), admin(fresh, 3), admin(fresh, 4))
+	forged := r.approved(t, replace(r.keys.Cluster, 2), r.keys, admin(r.keys, 1), admin(r.keys, 1), admin(fresh, 2), admin(fresh, 3), admin(fresh, 4))
 
 	// Only a liar and broker 6, under a CA that the client has never seen, are in reach.
 	r.brokers[1].changes = []*wire.MembersChange{forged}
@@ -253,8 +253,8 @@ func TestClientFollowsChangesOfMostKeysAndAddressesByTheirApprovals(t *testing.T
 }
 
 // approved returns a proposal of the first admin's, with approvals by the rest and
-// confirmations by brokers 0 to 2.
-func (r *rig) approved(t *testing.T, next *identity.Cluster, admins ...*identity.Credential) *wire.MembersChange {
+// the ACCEPTs of brokers 0 to 4, of which the last two have the signers' keys.
+func (r *rig) approved(t *testing.T, next *identity.Cluster, signers *identitytest.Keys, admins ...*identity.Credential) *wire.MembersChange {
 	change := &wire.MembersChange{Version: next.Version()}
 	body := &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next.Config}}}
 	for i, admin := range admins {
@@ -268,8 +268,14 @@ func (r *rig) approved(t *testing.T, next *identity.Cluster, admins ...*identity
 		}
 		change.Proposal, body = request.Signed, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: request.ID[:]}}}
 	}
-	for broker := range wire.MemberID(3) {
-		change.Confirmations = append(change.Confirmations, r.keys.Notary(wire.Seat(broker)).Sign(control.DomainConfirmation, body.GetApprove()))
+	change.Header = wire.Encode(&wire.BlockHeader{NextRoster: body.GetApprove().Proposal})
+	block := proof.Sum(proof.KindHeader, change.Header)
+	for broker := range wire.Seat(5) {
+		keys := signers
+		if broker < 3 {
+			keys = r.keys
+		}
+		change.Confirmations = append(change.Confirmations, keys.NotaryIn(next, broker).Sign(identity.DomainVote, &wire.Vote{Kind: wire.Vote_ACCEPT, Block: block[:]}))
 	}
 	return change
 }

@@ -42,6 +42,9 @@ func NewLane(id lane.ID, from uint64, witnesses int) *Lane {
 	return &Lane{id: id, witnesses: witnesses, verified: lane.Head{End: from}}
 }
 
+// Require follows a change of f.
+func (l *Lane) Require(witnesses int) { l.witnesses = witnesses }
+
 // Verified is the head of the events that Advance has returned.
 func (l *Lane) Verified() lane.Head { return l.verified }
 

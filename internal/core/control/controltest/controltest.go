@@ -22,6 +22,8 @@ var Start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 type Chain struct {
 	Keys  *identitytest.Keys
 	State *control.State
+	// Certified has the proof of each boundary that Decide has passed.
+	Certified []*wire.MembersChange
 	// Now is every broker's clock. It moves only by Advance.
 	Now int64
 	// Skew is how far their calendars are ahead of that. To change it is to step them.
@@ -73,17 +75,20 @@ func (c *Chain) Report(broker wire.Seat, held ...batch.Ref) *control.Report {
 	if c.State.Cluster().Rules() > identity.FirstRules || c.installed > 0 { // or else as the release with those rules made it
 		body.Height, body.Steady = c.State.Height(), c.Steady()
 	}
-	era := c.State.Cluster().Era()
+	era, signers := c.State.Cluster().Era(), c.Keys.Cluster
+	if c.State.Cluster().Roster().Number() > 1 {
+		signers = c.State.Cluster()
+	}
 	body.NewestRules = c.installed
 	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
-	return control.SignReport(c.Keys.Cluster.In(era), c.Keys.Notary(broker).In(era), body)
+	return control.SignReport(signers.In(era), c.Keys.NotaryIn(signers, broker).In(era), body)
 }
 
 // Reports returns such a report from each of the first quorum of brokers.
 func (c *Chain) Reports(held ...batch.Ref) []*control.Report {
-	reports := make([]*control.Report, c.Keys.Cluster.Quorum())
-	for broker := range reports {
-		reports[broker] = c.Report(wire.Seat(broker), held...)
+	reports := make([]*control.Report, c.State.Cluster().Quorum())
+	for i := range reports {
+		reports[i] = c.Report(c.State.Cluster().Roster().Held()[i], held...)
 	}
 	return reports
 }
@@ -99,7 +104,20 @@ func (c *Chain) Decide(held []batch.Ref, requests ...*identity.Request) *control
 	if err := c.State.Check(block); err != nil {
 		panic(err)
 	}
-	return c.State.Apply(block)
+	before, decided := c.State.Cluster(), c.State.Apply(block)
+	if change := decided.Boundary; change != nil {
+		for _, seat := range before.Roster().Held()[:before.Quorum()] {
+			change.Confirmations = append(change.Confirmations, c.Keys.NotaryIn(before, seat).Sign(identity.DomainVote, &wire.Vote{Kind: wire.Vote_ACCEPT, Block: block.Hash[:]}))
+		}
+		c.Certified = append(c.Certified, change)
+	}
+	return decided
+}
+
+// Proofs decides a block, so that any locked change takes force, and returns the proof of every change so far.
+func (c *Chain) Proofs() []*wire.MembersChange {
+	c.Decide(nil)
+	return slices.Concat(c.State.MembersChanges(), c.Certified)
 }
 
 // Opening returns the block by which a recovery that keeps every block so far opens an era.
@@ -147,9 +165,17 @@ func (c *Chain) Approve(admin *identity.Credential, proposal *identity.Request) 
 // Change returns the requests by which the first quorum of members make that next version.
 // If it changes keys or addresses, it takes force with the block after theirs.
 func (c *Chain) Change(edit func(*wire.Cluster)) []*identity.Request {
-	requests := []*identity.Request{c.Propose(c.Keys.Credential(0, identity.Admin), edit)}
-	for member := 1; member < c.Keys.Cluster.Quorum(); member++ {
-		requests = append(requests, c.Approve(c.Keys.Credential(wire.MemberID(member), identity.Admin), requests[0]))
+	cluster := c.State.Cluster()
+	admin := func(i int) *identity.Credential {
+		m, keys := cluster.MemberAt(cluster.Roster().Held()[i]), c.Keys
+		if m >= keys.Cluster.Members() {
+			keys = keys.In(cluster)
+		}
+		return keys.Credential(m, identity.Admin)
+	}
+	requests := []*identity.Request{c.Propose(admin(0), edit)}
+	for i := 1; i < cluster.Quorum(); i++ {
+		requests = append(requests, c.Approve(admin(i), requests[0]))
 	}
 	return requests
 }

@@ -10,7 +10,7 @@ import (
 func Opening(c *identity.Cluster, serial, proven, last uint64) *wire.Opening {
 	opening := c.Era().Child(serial, proven, last)
 	plan := proof.Sum(proof.KindEra, wire.Encode(opening))
-	opening.Plan, opening.Members = plan[:], c.Contacts()
+	opening.Plan, opening.Members, opening.Roster = plan[:], c.Contacts(), c.Roster().Later()
 	return opening
 }
 
@@ -49,8 +49,11 @@ func (k *Keys) Mixed(serial, last, term uint64) *Keys {
 	return k.opened(wire.Encode(opening))
 }
 
-func (k *Keys) opened(opening []byte) *Keys {
+func (k *Keys) opened(opening []byte) *Keys { return k.In(must(k.Cluster.Opened(opening))) }
+
+// In returns the same keys for a later configuration, whose new members they then have too.
+func (k *Keys) In(c *identity.Cluster) *Keys {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return &Keys{Cluster: must(k.Cluster.Opened(opening)), seed: k.seed, issued: k.issued}
+	return &Keys{Cluster: c, seed: k.seed, issued: k.issued}
 }

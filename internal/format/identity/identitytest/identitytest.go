@@ -49,10 +49,7 @@ func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 	var all []uint32
 	for m := range wire.MemberID(n) {
 		all = append(all, uint32(m))
-		config.Members = append(config.Members, &wire.Member{
-			Name: memberName(m), Address: fmt.Sprintf("broker-%d:7400", m),
-			Ca: k.Authority(m).Certificate, BrokerKey: k.brokerKey(m).Public().(ed25519.PublicKey),
-		})
+		config.Members = append(config.Members, k.Member(m))
 	}
 	config.Topics = []*wire.Topic{{Id: uint32(TopicID), Name: Topic, Lanes: Lanes, Writers: slices.Clone(all), Readers: slices.Clone(all)}}
 	config.Groups = []*wire.Group{{Name: Group, Topic: uint32(TopicID), Members: all}}
@@ -61,6 +58,14 @@ func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 	}
 	k.Cluster = must(identity.NewCluster(config))
 	return k
+}
+
+// Member returns the entry of a member, who need not be a founder.
+func (k *Keys) Member(m wire.MemberID) *wire.Member {
+	return &wire.Member{
+		Name: memberName(m), Address: fmt.Sprintf("broker-%d:7400", m),
+		Ca: k.Authority(m).Certificate, BrokerKey: k.brokerKey(m).Public().(ed25519.PublicKey),
+	}
 }
 
 // Closed stands for a closed seat in Seated.
@@ -137,10 +142,13 @@ func (k *Keys) issue(m wire.MemberID, name string, roles identity.Roles, key cry
 	return must(identity.NewCredential(k.Cluster, m, der, key))
 }
 
-// Notary signs a broker's statements.
-func (k *Keys) Notary(seat wire.Seat) *identity.Notary {
-	m := k.Cluster.MemberAt(seat)
-	return identity.NewNotary(k.Cluster, m, k.brokerKey(m))
+// Notary signs a founder's statements.
+func (k *Keys) Notary(seat wire.Seat) *identity.Notary { return k.NotaryIn(k.Cluster, seat) }
+
+// NotaryIn signs with the first key of whoever has a seat in c.
+func (k *Keys) NotaryIn(c *identity.Cluster, seat wire.Seat) *identity.Notary {
+	m := c.Roster().RunnerAt(seat)
+	return identity.NewNotary(c, m, k.brokerKey(m))
 }
 
 // BrokerCredential is a broker's, for a key that replaces its first.

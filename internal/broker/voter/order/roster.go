@@ -1,0 +1,135 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// seatPeers follows the roster by which brokers are admitted, which may be far ahead of the state's.
+// A candidate or leaver is sent all that a voter is, and may be asked for decisions. Its word counts for nothing.
+func (o *Order) seatPeers() {
+	newest := o.cfg.Trust.Cluster()
+	if newest.Stage().Compare(o.state.Cluster().Stage()) < 0 {
+		newest = o.state.Cluster()
+	}
+	roster := cmp.Or(o.cfg.Trust.Outgoing(), newest).Roster()
+	if o.seating != nil && o.seating.Hash() == roster.Hash() {
+		return
+	}
+	o.seating, o.voters = roster, nil
+	for id := range max(roster.Seats(), o.self+1, wire.Seat(len(o.peers))) {
+		if member := roster.RunnerAt(id); int(id) == len(o.peers) {
+			o.peers = append(o.peers, newPeer(o.cfg.Loop, id, member))
+		} else if p := o.peers[id]; p.member != member {
+			p.hangUp()
+			o.pool.DropReport(id)
+			o.peers[id], o.time.behind[id], o.watch.patience.absences[id] = newPeer(o.cfg.Loop, id, member), 0, absence{}
+		}
+		if roster.MemberAt(id) != wire.NoMember {
+			o.voters = append(o.voters, o.peers[id])
+		}
+	}
+	if o.connected {
+		o.dialEarlier()
+	}
+}
+
+func (o *Order) dialEarlier() {
+	for _, p := range o.peers[:o.self] {
+		if p.kept == nil && p.member != wire.NoMember {
+			target := func() transport.Target { return transport.BrokerOf(o.cfg.Trust.Cluster(), p.member) }
+			p.kept = transport.Keep(o.cfg.Loop, o.cfg.Network, Channel, target, o.opened)
+		}
+	}
+}
+
+func (p *peer) hangUp() {
+	if p.kept != nil {
+		p.kept.Close()
+	}
+	if p.link != nil {
+		p.link.conn.Close()
+		p.link = nil
+	}
+}
+
+// isSeated reports whether this broker is a voter at the height in hand.
+func (o *Order) isSeated() bool { return o.state.Cluster().Votes(o.cfg.Notary.Member) }
+
+// Roster returns the number of the one in force after the last decided block, and that block's height.
+func (o *Order) Roster() (number, height uint64) {
+	v := o.view.Load()
+	return v.cluster.Roster().Number(), v.Height - 1
+}
+
+// SayWhole tells the cluster that this broker has all history since it was under a roster, if a change waits for that.
+// A candidate first has to rejoin, so that a restart does not leave it a voter which needs a quorum of others.
+func (o *Order) SayWhole(roster uint64) {
+	o.cfg.Loop.Post(func() {
+		if o.voting && o.isWhole() && !o.cfg.Votes.MustRejoin() && o.state.WantsReady(o.cfg.Notary.Member) && !o.isFarBehind() {
+			o.request(&wire.Request{Nonce: loop.Random(o.cfg.Loop, identity.NonceSize), Op: &wire.Request_Ping{Ping: &wire.Ping{WholeUnder: roster}}})
+			o.settle()
+		}
+	})
+}
+
+// synced is how far the configuration had come by the last decision that is synced here.
+type synced struct {
+	stage     identity.Stage
+	confirmed []*wire.MembersChange // before the fifth rules
+}
+
+// MembersChanges returns the proof of each change of keys, addresses or roster in this era whose block is synced here.
+// Whoever learns of one may retire the old key, without which that block could not be decided again.
+func (o *Order) MembersChanges() []*wire.MembersChange {
+	s, chain := o.synced.Load(), o.cfg.Trust.Chain()
+	changes := s.confirmed
+	for _, link := range chain.Since(identity.Stage{Serial: s.stage.Serial}) {
+		if change := link.GetChange(); change == nil || change.Version > s.stage.Version {
+			break
+		} else if len(change.Header) > 0 {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// showChanges adds to the chain and to MembersChanges, once the last decision is synced.
+func (o *Order) showChanges(certified ...*wire.MembersChange) {
+	s := &synced{o.state.Cluster().Stage(), o.state.MembersChanges()}
+	o.log.afterDecision(o.state.Height(), func() {
+		_ = o.cfg.Trust.Follow(identity.Links(slices.Concat(s.confirmed, certified)...)...) // Trust may be in a later era
+		if s.stage.Serial == o.era().Serial {
+			o.synced.Store(s)
+		}
+		o.keepChain(func() {})
+	})
+}
+
+// certify returns the proof that a block makes with its ACCEPTs, if it is a boundary. An era's certificate stands for that of a carried one.
+func certify(decided *control.Decided, accepts []*wire.Signed) []*wire.MembersChange {
+	if decided.Boundary == nil || len(accepts) == 0 {
+		return nil
+	}
+	decided.Boundary.Confirmations = accepts
+	return []*wire.MembersChange{decided.Boundary}
+}
+
+// keepChain calls done once the chain is on disk. No checkpoint holds a boundary's ACCEPTs, since brokers have different ones.
+func (o *Order) keepChain(done func()) {
+	e, chain := &o.eras, o.cfg.Trust.Chain()
+	if chain == e.kept || chain.Cluster().Rules() < identity.FifthRules || chain.Cluster() == chain.Start() {
+		done()
+		return
+	}
+	e.chainFile.keep(wire.Encode(&wire.Links{Links: chain.Links()}), func() {
+		e.kept = chain
+		done()
+	})
+}
