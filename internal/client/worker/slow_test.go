@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -88,5 +89,45 @@ func TestAWorkerThatIsShortOfProcessorsCostsNoEventAndNoOtherWorkerALane(t *test
 	c.Await("it has lanes again", 2*time.Minute, func() bool { return len(members[0].held) == lanes/2 })
 	if skipped, _ := c.drain(); skipped > 0 {
 		t.Errorf("%d events were skipped", skipped)
+	}
+}
+
+// Each of a worker's three lanes gets 50 events a second, and its calls run side by side.
+func TestAWorkerShedsOnlyTheLanesThatItsHandlerCannotKeepUpWith(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		perCall, perEvent time.Duration
+		inTurn, oneLane   bool // calls wait for each other; only one lane is slow
+		within            time.Duration
+		kept              int
+	}{
+		"calls that wait for each other":  {perEvent: 11 * time.Millisecond, inTurn: true, within: 3 * time.Second, kept: 1},
+		"one lane that outruns its calls": {perEvent: 30 * time.Millisecond, oneLane: true, within: 6 * time.Second, kept: 2},
+		"calls that always take a while":  {perCall: 100 * time.Millisecond, kept: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 4, 20*time.Millisecond)
+			slow, other, _ := c.colleagues()
+			slow.losses, other.losses = nil, nil
+			first, free := slow.anyLane(), c.Elapsed()
+			slow.handle = func(call worker.Call) (time.Duration, error) {
+				if test.oneLane && call.Lane != first {
+					return 0, nil
+				}
+				if !test.inTurn {
+					free = 0
+				}
+				free = max(free, c.Elapsed()) + test.perCall + test.perEvent*time.Duration(len(call.Events))
+				return free - c.Elapsed(), nil
+			}
+			c.Await("its spare lanes move", test.within, func() bool { return len(slow.held) == test.kept })
+			if c.RunFor(30 * time.Second); len(slow.losses) != lanes/2-test.kept {
+				t.Errorf("it lost lanes by %v", slow.losses)
+			}
+			if test.inTurn {
+				c.wantUndisturbed(other)
+			}
+			c.wantEachEventOnce()
+		})
 	}
 }

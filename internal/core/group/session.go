@@ -71,7 +71,8 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	if denial := g.denial(env, peer); denial != nil {
 		return nil, denial
 	}
-	if refusal := g.chargeJoin(env, peer.Member); refusal != nil {
+	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(peer.Member) && !w.Leaving })
+	if refusal := g.chargeJoin(env, peer.Member, own); refusal != nil {
 		return nil, refusal
 	}
 	gs.state.LastWorker++
@@ -93,9 +94,8 @@ func notMeant(name string) *wire.Refusal {
 	return wire.Refuse(wire.Refusal_NOT_FOUND, "group %q not found: the group that now has its name is another, or of another topic", name)
 }
 
-// chargeJoin counts a join, and the lanes that it and its departure may move, since history keeps each move.
-func (g *group) chargeJoin(env Env, member wire.MemberID) *wire.Refusal {
-	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
+// chargeJoin counts a join beside own workers, and the lanes that it and its departure may move, since history keeps each move.
+func (g *group) chargeJoin(env Env, member wire.MemberID, own int) *wire.Refusal {
 	return g.chargeMoves(env, member, len(g.Lanes), own+1)
 }
 

@@ -36,10 +36,7 @@ func (p *problem) share(limits []int, faulty, spread int) {
 // any more, one is honest, so the rest count toward the ceiling and take what the others cannot.
 // One that is set aside keeps the ceiling that it had, so that a penalty neither takes lanes nor wins them.
 func (p *problem) caps(limits []int, faulty, spread int) (ceilings, caps []int) {
-	workers, held := make([]int, len(limits)), p.held(len(limits))
-	for _, member := range p.members {
-		workers[member]++
-	}
+	workers, held := p.workers(len(limits)), p.held(len(limits))
 	var counted []int
 	for member := range limits {
 		if workers[member] > 0 {
@@ -95,6 +92,15 @@ func (p *problem) heardMembers() (members []int) {
 		}
 	}
 	return members
+}
+
+// workers counts each member's.
+func (p *problem) workers(members int) []int {
+	workers := make([]int, members)
+	for _, member := range p.members {
+		workers[member]++
+	}
+	return workers
 }
 
 // held counts each member's lanes.

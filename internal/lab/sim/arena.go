@@ -39,6 +39,8 @@ type modelled struct {
 	id      uint64
 	member  wire.Seat
 	leaving bool
+	pace    *wire.Pace // that it states, if any
+	clings  bool       // it gives up no lane
 	// reach, if set, is how far it commits. Otherwise it commits to the end.
 	reach func(number int, l *wire.GroupLaneInfo) uint64
 }
@@ -202,7 +204,7 @@ func (a *arena) act(s *modelled) {
 			continue
 		}
 		c := &wire.LaneCommit{Lane: uint32(number), Epoch: l.Epoch, Offset: l.End, Release: s.leaving || l.Moving != wire.Cause_CAUSE_NONE}
-		if s.reach != nil {
+		if c.Release = c.Release && !s.clings; s.reach != nil {
 			c.Offset = s.reach(number, l)
 		}
 		if c.Release || c.Offset > l.Committed {
@@ -221,6 +223,9 @@ func (a *arena) vouched(s *modelled, lanes ...*wire.LaneCommit) *wire.Commit {
 		voucher.Ranges = append(voucher.Ranges, &wire.VouchedRange{Lane: c.Lane, Epoch: c.Epoch, To: c.Offset})
 	}
 	commit, cluster := &wire.Commit{Worker: s.id, Lanes: lanes, Leaving: s.leaving}, a.exported.Cluster()
+	if s.pace != nil {
+		commit.Pace = wire.Encode(s.pace)
+	}
 	voucher.Topic = cluster.VouchedTopic(arenaName)
 	for _, b := range a.brokers[:cluster.Seats()] {
 		if b.notary.InForce(cluster) && len(commit.Vouchers) < cluster.Witnesses() {

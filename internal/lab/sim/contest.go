@@ -30,10 +30,13 @@ var contests = []contest{
 	{"crash-loops", 28, (*arena).crashLoops},
 	{"half-pace", 8, (*arena).halfPace},
 	{"timed-joins", 4, (*arena).timedJoins},
+	{"slow-worker", 24, (*arena).slowWorker},
+	{"feigned-room", 28, (*arena).feignedRoom},
+	{"feigned-slowness", 14, (*arena).feignedSlowness},
 	{"group-made-again", 2, (*arena).madeAgain},
 }
 
-// contest may end a run with an attack by hostile workers.
+// contest may end a run with an attack by hostile workers, or with a slow one.
 func (r *run) contest() {
 	c := r.plan.contest
 	if r.failed() || c == nil {
