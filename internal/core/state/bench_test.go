@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -44,6 +45,9 @@ func newLoad(lanes, producers, eventsPerBatch int) *load {
 		lists[i%len(lists)] = append(lists[i%len(lists)], p.Next(events...))
 	}
 	l.bundles = l.Bundles(lists...)
+	for i, whole := range l.bundles { // as a voter with stores has them
+		l.bundles[i], _ = batch.ParseManifest(whole.Manifest())
+	}
 	l.Execute(l.bundles)
 	return l
 }
@@ -77,6 +81,7 @@ func (l *load) step() time.Duration {
 }
 
 func BenchmarkExecute(b *testing.B) {
+	gc.Floor()
 	for _, c := range []struct{ lanes, producers, events int }{{512, 200, 10}, {512, 200, 40}, {512, 20, 100}, {512, 1250, 3}, {512, 100, 160}, {512, 2400, 7}, {4096, 200, 10}, {4096, 1, 1}} {
 		b.Run(fmt.Sprintf("lanes=%d/batches=%d/events=%d", c.lanes, c.producers, c.events), func(b *testing.B) {
 			l := newLoad(c.lanes, c.producers, c.events)
