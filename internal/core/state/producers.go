@@ -1,13 +1,11 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -53,7 +51,11 @@ type session struct {
 	begun uint64
 	// forgotten is the running hash of the results before those that it keeps. Only one that has begun has it.
 	forgotten proof.Hash
+	// unanswered counts its batches that the block in hand has appended beyond next.
+	unanswered uint64
 }
+
+func (s *session) expected() uint64 { return s.next + s.unanswered }
 
 type nameKey struct {
 	member wire.MemberID
@@ -72,7 +74,8 @@ type memberUse struct {
 	// and not an unknown outcome.
 	ended []*session
 	// away has those of the open sessions that are, quietest first.
-	away []*session
+	away       []*session
+	unanswered []unanswered
 }
 
 func newProducers() producers {
@@ -227,6 +230,7 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 
 // end refuses an open session's later batches for good. Its cursor stays with its name.
 func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
+	p.answer(env, p.members.Of(s.holder.Member))
 	if s.name != "" {
 		p.names[s.nameKey()] = name{s.id, s.cursor}
 	}
@@ -241,15 +245,6 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 		delete(p.sessions, oldest.id)
 		use.ended = use.ended[1:]
 	}
-}
-
-// appended moves a session past its next batch.
-func (p *producers) appended(env group.Env, s *session, b *batch.Batch, result []byte) {
-	s.next, s.active, s.turnedBack = s.next+1, env.Elapsed, false
-	if s.name != "" {
-		s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
-	}
-	p.remember(env, s, b, result)
 }
 
 // sweep finds idle sessions and frees old windows. The order of visits changes nothing.

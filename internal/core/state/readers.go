@@ -59,6 +59,7 @@ func (m *Machine) readersOf(c *identity.Cluster, topic wire.TopicID) topicReader
 
 // turnBack refuses a batch and uses up its sequence, so that no relay can bring it in beside its successor.
 func (p *producers) turnBack(env group.Env, s *session, b *batch.Batch, result []byte, withFollowers bool) []byte {
+	p.answer(env, p.members.Of(s.holder.Member))
 	s.next, s.active, s.turnedBack = s.next+1, env.Elapsed, withFollowers
 	p.remember(env, s, b, result)
 	return result

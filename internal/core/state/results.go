@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -21,6 +22,35 @@ const (
 	// spareResults is room that spares a busy session a new list for each batch.
 	spareResults = 8
 )
+
+// unanswered is a batch that was appended, and has no result yet.
+type unanswered struct {
+	session   *session
+	batch     *batch.Batch
+	offsets   []uint64
+	committed *wire.GroupResult
+	result    *[]byte
+}
+
+// answer gives a member's appended batches their results. That is half of a batch's work, and touches nothing of
+// another member's, so it waits until all can be done side by side. Whatever else uses the member's results must call it first.
+func (p *producers) answer(env group.Env, use *memberUse) {
+	for _, u := range use.unanswered {
+		s, b := u.session, u.batch
+		var previous proof.Hash
+		if b.Acked < b.Sequence && len(s.results) > 0 {
+			previous = proof.Sum(proof.KindBatchResult, s.results[len(s.results)-1])
+		}
+		if *u.result = wire.EncodeAppended(b.Hash[:], u.offsets, previous.OrNil()); u.committed != nil {
+			*u.result = append(*u.result, wire.Encode(&wire.BatchResult{Commit: u.committed})...)
+		}
+		if s.next, s.unanswered, s.active = s.next+1, s.unanswered-1, env.Elapsed; s.name != "" {
+			s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
+		}
+		p.remember(env, s, b, *u.result)
+	}
+	use.unanswered = slices.Delete(use.unanswered, 0, len(use.unanswered))
+}
 
 // remember keeps the result of a session's last batch, and drops those that its producer has.
 func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result []byte) {
