@@ -115,7 +115,7 @@ func TestTheStagesAndHopsAddUpToAnEventsLatency(t *testing.T) {
 	if latency := total / events; (sum - latency).Abs() > latency/50 {
 		t.Errorf("the stages and hops add up to %v, and events took %v", sum, latency)
 	}
-	if sync, agreement := stages[measure.Sync].Mean(), stages[measure.Agreement].Mean(); sync < syncTime || agreement < 2*(hop+syncTime) {
+	if sync, agreement := stages[measure.Sync].Mean(), stages[measure.Agreement].Mean(); sync < syncTime || agreement < 2*hop+syncTime {
 		t.Errorf("syncs took %v, and agreement's two rounds %v", sync, agreement)
 	}
 }

@@ -12,7 +12,7 @@ import "github.com/tallyway/tallylog/internal/format/proof"
 // of an invalid block, but every quorum holds an honest follower too, which has judged that block.
 func (c *Core) Parent() *Block {
 	switch {
-	case !c.Voting() || c.ahead != nil || c.term != c.base || c.term < c.least:
+	case !c.Voting() || c.ahead != nil || c.term != c.base || c.term < c.least || c.sitsOut(Write, c.height+1):
 		return nil
 	case c.Stage().Locked:
 		return c.lock.Block

@@ -17,7 +17,8 @@ type audit struct {
 	// chosen is, for a height, the first ACCEPT that the liars could make a decision of.
 	chosen map[uint64]Claim
 	writes map[uint64][]Claim
-	ahead  map[ballot]bool
+	// Votes of the height below may follow one that was cast ahead, and after a crash, those of any lower height may follow a covered one.
+	ahead, covered map[ballot]bool
 }
 
 type ballot struct {
@@ -26,20 +27,21 @@ type ballot struct {
 }
 
 func newAudit(t testing.TB, witnesses int) *audit {
-	return &audit{t, witnesses, map[wire.Seat][]Claim{}, map[Claim]int{}, map[uint64]Claim{}, map[uint64][]Claim{}, map[ballot]bool{}}
+	return &audit{t, witnesses, map[wire.Seat][]Claim{}, map[Claim]int{}, map[uint64]Claim{}, map[uint64][]Claim{}, map[ballot]bool{}, map[ballot]bool{}}
 }
 
-func (a *audit) check(v *Vote, ahead bool) {
+func (a *audit) check(v *Vote, ahead, covered bool) {
 	sent := a.sent[v.Voter()]
 	if v.Kind == Complaint || slices.Contains(sent, v.Claim) {
 		return
 	}
 	for _, c := range sent {
-		if overtook := a.ahead[ballot{v.Voter(), c}] && c.Height == v.Height+1; v.Compare(c) <= 0 && !overtook {
+		earlier := ballot{v.Voter(), c}
+		if overtook := a.ahead[earlier] && c.Height == v.Height+1 || a.covered[earlier] && c.Height > v.Height; v.Compare(c) <= 0 && !overtook {
 			a.t.Fatalf("broker %d sent %+v after %+v", v.Voter(), v.Claim, c)
 		}
 	}
-	a.ahead[ballot{v.Voter(), v.Claim}] = ahead
+	a.ahead[ballot{v.Voter(), v.Claim}], a.covered[ballot{v.Voter(), v.Claim}] = ahead, covered
 	a.sent[v.Voter()] = append(sent, v.Claim)
 	switch v.Kind {
 	case Change:

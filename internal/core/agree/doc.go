@@ -12,14 +12,14 @@
 // After each call on a Core, the caller takes its Output and must:
 //
 //   - Append Records to the vote log in order, and sync them and all earlier ones
-//     before it sends anything in Sends. A decision alone needs no prompt sync, and
-//     the draft that Split takes from a proposal need not wait for one.
+//     before it sends anything in Sends. A decision alone needs no prompt sync. A WRITE
+//     under a Cover need not wait for one, nor need the draft that Split takes from a proposal.
 //   - Deliver a message addressed to its own broker through Step, after that same
-//     sync, so that a vote which a crash could still undo counts nowhere.
+//     sync, so that a vote counts nowhere before it may be sent.
 //   - Apply a Decision, since it changes what is valid, and call Applied next.
 //
 // The caller also holds back messages for later heights until the core reaches
 // them, sends Standing when messages may have been lost, gets decisions from other
 // brokers when it is behind, and judges when to Complain. After a restart it calls
-// Restore before StartVoting, unless it knows that it never voted at this height.
+// Restore and SitOut before StartVoting, unless it knows that it never voted at this height.
 package agree

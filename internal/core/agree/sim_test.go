@@ -27,12 +27,20 @@ type sim struct {
 	seen   []*Message
 }
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulate(t, Instance{}) }
+
+func TestSimulationWithCoveredWrites(t *testing.T) { simulate(t, Instance{Era: 1}) }
+
+func simulate(t *testing.T, instance Instance) {
 	clusters := []*identitytest.Keys{identitytest.New(4, 1).Cheap(), identitytest.New(4, 1).Cheap(), identitytest.New(7, 1).Cheap()}
 	var heights, again, ahead int
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSim(t, clusters[seed%3], seed)
+			s.instance = instance
+			for _, n := range s.nodes {
+				s.restart(n)
+			}
 			for range 400 * len(s.honest) {
 				s.act()
 			}

@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ type world struct {
 	observe func(*node, Output)
 	// drafts has leaders split their proposals.
 	drafts bool
+	// instance, if set, lets WRITEs go under covers.
+	instance Instance
 }
 
 type node struct {
@@ -33,6 +36,7 @@ type node struct {
 	core           *Core
 	disk, unsynced []*Message
 	waiting        []Send
+	cover          Cover
 }
 
 type packet struct {
@@ -98,7 +102,7 @@ func (w *world) restart(n *node) {
 		}
 	}
 	n.core = New(Config{
-		Instance:   func() Instance { return Instance{} },
+		Instance:   func() Instance { return w.instance },
 		Notary:     w.keys.Notary(n.id),
 		Cluster:    func() *identity.Cluster { return w.keys.Cluster },
 		Valid:      w.valid,
@@ -107,6 +111,7 @@ func (w *world) restart(n *node) {
 	for _, r := range records {
 		n.core.Restore(r)
 	}
+	n.core.SitOut(n.cover)
 	n.core.StartVoting()
 	w.collect(n)
 }
@@ -116,6 +121,13 @@ func (w *world) collect(n *node) {
 	if w.observe != nil {
 		w.observe(n, out)
 	}
+	out.Sends = slices.DeleteFunc(out.Sends, func(s Send) bool {
+		covered := n.cover.Covers(s.Message.Claim())
+		if covered {
+			w.release(n, s)
+		}
+		return covered
+	})
 	for i, s := range out.Sends {
 		if draft, vote := s.Message.Split(); draft != nil && w.drafts {
 			w.send(n, Send{s.To, draft})
@@ -148,14 +160,23 @@ func (w *world) collect(n *node) {
 
 // sync makes a node's records durable, and only then lets its messages go.
 func (w *world) sync(n *node) {
+	for _, r := range n.unsynced {
+		if r.Vote == nil && r.Block != nil {
+			n.cover = CoverOf(r)
+		}
+	}
 	n.disk, n.unsynced = append(n.disk, n.unsynced...), nil
 	for _, s := range n.waiting {
-		if s.Message.Vote != nil && s.Message.Vote.Voter() == n.id && !slices.Contains(w.liars, n.id) {
-			w.audit.check(s.Message.Vote, s.Message.Ahead)
-		}
-		w.send(n, s)
+		w.release(n, s)
 	}
 	n.waiting = nil
+}
+
+func (w *world) release(n *node, s Send) {
+	if v := s.Message.Vote; v != nil && v.Voter() == n.id && !slices.Contains(w.liars, n.id) {
+		w.audit.check(v, s.Message.Ahead, n.cover.Covers(v.Claim))
+	}
+	w.send(n, s)
 }
 
 func (w *world) send(from *node, s Send) {
@@ -215,7 +236,10 @@ func (w *world) flow(passes func(packet) bool) {
 	}
 }
 
-func (w *world) sign(voter wire.Seat, c Claim) *Vote { return Sign(w.keys.Notary(voter), c) }
+func (w *world) sign(voter wire.Seat, c Claim) *Vote {
+	c.Instance = cmp.Or(c.Instance, w.instance.of(c.Kind))
+	return Sign(w.keys.Notary(voter), c)
+}
 
 // votes has each of the voters sign one claim.
 func (w *world) votes(c Claim, voters ...wire.Seat) []*Vote {

@@ -112,6 +112,9 @@ func TestADiskThatLacksOneVoteOfTwoHeightsIsNoticed(t *testing.T) {
 	for _, lacks := range []wire.Vote_Kind{agree.Write, agree.Accept} {
 		t.Run(lacks.String(), func(t *testing.T) {
 			c := newCluster(t, 4, 1)
+			if lacks == agree.Write { // later rules let a broker forget it
+				c = newCluster(t, 4, 1, underFourthRules)
+			}
 			c.runFar()
 			leader, height := c.brokers[0], uint64(len(c.chain))+4
 			// The leader casts a WRITE ahead of this height, and then its ACCEPT. It hears of none, so it goes no further.

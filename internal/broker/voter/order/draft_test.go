@@ -12,10 +12,17 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-func TestAHeightWaitsForTwoSyncs(t *testing.T) {
+// underFourthRules has every WRITE wait for its sync, and so every proposal go as a draft.
+func underFourthRules(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }
+
+func TestAHeightWaitsForOneSyncOrUnderEarlierRulesForTwo(t *testing.T) {
 	t.Parallel()
+	waitsForSyncs(t, newCluster(t, 7, 1), 1)
+	waitsForSyncs(t, newCluster(t, 7, 1, underFourthRules), 2)
+}
+
+func waitsForSyncs(t *testing.T, c *cluster, syncs time.Duration) {
 	const sync = 20 * time.Millisecond
-	c := newCluster(t, 7, 1)
 	for _, b := range c.brokers {
 		b.SyncTime = sync
 	}
@@ -26,14 +33,19 @@ func TestAHeightWaitsForTwoSyncs(t *testing.T) {
 	c.RunFor(5 * sync)
 	c.submit(c.request(0), c.brokers...)
 	c.await(time.Second, "the request", func() bool { return len(c.waits) > 0 })
-	if c.waits[0]/sync != 2 {
+	if c.waits[0]/sync != syncs {
 		t.Errorf("a request waited for %v", c.waits[0])
 	}
 }
 
 func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
 	t.Parallel()
-	c := running(t, 7, 1)
+	exposesItsLeader(newCluster(t, 7, 1))
+	exposesItsLeader(newCluster(t, 7, 1, underFourthRules))
+}
+
+func exposesItsLeader(c *cluster) {
+	c.run()
 	c.gang = []wire.Seat{0}
 	others := map[agree.Claim]*wire.Signed{}
 	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
@@ -41,7 +53,7 @@ func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
 		claim, _ := agree.Peek(m)
 		switch {
 		case from != 0 || to != 6:
-		case agree.IsDraft(m):
+		case len(m.GetBlock()) > 0:
 			var block wire.Block
 			c.must(wire.Decode(m.Block, &block))
 			slices.Reverse(block.Reports)
@@ -49,7 +61,9 @@ func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
 			other := claim
 			other.Block = control.HashOf(m.Block)
 			others[claim] = agree.Sign(c.keys.Notary(0), other).Signed
-			m.Vote.Body = others[claim].Body
+			if m.Vote.Body = others[claim].Body; !agree.IsDraft(m) {
+				m.Vote = others[claim]
+			}
 		case others[claim] != nil:
 			m.Vote = others[claim]
 		}
@@ -60,7 +74,7 @@ func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
 // The draft changes the configuration, so the leader's block for the next height does not fit after it.
 func TestALeaderThatForgotItsDraftGoesOnAfterThatIsDecided(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4, 1)
+	c := newCluster(t, 4, 1, underFourthRules)
 	c.runFar()
 	leader := c.brokers[0]
 	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}

@@ -50,7 +50,7 @@ type peer struct {
 	wasIdle    bool           // it has said in this run that it does not vote
 	answered   bool           // it has said hello in this run
 	newest     *agree.Vote    // its own, perhaps unchecked
-	ahead      *agree.Vote    // the newest that it cast ahead, which may be older
+	ahead      *agree.Vote    // the newest that it cast ahead or may forget, which may be older
 	shown      []*wire.Signed // votes of this broker, by its hello, of an era that this one has yet to come to
 	seams      []seam         // that this broker has yet to come to
 	early      []opened       // for later heights

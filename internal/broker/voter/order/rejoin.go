@@ -52,6 +52,7 @@ func (o *Order) tendRejoin() {
 	switch {
 	case o.voting || o.sealed():
 	case o.mayTrustLog():
+		o.core.SitOut(o.rejoin.past.cover())
 		o.startVoting("the others cannot decide without it, and its vote log is intact")
 		o.beginVoiding()
 	case o.clock.now() >= o.rejoin.next && o.hearsQuorum():
@@ -213,7 +214,7 @@ func (o *Order) noteVotes(votes []*agree.Vote) {
 
 func (p *peer) noteVote(v *agree.Vote, ahead bool) {
 	newest := &p.newest
-	if ahead {
+	if ahead || v.MayBeCovered() {
 		newest = &p.ahead
 	}
 	if *newest == nil || isLater(v.Claim, (*newest).Claim) {
@@ -223,6 +224,9 @@ func (p *peer) noteVote(v *agree.Vote, ahead bool) {
 
 // isLater puts every vote since a recovery after those before it, whatever their heights.
 func isLater(vote, other agree.Claim) bool {
+	if vote.MayBeCovered() && other.MayBeCovered() && vote.Era == other.Era && vote.Term != other.Term {
+		return vote.Term > other.Term // the other may have been cast ahead
+	}
 	if vote.Instance != (agree.Instance{}) || other.Instance != (agree.Instance{}) {
 		return vote.Compare(other) > 0
 	}

@@ -28,10 +28,19 @@ type past struct {
 	ahead    *entry            // a WRITE at the height above
 	restored bool              // the core has been given that
 	shown    []*wire.Signed    // the votes of the last certificate
+	term     uint64            // no less than that of any block that it has decided
+}
+
+// cover stands for every WRITE that may have been sent without a sync.
+func (p *past) cover() agree.Cover {
+	return agree.Cover{Era: p.era, Height: p.reached - 1, Term: p.term}
 }
 
 // lacks reports whether the broker once cast a vote that its log does not account for.
 func (p *past) lacks(vote agree.Claim) bool {
+	if p.cover().Covers(vote) {
+		return false
+	}
 	return vote.Era > p.era || vote.Era == p.era && vote.Height >= p.reached && vote.Compare(p.newest) > 0 && (p.ahead == nil || vote != p.ahead.claim)
 }
 
@@ -45,6 +54,7 @@ func (p *past) add(e entry) {
 	switch {
 	case e.isDecision():
 		p.reach(height + 1)
+		p.term = max(p.term, e.claim.Term)
 	case e.record.Ahead:
 		p.reach(height - 1)
 	default:
@@ -67,7 +77,7 @@ func (p *past) add(e entry) {
 // reach forgets the votes below a height.
 func (p *past) reach(height uint64) {
 	if ahead := p.ahead; height > p.reached {
-		if *p = (past{era: p.era, reached: height, shown: p.shown}); ahead != nil {
+		if *p = (past{era: p.era, reached: height, shown: p.shown, term: p.term}); ahead != nil {
 			p.add(*ahead)
 		}
 	}
@@ -94,7 +104,7 @@ type logged struct {
 
 // readLog blocks.
 func readLog(votes *datadir.Votes, course control.Course, era, from, term uint64) (*logged, error) {
-	l := &logged{past: &past{era: era, reached: from}}
+	l := &logged{past: &past{era: era, reached: from, term: term}}
 	for e, err := range scan(votes, from) {
 		if err != nil {
 			return nil, err
