@@ -72,8 +72,8 @@ func TestNoWriteOfALaterRoundIsCovered(t *testing.T) {
 		m := frame.GetAgreement()
 		if claim, _ := agree.Peek(m); claim.Kind == agree.Write && claim.Term > c.tip.Block.Term && !agree.IsDraft(m) {
 			writes++
-			for record := range c.brokers[from].votes.Scan(claim.Height) {
-				if bytes.Contains(record.Data, m.Vote.Signature) {
+			for record, err := range c.brokers[from].votes.Scan(claim.Height) {
+				if err == nil && bytes.Contains(record.Data, m.Vote.Signature) {
 					return
 				}
 			}
