@@ -65,7 +65,7 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 |---|---|---|---|---|
 | P35 | "Lanes that are not being moved keep flowing during a reassignment" | The brief, Promises; guarantees.md 6 | A lane that keeps a healthy owner, has an event waiting, and gets no call while others move | none |
 | P36 | Reassignment moves "only the lanes that must move": the fewest that keep workers' counts within one of each other (G4) | The brief, design; guarantees.md 6 | More moves than the minimum; a lane that leaves a healthy owner who keeps up, with no join or departure to call for it | Part, `fewest-moves`: single steps, and it allows twice as many after a stall |
-| P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `stall`) repeats no event | guarantees.md 6; go-client.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
+| P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `load`, `stall`) repeats no event | guarantees.md 6; go-client.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
 | P38 | The group keeps up while it "grows and shrinks by dozens every minute": 300 workers, 512 lanes, and no stop of the whole group | The brief, first paragraph and Failures | Lag that trends upward under churn; a time with no call in any lane | none |
 | P39 | A dead worker's lanes move after `session_timeout` (3 s), or 400 ms after its connection closed. It gets up to four timeouts while it or the brokers are slow. An owner that will not let go loses the lane at `handoff_deadline` (10 s) | go-client.md, How lanes move; settings.md, Group | A dead or deaf owner that keeps a lane for longer | none |
 | P40 | However many workers have died, a lane that changes hands waits about one timeout at most for a live owner. A worker unheard for half a timeout is chosen for no more lanes | guarantees.md 6; CHANGELOG.md, Fixed | A lane that passes through several dead workers, or stays vacant beside live ones | none |
@@ -75,6 +75,9 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | P44 | In a group of over 8 workers no member gets over twice the others' average of lanes, while theirs can take the rest: a quarter with seven at work, or a third while others are held back | go-client.md, Stalling and flapping 1 | A description with a larger share | none |
 | P45 | Only a member whose lanes fall behind, or whose workers keep ending soon after they join, is held back, and for a minute | go-client.md, Stalling and flapping 4 | A penalty for a member whose workers keep up; one that lasts longer after its cause | none |
 | P46 | A group that is behind, after an outage, a burst or a late start, catches up under live load if its handlers can (G7) | The brief, Failures ("the group never catches up"); guarantees.md, Faults cost only time | Lag that stays or grows after the fault has ended | Part, `progress`: only after the load stops |
+| P128 | A worker whose handler, link or processor is too slow keeps only the lanes that it can handle, in one member or several, if others have room. No event is repeated, and lanes return gradually | go-client.md, Slow workers | Lag that grows at one worker beside idle ones; lanes that keep coming back | none. The simulator has `lanes-on-time` |
+| P129 | No lane moves for load from a worker that is on time, in an overloaded group, or after an outage. A stated speed wins no lane past the ceiling or out of turn, and excuses no stall | go-client.md, Slow workers | Such a move; a larger share; a late lane that a worker keeps by saying that it is slow | Part, `outages-cost-no-lane`. The lab has `fewest-moves` |
+| P130 | Workers that fall silent with their member's broker lose their lanes after half the timeout, and after their leases have ended. A worker that reads its answers seconds late goes on working | go-client.md, How lanes move | A lost site's lanes that wait over 2 s; a call that starts after its session has ended; a late worker that stops | none |
 | P47 | A group that is made again is another group: own id, offsets and ledger. The old one's workers stop | go-client.md, Fencing | An old worker that works in the new group | `remade-group-is-another` |
 
 ## Quorum and faults
@@ -214,7 +217,7 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | G1 | P2 | guarantees.md 1 loses an event if its f+1 honest disks are destroyed, or later all its copies, which is beyond the brief's crashes and restarts. stores.md lets the cluster or a lane wait while those f+1 stores are down, though each member may have a quorum's voter and a live sibling |
 | G2 | P9 | guarantees.md 2 lets a leader or relay delay one producer and favour another, with no bound |
 | G3 | P27, P100 | The brief has no exception. The docs make three: `allow_skips`; `copies = digest`; and Kafka consumers, whose commit shows only that the gateway sent the events to their caller (on SIGTERM kcat can commit one that it never printed). The last needs no setting. A hostile worker may also fetch, commit and do nothing, or reject; the ledger then names it |
-| G4 | P36 | guarantees.md 6 adds that the rules against stalling also move lanes and can leave counts uneven, that a begun handoff is never called off, and that a worker short of processors counts as gone |
+| G4 | P36 | guarantees.md 6 adds that slow workers and the rules against stalling also move lanes and can leave counts uneven, that a begun handoff is never called off, and that a worker short of processors counts as gone |
 | G5 | P41 | testing.md says that `crowd-without-quorum` has never passed, as healthy workers lose lanes. performance.md has 103 lanes lost after a power loss, and 11 and 18 under overload |
 | G6 | P43 | The brief says that the network fails if a bad worker can stall or skip. The docs allow delays of 5 s, 40 s, 80 s, 60 s and over 120 s at the default stall age |
 | G7 | P46 | performance.md has deliveries that stayed 6 to 14 s late after a power loss, a simulated group that was still falling behind after 22 s, and 15.1 s to catch up against a goal of 5 |

@@ -23,7 +23,7 @@ It plans over where lanes are headed, not where they are. So a lane that is alre
 for nothing, and is picked first. A handoff is never called off, because the release may be on its way.
 
 Load only breaks ties. The giver parts with the lane that leaves the two loads most even, and of two as good the
-lighter, whose pause delays fewer events. Load alone never moves a lane.
+lighter, whose pause delays fewer events. Load alone moved no lane until [workers stated their speeds](slow-workers.md).
 
 ### Figures
 
