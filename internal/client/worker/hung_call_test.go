@@ -30,3 +30,11 @@ func TestAWorkerThatHangsInAllItsLanesLosesThemToAColleague(t *testing.T) {
 	victim.handle = func(worker.Call) (time.Duration, error) { return time.Hour, nil }
 	c.Await("the lanes move", 5*time.Minute, func() bool { return len(other.held) == lanes })
 }
+
+func TestAWorkerWhoseCallsAllFailHandsItsLanesToAColleague(t *testing.T) {
+	c := start(t, 4, seldom)
+	victim, other, _ := c.colleagues()
+	victim.handle = func(worker.Call) (time.Duration, error) { return 0, errDatabase }
+	c.Await("the lanes move", 6*time.Second, func() bool { return len(other.held) == lanes })
+	c.wantEachEventOnce()
+}
