@@ -21,6 +21,7 @@ type System struct {
 	running  sync.WaitGroup // one until Stop, one for the driver, and one for each call of Go
 	crew     crew
 	resume   func()       // drives it for as long as it has work
+	lazy     atomic.Bool  // a timer will run what was posted lazily
 	choresAt atomic.Int64 // the age of the loop at which its chores are overdue, or zero if it has none
 
 	mu           sync.Mutex

@@ -85,6 +85,21 @@ func (s *System) turn(batch []func()) {
 	s.markBusy(false)
 }
 
+// lazyWait is the longest that PostLazily leaves a loop idle.
+const lazyWait = 50 * time.Millisecond
+
+// PostLazily is Post for a function that is not worth a wake-up. It runs when the loop next has other work, or after lazyWait.
+func PostLazily(l Loop, f func()) {
+	s, ok := l.(*System)
+	if !ok {
+		l.Post(f)
+		return
+	}
+	if s.enqueue(f); !s.lazy.Swap(true) {
+		s.After(lazyWait, func() { s.lazy.Store(false) })
+	}
+}
+
 // Guest posts to a loop from one goroutine that holds no lock which the loop's functions take.
 // If the loop is idle, that goroutine runs them itself.
 type Guest struct {

@@ -106,3 +106,21 @@ func TestAForkRunsNothingUntilTheFunctionThatMadeItReturns(t *testing.T) {
 		}
 	})
 }
+
+func TestALazyPostKeepsItsPlaceAndRunsEvenIfNothingFollows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ran := loop.New(), make(chan int, 2)
+		defer l.Stop()
+		for range 3 {
+			began := time.Now()
+			loop.PostLazily(l, func() { ran <- 1 })
+			l.Post(func() { ran <- 2 })
+			if <-ran != 1 || <-ran != 2 || time.Since(began) > 0 {
+				t.Fatal("it lost its place, or held up the next")
+			}
+			synctest.Wait()
+			loop.PostLazily(l, func() { ran <- 3 })
+			<-ran
+		}
+	})
+}

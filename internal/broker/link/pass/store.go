@@ -231,7 +231,7 @@ func (p *Passer) dialled(g *passage, voter transport.Conn, introduction *wire.Pa
 func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	l := p.cfg.Loop
 	if len(f.Body) == 0 {
-		l.Post(func() { g.member.Charge(frameCost) })
+		loop.PostLazily(l, func() { g.member.Charge(frameCost) })
 		return func() { g.voter.Send(f.Head) }, nil
 	}
 	arrived := l.Now()
@@ -244,7 +244,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 		return nil, err
 	}
 	ref, manifest, checks := b.Ref, b.Manifest(), ChargedChecks(b)
-	l.Post(func() { p.chargeChecks(g.member, checks) })
+	loop.PostLazily(l, func() { p.chargeChecks(g.member, checks) })
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
 		g.count(costOf(b))
