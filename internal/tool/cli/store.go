@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/tune"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -30,6 +31,7 @@ votes. It gets no traffic until the cluster lists its address: see "tallylog mem
 		if err != nil {
 			return badInput(err)
 		}
+		tune.Server(ctx)
 		return server.RunStore(tie(ctx), cfg, a.logger())
 	})
 	return cmd
