@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/host/tune"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
@@ -41,7 +41,7 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 	}
 	tie := addTiedFlag(cmd)
 	a.brokerCommand(cmd, func(ctx context.Context, cfg *config.Broker) error {
-		tune.Server(ctx)
+		gc.HugePages()
 		return server.RunBroker(tie(ctx), cfg, a.logger())
 	})
 	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())

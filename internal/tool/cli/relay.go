@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/host/tune"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -25,7 +24,6 @@ func (a *app) relay() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
-		tune.Server(ctx)
 		return server.RunRelay(tie(ctx), cfg, a.logger())
 	})
 	requiredFlag(cmd, &path, "config", "the relay's settings `FILE`")

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/host/tune"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -31,7 +31,7 @@ votes. It gets no traffic until the cluster lists its address: see "tallylog mem
 		if err != nil {
 			return badInput(err)
 		}
-		tune.Server(ctx)
+		gc.HugePages()
 		return server.RunStore(tie(ctx), cfg, a.logger())
 	})
 	return cmd
