@@ -12,8 +12,11 @@ const maxLead = 1 << 32
 
 // Complain asks for the end of the current term. The broker goes on voting in it.
 // A leader's own complaint is its resignation, and all others join it at once.
-func (c *Core) Complain() {
-	c.complain(c.term)
+func (c *Core) Complain() { c.ComplainUpTo(c.term) }
+
+// ComplainUpTo asks for the end of a later term too, and of all between.
+func (c *Core) ComplainUpTo(term uint64) {
+	c.complain(term)
 	c.advance()
 }
 

@@ -25,7 +25,7 @@ func (o *Order) Early() (n int) {
 func (o *Order) SkipPause() { o.pace.propose = 0 }
 
 // Dawdle has a leader leave that long between its last proposal and its next.
-func (o *Order) Dawdle(gap time.Duration) { o.pace.propose = gap }
+func (o *Order) Dawdle(gap time.Duration) { o.pace.propose, o.pace.ahead = gap, 0 }
 
 // Trust returns the configuration by which the broker admits its peers.
 func (o *Order) Trust() *identity.Trust { return o.cfg.Trust }

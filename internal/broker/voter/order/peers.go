@@ -60,6 +60,9 @@ type peer struct {
 	voted, reported uint64 // the heights of its latest vote for a block, and of its latest report
 	excused         uint64 // the height at which it began to say that it votes
 
+	steadySince time.Duration // it has voted in time, and lost no term
+	termsLost   int
+
 	freeFrom   uint64        // the first height whose block it has yet to send
 	exposeFrom uint64        // the first term in which it has not been caught lying
 	gone       uint64        // the last height that it said it does not have

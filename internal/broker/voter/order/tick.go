@@ -86,6 +86,7 @@ func (o *Order) beat() {
 	o.gaugeLinks()
 	o.closeSilent()
 	o.dialBack()
+	o.considerHeir()
 	o.publishHealth()
 	o.showControls(timeout)
 	if now-o.stirred >= timeout {

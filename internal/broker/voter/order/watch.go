@@ -249,7 +249,7 @@ func (o *Order) judgeWindow() {
 	w, now := &o.watch, o.clock.now()
 	mean := time.Duration(w.waited / float64(now-w.windowStart))
 	w.windowStart, w.waited = now, 0
-	if mean <= o.patient(w.stretch(o.usualWait())) {
+	if mean <= o.patient(w.stretch(o.allowedWait())) {
 		w.slow = max(w.slow-1, 0)
 	} else if w.slow++; w.slow >= slowWindows {
 		o.complain("it is slower than the links and disks explain", true)

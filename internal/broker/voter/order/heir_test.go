@@ -1,0 +1,102 @@
+package order_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// atFourSites starts seven brokers. Site 1 is central, and site 3 is the farthest.
+func atFourSites(t *testing.T, sites ...int) *cluster {
+	c := newCluster(t, len(sites), 1)
+	c.RoundTrips = layouts()[len(layouts())-1].roundTrips
+	for i, b := range c.brokers {
+		b.Site = sites[i]
+	}
+	c.start(c.brokers...)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.load(47 * time.Millisecond)
+	return c
+}
+
+func (c *cluster) medianWait() time.Duration {
+	c.measure()
+	c.RunFor(5 * time.Second)
+	return percentile(c.waits, 50)
+}
+
+func TestAFarLeaderResignsOnceToACentralOne(t *testing.T) {
+	t.Parallel()
+	c := atFourSites(t, 3, 2, 0, 1, 0, 1, 2)
+	before := c.medianWait()
+	c.RunFor(50 * time.Second)
+	c.wantTerm(c.brokers[1], 0)
+	c.RunFor(80 * time.Second)
+	c.wantTerm(c.brokers[1], 3)
+	c.atMost("stall", c.stall(), 250*time.Millisecond)
+	c.atMost("median wait", c.medianWait(), before*9/10)
+}
+
+// The liars forge their pongs to seem near to all, and say that the leader is far. Each also claims to resign.
+func TestLiarsCannotUnseatACentralLeader(t *testing.T) {
+	t.Parallel()
+	c := atFourSites(t, 1, 0, 2, 3, 1, 0, 2)
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
+		if pong := frame.GetPong(); pong != nil && (from == 1 || from == 4) {
+			pong.Nonce += uint64(time.Second)
+		}
+		if ping := frame.GetPing(); ping != nil && (from == 1 || from == 4) {
+			ping.Distances, ping.HeirsTerm = []int64{int64(time.Hour), 1, 0, 0, 1, 0, 0}, 4
+		}
+	}
+	c.RunFor(70 * time.Second)
+	c.wantTerm(c.brokers[2], 0)
+}
+
+// Each names the other in every ping.
+func TestLiarsThatNameEachOtherHeirsMustWaitLongerEachTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.start(c.brokers...)
+	var changes []time.Duration
+	var last uint64
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
+		term := c.brokers[from].term()
+		if ping := frame.GetPing(); ping != nil {
+			ping.HeirsTerm = map[wire.Seat]uint64{0: term + 4, 4: term + 3}[from]
+		}
+		if term > last {
+			changes, last = append(changes, c.Elapsed().Round(10*time.Second)/time.Second), term
+		}
+	}
+	if c.RunFor(200 * time.Second); !slices.Equal(changes, []time.Duration{30, 90, 150}) {
+		t.Errorf("the lead changed at %d s", changes)
+	}
+}
+
+func TestAnHonestHeirOutlastsLinksThatStall(t *testing.T) {
+	t.Parallel()
+	c := atFourSites(t, 3, 2, 0, 1, 0, 1, 2)
+	c.await(70*time.Second, "the heir", func() bool { return c.brokers[0].term() == 3 })
+	c.Latency = simhost.Delay{Max: 10 * time.Millisecond, Rare: 0.01, Spike: 200 * time.Millisecond}
+	c.load(5 * time.Millisecond)
+	c.RunFor(20 * time.Second)
+	c.wantTerm(c.brokers[0], 3)
+}
+
+// A leader that came by its turn could be as slow, and stay.
+func TestAnHeirThatIsSlowLosesItsPlaceAndMustWaitLonger(t *testing.T) {
+	t.Parallel()
+	c := atFourSites(t, 3, 2, 0, 0, 2, 1, 1)
+	c.await(70*time.Second, "the heir", func() bool { return c.brokers[0].term() == 5 })
+	c.brokers[6].process.Kill()
+	c.edit = func(wire.Seat, wire.Seat, *wire.OrderFrame) { c.brokers[5].order.Dawdle(200 * time.Millisecond) }
+	c.await(10*time.Second, "the first leader", func() bool { return c.brokers[0].term() == 7 })
+	c.RunFor(90 * time.Second)
+	if _, _, leader, _ := c.brokers[0].order.Status(); leader == 5 {
+		t.Error("it leads again")
+	}
+}
