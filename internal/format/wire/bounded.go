@@ -28,7 +28,7 @@ func fieldsLeft(left int, b []byte, message protoreflect.MessageDescriptor) int 
 		}
 		left--
 		if field := message.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
-			left = fieldsLeft(left, Contents(b), field.Message())
+			left = fieldsLeft(left, contents(b), field.Message())
 		}
 		b = b[size:]
 	}

@@ -105,6 +105,9 @@ func appendMessage(b []byte, pointer reflect.Value) []byte {
 	if pointer.IsNil() {
 		return b
 	}
+	if cap(b)-len(b) < len(b)/8 { // append would grow a snapshot's megabytes by only a quarter at a time
+		b = slices.Grow(b, 2*len(b))
+	}
 	fields, m := layoutOf(pointer.Type()), pointer.Elem()
 	for i := range fields {
 		switch f, v := &fields[i], m.Field(fields[i].index); {

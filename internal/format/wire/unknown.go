@@ -22,7 +22,7 @@ func dropped(lacking map[protoreflect.FullName]bool, b []byte, message protorefl
 		if size < 0 || field == nil || lacking[field.FullName()] || !fits(field, form) {
 			return true
 		}
-		if field.Message() != nil && dropped(lacking, Contents(b), field.Message()) {
+		if field.Message() != nil && dropped(lacking, contents(b), field.Message()) {
 			return true
 		}
 		b = b[size:]
@@ -38,8 +38,8 @@ func fits(field protoreflect.FieldDescriptor, form protowire.Type) bool {
 	return form == protowire.BytesType && (field.IsList() || !isNumber(field.Kind()))
 }
 
-// Contents returns what the first field of b holds, which has a length.
-func Contents(b []byte) []byte {
+// contents returns what the first field of b holds, which has a length.
+func contents(b []byte) []byte {
 	_, _, tag := protowire.ConsumeTag(b)
 	inner, _ := protowire.ConsumeBytes(b[tag:])
 	return inner

@@ -51,6 +51,7 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 	if x.draft.unsealed = starts.Unsealed && !extract.HasTrees(seal); starts.Cut {
 		x.resume(starts.skipped)
 	}
+	x.draft.lanes[wire.TopicID(seal.Topic)] = make([]DraftLane, 0, seal.Lanes)
 	for number := range seal.Lanes {
 		id := lane.ID{Topic: wire.TopicID(seal.Topic), Number: number}
 		if extent, _ := starts.Lane(id); extent.Start.End > 0 {

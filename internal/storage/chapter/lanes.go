@@ -36,16 +36,17 @@ func (l *DraftLane) appendTo(b []byte, topic wire.TopicID) []byte {
 func cutLanes(b []byte) (lanes []laneSummary, rest []byte, ok bool) {
 	lanes = make([]laneSummary, 0, min(len(b)/leastLaneSize, 1<<16))
 	for len(b) > 0 {
-		number, form, size := protowire.ConsumeField(b)
-		if size < 0 {
+		if number, form, tag := protowire.ConsumeTag(b); number == lanesField && form == protowire.BytesType {
+			contents, size := protowire.ConsumeBytes(b[tag:])
+			if lanes = append(lanes, laneSummary{}); size < 0 || !lanes[len(lanes)-1].parse(contents) {
+				return nil, nil, false
+			}
+			b = b[tag+size:]
+		} else if _, _, size := protowire.ConsumeField(b); size > 0 {
+			rest, b = append(rest, b[:size]...), b[size:]
+		} else {
 			return nil, nil, false
 		}
-		if number != lanesField || form != protowire.BytesType {
-			rest = append(rest, b[:size]...)
-		} else if lanes = append(lanes, laneSummary{}); !lanes[len(lanes)-1].parse(wire.Contents(b)) {
-			return nil, nil, false
-		}
-		b = b[size:]
 	}
 	return lanes, rest, true
 }
