@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -17,6 +18,8 @@ import (
 const (
 	maxGroupBytes = 4 << 20
 	maxGroup      = 1024
+	// A write counts for at most maxSurprise more than twice the typical, so that one pause does not pass for a slow disk.
+	maxSurprise = 30 * time.Millisecond
 )
 
 // Writer syncs bundles in groups, taking members in turn.
@@ -28,6 +31,7 @@ type Writer struct {
 	queue    *fair.Queue[Write]
 	writing  bool
 	full     bool
+	took     measure.Average[time.Duration]
 	idle     func() // waits until nothing is left to write
 	Finished func() // follows the outcomes of each group
 }
@@ -82,8 +86,15 @@ func (w *Writer) Start() {
 	}
 	w.setWriting(true)
 	var err error
-	w.loop.Go(func() { err = w.disk.Append(bundles) }, func() { w.finish(group, err) })
+	began := w.loop.Now()
+	w.loop.Go(func() { err = w.disk.Append(bundles) }, func() {
+		w.took.Add(min(w.loop.Now().Sub(began), 2*w.took.Mean+maxSurprise), 16)
+		w.finish(group, err)
+	})
 }
+
+// Typical returns the time that a group's write and sync take.
+func (w *Writer) Typical() time.Duration { return w.took.Mean }
 
 func (w *Writer) setWriting(writing bool) {
 	w.writing = writing
