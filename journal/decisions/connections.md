@@ -12,6 +12,8 @@ each `Write`.
 
 ### Buffers
 
+**Partly replaced:** small frames now need [no writer of their own](wake-ups.md).
+
 `Send` only queues slices. A writer goroutine exists while there is something to write. It packs small slices into full
 records, and gathers up to 256 KB of records into one system call. Reading borrows a 256 KB buffer only after a read
 has filled TLS's own. All three buffers come from pools.

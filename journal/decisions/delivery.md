@@ -140,6 +140,8 @@ Two more were not built:
 
 ### Why the tables went
 
+Tables of [another kind](signature-tables.md) came later.
+
 They meant writing out the equation of ZIP-215 here, and brokers must never disagree on a signature. I first kept the tables for each client, which with thousands of
 clients in a process was 333 MB, all of it cold. They were then shared.
 

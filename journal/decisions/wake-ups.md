@@ -1,0 +1,76 @@
+# What a frame costs in wake-ups
+
+## The problem
+
+In the clearing scenario at 100,000 events/s, the scheduler took 3.3 of 24 busy cores, and socket calls 2.8. An idle broker beside 300 workers took 17% of a core.
+
+A frame woke a thread for its reader, another for the loop, and a third for a new goroutine that wrote the answer. Each thread that Go wakes, and that finds work, wakes one more. Each system call of an idle process also wakes
+the runtime's monitor, which then polls every 20 µs for a millisecond or more. That is why a voter used 0.6 core, and a store 0.4, under any traffic at all: they paid for about 100 blocks a second,
+each a few dozen frames and some syncs, and each of those began on a sleeping thread with cold caches. On a machine with no idle core, a voter of four members at 25 blocks a second used 0.26.
+
+## What was built
+
+- **A loop has no goroutine.** A reader queues the steps of all frames that it has at hand, and drives the loop itself before it reads again, for two turns at most. After 200 µs of queuing it wakes another, so a busy connection still checks and steps in parallel.
+- **Small writes follow the turn,** on the same goroutine, once it has let go of the loop. They go to another after 200 µs or 24 connections. A function that works long after sending delays its own frames.
+- **TLS never waits for a peer.** It seals into a buffer, which is offered to the kernel without waiting. What is left gets a goroutine of its own, so a stuck peer holds up nobody.
+- **Socket calls go unannounced** to the scheduler, since none can block.
+
+A prototype had a pool of writers for the whole process, and read and wrote the descriptor beneath any wrapper. That would have joined the bubbles of tests in made-up time, and passed by a user's proxy and the lab's delays.
+So a socket says for itself whether it can write without waiting, and any other gets a goroutine for each write, as before.
+
+Runs of 11 s on a 32-core virtual machine, in turn. Figures are p50 / p99 in ms, and µs for each event. The host took 2.5 cores in the first run with stores, and under 0.8 in all others.
+
+| | Before | After |
+|---|---|---|
+| Clearing at 100,000/s | 101 / 253, 84 / 129, 92 / 148 | 87 / 136, 81 / 138, 88 / 134 |
+| µs of all processes | 249, 237, 241 | 232, 230, 232 |
+| µs of relays | 39, 33, 34 | 24, 25, 25 |
+| With stores at 40,000/s | 51 / 123, 34 / 54, 37 / 63 | 37 / 61, 32 / 53, 34 / 56 |
+| µs of all processes | 571, 619, 612 | 598, 605, 597 |
+| µs of relays | 60, 61, 62 | 44, 43, 43 |
+| Blocks a second | 64, 102, 89 | 89, 106, 99 |
+
+I expected twice that. Relays, which have one loop and no disk, gained 28%. Brokers, stores and clients gained nothing that these runs can show. Scheduler, wake-ups and monitor were still a fifth of a voter's and a store's time,
+since disk calls and posts between loops wake threads too. A disk call cannot stay on the driver's thread, because no other would then be watching the network.
+
+Two such posts were needless. A bundle's charge is followed at once by its step, and the executor wants peers' reports only to compare roots. Their call sites had about half of a voter's
+direct cost of waking, and 40% of a store's. They now wait for the loop's next work. The gain was not timed by itself.
+
+## Heartbeats stay on voters
+
+An idle broker beside 300 workers sends about 930 frames a second: 400 statuses to consumers, 330 answers to heartbeats, 120 to other brokers and 60 to relays.
+
+| Option | Verdict |
+|---|---|
+| Pass heartbeats through homes | Rejected on paper. It moves the frames to another process of the same member, and does nothing for a broker without stores. A dead home would look like a hang-up of all its workers, and commits would still reach the voter |
+| Read heartbeats only on a timer | Rejected on paper. Go's poller wakes for any bytes, whether or not a goroutine waits for them |
+| **Workers beat at common instants** | Kept. There are 18 in a period, by the calendar. A beat only ever comes earlier, so leases and silence are as they were, and a wrong clock loses only the saving |
+| **A process's tickers drift into step** | Kept. A worker's 14 links each had a timer of their own |
+| **Presence looks over its workers only when one could be overdue** | Kept. It made three passes every 25 ms, and now makes them about twice a second |
+| **An unchanged certificate file is not parsed again** | Kept. That was 5% of an idle client |
+
+## Fitting the runtime
+
+To cancel the machine's noise, three members of one cluster got each change, and three others did not. The machine was crowded. Figures are cores for each member, without and with.
+
+| Change | Broker or voter | Its two stores |
+|---|---|---|
+| **Huge pages for the heap** | 0.343 and 0.323 | 0.49 and 0.44 |
+| The same, with the members swapped | 0.300 and 0.293 | 0.47 and 0.42 |
+| The same, without stores | 0.717 and 0.673 | |
+| Two processors for a voter and one for a store, not eight and four | 0.263 and 0.230 | 0.39 and 0.33 |
+
+Huge pages are kept for brokers and stores. Whole clusters, one pair of each shape on a host that took 4 to 10 cores, showed only 2 to 3%, with p99s of 184 against 163 and 104 against 99.
+The first touch of a huge page took 4.4 ms on this virtual machine, against 0.9 for as many small ones, and a kernel that is short of them may stop to compact memory. Libraries leave their caller's heap alone, and so does the lab's load.
+
+The last row led to a governor that kept twice the processors that a server used, and doubled them when goroutines waited. It is in the history, in the commit "Fit Go's runtime to a server's load".
+In the clearing scenario brokers took 94 and 92 µs with it, against 95, and the p99 was 343 and 192 against 184, on that busy host. The run of the last row had a p99 of 5 s. A block's work comes in a burst, which a mean over 100 ms cannot see, so it was taken out.
+
+These were not built:
+
+| Idea | Why not |
+|---|---|
+| Timer slack for the monitor thread | It needs a privilege, or a second exec. The monitor is down to 0.3 core of 24 |
+| A decoder of our own for Protocol Buffers | About 3% of a broker by estimate, for a second reading of bytes on which brokers must agree |
+| Pools for frames' buffers | Allocating them is 1 to 3%, but caches and handlers keep them for as long as they like |
+| Skip the read that finds a socket empty | Go forgets the socket's readiness before each read, so a frame could be missed |
