@@ -155,7 +155,11 @@ func (s saboteur) twin(ctx context.Context) error {
 
 // outage kills more than f brokers, up to all.
 func (s saboteur) outage(ctx context.Context) error {
-	return s.killMany(ctx, s.pick(s.nodes[broker], faulty+1+s.random.IntN(members-faulty)))
+	f := faulty
+	if s.with(Voters) {
+		f++
+	}
+	return s.killMany(ctx, s.pick(s.nodes[broker], f+1+s.random.IntN(members-f)))
 }
 
 func (s saboteur) killMany(ctx context.Context, dead []*node) error {
@@ -297,7 +301,7 @@ func (s saboteur) replaceDisks(ctx context.Context, what string, nodes []*node, 
 
 func (r *run) honestStatus(ctx context.Context) []tallylog.BrokerStatus {
 	status, _ := r.client.Status(ctx) // with no answer there are no brokers
-	return slices.DeleteFunc(status.Brokers, func(b tallylog.BrokerStatus) bool { return r.nodes[broker][b.ID].Lies != nil })
+	return slices.DeleteFunc(status.Brokers, func(b tallylog.BrokerStatus) bool { return b.ID >= members || r.nodes[broker][b.ID].Lies != nil })
 }
 
 func (r *run) awaitWhole(ctx context.Context) error {

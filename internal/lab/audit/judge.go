@@ -40,13 +40,14 @@ const (
 	flowed
 	weathered
 	backedUp
+	leftBy
 )
 
 // signs are the entries that show an operation to have been done.
 var signs = map[Kind]runs{
 	Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade,
 	Forged: forged, Stepped: clocksStepped, Closed: closed, Rekeyed: rekeyed, Bridged: bridged,
-	Stripped: stripped, Paused: paused, Awaited: awaitedWork, Flowed: flowed, Weathered: weathered, BackedUp: backedUp,
+	Stripped: stripped, Paused: paused, Awaited: awaitedWork, Flowed: flowed, Weathered: weathered, BackedUp: backedUp, Left: leftBy,
 }
 
 var checks = []struct {
@@ -82,6 +83,7 @@ var checks = []struct {
 	{"clocks-remove-nothing", (*judge).clocksRemoveNothing, clocksStepped},
 	{"only-readers-read", (*judge).onlyReadersRead, closed},
 	{"old-keys-are-shut-out", (*judge).oldKeysAreShutOut, rekeyed},
+	{"leavers-are-shut-out", (*judge).leaversAreShutOut, leftBy},
 	{"kafka-gets-the-log", (*judge).kafkaGetsTheLog, bridged},
 	{"clients-go-on", (*judge).clientsGoOn, ordinary | fullDisks},
 	{"lane-by-key", (*judge).laneByKey, ordinary | fullDisks},

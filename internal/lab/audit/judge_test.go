@@ -140,6 +140,7 @@ func newOperatedStory() *story {
 	s.entries["closing"].Began = s.entries["reopen"].Began - 1
 	s.add("find", Entry{Kind: Found, Note: "a file"})
 	s.add("new CA", Entry{Kind: Rekeyed, Brokers: []int{1}, Outcome: Refused})
+	s.add("leaver", Entry{Kind: Left, Brokers: []int{7}, Outcome: Refused})
 	s.add("fetch", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
 	s.add("Kafka's ledger", Entry{Kind: Bridged, Ledger: []tallylog.LedgerEntry{{To: 2}}})
 	s.add("cut proof", Entry{Kind: Stripped})
@@ -318,6 +319,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"the search is blind":  func(r record) { delete(r, "find") },
 		},
 		"old-keys-are-shut-out": {"one opens a session": func(r record) { r["new CA"].Outcome = Done }},
+		"leavers-are-shut-out":  {"one opens a session": func(r record) { r["leaver"].Outcome = Done }},
 		"backups-are-whole": {
 			"its export fails":             func(r record) { r["backup"].Outcome = Failed },
 			"it lacks an acknowledged one": func(r record) { r["backup"].Events = r["backup"].Events[:2] },

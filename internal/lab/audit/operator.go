@@ -42,6 +42,7 @@ const (
 	Holders    Operation = "holders"
 	Split      Operation = "split"
 	Results    Operation = "results"
+	Voters     Operation = "voters"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -53,7 +54,7 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Backups: (*run).keepBackups, Holders: asErrand(Holders, (*errand).revokeHolders), Loss: lossBy((*run).fromCopies), Restore: lossBy((*run).fromBackup),
 	Split: asErrand(Split, (*errand).splitTopic),
 	Kcat:  inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
-	Results: asErrand(Results, (*errand).emitResults),
+	Results: asErrand(Results, (*errand).emitResults), Voters: (*run).changeVoters,
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.

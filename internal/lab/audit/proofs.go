@@ -70,13 +70,16 @@ func (r *run) verify(proof []byte, e *Entry) error {
 	return nil
 }
 
-// showsNoMore allows a proof to have lost commits or workers' keys, but no rejection of a commit that it still shows.
+// showsNoMore allows a proof to have lost commits, spare signers or workers' keys, but no rejection of a commit that it still shows.
 func showsNoMore(altered, whole *tallylog.ProvenEvent) bool {
 	if altered == nil {
 		return false
 	}
 	rest := *altered
 	rest.Commits, rest.Rejections = whole.Commits, whole.Rejections
+	if altered.SpareSigners < whole.SpareSigners {
+		rest.SpareSigners, rest.Renew = whole.SpareSigners, whole.Renew
+	}
 	owed := slices.DeleteFunc(slices.Clone(whole.Rejections), func(r tallylog.RejectedEvent) bool {
 		return !slices.ContainsFunc(altered.Commits, func(c tallylog.ProvenCommit) bool { return c.Group == r.Group })
 	})

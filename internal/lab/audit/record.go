@@ -62,6 +62,7 @@ const (
 	Closed      Kind = "closed"      // the topic was private from Began, and Outcome is that of a read by a member that is no reader
 	Found       Kind = "found"       // a value of the session that Began to open then can be read in the file in Note
 	Rekeyed     Kind = "rekeyed"     // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
+	Left        Kind = "left"        // Brokers have left the cluster, and Outcome is that of a call by a client of theirs
 	Fetched     Kind = "fetched"     // Events, from a Kafka consumer
 	Bridged     Kind = "bridged"     // Ledger of the Kafka consumers' group
 	Added       Kind = "added"       // the store in Note was listed

@@ -66,8 +66,8 @@ type run struct {
 	nodes  map[role][]*node
 	// gateway is the address for Kafka clients.
 	gateway string
-	// honest and liars are brokers.
-	honest, liars []*node
+	// honest and liars are the founders' brokers.
+	honest, liars, newcomers []*node
 	// turns has a lock for each role, held by whoever is stopping or starting its nodes.
 	// The stores' may be taken by one who has the brokers' or the admins'.
 	turns map[role]*sync.Mutex
@@ -179,6 +179,10 @@ func (r *run) lay(port int) error {
 		r.nodes[relay] = nil
 	}
 	r.castStores(random, port+members+relays, &spec)
+	for i, server := range devnet.Loopback(port+devnet.ClaimedPorts-1-newcomers, newcomers) {
+		p := part{Dir: r.Dir, Role: broker, Index: members + i, Member: members + i}
+		r.newcomers = append(r.newcomers, &node{part: p, command: r.Command, address: server.Address})
+	}
 	r.gateway = devnet.Loopback(port+devnet.ClaimedPorts-1, 1)[0].Address
 	if err := clusterDir(r.Dir).Lay(spec); err != nil {
 		return err
