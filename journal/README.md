@@ -32,6 +32,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
 | [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
 | [eras](decisions/eras.md) | A recovery seals the old era and certifies a cut, with no leader |
+| [voters](decisions/voters.md) | Voters change one at a time, each step ends a roster with a boundary block, and a newcomer counts once it has the history |
 | [signed-chain](decisions/signed-chain.md) | One chain of certificates carries eras and changes of keys, and one function judges every position |
 | [backups](decisions/backups.md) | A backup is taken by a follower that never votes |
 | [seals](decisions/seals.md) | Running hashes cover heights, and seals are numbered trees |

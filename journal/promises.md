@@ -209,6 +209,10 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | P125 | A paused lane has no owner and no commit, and skips nothing. No f members can pause a group that has another | guarantees.md, A paused lane | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
 | P126 | What a handler emits is appended if and only if its commit is accepted: once, in its lane's order, whichever members own the lane. A result's proof names its worker and inputs | guarantees.md, A result is appended exactly once; `Batch.Emit` | A committed event whose result is missing, doubled or out of order; a proof that names no commit of the ledger | `results-come-once` |
 | P127 | A topic with `only_from` takes only that group's results. Results that are too large get a smaller batch, or `ErrLimit` | guarantees.md, same; go-client.md, Emitting results | An event there with no inputs; a lane that stops though each event's results fit | Part, `results-come-once`: every event there is a result. Nobody tries to add another |
+| P140 | Across a change of voters or of f, every other promise holds, no append fails, and no client of a remaining member restarts or needs a file | guarantees.md, Changes of voters | Any broken check in a run with `voters` | Part: every ordinary check, but no founder leaves |
+| P141 | With no other fault, such a change moves no remaining member's lane, and holds up acknowledgements for less than a second | guarantees.md, same | A move or a longer wait at a boundary | none |
+| P142 | A candidate counts for nothing until it and a quorum of the new voters have all history. Only a quorum changes the voters or f, and an unsafe change is refused | guarantees.md, same; members.md | A newcomer that votes with blocks missing; n below 3f+1 | none |
+| P143 | A member that has left opens nothing and is sent no event. An expulsion leaves the quorum as it was | members.md, Leaving, Expelling | A leaver's call that succeeds; a write on fewer than n-f | Part, `leavers-are-shut-out` |
 
 ## Where the docs promise less than the brief, or than their own headline
 

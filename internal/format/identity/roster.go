@@ -106,8 +106,10 @@ func checkSize(n, held int, f uint32) error {
 		return fmt.Errorf("a cluster has from %d to %d brokers, not %d", MinSeats, MaxVoters, n)
 	case f < 1 || f > uint32(MostFaulty(n)):
 		return fmt.Errorf("it takes 3f+1 voters, so with %d, f must be from 1 to %d, not %d", n, MostFaulty(n), f)
+	case n-held > int(f):
+		return fmt.Errorf("empty seats must be from 0 to %d, not %d: the rest would be no quorum", f, n-held)
 	}
-	return within("empty seats", n-held, 0, int(f))
+	return nil
 }
 
 // Number is 1 for the founders' roster.

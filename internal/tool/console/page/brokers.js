@@ -14,8 +14,9 @@ const storeMeanings = {
   unknown: "Its state is not known, since only its broker can tell.",
 };
 
-const isDown = (b) => b.state === "unreachable";
-const levelOf = (b) => (b.lied || isDown(b) ? "bad" : b.sound ? "good" : "warn");
+const attends = (b) => b.state === "candidate" || b.state === "draining";
+const isDown = (b) => b.state === "unreachable" || (attends(b) && !b.certificate_expires);
+const levelOf = (b) => (b.lied ? "bad" : attends(b) ? "idle" : isDown(b) ? "bad" : b.sound ? "good" : "warn");
 const stateOf = (b) => ({ unreachable: "down", recovering: "up, not yet voting" })[b.state] ?? b.state;
 
 export const storeState = (b, store) => (isDown(b) ? "unknown" : store.state);
@@ -30,7 +31,7 @@ function stores(b) {
 
 function card(b, leader) {
   return html("article", { class: `${levelOf(b)} ${b.state}` },
-    html("h2", {}, link({ broker: b.member }, b.member), b.lied && html("mark", { class: "bad" }, "lied"), b.id === leader && html("mark", {}, "leader")),
+    html("h2", {}, link({ broker: b.member }, b.member), b.lied && html("mark", { class: "bad" }, "lied"), b.id === leader && html("mark", {}, "leader"), b.leaving && html("mark", {}, "leaving")),
     html("p", { class: "state" }, stateOf(b), html("span", { class: "quiet" }, ` · broker ${b.id}`)),
     html("p", { class: "quiet brief" }, b.problem ? chosen(b.problem) : `block ${count(b.height)} · ${bytes(b.disk_free_bytes)} free`),
     b.stores.length > 0 && stores(b));
@@ -55,7 +56,7 @@ export function brokerDetails(status, b) {
   return {
     title: `Broker ${b.id} of ${b.member}`,
     level: levelOf(b),
-    why: [...problems, b.problem].filter(Boolean).join("; ") || "It votes, and keeps up.",
+    why: [...problems, b.problem, (attends(b) || b.leaving) && status.change].filter(Boolean).join("; ") || "It votes, and keeps up.",
     facts: facts({
       State: stateOf(b), Address: b.address, ...disk(b),
       ...(!isDown(b) && { Block: count(b.height), Behind: b.behind, "Up for": b.uptime.replace(/\.\d+/, ""), "Certificate ends": moment(b.certificate_expires) }),

@@ -50,6 +50,7 @@ export function showHealth(view) {
   showVerdict(...verdictOf(view));
   show($("problems"),
     ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").map((p) => brokerProblem(p, lies)),
+    status.value?.change && problem("warn", "voters", status.value.change),
     ...late.map(lateProblem),
     unanswered("brokers", status),
     unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),
