@@ -55,5 +55,11 @@ These are single runs of one worker there, on a crowded machine, and before batc
 |---|---|---|---|---|
 | Every 100 ms, with the producer opened at the first result | 155, 79, 77 | 333, 220, 218 | 778, 645, 666 | 374, 315, 317 |
 | The same, every 50 ms | 111, 123, 104 | 353, 294, 284 | 829, 829, 819 | 348, 379, 333 |
+| A later build, every 100 ms, with the producer opened beside the join | 129, 64, 67 | 300, 192, 205 | 707, 614, 676 | 323, 282, 287 |
+| The same, every 67 ms (chosen) | 70, 66, 69 | 174, 169, 172 | 604, 584, 599 | 241, 233, 243 |
+| That build with no kills, every 100 ms | 58, 63, 75 | 187, 189, 207 | 563, 573, 676 | 274, 276, 312 |
+| The same, every 67 ms | 65, 61, 76 | 163, 155, 177 | 538, 364, 599 | 238, 236, 243 |
 
-Both miss the goal. The quicker pace made even plain deliveries slower, probably because the machine was then short of processors.
+At 67 ms, the first pass adds 103 ms to the p99, which meets the goal, and each pass adds 67 ms to the p50. That pace costs brokers about a tenth more processor time than 100 ms. On the earlier build, 50 ms made even plain deliveries slower, probably because the machine was then short of processors.
+
+**Three passes miss the goal.** They add about 175 ms each. In a calm second their p99 is about 320 ms, or 85 ms a pass, but many seconds have a pause of about 300 ms. Kills explain only some of those. The guess that a newcomer's late producer caused the rest was wrong, since opening it early gained nothing that these runs can show.

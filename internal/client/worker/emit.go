@@ -20,12 +20,8 @@ import (
 // While a lane has results, no request commits or releases it. Its commit rides in the batch that holds them, and names
 // the lane's start. So whatever became of one try, another can double nothing, and none overtakes an earlier one.
 
-const (
-	// emitPace is the time between commits with results, unless the group has over 300 workers.
-	emitPace = 100 * time.Millisecond
-	// fullBatch is the size at which results go without waiting for it.
-	fullBatch = MaxResultBytes / 2
-)
+// fullBatch is the size at which results go without waiting for their pace.
+const fullBatch = MaxResultBytes / 2
 
 // emitting is a session's part in that.
 type emitting struct {
@@ -55,7 +51,7 @@ func (s *session) emit() {
 	}
 	now := s.pulse.now()
 	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool { return !l.hasResults() || now.Before(l.sitsOut) || s.inRoutine(l) })
-	pace := min(max(emitPace, s.interval*2/15), s.interval)
+	pace := s.interval * 2 / 15 // 67 ms, or what keeps a larger group near 3,000 such commits a second
 	if len(s.vouching) > 0 {
 		pace = overtakeAfter
 	} else if s.unsent >= fullBatch || slices.ContainsFunc(lanes, func(l *Lane) bool { return l.released || l.pressing() }) {
