@@ -62,4 +62,4 @@ These are single runs of one worker there, on a crowded machine, and before batc
 
 At 67 ms, the first pass adds 103 ms to the p99, which meets the goal, and each pass adds 67 ms to the p50. That pace costs brokers about a tenth more processor time than 100 ms. On the earlier build, 50 ms made even plain deliveries slower, probably because the machine was then short of processors.
 
-**Three passes miss the goal.** They add about 175 ms each. In a calm second their p99 is about 320 ms, or 85 ms a pass, but many seconds have a pause of about 300 ms. Kills explain only some of those. The guess that a newcomer's late producer caused the rest was wrong, since opening it early gained nothing that these runs can show.
+**Three passes miss the goal.** They add about 175 ms each. In a calm second their p99 is about 320 ms, or 85 ms a pass, but many seconds have a pause of about 300 ms. Kills explain only some of those. The cause of the rest is not known. A newcomer's late producer was suspected, but opening it early gained nothing that these runs can show. They are rare after the first pass, so the next thing to time, on a quiet machine, is the wait for vouchers when events come in bursts.
