@@ -84,7 +84,7 @@ func (a *Author) Requests() map[string]func() *wire.Request {
 		"describe": func() *wire.Request {
 			return inGroup(&wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: a.Group}}})
 		},
-		"propose": a.propose, "revoke": a.revoke, "commit": a.commit, "silence": a.silence,
+		"propose": a.propose, "revoke": a.revoke, "commit": a.commit, "silence": a.silence, "pause": a.pause,
 	}
 }
 
@@ -128,6 +128,11 @@ func (a *Author) commit() *wire.Request {
 	voucher := a.Notary.Sign(identity.DomainVoucher, &wire.Voucher{Group: a.Group, Worker: a.Worker, WorkerKey: a.Peer.Key[:]})
 	commit.Vouchers = slices.Repeat([]*wire.Signed{voucher}, a.Cluster.MaxVouchers())
 	return inGroup(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}})
+}
+
+// pause asks for every lane, or takes that back.
+func (a *Author) pause() *wire.Request {
+	return inGroup(&wire.GroupRequest{Op: &wire.GroupRequest_Pause{Pause: wire.Encode(&wire.Pause{Group: a.Group, Resume: a.Rand.IntN(2) == 0})}})
 }
 
 func (a *Author) silence() *wire.Request {
