@@ -46,7 +46,13 @@ The second row gains time too, since the gap no longer swings with the timers' l
 
 ## The voter's ceiling
 
-`width/tiny-events.toml` has four members and events of 8 bytes.
+`width/tiny-events.toml` has four members and events of 8 bytes. One machine did not show the ceiling, and did not reach 2 million events/s.
+
+| Offered, one run each | Carried | |
+|---|---|---|
+| 1 million, with 5.7 cores stolen | All, at 106/241 ms | The loop of execution was 32% busy, and the intake's 8% |
+| 2 million, on a quiet host | 1.4 million | The machine was full, with 27 busy cores. Stores took half, and each voter 1.7 |
+| 3 million to one worker, on a busy host | 1.2 to 1.5 million appended | The run was cut off before its report, so the limit is not known |
 
 Only the judging of batches must go one by one. Results and sessions' windows are now made for each member side by side, beside the lanes' hashes and retention's charges, and no root changes. `BenchmarkExecute` has blocks of 8 ms at 2 million events/s. These are three alternating runs on a shared machine.
 
@@ -73,5 +79,7 @@ Of the last, 1.9 ms is serial, and half of that is misses of the cache on sessio
 | One topic of 512 lanes | 320,000 | 390,000 |
 | 256 topics of 256 lanes, changing after 100 events | 94,000 | 182,000 |
 | The same, changing with every event | 69,000 | 169,000 |
+
+A later run on a busier host gave 341,000, 175,000 and 137,000. So the goal of over half is met at best narrowly, and not where every event changes the topic.
 
 No format changed. Each 25 MB of events still brings about 12 MB of checkpoint and summary. Summaries that list only lanes that grew would make a read search back through chapters, and rarer checkpoints would need larger disks.

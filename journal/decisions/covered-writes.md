@@ -43,3 +43,15 @@ Seven bugs are planted against the rules. Seeds 20 and 6 catch a forgotten WRITE
 | A synced vote of that term | Trimming must keep that vote, a start must read below its checkpoint to find it, and a later CHANGE hides it |
 | A record that reserves heights | A new kind of record, which has the same trouble with trimming |
 | **The latest synced decision** | Chosen. A checkpoint stands in for it, so the log's format and trimming do not change |
+
+## The gain
+
+`with-stores.toml` ran in turn with the commit before, for 12 s each, on a host that was busy. Each cell has p50/p99 in ms, the mean time of agreement, and the cores that were stolen.
+
+| Before | After |
+|---|---|
+| 66/253, 18.9, 8.8 | 40/87, 7.9, 6.2 |
+| 35/63, 7.7, 1.6 | 34/58, 5.4, 3.8 |
+| 42/70, 10.9, 5.0 | 36/60, 6.0, 4.4 |
+
+So agreement is at least 2.3 ms shorter. Voters took 130 core-µs an event in place of 133 in the last two pairs, and all processes together took 2% more, perhaps since heights now keep up with the pace.

@@ -103,6 +103,36 @@ func TestBrokersReportOnceForEachBlock(t *testing.T) {
 	}
 }
 
+func TestFollowersReadReportsInProposals(t *testing.T) {
+	t.Parallel()
+	c, frames := quick(t), 0
+	c.openStream()
+	c.edit = func(_, to wire.Seat, frame *wire.OrderFrame) {
+		if to == 3 && frame.Report != nil {
+			frames++
+		}
+	}
+	blocks, reports := len(c.chain), c.brokers[3].reports
+	c.holdEvery(time.Millisecond)
+	if blocks, reports = len(c.chain)-blocks, c.brokers[3].reports-reports; frames > blocks || reports < 5*blocks {
+		t.Errorf("in %d blocks a follower had %d reports, of which %d came from their brokers", blocks, reports, frames)
+	}
+}
+
+// No request is waiting, and the leader alone was told of the last bundle.
+func TestALeaderThatFreezesWithTheOnlyReportsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.start(c.brokers...)
+	c.awaitVoting(time.Second, c.brokers...)
+	c.openStream()
+	c.hold(0, c.brokers...)
+	c.await(time.Second, "the first bundle", func() bool { return c.bundles == 1 })
+	c.brokers[0].process.Freeze()
+	c.hold(1, c.brokers[1:]...)
+	c.await(300*time.Millisecond, "the second", func() bool { return c.bundles == 2 })
+}
+
 // holdSteadily returns the mean time between blocks, and a bundle's mean wait, over a second of bundles.
 func (c *cluster) holdSteadily() (gap, wait time.Duration) {
 	c.openStream()
