@@ -104,3 +104,23 @@ func TestABacklogStaysOutOfTheSocketsOfABusyRelay(t *testing.T) {
 		t.Errorf("%d batches were under way", sent)
 	}
 }
+
+// Segments and grants both start small.
+func TestALoadThatStepsUpFromNothingIsHardlyLateAtFirst(t *testing.T) {
+	t.Parallel()
+	c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
+	slowDisks(c, 10*time.Millisecond)
+	var senders []*sender
+	for member := range wire.MemberID(8) {
+		c.Relay(member % 4)
+		senders = append(senders, open(t, c, member%4, ""))
+	}
+	c.RunFor(time.Second)
+	const rate = 160
+	for range 40 {
+		offer(c, rate, 10*time.Millisecond, senders)
+		if late := time.Duration(len(senders[0].waiting())*len(senders)) * time.Second / (rate << 8); late > 200*time.Millisecond {
+			t.Fatalf("an event has waited %v", late)
+		}
+	}
+}

@@ -28,6 +28,16 @@ func (s *Series) pace() {
 	s.tends = 0
 }
 
+// surge notes that no file is ready. Each that is made meanwhile costs the writer two more syncs,
+// so a new load cannot wait for files to double their way up.
+func (s *Series) surge() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tends == 0 {
+		s.paced = max(s.paced, s.cfg.SurgeSize)
+	}
+}
+
 // age notes a call of Tend, and reports whether released files are piling up unused.
 func (s *Series) age() bool {
 	s.mu.Lock()
