@@ -1,0 +1,32 @@
+# A new load gets its segments and grants at once
+
+## The problem
+
+When the load stepped from nothing to the full rate, its first seconds had a p99 of 0.5 to 2.7 s. I suspected grants, and took segments for a small part. It was the other way round.
+
+## Segments
+
+They began at 1 MiB, and doubled about every third file. Only one was ever ready, so the writer made the rest itself, at two more syncs each. On the simulated host, with 210 MB/s from 42 producers, the longest wait for an acknowledgement was:
+
+| A sync takes | Once steady | Segments from 1 MiB | Always 32 MiB |
+|---|---|---|---|
+| 2 ms | 50 ms | 52 | 52 |
+| 5 ms | 66 to 78 | 134 | 66 |
+| 10 ms | 90 to 108 | 452 | 108 |
+
+Large segments would waste a quiet cluster's disk. So they jump to 32 MiB only when two fill between two tendings, and never past a thousandth of the disk.
+
+## Grants
+
+The window follows an average of the executed rate, so it took about five trips to open. A rate that is twice the average, and met no queue, is now believed at once. A relay that is held back also takes up a grant as it comes, and not at its next tick.
+
+| In the model, 420 MiB/s over 14 streams: the latest bundle, ms | Trips of 25 ms | 60 | 100 | 150 |
+|---|---|---|---|---|
+| Before | 127 | 296 | 515 | 690 |
+| Each stream's own leap is believed | 73 | 184 | 328 | 495 |
+
+That version failed on a full link, whose queue brokers cannot see. Streams that had pushed ahead got more, five of 21 starved, and bundles waited 2.7 s. So only a leap of all streams together counts, and the model's test holds it to four trips.
+
+## On real processes
+
+One run of `clearing.toml` at 200,000/s, with the grants mended and not the segments, had a p99 of 440, 309, 271, 250 and 215 ms in its first five seconds.
