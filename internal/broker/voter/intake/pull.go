@@ -103,6 +103,10 @@ func (p *puller) lag() time.Duration {
 
 // fitRoom takes the time of a pull that brought its bundle.
 func (p *puller) fitRoom(took time.Duration) {
+	// The link is narrow still. A liar that feigns this is asked last, once others are quick.
+	if now := p.cfg.Loop.Now(); took > slowPull && p.narrow.lagAt(now) > 0 {
+		p.narrow.until = now.Add(maxPatience)
+	}
 	if p.answered = p.cfg.Loop.Now(); took <= slowPull {
 		p.room = min(p.room+1, maxPulls)
 	} else if p.quickest() > slowPull/2 {
