@@ -20,6 +20,9 @@ const maxWrite = 4 << 20
 // over. A file system that copies on write may refuse any number of writes, and then take one again.
 const maxHole = 4 * maxWrite
 
+// A segment should last for fewestWrites, if that takes no more than one part in surgeShare of the free space.
+const fewestWrites, surgeShare = 16, 1024
+
 // write is room that has been claimed for some bundles.
 type write struct {
 	segment segment.Segment
@@ -73,6 +76,7 @@ func (l *Log) claim(bundles []*batch.Bundle) (write, error) {
 	defer l.placing.Unlock()
 	length, count := frameSize(bundles[0]), 1
 	if l.end+length > l.active.Size || l.refused.Load() > maxHole {
+		l.expect(bundles[1:])
 		if err := l.advance(length); err != nil {
 			return write{}, err
 		}
@@ -87,6 +91,21 @@ func (l *Log) claim(bundles []*batch.Bundle) (write, error) {
 	defer l.mu.Unlock()
 	l.writing, l.tail = append(l.writing, w.start), Place{Segment: l.active.Number, Offset: uint32(l.end)}
 	return w, nil
+}
+
+// expect takes the bundles that queue behind one which needs a new segment. Making that costs the
+// writer two more syncs, so a sudden load cannot wait for segments to double their way up.
+func (l *Log) expect(queued []*batch.Bundle) {
+	var bytes int64
+	for _, b := range queued {
+		bytes += frameSize(b)
+	}
+	if bytes < l.active.Size/2 {
+		return
+	}
+	if free, _, err := l.fs.Space(); err == nil {
+		l.series.Expect(min(fewestWrites*min(bytes, maxWrite), free/surgeShare))
+	}
 }
 
 // advance goes on to a segment with room for some bytes. The caller holds placing.

@@ -17,8 +17,6 @@ const (
 	maxSegment = 1 << 30
 	// keptToGrow stops a burst from calling for segments that are larger than all that retention keeps.
 	keptToGrow = 4
-	// A sudden load gets segments of maxSurge all the same, or of this share of a small disk.
-	maxSurge, surgeShare = 32 << 20, 1024
 	// One kept bundle holds a whole segment, so it must take many to fill a disk.
 	fewestSegments = 32
 	// maxBlindScan bounds what is read when every checkpoint has been lost.
@@ -51,7 +49,6 @@ func Open(cfg Config) (*Log, error) {
 	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
-		SurgeSize: min(disk.RoundUp(diskSize/surgeShare), maxSurge),
 	}, cfg.Names)
 	l.restore(cfg.Manifest)
 	for _, p := range l.loose {

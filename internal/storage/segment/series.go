@@ -35,8 +35,6 @@ type Config struct {
 	MinSize, MaxSize int64
 	// KeptToGrow is how many times a file's size must be in use before larger ones are made.
 	KeptToGrow int64
-	// SurgeSize is the size that files take at once, whatever is in use, when writing outruns Tend.
-	SurgeSize int64
 	// Shape gives a new, empty, direct file its size.
 	Shape func(f disk.File, size int64) error
 	// Fits, if set, says whether a new file may take so much space.
@@ -152,7 +150,6 @@ func (s *Series) search(number uint64) (int, bool) {
 func (s *Series) Advance(size int64) (Segment, error) {
 	seg, ok := s.ready(size)
 	if !ok {
-		s.surge()
 		var err error
 		if seg, err = s.prepare(size); err != nil {
 			return Segment{}, err

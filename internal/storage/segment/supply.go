@@ -28,14 +28,11 @@ func (s *Series) pace() {
 	s.tends = 0
 }
 
-// surge notes that no file is ready. Each that is made meanwhile costs the writer two more syncs,
-// so a new load cannot wait for files to double their way up.
-func (s *Series) surge() {
+// Expect says that files under a size would fill too soon, however little is in use.
+func (s *Series) Expect(size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tends == 0 {
-		s.paced = max(s.paced, s.cfg.SurgeSize)
-	}
+	s.paced = min(max(s.paced, 1<<bits.Len64(uint64(size))/2), s.cfg.MaxSize)
 }
 
 // age notes a call of Tend, and reports whether released files are piling up unused.
