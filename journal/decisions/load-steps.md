@@ -14,7 +14,7 @@ They began at 1 MiB, and doubled about every third file. Only one was ever ready
 | 5 ms | 66 to 78 | 134 | 66 |
 | 10 ms | 90 to 108 | 452 | 108 |
 
-Large segments would waste a quiet cluster's disk. So they jump to 32 MiB only when two fill between two tendings, and never past a thousandth of the disk.
+Large segments would waste a quiet cluster's disk. I first had them jump to 32 MiB whenever two filled between two tendings. Eight tests of small disks and small retentions failed, and one store took 96 MiB to keep 8. Now a segment is sized for sixteen of the writes that are queueing, within a sixteenth of the retention and a thousandth of the free space.
 
 ## Grants
 

@@ -13,6 +13,7 @@ import (
 // Disk is the folder of one store, as datadir.Store has it.
 type Disk interface {
 	Append([]*batch.Bundle) error
+	Expect(segmentSize int64)
 	Mend([]*batch.Bundle) error
 	ReadBundle(payloads.Name) ([]byte, error)
 	ReadParts([]payloads.Part) ([][]byte, error)

@@ -8,16 +8,20 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/storage/bundlelog"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 const (
 	maxGroupBytes = 4 << 20
 	maxGroup      = 1024
+	// A segment should last for fewestWrites, and retention should keep fewestSegments.
+	fewestWrites, fewestSegments = 16, 16
 	// A write counts for at most maxSurprise more than twice the typical, so that one pause does not pass for a slow disk.
 	maxSurprise = 30 * time.Millisecond
 )
@@ -26,11 +30,13 @@ const (
 type Writer struct {
 	loop     loop.Loop
 	disk     Disk
+	trust    *identity.Trust
 	log      *slog.Logger
 	fatal    func(error)
 	queue    *fair.Queue[Write]
 	writing  bool
 	full     bool
+	latest   time.Duration // that a write took
 	took     measure.Average[time.Duration]
 	idle     func() // waits until nothing is left to write
 	Finished func() // follows the outcomes of each group
@@ -44,8 +50,8 @@ type Write struct {
 }
 
 // NewWriter gives fatal any error of the disk other than want of space.
-func NewWriter(l loop.Loop, disk Disk, log *slog.Logger, fatal func(error)) *Writer {
-	return &Writer{loop: l, disk: disk, log: log, fatal: fatal, Finished: func() {}, queue: fair.NewQueue[Write]()}
+func NewWriter(l loop.Loop, disk Disk, trust *identity.Trust, log *slog.Logger, fatal func(error)) *Writer {
+	return &Writer{loop: l, disk: disk, trust: trust, log: log, fatal: fatal, Finished: func() {}, queue: fair.NewQueue[Write]()}
 }
 
 // Add queues a bundle. The caller calls Start once it has added all that it has.
@@ -86,11 +92,30 @@ func (w *Writer) Start() {
 	}
 	w.setWriting(true)
 	var err error
-	began := w.loop.Now()
-	w.loop.Go(func() { err = w.disk.Append(bundles) }, func() {
-		w.took.Add(min(w.loop.Now().Sub(began), 2*w.took.Mean+maxSurprise), 16)
+	began, segment := w.loop.Now(), w.segmentFor(bundles[1:])
+	w.loop.Go(func() {
+		if segment > 0 {
+			w.disk.Expect(segment)
+		}
+		err = w.disk.Append(bundles)
+	}, func() {
+		w.latest = w.loop.Now().Sub(began)
+		w.took.Add(min(w.latest, 2*w.took.Mean+maxSurprise), 16)
 		w.finish(group, err)
 	})
+}
+
+// segmentFor returns the size of segment that a queue calls for, or 0 if any will do. Making one costs the
+// writer two more syncs, so unless those are quick, a sudden load cannot wait for segments to double their way up.
+func (w *Writer) segmentFor(queued []*batch.Bundle) int64 {
+	var bytes int64
+	for _, b := range queued {
+		bytes += int64(b.Size())
+	}
+	if bytes < bundlelog.MinSegment/2 || w.latest < time.Millisecond {
+		return 0
+	}
+	return min(fewestWrites*bytes, int64(w.trust.Cluster().Config.GetSettings().GetRetentionBytes()/fewestSegments))
 }
 
 // Typical returns the time that a group's write and sync take.

@@ -20,9 +20,6 @@ const maxWrite = 4 << 20
 // over. A file system that copies on write may refuse any number of writes, and then take one again.
 const maxHole = 4 * maxWrite
 
-// A segment should last for fewestWrites, if that takes no more than one part in surgeShare of the free space.
-const fewestWrites, surgeShare = 16, 1024
-
 // write is room that has been claimed for some bundles.
 type write struct {
 	segment segment.Segment
@@ -76,7 +73,6 @@ func (l *Log) claim(bundles []*batch.Bundle) (write, error) {
 	defer l.placing.Unlock()
 	length, count := frameSize(bundles[0]), 1
 	if l.end+length > l.active.Size || l.refused.Load() > maxHole {
-		l.expect(bundles[1:])
 		if err := l.advance(length); err != nil {
 			return write{}, err
 		}
@@ -93,18 +89,10 @@ func (l *Log) claim(bundles []*batch.Bundle) (write, error) {
 	return w, nil
 }
 
-// expect takes the bundles that queue behind one which needs a new segment. Making that costs the
-// writer two more syncs, so a sudden load cannot wait for segments to double their way up.
-func (l *Log) expect(queued []*batch.Bundle) {
-	var bytes int64
-	for _, b := range queued {
-		bytes += frameSize(b)
-	}
-	if bytes < l.active.Size/2 {
-		return
-	}
+// Expect has later segments take a size, however little the log holds, if the disk has a thousand times that free.
+func (l *Log) Expect(size int64) {
 	if free, _, err := l.fs.Space(); err == nil {
-		l.series.Expect(min(fewestWrites*min(bytes, maxWrite), free/surgeShare))
+		l.series.Expect(min(size, free>>10))
 	}
 }
 

@@ -147,6 +147,9 @@ func (s *Store) Append(bundles []*batch.Bundle) error {
 	return s.log.Append(bundles)
 }
 
+// Expect says that a load has come which calls for segments of a size.
+func (s *Store) Expect(size int64) { s.log.Expect(size) }
+
 // Mend is Append for bundles that a chapter lacks. Offer it to File afterwards.
 func (s *Store) Mend(bundles []*batch.Bundle) error {
 	if len(bundles) == 0 {

@@ -20,6 +20,6 @@ Going by the quickest peer alone was not enough, because empty bundles made ever
 
 ## Cost
 
-The first bundles still come up to f+1 times: ten of 1 MB took 12 MB, or 15 with a store. If f+1 peers are all silent, the next is asked after 350 ms, where it was 20.
+The first bundle still comes f+1 times, so ten of 1 MB took 12 MB. If f+1 peers are all silent, the next is asked after 350 ms, where it was 20.
 
 **Found by** the models that reviewed the fourth release.
