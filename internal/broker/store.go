@@ -35,7 +35,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	})
 	h = home.Start(home.Config{
 		Loop: loop.Named(cfg.Loop.Fork(), "feed"), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, Log: cfg.Log,
-		Live: s.Live(), Bulk: s.Bulk(), Delayed: s.Delayed, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
+		Live: s.Live(), Bulk: s.Bulk(), Delayed: s.Delayed, Delay: s.Delay, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
 	})
 	scrubbing := loop.Named(cfg.Loop.Fork(), "repair")
 	repair.KeepScrubbing(scrubbing, folder, s.Delayed, fatal)

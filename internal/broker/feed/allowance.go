@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// catchUpFactor makes an owner that is behind gain as fast as events arrive, whatever others read.
+	// catchUpFactor makes an owner that is behind gain as fast as events arrive, whatever others read. The leeway may add more.
 	catchUpFactor = 2
 	// maxEarned bounds what an owner that takes nothing saves up on one lane.
 	maxEarned = 1 << 20

@@ -19,7 +19,7 @@ func (f *Feed) showControls() {
 	m, now := f.cfg.Loop.Measures(), f.cfg.Loop.Now()
 	m.Show(tickGauge, f.pace.tick.Seconds())
 	m.Show(turnGauge, float64(f.pace.every))
-	m.Show(paidGauge, f.paid)
+	m.Show(paidGauge, f.paidNow())
 	throttled := false
 	for member, a := range f.accounts.All() {
 		m.ShowFor(shareGauge, member, float64(a.sending.Limit()))

@@ -32,8 +32,10 @@ type traffic struct {
 	rate  measure.Average[float64]
 }
 
+func (t *traffic) latest() float64 { return float64(t.bytes) / statusPeriod.Seconds() }
+
 func (t *traffic) measure() {
-	t.rate.Add(float64(t.bytes)/statusPeriod.Seconds(), 2)
+	t.rate.Add(t.latest(), 2)
 	t.bytes = 0
 }
 

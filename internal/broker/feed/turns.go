@@ -58,7 +58,11 @@ func (t turns) until(number, height uint64) (wait time.Duration, now bool) {
 	if (number+height)%t.every != 0 {
 		return 2 * t.tick, false
 	}
-	// Multiples of the golden ratio, as a fraction of 1<<64, spread consecutive numbers evenly.
-	const goldenRatio = 0x9e3779b97f4a7c15
-	return time.Duration((number / t.every * goldenRatio >> 32) * uint64(t.spread) >> 32), true
+	return spreadOver(t.spread, number/t.every), true
+}
+
+// spreadOver spreads consecutive numbers evenly over a time, as multiples of the golden ratio do.
+func spreadOver(d time.Duration, number uint64) time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 1<<64
+	return time.Duration((number * goldenRatio >> 32) * uint64(d) >> 32)
 }

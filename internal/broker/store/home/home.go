@@ -8,6 +8,7 @@ package home
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
@@ -30,6 +31,7 @@ type Config struct {
 	Bulk    payloads.Reader
 	// The rest is as in feed.Config.
 	Delayed               func() bool
+	Delay                 func() time.Duration
 	CacheBytes, SendBytes int64
 	Log                   *slog.Logger
 }
@@ -51,7 +53,7 @@ func Start(cfg Config) *Home {
 	h.recent = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.feed = feed.New(feed.Config{
 		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent,
-		Want: h.want, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
+		Want: h.want, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Delay: cfg.Delay, Log: cfg.Log,
 	})
 	h.old.cached, h.recent.cached = h.feed.Cached, h.feed.Cached
 	return h

@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// The machine is modelled by the delay of new events, which doubles while it sends more than it has spare.
+func TestOldEventsStartSlowlyAndSettleAtWhatTheMachineHasSpare(t *testing.T) {
+	const events, usual = 20, 20 * ms
+	for _, spare := range []int{16 << 20, 40 << 20} {
+		delay := usual
+		r := newRig(t, Config{Delay: func() time.Duration { return delay }})
+		for range events {
+			r.append(50_000, 0)
+			r.RunFor(50 * ms)
+		}
+		p, id := r.reader(1), uint64(0)
+		second := func() (bytes int) {
+			for range 4 {
+				p.bytes = 0
+				for range 25 {
+					if id == 0 || p.lastPart().GetEnd() == events {
+						p.deliveries, id = nil, id+1
+						transport.Send(p.conn, &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: id, Credit: plenty}}})
+					}
+					r.append(10, 1)
+					r.RunFor(10 * ms)
+				}
+				if bytes, delay = bytes+p.bytes, usual; 4*p.bytes > spare {
+					delay = 2 * usual
+				}
+			}
+			return bytes
+		}
+		if first := second(); first > 2*minPaid {
+			t.Errorf("%d MiB were sent in the first second", first>>20)
+		}
+		second()
+		sent := 0
+		for range 4 {
+			sent += second() / 4
+		}
+		if sent < spare*7/10 || sent > spare*12/10 {
+			t.Errorf("with %d KiB a second to spare, %d were sent", spare>>10, sent>>10)
+		}
+	}
+}
+
+func TestADelayThatGivingWayDoesNotMendBecomesTheUsualOne(t *testing.T) {
+	var l leeway
+	l.lift()
+	l.note(20 * ms)
+	l.adjust(0, 0)
+	slowed := func(surveys int) float64 {
+		for range surveys {
+			l.note(60 * ms)
+			l.adjust(max(l.rate, minPaid), 0)
+		}
+		return l.rate
+	}
+	if first, later := slowed(3), slowed(20); first > minPaid || later < 4*minPaid {
+		t.Errorf("the rate was %.0f at first, and %.0f later", first, later)
+	}
+}
