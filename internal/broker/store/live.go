@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/storelink"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -30,7 +31,12 @@ type pushedEvent struct {
 }
 
 // Expect implements payloads.Live.
-func (lv Live) Expect(lanes []lane.ID) { lv.s.cfg.Loop.Post(func() { lv.s.siblings.expect(lanes) }) }
+func (lv Live) Expect(lanes []lane.ID) {
+	lv.s.cfg.Loop.Post(func() {
+		lv.s.siblings.expect(lanes)
+		lv.s.pusher.route(&lv.s.pusher.own, lanes)
+	})
+}
 
 // Peek implements payloads.Live.
 func (lv Live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
@@ -70,6 +76,21 @@ func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byt
 			})
 		}
 	})
+}
+
+// keepOwn copies out a bundle's events for this store's home while they are in the processor's cache. Its check has hashed them.
+func (s *Store) keepOwn(ref batch.Ref, items []*batch.Item) {
+	size := 0
+	for _, item := range items {
+		size += len(item.Event)
+	}
+	events, buffer := make([]pushedEvent, len(items)), make([]byte, size)
+	for i, item := range items {
+		n := copy(buffer, item.Event)
+		events[i], buffer = pushedEvent{item.At, buffer[:n:n], item.Digest}, buffer[n:]
+	}
+	s.pushedBytes.Add(int64(size))
+	s.pushed.add(ref, events, size+len(items)*storelink.PartCost)
 }
 
 // takePushed runs off the loop, and so before any answer that follows.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -24,9 +25,12 @@ const (
 // pusher sends each home the events that it expects while they are being ordered, so that they are
 // there when their block comes. Nothing rests on it, since a home asks for whatever it lacks.
 type pusher struct {
-	loop    loop.Loop
-	homes   []*expectant
-	routes  map[lane.ID][]*expectant
+	loop   loop.Loop
+	homes  []*expectant
+	routes lane.Table[[]*expectant]
+	// own is this store's home, which has no connection.
+	own     expectant
+	keepOwn func(batch.Ref, []*batch.Item)
 	resting bool // since the last frames went
 }
 
@@ -58,11 +62,11 @@ func (e *expectant) is(other *expectant) bool { return e == other }
 
 func (p *pusher) route(e *expectant, lanes []lane.ID) {
 	for _, id := range e.lanes {
-		p.routes[id] = slices.DeleteFunc(p.routes[id], e.is)
+		p.routes.Set(id, slices.DeleteFunc(p.routes.Get(id), e.is))
 	}
-	e.lanes = lanes
-	for _, id := range lanes {
-		p.routes[id] = append(p.routes[id], e)
+	e.lanes = slices.DeleteFunc(slices.Clone(lanes), func(id lane.ID) bool { return id.Number >= identity.MaxLanes })
+	for _, id := range e.lanes {
+		p.routes.Set(id, append(p.routes.Get(id), e))
 	}
 }
 
@@ -71,10 +75,14 @@ func (p *pusher) push(b *batch.Bundle) {
 	for i := range b.Batches {
 		for j := range b.Batches[i].Events {
 			item := &b.Batches[i].Events[j]
-			for _, e := range p.routes[item.Lane] {
+			for _, e := range p.routes.Get(item.Lane) {
 				e.taken = append(e.taken, item)
 			}
 		}
+	}
+	if own := &p.own; len(own.taken) > 0 {
+		p.keepOwn(b.Ref, own.taken)
+		own.taken = slices.Delete(own.taken, 0, len(own.taken))
 	}
 	for _, e := range p.homes {
 		if len(e.taken) > 0 && len(e.taken) <= storelink.MaxReadParts && e.conn.Queued() <= deepQueue && e.sent.get(b.Ref) == nil {
