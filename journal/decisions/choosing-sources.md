@@ -280,3 +280,41 @@ On 8 processors the clearing scenario still misses its goal. `3737678` had a p99
 They went for stalling or at a handoff's deadline. `a6ce092` had lost 450 to 642, though beside a second cluster. The servers take 5.8 of the 8 processors, and all 510 clients get the rest.
 
 The same work changed [the rules for choosing sources](#trimming-the-first-rules).
+
+## Sources that are merely slow
+
+I expected two stores that are frozen for 75 ms in every 100 to be much of the tail of `slow-machines.toml`. They are not. On a quiet machine, in one run each at `bb60708d`, the p99 was 70 ms with only those stores slow, and 137 with the relay too.
+The rest was the slow workers. Other kinds of slowness were handled worse, because a source got a rival only once it was late half the time. Now it also gets one if it was late in three of the last eight surveys, and four times as much as another source.
+These are seven workers on the simulated host, over 12 s:
+
+| Brokers frozen | Before | After |
+|---|---|---|
+| Three, for 15 ms in 20 | Events were late for 8 s | 2 s |
+| Three, for 60 ms in 400 | Late throughout, since no worker left them | Under 1 s |
+| Three, for 200 ms in 1,000 | Late throughout | 2 s |
+| Three, for 75 ms in 100 | Under 1 s | The same |
+| All seven, for 75 ms in 100 | 130 sources added | 28 |
+| All seven, for 15 ms in 20 | 25 sources added | 31 |
+
+My first rule went by the time late alone. It left in half a second, but one pause then moved every worker. The gain in the fifth row is from a second change: among 2f+1 sources, none is added that was slow when it was last tried.
+A liar that sends early makes the others look slow. But a rival needs a clean record, so each other broker is tried about once a minute.
+
+## A link that is full of small frames
+
+A worker whose link carried half of what it needed went to seven sources, and dropping them did not help, since each had a megabyte queued. Of about 970 events that the link could carry in 6 s, it got 416.
+Hanging up on a source that is dropped from a full link made that 772. Frames now also say when they were sent, so that a standing queue shows even where each frame arrives whole. By itself that gained nothing in this test, whose link
+moves 16 KiB at a time. Together, it kept the worker at three sources, where it had gone back to four.
+
+## After an outage
+
+With links that carry twice the load, workers still took 4.8 copies of each event after a power loss, and added about 430 spares. These are the seconds until all was normal after an outage of 5 s, for two or three seeds of the `PowerLoss` case:
+
+| A wait is excused while f+1 sources | Seconds | |
+|---|---|---|
+| Before | 15.8, 18.6 | |
+| Are sending, and most brokers are delayed or the lanes are behind, for up to 15 s | 11.5, 15.2 | Two liars could keep lanes behind for good |
+| Say that they have more waiting, for up to 3 s | 16.1, 16.5, 15.7 | The word came and went with each frame, and spares doubled. One honest source is often at the end while two are behind |
+| Are sending, within three times the length of an outage, for up to 15 s | 10.2, 12.0, 14.1 | One lane was lost |
+| **The same, for up to 3 s** | 13.1, 12.9, 13.8 | |
+
+An outage is a time with fewer than f+1 brokers in reach, so no f can cause one. Just after one, a liar that goes on sending can hold a lane up for 3 s longer than otherwise.

@@ -341,3 +341,11 @@ On the simulated host, 14 workers with rationed sources and one unrationed sourc
 
 Events much larger than 16 KiB make a round longer than the consumer expects, so it may still add spares. A reader that follows the end of a lane
 under a ration is timed as if it were not rationed. The lab's workers share one process, and I suspect that process of the remaining stalls.
+
+## A busy lane's share of memory
+
+An even share of 64 MiB gave one lane of 512 only 128 KiB a round trip, or 1.3 MiB/s at 65 ms. Three quarters are still shared evenly. The rest goes to lanes whose consumer takes twice its share within about half a second, so a slow handler gets none.
+On the simulated host, with Linux's largest default send buffer of 4 MiB, that lane now keeps up with 64 MiB/s after a second, and catches up at about 130. With the host's own buffer of 256 KiB it reached 24.
+
+Credit cannot be taken back, so a lane that goes quiet would keep the pool. A message that lowers credit would need an answer from every source, liars included. Subscribing again does the same with no new message, and is done only when another lane wants the room.
+By doubling, a share reached 3 MiB in 1.25 s. Going straight to twice what was taken, it reaches 16 in 0.75.

@@ -55,3 +55,11 @@ With two members dead, one store of each other member was frozen for 6 s, again 
 No read or acknowledgement then waited over 1.3 s, in 40 simulated rounds and 9 with real processes. It needs no vote. A consumer that is far behind now waits until the pulls have come back to its events. Events whose every copy is frozen must still wait for the thaw.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Under load, the cut was noticed late
+
+With real processes, five members' cuts still stopped deliveries for 2.2 s. The tests had next to no load. A live link was allowed a tick for each 256 KiB that it owed, and under load it came to owe more faster than the ticks passed.
+At 25 MB/s the simulator had delivered nothing after 3 s. Arriving bytes already count as heard, so the allowance is now only for reads of a disk, and the worst event takes 1.2 s.
+
+Where a third store reaches both ends, the two now stop serving after a second, which took that case from 1.4 to 1.1 s. A feed also retries a missing event after an eighth of the time that it has waited, which was not measured by itself.
+See `TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond`. It was not run again with real processes.
