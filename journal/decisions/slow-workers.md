@@ -47,6 +47,7 @@ A review in which 300 of 3,000 workers shed, on 4,096 lanes, took 5.4 ms on a cr
 - **Late commits as the sign of a full link.** On a crowded machine with two slow stores, commits took up to a second, and healthy workers shed lanes. A worker now compares each arrival with its block's time, which shows a queue wherever it is.
 - **That alone.** It shows the cluster's queues too. After a power loss on narrow links, healthy workers shed 3 to 80 lanes, and on an overloaded cluster up to 16. The first is now 0, since nothing moves for four times an outage's length. For the second, a worker whose events come late shows no room, and nothing moves while those have two thirds of the lanes. Two such cases then moved nothing in 20 seeds, against 4 of 16. Beside a group that was far behind on starved cores, 2 seeds of 10 still lost lanes. I did not find why, and the next 8 lost none.
 - **The mean wait for vouchers as the sign of strain.** It rises only once a voucher has come, which took 2 s on a link that had just filled. One that is still awaited counts now. A handoff needs its vouchers too, so on real processes it paused 10 s until the fetcher stopped adding spares on such a link, and 3.5 s since.
+- **Judging only the events that come.** In one seed of 59, a link was so full that nothing was verified for a minute, and the worker took its lanes for quiet. One that has had neither events nor its vouchers for 2.5 s now states next to no speed.
 - **Lanes' moving sums as they were.** A giver keeps the lanes that seem lightest, and many of those were only lucky. It kept 90% of its speed where 67% was meant, and fell behind again. Each sum now moves one standard deviation toward the mean, which took 102 moves to 80.
 - **Hope for a worker that is always busy.** A slow one with overlapping calls regained lanes and lost them again: 136 moves, and a p99 of 0.51 s. After shedding, it must be as quick as it ever was.
 

@@ -10,9 +10,14 @@ const (
 
 // Strained reports whether the consumer's own link or processor may be holding its events up.
 func (f *Fetcher) Strained() bool {
-	now, queueing := f.loop.Now(), f.choice.queueing.Mean
-	if len(f.vouchers) > 0 { // the mean shows a wait only once it is over
-		queueing = max(queueing, now.Sub(f.vouchers[0].since)-2*f.choice.roundTrip)
+	queueing := max(f.choice.queueing.Mean, f.Unvouched()-2*f.choice.roundTrip) // the mean shows a wait only once it is over
+	return f.linkFull(f.loop.Now()) || f.lateness.Mean > strainedLateness || queueing > strainedQueueing
+}
+
+// Unvouched is how long the oldest request for vouchers has waited.
+func (f *Fetcher) Unvouched() time.Duration {
+	if len(f.vouchers) == 0 {
+		return 0
 	}
-	return f.linkFull(now) || f.lateness.Mean > strainedLateness || queueing > strainedQueueing
+	return f.loop.Now().Sub(f.vouchers[0].since)
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
@@ -45,12 +46,16 @@ func (in *intake) add(arrived time.Time, events []fetch.Event) {
 }
 
 // measure ends a period.
-func (in *intake) measure(now time.Time, period time.Duration, strained bool) {
+func (in *intake) measure(now time.Time, period time.Duration, fetcher *fetch.Fetcher, leased bool) {
 	came := in.latest.TakeAllBut(0)
 	if came.Events > 0 || now.Sub(in.since) > latePeriods*period {
 		in.rate, in.starved = 0, false
 	}
 	if came.Events == 0 {
+		// A link can be so full that nothing is verified at all. On a topic that is only quiet, vouchers come.
+		if quiet := min(now.Sub(in.since), fetcher.Unvouched()); leased && quiet > latePeriods*period {
+			in.rate, in.starved = math.SmallestNonzeroFloat64, true
+		}
 		return
 	}
 	if in.onTime.IsZero() || came.Since.Before(in.onTime) {
@@ -68,7 +73,7 @@ func (in *intake) measure(now time.Time, period time.Duration, strained bool) {
 	}
 	if late > 1 { // it may be late once for a lane that it has taken over
 		in.rate = float64(events) / now.Sub(first.since).Seconds()
-		in.starved = strained && late == intakePeriods && last.delay >= max(first.delay, 2*period)
+		in.starved = fetcher.Strained() && late == intakePeriods && last.delay >= max(first.delay, 2*period)
 	}
 }
 

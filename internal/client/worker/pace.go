@@ -34,7 +34,7 @@ func (r *Runner) keepPace() {
 	if g.intake.starved && slices.ContainsFunc(held, (*Lane).Wanted) {
 		g.intake.suspend(now) // their events still come, and are not counted
 	} else {
-		g.intake.measure(now, g.period, s.fetcher.Strained())
+		g.intake.measure(now, g.period, s.fetcher, s.pulse.leased())
 	}
 	g.measure(now, lanes, len(r.calls.line) > 0)
 	if cluster.Rules() < identity.FifthRules {
