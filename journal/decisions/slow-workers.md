@@ -40,6 +40,15 @@ These are single runs of 120 s in the simulator, on 512 lanes, made as the work 
 | An outage of 5 s, or one call of 1.5 s | | 0 |
 | 12 lanes are flooded, among 30 workers | 0.04 s in the others | 193, and nobody was held back |
 
+On real processes, one AMD EPYC virtual machine of 32 cores played `slow-machines.toml` at 40,000 events/s for 20 s. The first two rows took turns, and differ only in whether lanes move for load. Figures start 5 s after the workers slow down.
+
+| Run | p99, ms | The worst second's p99 | Stolen cores | µs an event |
+|---|---|---|---|---|
+| Without moves for load | 6,144, 6,554, 6,963 | Over 6,800, and the group was still behind at the end | 11.4, 0.02, 0.01 | 393, 361, 361 |
+| With them | 102, 42, 44 | 870, 757, 839 | 11.8, 0.01, 0.03 | 395, 359, 370 |
+| The slow workers alone, once | 230, where acknowledgements had 223 | 778 | 4.1 | 404 |
+| Three workers with links of 19 Mbit/s instead, once | 43 | 3,317 | 0.01 | 365 |
+
 A review in which 300 of 3,000 workers shed, on 4,096 lanes, took 5.4 ms on a crowded machine (`BenchmarkShedding`). Two fifths of that was one needless count, which is gone. While nobody is behind or limited, a review only looks at each worker's flags.
 
 ## What failed
@@ -77,6 +86,6 @@ A lost site's lanes paused for 3.4 s, nearly all of it the session timeout. And 
 2. **Read answers off the loop.** That does nothing where the link or the whole process is late. Rejected on paper.
 3. **Let each heartbeat ask for its promise.** Chosen. A slow worker asks for a timeout and three of its round trips, up to four timeouts. A prompt one asks for half, and a broker makes use of that only if it has not heard the member's own broker either. It costs no heartbeat and no vote, since an answer without the field means one timeout.
 
-In `site-lost.toml` at 5,000 events/s, the longest takeover fell from 3.3 s to 1.8 s, in one run each. A simulated worker whose round trip grew to 4 s was without a lease for under 0.3 s.
+In `site-lost.toml` at 5,000 events/s, the longest takeover fell from 3.3 s to 1.8 s, in one run each. At the full 40,000 it was 1.8 s too, in one run with a silence of 7 s, and no healthy worker lost a lane. A simulated worker whose round trip grew to 4 s was without a lease for under 0.3 s.
 
 The price is that a prompt worker's calls pause if an answer suddenly takes over 450 ms, where it had 1.5 s. And a worker that pauses for a second or more, just as its member's broker freezes, can lose its session. As before, a promise ends with its connection, so a broker that restarts waits only one timeout.
