@@ -11,7 +11,9 @@ import (
 const (
 	minPatience, maxPatience = 100 * time.Millisecond, 5 * time.Second
 	// lastPatience is how far maxPatience grows while one relay after another fails.
-	lastPatience       = 5 * time.Minute
+	lastPatience = 5 * time.Minute
+	// The worst wait fades over worstFades, however many results come meanwhile, and over at least 64 of them.
+	worstFades         = time.Second
 	minGrace, maxGrace = 50 * time.Millisecond, time.Second
 )
 
@@ -70,12 +72,13 @@ func (w *watch) close() {
 
 func (w *watch) answered(b *Batch) {
 	w.heard = w.p.loop.Now()
+	faded := w.worst.Seconds() * min(w.heard.Sub(w.began).Seconds()/worstFades.Seconds(), 1.0/64)
 	took := w.heard.Sub(b.sentAt)
 	w.longest, w.left = min(max(2*took, maxPatience), w.longest), 0
 	w.began, w.sending = w.heard, false
 	// One stall must not make the relay look slow after it.
 	w.typical.Add(min(took, w.heard.Sub(w.came), 2*w.typical.Mean+minPatience), 8)
-	w.worst = max(w.worst-w.worst/64, min(w.unexplained(b.sentAt), maxGrace))
+	w.worst = max(w.worst-time.Duration(faded*float64(time.Second)), min(w.unexplained(b.sentAt), maxGrace))
 	if w.route.guest() { // or a hostile relay could slow it unseen, by granting little
 		took += b.creditWait(max(w.p.pace, w.route.beat.every))
 	}
