@@ -116,7 +116,11 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		}
 	}
 	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {
-		return nil, fmt.Errorf("version %d of the rules cannot make this change: run tallylog cluster upgrade first", rules)
+		lacked := "stores, skips, reading keys or overlap of CAs"
+		if rules >= identity.ThirdRules {
+			lacked = "place for this change"
+		}
+		return nil, fmt.Errorf("version %d of the rules has no %s: run tallylog cluster upgrade first", rules, lacked)
 	}
 	checked, err := current.Next(next)
 	if err != nil {
