@@ -148,7 +148,7 @@ func SetStores(member string, addresses ...string) Change {
 func ReplaceMember(card Card) Change {
 	return changeNamed("member", card.Name, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
 		m := c.Members[i]
-		m.Ca, m.BrokerKey, m.Address, m.FormerCa = card.CA, card.BrokerKey, card.Address, nil
+		m.Ca, m.BrokerKey, m.Address, m.FormerCa = config.Card(card).Wire().Ca, card.BrokerKey, card.Address, nil
 		if identity.RulesOf(c).HavePrivateTopics() {
 			m.ReadingKey = card.ReadingKey
 		}
@@ -163,11 +163,11 @@ func ReplaceMember(card Card) Change {
 // of the old CA go on working until [RetireCA].
 func ChangeCA(card Card) Change {
 	return changeNamed("member", card.Name, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
-		m := c.Members[i]
-		if bytes.Equal(m.Ca, card.CA) {
+		m, ca := c.Members[i], config.Card(card).Wire().Ca
+		if bytes.Equal(m.Ca, ca) {
 			return fmt.Errorf("%s has the CA on that card already: tallylog setup new-ca makes another", card.Name)
 		}
-		m.Ca, m.FormerCa = card.CA, m.Ca
+		m.Ca, m.FormerCa = ca, m.Ca
 		return nil
 	})
 }

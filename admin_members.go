@@ -1,6 +1,8 @@
 package tallylog
 
 import (
+	"fmt"
+
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -8,8 +10,33 @@ import (
 
 // AdmitMember makes the card's member a candidate, which sees every open topic at once, and votes once it has the
 // history. It takes any seat that an expulsion left empty. It joins each list of an open topic or its groups that has every voter.
-func AdmitMember(card Card) Change {
-	return Change{apply: func(c *wire.Cluster) error { return identity.Admit(c, config.Card(card).Wire()) }}
+//
+// A card with no broker key makes a participant, which joins the same lists and never votes. One change may admit many of those.
+func AdmitMember(cards ...Card) Change {
+	return Change{apply: func(c *wire.Cluster) error {
+		for _, card := range cards {
+			if err := identity.Admit(c, config.Card(card).Wire()); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
+// UpdateAllowance changes a participant's.
+func UpdateAllowance(participant string, edit func(*Allowance)) Change {
+	if edit == nil {
+		return needsEdit
+	}
+	return changeNamed("member", participant, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
+		allowance := config.AllowanceOf(c.Members[i])
+		if allowance == nil {
+			return fmt.Errorf("%s is no participant, so the cluster's settings limit it", participant)
+		}
+		edit((*Allowance)(allowance))
+		c.Members[i].Allowance = allowance.Wire()
+		return nil
+	})
 }
 
 // SwapMember is AdmitMember for a candidate that takes a voter's place. That one then leaves as by [RemoveMember].
@@ -18,7 +45,7 @@ func SwapMember(card Card, leaver string) Change {
 }
 
 // RemoveMember ends a member's vote and its clients for good, once a quorum of the others have all history. It also
-// drops a candidate, or closes the seat that an expelled member left empty.
+// drops a candidate or participant at once, or closes the seat that an expelled member left empty.
 func RemoveMember(member string) Change { return changeVoter(member, identity.Remove) }
 
 // ExpelMember shuts a member out at once and for good. Its seat counts as a fault until it is filled or closed.

@@ -60,9 +60,11 @@ type GroupConfig struct {
 	// it on only for a group whose Kafka programs must seek forward, such as those that keep offsets in a
 	// database. See "Seeking forward" in journal/decisions/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
+	// MayStall is how many of its members may be hostile, if participants make that more than f. Only delays depend on it.
+	MayStall uint32 `toml:"may_stall,omitempty" json:"may_stall,omitzero"`
 }
 
-// Card is what a member tells the others about itself. It holds no secret.
+// Card is what a member tells the others about itself. It holds no secret. A participant's has no address or broker key.
 type Card struct {
 	Name    string `toml:"name" json:"name"`
 	Address string `toml:"address" json:"address"`
@@ -73,6 +75,19 @@ type Card struct {
 	Stores []string `toml:"stores,omitempty" json:"stores,omitempty"`
 	// ReadingKey is what private topics' events are encrypted to.
 	ReadingKey config.Base64 `toml:"reading_key,omitempty" json:"reading_key,omitempty"`
+}
+
+// Allowance is what a participant may use. Zero means the default.
+type Allowance struct {
+	// Requests include commits. A large one counts once for each 4 KiB.
+	Requests uint32 `json:"requests_per_second"`
+	// Batches and Bytes are what its producers may send through any one relay.
+	Batches   uint32 `json:"batches_per_second"`
+	Bytes     Size   `json:"bytes_per_second"`
+	Producers uint32 `json:"producers"`
+	Workers   uint32 `json:"workers"`
+	// Connections is for each server. Its admins have as many again.
+	Connections uint32 `json:"connections"`
 }
 
 // Duration is a struct whose one field is an embedded time.Duration, so make one with

@@ -2,9 +2,12 @@ package tallylog
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -47,4 +50,23 @@ func (c *Client) exportChain(ctx context.Context, patience time.Duration) (*iden
 // lacksKeysOrEra reports whether a client that started from then would believe signatures that count no more.
 func lacksKeysOrEra(then, now *identity.Cluster) bool {
 	return then.Era().Serial < now.Era().Serial || then.Roster().Number() < now.Roster().Number() || len(replacedSince(then, now)) > 0
+}
+
+// knowing returns a configuration that has a member of whom f+1 brokers have told, which may be newer than the client's.
+func (c *Client) knowing(ctx context.Context, m wire.MemberID) (*identity.Cluster, error) {
+	for c.conn.Cluster().Member(m) == nil {
+		ordered, err := blocking.OrUnordered(ctx, func(ctx context.Context) (bool, error) {
+			_, err := c.conn.Describe(ctx)
+			return true, err
+		}, func(ctx context.Context) (bool, error) {
+			_, err := c.exportChain(ctx, blocking.TimeLeft(ctx))
+			return false, err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("cannot learn the name of member %d: %w", m, client.Unasked(err))
+		} else if ordered { // if it is still unknown, a recovery has given up its admission
+			break
+		}
+	}
+	return c.conn.Cluster(), nil
 }

@@ -35,8 +35,10 @@ type MemberInfo struct {
 	Banned bool `json:"banned"`
 	// Revoked lists the serial numbers of certificates, in hexadecimal.
 	Revoked []string `json:"revoked"`
-	// Standing is "voter", "candidate", "leaving", "draining" or "left".
+	// Standing is "voter", "candidate", "leaving", "draining", "participant" or "left".
 	Standing string `json:"standing"`
+	// Allowance is nil unless it is a participant. CA is then only the key of its CA.
+	Allowance *Allowance `json:"allowance,omitempty"`
 	// FormerCA is set from ChangeCA until RetireCA.
 	FormerCA config.Base64 `json:"former_ca,omitempty"`
 }
@@ -74,7 +76,7 @@ func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
 		info.Groups = append(info.Groups, GroupConfig(group))
 	}
 	for id, m := range current.Members {
-		member := MemberInfo{id, Card(config.CardOf(m)), m.Banned, []string{}, health.Standing(roster, wire.MemberID(id), m), m.FormerCa}
+		member := MemberInfo{id, Card(config.CardOf(m)), m.Banned, []string{}, health.Standing(roster, wire.MemberID(id), m), (*Allowance)(config.AllowanceOf(m)), m.FormerCa}
 		for _, serial := range m.Revoked {
 			member.Revoked = append(member.Revoked, hex.EncodeToString(serial))
 		}

@@ -93,8 +93,14 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 	if err != nil {
 		return nil, err
 	}
-	info, cluster := result.GetGroup().GetInfo(), c.conn.Cluster()
-	memberName := func(id uint32) string { return cluster.Member(wire.MemberID(id)).GetName() }
+	info := result.GetGroup().GetInfo()
+	var unnamed error
+	memberName := func(id uint32) string {
+		if unnamed == nil {
+			_, unnamed = c.knowing(ctx, wire.MemberID(id))
+		}
+		return c.conn.Cluster().Member(wire.MemberID(id)).GetName()
+	}
 	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion()}
 	g.ArrivalRate, g.CommitRate = float64(info.GetArrivalRate())/group.RatePeriod.Seconds(), float64(info.GetCommitRate())/group.RatePeriod.Seconds()
 	for number, l := range info.GetLanes() {
@@ -120,6 +126,9 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 		g.Penalties = append(g.Penalties, Penalty{
 			Member: memberName(p.Member), Lanes: int(p.Lanes), Strikes: int(p.Strikes), Wait: time.Duration(p.Wait), Reason: cmp.Or(offences[p.Offence], p.Reason),
 		})
+	}
+	if unnamed != nil {
+		return nil, unnamed
 	}
 	return g, nil
 }

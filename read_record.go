@@ -86,6 +86,12 @@ func (c *Client) openIn(ctx context.Context, topic *wire.Topic, laneNumber uint3
 			*r = Record{Lane: int(laneNumber), Offset: first + uint64(i), Timestamp: time.Unix(0, 0), Appended: time.Unix(0, 0), Err: ErrLost}
 			continue
 		}
+		if cluster.Member(e.Origin.Member) == nil {
+			var err error
+			if cluster, err = c.knowing(ctx, e.Origin.Member); err != nil {
+				return records[:i], err
+			}
+		}
 		*r = newRecord(cluster, laneNumber, first+uint64(i), e.Event, e.Origin)
 		plain, _, err := c.open(ctx, e, r.Offset)
 		r.fill(plain, err)

@@ -113,5 +113,8 @@ func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.
 	if err != nil {
 		return Finding{}, err
 	}
+	if latest.Member(event.Origin.Member) == nil {
+		return Finding{}, fmt.Errorf("its sender, member %d, was admitted after the cluster file was made", event.Origin.Member)
+	}
 	return Finding{Fingerprint: cluster.ID.String(), Event: newProvenEvent(latest, event)}, nil
 }

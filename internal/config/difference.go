@@ -52,10 +52,11 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	for _, m := range c.Members {
 		all["member "+m.Name] = fields(struct {
 			Card
+			*Allowance
 			Banned   bool   `json:"banned"`
 			FormerCA Base64 `json:"former_ca,omitempty"`
 			Left     bool   `json:"left,omitempty"`
-		}{CardOf(m), m.Banned, m.FormerCa, m.Left})
+		}{CardOf(m), AllowanceOf(m), m.Banned, m.FormerCa, m.Left})
 	}
 	for _, t := range c.Topics {
 		all["topic "+t.Name] = fields(TopicOf(whole, t))

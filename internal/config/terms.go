@@ -25,6 +25,29 @@ type Card struct {
 	ReadingKey Base64 `toml:"reading_key,omitempty" json:"reading_key,omitempty"`
 }
 
+// Allowance is what a participant may use. Zero means the default.
+type Allowance struct {
+	Requests    uint32 `json:"requests_per_second"`
+	Batches     uint32 `json:"batches_per_second"`
+	Bytes       Size   `json:"bytes_per_second"`
+	Producers   uint32 `json:"producers"`
+	Workers     uint32 `json:"workers"`
+	Connections uint32 `json:"connections"`
+}
+
+// AllowanceOf returns nil unless the member is a participant.
+func AllowanceOf(m *wire.Member) *Allowance {
+	if a := identity.AllowanceOf(m); a != nil {
+		return &Allowance{a.Requests, a.Batches, Size(a.Bytes), a.Producers, a.Workers, a.Connections}
+	}
+	return nil
+}
+
+// Wire returns the allowance as a member's entry holds it.
+func (a Allowance) Wire() []byte {
+	return wire.Encode(&wire.Allowance{Requests: a.Requests, Batches: a.Batches, Bytes: uint64(a.Bytes), Producers: a.Producers, Workers: a.Workers, Connections: a.Connections})
+}
+
 // Terms are all that members agree on, but for their cards. It is the readable
 // form of a wire.Cluster: names in place of ids, and units on numbers.
 type Terms struct {
@@ -74,6 +97,8 @@ type Group struct {
 	// AllowSkips lets Kafka consumers seek past uncommitted events (gain not measured). It is off, since they
 	// are skipped for every member. It suits programs that must seek forward. See journal/decisions/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
+	// MayStall is how many of its members may be hostile, if that is more than f.
+	MayStall uint32 `toml:"may_stall,omitempty" json:"may_stall,omitzero"`
 }
 
 var copiesNames = []string{wire.Copies_COPIES_FULL: "full", wire.Copies_COPIES_DIGEST: "digest"}
@@ -81,9 +106,14 @@ var copiesNames = []string{wire.Copies_COPIES_FULL: "full", wire.Copies_COPIES_D
 // Wire returns the member as a configuration first lists it.
 func (c Card) Wire() *wire.Member {
 	m := &wire.Member{Name: c.Name, Address: c.Address, BrokerKey: c.BrokerKey, Ca: c.CA, ReadingKey: c.ReadingKey}
-	identity.SetStores(m, c.Stores...)
+	if identity.SetStores(m, c.Stores...); c.Participant() {
+		m.Ca = identity.ParticipantCA(c.Name, c.CA)
+	}
 	return m
 }
+
+// Participant reports whether the member runs no broker.
+func (c Card) Participant() bool { return len(c.BrokerKey) == 0 }
 
 // CardOf undoes Card.Wire.
 func CardOf(m *wire.Member) Card {
@@ -142,7 +172,7 @@ func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
 func GroupOf(c *wire.Cluster, g *wire.Group) Group {
 	return Group{
 		g.Name, c.Topics[g.Topic-1].Name, MemberNames(c, g.Members), copiesNames[g.Copies],
-		duration(g.SessionTimeout), duration(g.HandoffDeadline), duration(g.StallAge), g.AllowSkips,
+		duration(g.SessionTimeout), duration(g.HandoffDeadline), duration(g.StallAge), g.AllowSkips, g.MayStall,
 	}
 }
 
@@ -189,6 +219,7 @@ func (g Group) Wire(c *wire.Cluster, start []uint64) (*wire.Group, error) {
 		HandoffDeadline: g.HandoffDeadline.Nanoseconds(),
 		StallAge:        g.StallAge.Nanoseconds(),
 		AllowSkips:      g.AllowSkips,
+		MayStall:        g.MayStall,
 	}, nil
 }
 

@@ -20,7 +20,7 @@ func (m *member) grantProducers() {
 	for i, p := range m.producers {
 		demands[i] = float64(p.unansweredBytes)
 	}
-	m.grant = credit.ProducerGrant(m.window, maxWaiting/2, demands)
+	m.grant = credit.ProducerGrant(m.window, m.maxWaiting()/2, demands)
 }
 
 // nextWord returns how soon the host's producers will be told again to wait, or zero if they should not.

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
@@ -23,6 +24,8 @@ const (
 // member is all of one member's producers at this relay.
 type member struct {
 	own            bool
+	allowance      *wire.Allowance // nil unless it is a participant
+	crowd          *crowd          // likewise
 	valve          *fair.Valve
 	batches, bytes *rate.Limiter // as guests
 	sends          *rate.Limiter // batches again, as they leave, since a held connection has read many ahead
@@ -62,6 +65,20 @@ func (m *member) charge(batches, bytes int) {
 	}
 }
 
+// carry counts bytes into the stream, or out of it.
+func (m *member) carry(bytes int) {
+	if m.outstanding += bytes; m.crowd != nil {
+		m.crowd.outstanding += bytes
+	}
+}
+
+func (m *member) maxWaiting() int {
+	if m.crowd != nil {
+		return participantWaiting
+	}
+	return maxWaiting
+}
+
 // windowOf returns a member's window. That of guests is the least while bundles are late, or at a last resort.
 func (s *stream) windowOf(m *member, lastResort bool) int {
 	switch {
@@ -74,6 +91,10 @@ func (s *stream) windowOf(m *member, lastResort bool) int {
 }
 
 func (m *member) adjust(now time.Time, window int, batches rate.Limit) {
+	if m.crowd != nil {
+		m.follow(now, window)
+		return
+	}
 	m.window = window
 	m.bytes.SetLimitAt(now, rate.Limit(windowsPerSecond*m.window))
 	for _, allowance := range []*rate.Limiter{m.batches, m.sends} {
@@ -83,20 +104,27 @@ func (m *member) adjust(now time.Time, window int, batches rate.Limit) {
 }
 
 // guestPace is the time between one guest's batches that leaves half of its member's allowance unused.
+// A participant has nowhere else to go, so it leaves less.
 func (m *member) guestPace() time.Duration {
-	return time.Duration(2 * float64(len(m.producers)) / float64(m.batches.Limit()) * float64(time.Second))
+	slack := 2.0
+	if m.crowd != nil {
+		slack = 1.125
+	}
+	return time.Duration(slack * float64(len(m.producers)) / float64(m.batches.Limit()) * float64(time.Second))
 }
 
 // admitGuests pauses the guests whose windows are full or whose allowance is spent, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
 	// Half of the grant is kept for the host, whose batches then never wait for guests' results.
 	crowded := r.stream.bytes-r.host.outstanding > r.stream.grant/2
-	for id, m := range r.members.All() {
+	full, now := r.crowdsFull(), r.loop.Now()
+	for id := range r.waiting.Members {
+		m := r.member(id)
 		if m.own {
 			continue
 		}
-		ration := int(m.sends.TokensAt(r.loop.Now()))
-		m.paused = crowded || m.outstanding > m.window || ration < 1 && r.waiting.Bytes(id) > 0
+		ration := int(m.sends.TokensAt(now))
+		m.paused = crowded || m.outstanding > m.window || ration < 1 || full && m.crowd != nil
 		r.waiting.Ration(id, max(ration, 1))
 		r.waiting.Pause(id, m.paused)
 	}

@@ -94,7 +94,7 @@ type run struct {
 // Start blocks while it opens the folder. Call it on the client's loop.
 func Start(cfg Config) {
 	r := &run{Config: cfg, loop: cfg.Client.Loop}
-	err := denied(pull.CertificateDenial(cfg.Client.Credential.Peer))
+	err := denied(pull.CertificateDenial(cfg.Client.Trust.Cluster(), cfg.Client.Credential.Peer))
 	if err == nil {
 		r.folder, err = datadir.OpenBackup(cfg.Disk, cfg.Genesis.ID)
 	}

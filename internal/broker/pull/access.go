@@ -10,7 +10,7 @@ import (
 // Denial is nil if a peer may have whole bundles and checkpoints, which hold every topic. An admin
 // may have the topics that its member does not read, since it is master of a broker that has them.
 func Denial(c *identity.Cluster, p identity.Peer) error {
-	if err := CertificateDenial(p); err != nil || p.Roles.Has(identity.Broker|identity.Admin) {
+	if err := CertificateDenial(c, p); err != nil || p.Roles.Has(identity.Broker|identity.Admin) {
 		return err
 	}
 	for _, topic := range c.Config.GetTopics() {
@@ -21,9 +21,11 @@ func Denial(c *identity.Cluster, p identity.Peer) error {
 	return nil
 }
 
-// CertificateDenial is the part of Denial that holds under any configuration.
-func CertificateDenial(p identity.Peer) error {
+// CertificateDenial is the part of Denial that holds under any version of the configuration.
+func CertificateDenial(c *identity.Cluster, p identity.Peer) error {
 	switch {
+	case c.Participant(p.Member):
+		return fmt.Errorf("%s is a participant", c.Member(p.Member).GetName())
 	case p.Roles.Has(identity.Broker):
 		return nil
 	case p.Limits != "":

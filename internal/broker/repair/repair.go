@@ -30,7 +30,7 @@ const (
 	// maxAnswer holds the largest bundle after a full piece, or a summary of the most lanes.
 	maxAnswer = max(pieceSize+batch.MaxBundleBytes, 128*identity.MaxTotalLanes)
 	// maxAnswerFields is far above those of the proof of a change of keys.
-	maxAnswerFields = 4096
+	maxAnswerFields = identity.MaxLinkFields
 	// maxAsked bounds one peer's unanswered asks.
 	maxAsked = 8
 	// maxBundlesAsked bounds the disk reads for one ask.

@@ -50,6 +50,9 @@ type blameKey struct {
 }
 
 func newRelays(p *Producer, streams []*wire.StreamInfo, turn uint32) *relays {
+	if c := p.cfg.Client; c.Trust.Cluster().Participant(c.Credential.Member) {
+		turn += uint32(c.Credential.Member) // or the first producers of all would pick one relay
+	}
 	return &relays{p: p, streams: streams, turn: int(turn), blames: map[blameKey]blame{}}
 }
 

@@ -55,14 +55,19 @@ func (p *Pool) DueWithin(s *State, pay func(*identity.Request) bool) *Due {
 		return nil
 	}
 	due.revokers = maps.Clone(s.revokers)
+	var queues [][]*identity.Request
 	for _, q := range inTurn(p.queues.Values(), s.height) {
+		queues = append(queues, s.inOrder(q.requests))
+	}
+	// All participants count as one member here, or they could make evidence as large as they liked.
+	for _, queue := range append(queues, p.crowdByTurn(s, nil)) {
 		taken, broke := 0, false
-		for _, r := range s.inOrder(q.requests) {
+		for _, r := range queue {
 			first := taken < DuePerMember
-			if !first && (broke || max(p.queued[r.ID], s.sated[r.Peer.Member])+passedOverAfter > s.height) {
+			if !first && (broke || taken == shareRequests || max(p.queued[r.ID], s.satedAt(r))+passedOverAfter > s.height) {
 				break
 			}
-			if d.full(r.Peer) || !s.owed(r) || !authentic(s.cluster, r) {
+			if d.full(r) || !s.owed(r) || !authentic(s.cluster, r) {
 				continue
 			}
 			// Later requests must not spend what an older and larger one is waiting for.
@@ -127,8 +132,8 @@ func (d *Due) Met(s *State) bool {
 		return open && stream.Next <= ref.Number
 	}
 	waiting := func(r *identity.Request) bool {
-		excused := s.sated[r.Peer.Member] > d.height
-		if IsRevocation(r) {
+		excused := s.satedAt(r) > d.height
+		if IsRevocation(r) && !s.cluster.Participant(r.Peer.Member) {
 			excused = d.excuses(s, r)
 		}
 		return s.owed(r) && !excused && authentic(s.cluster, r)
@@ -142,5 +147,5 @@ func (d *Due) Met(s *State) bool {
 func (s *State) owed(r *identity.Request) bool {
 	late := s.clock
 	late.steady, late.time = s.steady+int64(IdleStep), s.time+int64(maxStep)
-	return s.pending(r, s.clock) == nil && s.admit(late).take(r) == nil
+	return s.pending(r, s.clock) == nil && s.pending(r, late) == nil && !(&admission{state: s}).full(r)
 }

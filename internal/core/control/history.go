@@ -60,9 +60,11 @@ type named interface {
 }
 
 func notIn[T named](list, other []T) []T {
-	return slices.DeleteFunc(slices.Clone(list), func(a T) bool {
-		return slices.ContainsFunc(other, func(b T) bool { return a.GetName() == b.GetName() && proto.Equal(a, b) })
-	})
+	namesakes := make(map[string]proto.Message, len(other))
+	for _, x := range other {
+		namesakes[x.GetName()] = x
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(x T) bool { return proto.Equal(x, namesakes[x.GetName()]) })
 }
 
 func unrevoked(members []*wire.Member) []*wire.Member {

@@ -25,7 +25,7 @@ func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 
 // needsProof reports whether a change is one of the signed chain.
 func needsProof(c, next *identity.Cluster) bool {
-	return len(changedMembers(c, next)) > 0 || !identity.SameRoster(c, next)
+	return len(changedMembers(c, next)) > 0 || !identity.SameRoster(c, next) || !identity.SameParticipants(c, next)
 }
 
 // CheckOneMember refuses a next configuration that changes the keys or addresses of several
@@ -39,7 +39,7 @@ func CheckOneMember(c, next *identity.Cluster) error {
 		a, b := c.Member(id), next.Member(id)
 		newCA, overlaps := !bytes.Equal(a.Ca, b.Ca), len(b.FormerCa) > 0
 		switch {
-		case newCA && !overlaps && bytes.Equal(a.BrokerKey, b.BrokerKey):
+		case newCA && !overlaps && bytes.Equal(a.BrokerKey, b.BrokerKey) && !c.Participant(id):
 			return fmt.Errorf("a new CA for %s needs a new broker key too", a.Name)
 		case newCA && overlaps && len(a.FormerCa) > 0:
 			return fmt.Errorf("%s must retire its former CA before it changes to another", a.Name)
@@ -74,11 +74,11 @@ func (s *State) checkMembers(next *identity.Cluster) *wire.Refusal {
 
 // bringsBackCA reports whether next gives a member a CA that it had once and has no longer.
 func (s *State) bringsBackCA(next *identity.Cluster, id wire.MemberID) bool {
-	key, _ := identity.KeyOfCA(next.Member(id).GetCa())
+	key := next.Issuer(id)
 	trusts := func(m *wire.Member) bool {
 		return slices.ContainsFunc([][]byte{m.GetCa(), m.GetFormerCa()}, func(ca []byte) bool {
 			other, err := identity.KeyOfCA(ca)
-			return err == nil && other == key
+			return err == nil && other == key || bytes.Equal(ca, key[:])
 		})
 	}
 	return !trusts(s.cluster.Member(id)) && slices.ContainsFunc(s.history, func(change *wire.AppliedChange) bool {

@@ -19,6 +19,8 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 	member := r.Peer.Member
 	p, err := s.cluster.OpenPublication(member, op.GetPublication())
 	switch {
+	case s.cluster.Participant(member):
+		return wire.Refuse(wire.Refusal_DENIED, "a participant has one reading key, which changes by vote: see tallylog member reading-keys --help")
 	case err != nil:
 		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	case len(op.GetSerials()) > 0:

@@ -174,15 +174,19 @@ type admission struct {
 	now    clock
 	taken  map[identity.RequestID]bool
 	shares wire.PerMember[share]
+	crowd  crowd
 }
 
 func (s *State) admit(now clock) *admission {
 	return &admission{state: s, now: now, taken: map[identity.RequestID]bool{}}
 }
 
-// full reports whether the block can take no more of an author's requests.
-func (a *admission) full(author identity.Peer) bool {
-	return a.shares.Get(author.Member).full(a.state.used.counts[author.Member] - adminsRoom(author))
+// full reports whether the block can take no more such requests of the author's.
+func (a *admission) full(r *identity.Request) bool {
+	if l, ok := a.state.lineOf(r); ok {
+		return a.crowd.fills(l.part) || a.state.hadTurn(l, a.crowd.lines[l])
+	}
+	return a.shares.Get(r.Peer.Member).full(a.state.used.counts[r.Peer.Member] - adminsRoom(r.Peer))
 }
 
 // take adds a request to the block, or says why not.
@@ -193,18 +197,28 @@ func (a *admission) take(r *identity.Request) error {
 	if a.taken[r.ID] {
 		return ErrUsed
 	}
-	if a.full(r.Peer) {
+	if a.full(r) {
 		return ErrBusy
 	}
 	a.taken[r.ID] = true
-	a.shares.Of(r.Peer.Member).add(a.state.weight(r))
+	a.count(r)
 	return nil
 }
 
-// share is what one member's requests take of a block.
-type share struct{ requests, weight int }
+func (a *admission) count(r *identity.Request) {
+	if l, ok := a.state.lineOf(r); ok {
+		a.crowd.add(l, a.state.weight(r))
+	} else {
+		a.shares.Of(r.Peer.Member).add(a.state.weight(r))
+	}
+}
 
-func (s *share) add(weight int) { s.requests, s.weight = s.requests+1, s.weight+weight }
+// share is what one member's requests take of a block.
+type share struct{ requests, weight, units int }
+
+func (s *share) add(weight int) {
+	s.requests, s.weight, s.units = s.requests+1, s.weight+weight, s.units+(weight+requestUnit-1)/requestUnit
+}
 
 // full takes the number of the member's ids that were remembered before the block.
 func (s share) full(used int) bool {
@@ -213,18 +227,19 @@ func (s share) full(used int) bool {
 
 // spend records that a block's requests have executed.
 func (s *State) spend(requests []*identity.Request) {
-	var shares wire.PerMember[share]
+	taken := admission{state: s}
 	for _, r := range requests {
-		shares.Of(r.Peer.Member).add(s.weight(r))
+		taken.count(r)
 		if IsRevocation(r) {
 			s.revokers[r.Peer.Member] = s.revokers[r.Peer.Member].with(r.Peer.Key, s.height)
 		}
 	}
-	for member, share := range shares.All() {
+	for member, share := range taken.shares.All() {
 		if share.full(s.used.counts[member]) {
 			s.sated[member] = s.height
 		}
 	}
+	s.chargeCrowd(&taken.crowd)
 	for _, r := range requests {
 		s.used.add(keyOf(r), r.ID[:])
 	}

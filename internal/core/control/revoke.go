@@ -18,6 +18,21 @@ func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
 	if len(serials) == 0 || len(serials) > identity.MaxRevoked {
 		return wire.Refuse(wire.Refusal_INVALID, "name 1 to %d serial numbers", identity.MaxRevoked)
 	}
+	if s.cluster.Participant(admin.Member) {
+		listed := s.cluster.Member(admin.Member).GetRevoked()
+		serials = slices.DeleteFunc(slices.Clone(serials), func(serial []byte) bool {
+			return slices.ContainsFunc(listed, func(other []byte) bool { return bytes.Equal(serial, other) })
+		})
+		// Only what lengthens its list may cost a check of the whole configuration.
+		switch {
+		case len(serials) == 0:
+			return nil
+		case slices.ContainsFunc(serials, func(serial []byte) bool { return len(serial) != len(identity.Serial{}) }):
+			return wire.Refuse(wire.Refusal_INVALID, "a revoked serial number must be 16 bytes")
+		case len(listed)+len(serials) > identity.MaxParticipantRevoked:
+			return wire.Refuse(wire.Refusal_LIMIT, "a participant may revoke %d numbers: have the voters give it a new CA, with tallylog member replace", identity.MaxParticipantRevoked)
+		}
+	}
 	refusal, room := s.pace(admin.Member), s.rooms.of(admin.Member)
 	fourth := s.cluster.Rules() >= identity.FourthRules
 	reserved := fourth && hasReserve(room, admin.Key, len(serials))
@@ -54,9 +69,9 @@ func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
 
 // endsBroker takes serial numbers of the right length.
 func endsBroker(c *identity.Cluster, member wire.MemberID, serials [][]byte) bool {
-	key, _ := identity.ToPublicKey(c.Member(member).GetBrokerKey())
+	key, runs := identity.ToPublicKey(c.Member(member).GetBrokerKey())
 	broker := identity.Peer{Key: key, Serial: key.Serial()}
-	return slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(broker) })
+	return runs && slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(broker) })
 }
 
 func hasReserve(room *wire.RevocationRoom, admin identity.PublicKey, wanted int) bool {

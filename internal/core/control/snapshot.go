@@ -23,6 +23,10 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 	for member, paidAt := range s.paidAt.All() {
 		snapshot.ChangesPaidAt[member] = *paidAt
 	}
+	for l, at := range s.turns {
+		snapshot.RequestsPaidAt = append(snapshot.RequestsPaidAt, make([]int64, max(l.index()+1-len(snapshot.RequestsPaidAt), 0))...)
+		snapshot.RequestsPaidAt[l.index()] = at
+	}
 	if !s.firstRules() {
 		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
 		snapshot.Clock = s.clockSnapshot()
@@ -105,6 +109,11 @@ func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	for member, paidAt := range snapshot.GetChangesPaidAt() {
 		if paidAt != 0 {
 			*s.paidAt.Of(wire.MemberID(member)) = paidAt
+		}
+	}
+	for i, at := range snapshot.GetRequestsPaidAt() {
+		if at != 0 {
+			s.turns[line{wire.MemberID(i / parts), i % parts}] = at
 		}
 	}
 	for _, signed := range snapshot.GetProposals() {

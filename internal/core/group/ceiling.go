@@ -29,7 +29,7 @@ func (g *group) spread(env Env) int {
 			members[w.Peer.Member] = true
 		}
 	}
-	if env.thirdRules() && len(members) > env.Cluster.Witnesses() {
+	if env.thirdRules() && len(members) > g.mayStall(env)+1 {
 		return fewestOfMany << g.Easing
 	}
 	return fewestWorkers << g.Easing

@@ -40,7 +40,7 @@ func (g *group) takeStalledLanesUnderEarlierRules(env Env, advanced []bool) {
 		switch patient := few && !g.heldBack(env, l.Member); {
 		case flooded(l):
 			limit *= floodPatience
-		case patient && patienceSpent(env, l, stallAge):
+		case patient && g.patienceSpent(env, l, stallAge):
 			innocent = true // others used up its time
 		case patient:
 			limit *= patience

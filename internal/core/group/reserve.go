@@ -65,7 +65,7 @@ func (g *group) chargeReserve(env Env, member wire.MemberID, bytes int) *wire.Re
 	}
 	gs := g.all
 	cost := uint64(bytes) + gs.chapterCost(env)
-	if env.Reserve != nil && gs.taken(member)+2*cost > gs.spare(env.Reserve) {
+	if env.Reserve != nil && gs.taken(member)*uint64(env.Cluster.Dilution(member))+2*cost > gs.spare(env.Reserve) {
 		return wire.Refuse(wire.Refusal_LIMIT,
 			"the brokers' disks are full, and what is left of their reserve is not for member %d: free some by a vote, or give them more", member)
 	}

@@ -53,7 +53,6 @@ func (g *group) sessions() []*session {
 
 func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.GroupResult, *wire.Refusal) {
 	g, unknown := gs.begun(env, join.GetGroup())
-	settings := env.Cluster.Config.Settings
 	switch {
 	case g == nil:
 		return nil, unknown
@@ -65,8 +64,8 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 		return nil, notMeant(g.Name)
 	case len(join.Name) > MaxNameBytes:
 		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
-	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
-		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
+	case gs.perMember[peer.Member] >= env.Cluster.MaxWorkers(peer.Member):
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, env.Cluster.MaxWorkers(peer.Member))
 	}
 	if denial := g.denial(env, peer); denial != nil {
 		return nil, denial
@@ -102,6 +101,9 @@ func (g *group) chargeJoin(env Env, member wire.MemberID, own int) *wire.Refusal
 // chargeMoves is chargeJoin for one share of some lanes.
 func (g *group) chargeMoves(env Env, member wire.MemberID, lanes, shares int) *wire.Refusal {
 	standing, joinsPerMinute := g.Standings[member], env.Cluster.Config.Settings.MaxJoinsPerMinute
+	if own := env.Cluster.Allowance(member); own != nil {
+		joinsPerMinute = min(joinsPerMinute, flapsPerMinute*(own.Workers+1))
+	}
 	movesPaidAt, joinsPaidAt := standing.MovesPaidAt, g.all.state.JoinsPaidAt[member]
 	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(shares)/int64(lanes)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)

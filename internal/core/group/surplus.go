@@ -26,6 +26,8 @@ const (
 const (
 	surplusBytes  = 1 << 20
 	surplusPeriod = 10 * time.Minute
+	// maxSurplusDilution leaves a participant enough for the races of its few workers.
+	maxSurplusDilution = 16
 )
 
 // chargeSurplus refuses a commit that would add to history more than its events account
@@ -46,7 +48,8 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 
 func (g *group) spend(env Env, member wire.MemberID, bytes int) bool {
 	cost := time.Duration(bytes) * (surplusPeriod / surplusBytes)
-	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[member], env.Elapsed, cost, surplusPeriod)
+	slower := time.Duration(min(env.Cluster.Dilution(member), maxSurplusDilution))
+	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[member], env.Elapsed, slower*cost, surplusPeriod)
 }
 
 // keptBytes is about what a commit adds to history.

@@ -31,7 +31,7 @@ type trouble struct {
 }
 
 func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
-	n, faulty := len(g.Standings), env.Cluster.Faulty()
+	n, faulty := len(g.Standings), g.mayStall(env)
 	t := &trouble{census: c, stallAge: g.config(env).StallAge, slipping: make([]int, n), swamped: map[uint64]bool{}}
 	t.usualLoad = g.usualLoad(faulty, c, turnover)
 	t.usualPace, t.working = c.usualPace(faulty, turnover)

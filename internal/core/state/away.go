@@ -41,11 +41,11 @@ func (p *producers) clearAway(s *session) {
 }
 
 // makePlace ends those that have been away longest, until the member may open a session. It reports whether it may.
-func (p *producers) makePlace(env group.Env, use *memberUse) bool {
-	if use.live() >= maxProducers(env) {
+func (p *producers) makePlace(env group.Env, use *memberUse, limit int) bool {
+	if use.live() >= limit {
 		return false
 	}
-	for use.open >= maxProducers(env) {
+	for use.open >= limit {
 		p.endIdle(env, use.away[0])
 	}
 	return true

@@ -96,8 +96,6 @@ func insertByEnd(sorted []*session, s *session) []*session {
 	return slices.Insert(sorted, at, s)
 }
 
-func maxProducers(env group.Env) int { return int(env.Cluster.Config.GetSettings().GetMaxProducers()) }
-
 // openSession returns nil for a session that has ended or never was.
 func (p *producers) openSession(id wire.SessionID) *session {
 	if s := p.sessions[id]; s != nil && s.ended == nil {
@@ -113,11 +111,12 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 	}
 	key, use := nameKey{holder.Member, op.GetName()}, p.members.Of(holder.Member)
 	last, known := p.names[key]
+	most := env.Cluster.MaxProducers(holder.Member)
 	if key.name != "" && !known {
 		if err := identity.CheckName("producer", key.name); err != nil {
 			return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 		}
-		if limit := namesPerProducer * maxProducers(env); use.names >= limit {
+		if limit := namesPerProducer * most; use.names >= limit {
 			return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; run tallylog producer forget, or raise max_producers", limit)
 		}
 	}
@@ -130,8 +129,12 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 			return nil, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened by a later request", key.name)
 		}
 		p.end(env, old, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
-	} else if !p.makePlace(env, use) {
-		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))
+	} else if !p.makePlace(env, use, most) {
+		setting := "max_producers"
+		if env.Cluster.Participant(holder.Member) {
+			setting = "member allow --producers"
+		}
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (%s)", most, setting)
 	}
 	p.last++
 	use.open++
@@ -239,7 +242,7 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	use := p.members.Of(s.holder.Member)
 	use.open--
 	use.ended = insertByEnd(use.ended, s)
-	for len(use.ended) > maxProducers(env) {
+	for len(use.ended) > env.Cluster.MaxProducers(s.holder.Member) {
 		oldest := use.ended[0]
 		p.forget(oldest, len(oldest.results))
 		delete(p.sessions, oldest.id)

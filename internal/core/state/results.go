@@ -17,6 +17,8 @@ const (
 	SessionWindow = 1024
 	// MemberWindowBytes bounds all of one member's windows together.
 	MemberWindowBytes = 8 << 20
+	// A participant has a part of that, and leastWindowBytes at least.
+	leastWindowBytes = 64 << 10
 	// resultOverhead is what keeping a result costs beyond its bytes.
 	resultOverhead = 48
 	// spareResults is room that spares a busy session a new list for each batch.
@@ -86,14 +88,14 @@ func (s *session) toldOtherwise(acked uint64, told []byte) bool {
 // been quiet longest. Those that are away lose all before any other loses one, and of the others,
 // each one's last result goes last. It frees a quarter at once, so that the search is rare.
 func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
-	use := p.members.Of(member)
-	if use.windowBytes <= MemberWindowBytes || env.Cluster.Rules() == identity.FirstRules {
+	use, limit := p.members.Of(member), max(MemberWindowBytes/env.Cluster.Dilution(member), leastWindowBytes)
+	if use.windowBytes <= limit || env.Cluster.Rules() == identity.FirstRules {
 		return
 	}
 	for _, s := range use.away {
-		p.forget(s, p.surplus(s, MemberWindowBytes*3/4))
+		p.forget(s, p.surplus(s, limit*3/4))
 	}
-	if use.windowBytes <= MemberWindowBytes {
+	if use.windowBytes <= limit {
 		return
 	}
 	var own []*session
@@ -105,7 +107,7 @@ func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
 	slices.SortFunc(own, byEnd)
 	for _, spared := range []int{1, 0} {
 		for _, s := range own {
-			p.forget(s, min(p.surplus(s, MemberWindowBytes*3/4), len(s.results)-spared))
+			p.forget(s, min(p.surplus(s, limit*3/4), len(s.results)-spared))
 		}
 	}
 }

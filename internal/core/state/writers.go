@@ -16,6 +16,8 @@ import (
 const (
 	// MaxEntries bounds the pairs of a writer and a lane that one member has.
 	MaxEntries = 1 << 17
+	// A participant has a part of that, and leastEntries at least.
+	leastEntries = 2048
 	// WriterLife is the elapsed time without a batch after which a writer is forgotten.
 	WriterLife = 24 * time.Hour
 	// WriterGrace is that after which it is forgotten if its room is needed.
@@ -94,7 +96,7 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 		delete(w.staged, t.Runs[i].Lane)
 	}
 	overtaken := own.overtaken(env, b)
-	if inOrder = inOrder && len(overtaken) == 0; inOrder && m.makeRoom(env, fresh) {
+	if inOrder = inOrder && len(overtaken) == 0; inOrder && m.makeRoom(env, member, fresh) {
 		return own, nil
 	}
 	result := &wire.BatchResult{Batch: b.Hash[:], Status: wire.BatchResult_REFUSED, Refusal: &wire.Refusal{Code: wire.Refusal_RUNS_TURNED_BACK}, NoRoom: inOrder}
@@ -152,8 +154,8 @@ func (m *memberWriters) add(w *writer) {
 }
 
 // makeRoom reports whether the member may have so many more entries, once the writers that have been idle longest are gone.
-func (m *memberWriters) makeRoom(env group.Env, entries int) bool {
-	for m.entries+entries > MaxEntries {
+func (m *memberWriters) makeRoom(env group.Env, member wire.MemberID, entries int) bool {
+	for entries > 0 && m.entries+entries > max(MaxEntries/env.Cluster.Dilution(member), leastEntries) {
 		if !m.dropOldest(env, WriterGrace) {
 			return false
 		}

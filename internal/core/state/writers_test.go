@@ -21,6 +21,10 @@ type table struct {
 	offsets [batch.MaxRuns]uint64
 }
 
+var tableCluster = identitytest.New(4, 1).Cluster
+
+func newTable() table { return table{env: group.Env{Cluster: tableCluster}} }
+
 func (tb *table) pass(d time.Duration) {
 	tb.env.Elapsed += int64(d)
 	tb.sweep(tb.env)
@@ -49,7 +53,7 @@ func (tb *table) knows(id batch.WriterID) bool {
 func encoded(s writersSnapshot) []byte { return wire.Encode(&wire.StateSnapshot{Writers: s.encode()}) }
 
 func TestAWriterIsKeptForADayAfterItsLastBatch(t *testing.T) {
-	var tb table
+	tb := newTable()
 	tb.pass(59 * time.Second)
 	tb.send(0, 1, 0, 1)
 	tb.send(0, 2, 0, 1)
@@ -62,7 +66,7 @@ func TestAWriterIsKeptForADayAfterItsLastBatch(t *testing.T) {
 }
 
 func TestAFullMemberDropsOnlyTheWritersThatHaveBeenIdleLongest(t *testing.T) {
-	var tb table
+	tb := newTable()
 	const fill = MaxEntries / batch.MaxRuns
 	for id := range batch.WriterID(fill) {
 		if tb.send(0, id, 0, batch.MaxRuns) != nil {
@@ -89,7 +93,7 @@ func TestAFullMemberDropsOnlyTheWritersThatHaveBeenIdleLongest(t *testing.T) {
 func TestASnapshotOfWritersNeverChangesAndRestoresTheirFuture(t *testing.T) {
 	cluster := identitytest.New(4, 1).Cluster
 	rapid.Check(t, func(t *rapid.T) {
-		var kept, restored table
+		kept, restored := newTable(), newTable()
 		var snapshot writersSnapshot
 		var want []byte
 		t.Repeat(map[string]func(*rapid.T){
@@ -127,7 +131,7 @@ func TestASnapshotOfWritersNeverChangesAndRestoresTheirFuture(t *testing.T) {
 // BenchmarkWriters has a full member, whose writers each write 512 lanes.
 func BenchmarkWriters(b *testing.B) {
 	const lanes, fill = 512, MaxEntries / 512
-	var tb table
+	tb := newTable()
 	sent := 0
 	send := func() {
 		tb.send(0, batch.WriterID(sent%fill), uint32(sent/fill), lanes)

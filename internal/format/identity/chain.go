@@ -70,10 +70,24 @@ func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {
 		if err != nil {
 			return ch, err
 		} else if next != ch.cluster {
-			ch = &Chain{next, link, ch}
+			ch = &Chain{next, link, ch.neededBy(link)}
 		}
 	}
 	return ch, nil
+}
+
+// neededBy leaves out a last link that only admitted or removed participants. The next change
+// has the whole configuration again, so the chain would grow with the square of their number.
+func (ch *Chain) neededBy(link *wire.Link) *Chain {
+	if ch.link.GetChange() == nil || link.GetChange() == nil {
+		return ch
+	}
+	if before := ch.before.cluster; SameRoster(before, ch.cluster) && addsOnlyParticipants(ch.cluster.Config.Members, before.Config.Members) && !SameParticipants(before, ch.cluster) {
+		if _, err := before.Follow(link); err == nil {
+			return ch.before
+		}
+	}
+	return ch
 }
 
 // unpassed leaves out all up to the last certificate of an era that c has reached. A change of keys does not name its era.

@@ -49,7 +49,7 @@ func (c *Cluster) followChange(change *wire.MembersChange) (*Cluster, error) {
 	if err := c.checkConfirmed(change, max(c.Rules(), RulesOf(config)), Confirmation(proposal.ID, change.Rebased)); err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) {
+	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) && (!step || !addsOnlyParticipants(config.GetMembers(), approved.Members)) {
 		return nil, errors.New("its keys and addresses are not those that were approved")
 	}
 	next, err := c.Succeed(config)
@@ -127,7 +127,9 @@ func (c *Cluster) OpenKeptRequest(s *wire.SignedRequest) (r *Request, err error)
 func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
 	members := len(c.members)
 	if RulesOf(proposed) >= FifthRules && c.Rules() > FirstRules { // which hash the words of a refusal
-		members++
+		if members++; c.Rules() >= FifthRules || proposed.GetVersion() > c.Version()+1 {
+			members = MaxMembers
+		}
 	}
 	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > members+MaxTopics+MaxGroups {
 		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", MaxTopics, MaxGroups)

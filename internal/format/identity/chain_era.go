@@ -69,7 +69,7 @@ type Contacts interface {
 }
 
 // WithContacts returns the configuration as an era's opening leaves it: with those contacts, and rules that have eras.
-// A member whose admission was given up reads the open topics, since it stores them, and is on no other list.
+// A member whose admission was given up reads the open topics if it stores them, and is on no other list.
 func (c *Cluster) WithContacts(contacts Contacts) (*wire.Cluster, error) {
 	config, members := proto.CloneOf(c.Config), contacts.GetMembers()
 	if !extends(members, c.first.Members) {
@@ -80,7 +80,7 @@ func (c *Cluster) WithContacts(contacts Contacts) (*wire.Cluster, error) {
 		if i == len(config.Members) {
 			config.Members = append(config.Members, &wire.Member{})
 			for _, t := range config.Topics {
-				if !c.PrivateUnder(c.Rules(), t) {
+				if !c.PrivateUnder(c.Rules(), t) && !IsParticipant(to) {
 					t.Readers = append(t.Readers, uint32(i))
 				}
 			}

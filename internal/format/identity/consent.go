@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -20,7 +21,20 @@ func (c *Cluster) NamedBy(m wire.MemberID, ca PublicKey) bool {
 	if i < 0 {
 		return false
 	}
-	own, err := x509.ParseCertificate([][]byte{c.Member(m).Ca, c.Member(m).FormerCa}[i])
-	return err == nil && verifyOnce(ca, own.RawTBSCertificate, own.Signature) &&
-		slices.ContainsFunc(own.URIs, func(u *url.URL) bool { return *u == *clusterURI(c.ID) })
+	return slices.Contains(FingerprintsIn([][]byte{c.Member(m).Ca, c.Member(m).FormerCa}[i]), c.ID.String())
+}
+
+// FingerprintsIn returns those that a CA has signed into its own certificate.
+func FingerprintsIn(der []byte) (fingerprints []string) {
+	ca, unread := KeyOfCA(der)
+	own, err := x509.ParseCertificate(der)
+	if unread != nil || err != nil || !verifyOnce(ca, own.RawTBSCertificate, own.Signature) {
+		return nil
+	}
+	for _, u := range own.URIs {
+		if fingerprint, ok := strings.CutPrefix(u.String(), "tallylog:cluster:"); ok {
+			fingerprints = append(fingerprints, fingerprint)
+		}
+	}
+	return fingerprints
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -90,8 +92,11 @@ func NamesReadingKeys(config *wire.Cluster) bool {
 // prober finds the keys to which nothing can be encrypted: an exchange with one fails for every secret.
 var prober, _ = ecdh.X25519().NewPrivateKey(make([]byte, 32)) // only a wrong size fails
 
+// soundKeys spares each new version of a configuration an exchange for every member.
+var soundKeys, _ = lru.New[string, struct{}](2 * MaxMembers) // only a wrong size fails
+
 func checkReadingKey(key []byte) error {
-	if len(key) == 0 {
+	if _, sound := soundKeys.Get(string(key)); sound || len(key) == 0 {
 		return nil
 	}
 	public, err := ecdh.X25519().NewPublicKey(key)
@@ -101,5 +106,6 @@ func checkReadingKey(key []byte) error {
 	if _, err := prober.ECDH(public); err != nil {
 		return errors.New("the reading key is of low order, so nothing can be encrypted to it")
 	}
+	soundKeys.Add(string(key), struct{}{})
 	return nil
 }

@@ -17,6 +17,8 @@ const (
 	// maxRequestFields bounds what a request decodes into. It is well above the fields of the
 	// fullest valid one: the most revocations, or a proposal with the most topics and groups.
 	maxRequestFields = 1 << 14
+	// MaxLinkFields bounds those of a link of the chain, which may hold a configuration that two proposals made.
+	MaxLinkFields = 2 * maxRequestFields
 )
 
 // RequestID is the hash of a request's member, certificate and body. The author

@@ -75,6 +75,8 @@ func readRoster(config *wire.Cluster) (*Roster, error) {
 		case s.Member == nil:
 		case int64(m) >= int64(members) || int(place) != seat || s.Closed && (r.attended < MaxSeats || !r.Changing()):
 			return nil, fmt.Errorf("seat %d must be open, and held by a member that has no other", seat)
+		case IsParticipant(config.Members[m]) && RulesOf(config) >= FifthRules:
+			return nil, fmt.Errorf("member %.80s: the broker key must be 32 bytes, since it has a seat", config.Members[m].Name)
 		case config.Members[m].GetLeft() != (s.Closed && w.Draining):
 			return nil, fmt.Errorf("seat %d must be that of a member which has left if it is draining, and not otherwise", seat)
 		case s.Closed:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,7 +20,7 @@ import (
 var ErrLeft = errors.New("has left the cluster")
 
 // Admit makes a newcomer the candidate for an empty seat, or a new one. It reads every open topic, and is added to
-// each other list of those topics and their groups that has every voter.
+// each other list of those topics and their groups that has every voter. A participant joins the same lists, and is a member at once.
 func Admit(config *wire.Cluster, newcomer *wire.Member) error {
 	return editRoster(config, func(r *Roster, w *wire.Roster) error {
 		id := uint32(len(config.Members))
@@ -41,13 +42,18 @@ func Admit(config *wire.Cluster, newcomer *wire.Member) error {
 				}
 			}
 		}
+		if IsParticipant(newcomer) {
+			return nil
+		}
 		return r.begin(w, &wire.RosterChange{Closes: r.emptySeat(), Faulty: w.Faulty}, &id)
 	})
 }
 
 // Swap is Admit for a candidate that takes a voter's place.
 func Swap(config *wire.Cluster, newcomer *wire.Member, leaver wire.MemberID) error {
-	if err := Admit(config, newcomer); err != nil {
+	if IsParticipant(newcomer) {
+		return fmt.Errorf("%s has no broker, so it cannot take a voter's place", newcomer.Name)
+	} else if err := Admit(config, newcomer); err != nil {
 		return err
 	}
 	return editRoster(config, func(r *Roster, w *wire.Roster) (err error) {
@@ -56,10 +62,10 @@ func Swap(config *wire.Cluster, newcomer *wire.Member, leaver wire.MemberID) err
 	})
 }
 
-// Remove has a voter's seat closed, or the one that an expelled member left empty. A candidate leaves at once.
+// Remove has a voter's seat closed, or the one that an expelled member left empty. A candidate or participant leaves at once.
 func Remove(config *wire.Cluster, m wire.MemberID) error {
 	return editRoster(config, func(r *Roster, w *wire.Roster) error {
-		if _, candidate := r.Candidate(); candidate == m {
+		if _, candidate := r.Candidate(); candidate == m || IsParticipant(config.Members[m]) {
 			r.expel(config, w, m)
 			return nil
 		}
@@ -130,7 +136,7 @@ func (r *Roster) emptySeat() *uint32 {
 func (r *Roster) seatToClose(config *wire.Cluster, m wire.MemberID) (*uint32, error) {
 	if seat, votes := r.SeatOf(m); votes {
 		return new(uint32(seat)), nil
-	} else if empty := r.emptySeat(); empty != nil && config.Members[m].Left {
+	} else if empty := r.emptySeat(); empty != nil && config.Members[m].Left && !IsParticipant(config.Members[m]) {
 		return empty, nil
 	}
 	return nil, fmt.Errorf("member %s has no seat", config.Members[m].Name)
@@ -163,7 +169,9 @@ func (r *Roster) expel(config *wire.Cluster, w *wire.Roster, m wire.MemberID) {
 	if seat, runs := r.PlaceOf(m); runs {
 		w.Seats[seat].Member = nil
 	}
-	w.Number, config.Members[m].Left = w.Number+1, true
+	if config.Members[m].Left = true; !IsParticipant(config.Members[m]) {
+		w.Number++
+	}
 	unlistLeavers(config)
 }
 
@@ -215,6 +223,8 @@ func (c *Cluster) CheckVote(next *Cluster) error {
 	}
 	config := c.Unchanged()
 	config.Rules = next.Config.Rules // a chain does not show upgrades
+	// Nor need it show each participant's admission.
+	admitted := next.Config.Members[min(c.Members(), next.Members()):]
 	var err error
 	switch pending := next.roster.terms.Pending; {
 	case c.Expelled(next) != wire.NoMember:
@@ -224,8 +234,8 @@ func (c *Cluster) CheckVote(next *Cluster) error {
 		err = Cancel(config)
 	default:
 		var candidate *uint32
-		if newcomer := next.Member(c.Members()); newcomer != nil && !newcomer.Left {
-			config.Members, candidate = append(config.Members, newcomer), new(uint32(c.Members()))
+		if i := slices.IndexFunc(admitted, func(m *wire.Member) bool { return !IsParticipant(m) }); i >= 0 && !admitted[i].Left {
+			config.Members, candidate = append(config.Members, admitted[:i+1]...), new(uint32(c.Members())+uint32(i))
 		}
 		err = editRoster(config, func(r *Roster, w *wire.Roster) error { return r.begin(w, pending, candidate) })
 	}
@@ -235,10 +245,10 @@ func (c *Cluster) CheckVote(next *Cluster) error {
 	return err
 }
 
-// Expelled returns the first member that a vote for next would put out, or wire.NoMember.
+// Expelled returns the first member with a broker that a vote for next would put out, or wire.NoMember.
 func (c *Cluster) Expelled(next *Cluster) wire.MemberID {
 	for m := range c.Members() {
-		if !c.Gone(m) && next.Gone(m) {
+		if !c.Participant(m) && !c.Gone(m) && next.Gone(m) {
 			return m
 		}
 	}
@@ -251,11 +261,20 @@ func (c *Cluster) Gone(m wire.MemberID) bool {
 	return c.Member(m).GetLeft() && !runs
 }
 
-// SameRoster reports whether two configurations have one roster, and as many members, of whom the same have left.
+// SameRoster reports whether two configurations have one roster, and as many members with a broker, of whom the same have left.
 func SameRoster(a, b *Cluster) bool {
-	return a.roster.hash == b.roster.hash && sameLeavers(a.Config, b.Config)
+	return a == b || a.roster.hash == b.roster.hash && sameLeavers(a.Config, b.Config)
 }
 
 func sameLeavers(a, b *wire.Cluster) bool {
-	return slices.EqualFunc(a.GetMembers(), b.GetMembers(), func(a, b *wire.Member) bool { return a.GetLeft() == b.GetLeft() })
+	left := func(config *wire.Cluster) map[int]bool {
+		left := map[int]bool{}
+		for id, m := range config.GetMembers() {
+			if !IsParticipant(m) {
+				left[id] = m.GetLeft()
+			}
+		}
+		return left
+	}
+	return maps.Equal(left(a), left(b))
 }

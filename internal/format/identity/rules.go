@@ -57,6 +57,7 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 
 	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true, "tallylog.Group.bounds": true,
 	"tallylog.Member.left": true, "tallylog.Ping.whole_under": true,
+	"tallylog.Member.allowance": true, "tallylog.Group.may_stall": true,
 
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true, "tallylog.Topic.lost": true,
 	"tallylog.Member.topic_keys": true, "tallylog.Revoke.publication": true,

@@ -89,19 +89,20 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 	usesFifthRules := func(t *wire.Topic) bool {
 		return len(t.OnlyFrom) > 0 || len(t.Dictionary) > 0 || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
 	}
-	inGroups := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused)+len(g.Bounds) > 0 })
-	if r < FifthRules && (inGroups || len(config.GetRoster()) > 0 || namesTopicKeys(config) || slices.ContainsFunc(config.GetMembers(), (*wire.Member).GetLeft) || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
+	inGroups := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused)+len(g.Bounds) > 0 || g.MayStall > 0 })
+	inMembers := slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return m.Left || len(m.Allowance) > 0 })
+	if r < FifthRules && (inGroups || len(config.GetRoster()) > 0 || namesTopicKeys(config) || inMembers || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
 		config.Roster = nil
 		for _, m := range config.Members {
-			m.TopicKeys, m.Left = nil, false
+			m.TopicKeys, m.Left, m.Allowance = nil, false, nil
 		}
 		for _, t := range config.Topics {
 			t.OnlyFrom, t.Dictionary = nil, nil
 			t.Private, t.Lost, t.FirstLanes = false, nil, 0
 		}
 		for _, g := range config.Groups {
-			g.Paused, g.Bounds = nil, nil
+			g.Paused, g.Bounds, g.MayStall = nil, nil, 0
 		}
 	}
 	return config

@@ -354,8 +354,8 @@ func (x *RosterChange) GetFaulty() uint32 {
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Ca        []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`                                // DER certificate
-	BrokerKey []byte                 `protobuf:"bytes,3,opt,name=broker_key,json=brokerKey,proto3" json:"broker_key,omitempty"` // Ed25519 key of the broker's statements
+	Ca        []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`                                // DER certificate, or only its key for a participant
+	BrokerKey []byte                 `protobuf:"bytes,3,opt,name=broker_key,json=brokerKey,proto3" json:"broker_key,omitempty"` // Ed25519 key of the broker's statements; a participant has none
 	Address   string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Banned    bool                   `protobuf:"varint,5,opt,name=banned,proto3" json:"banned,omitempty"`  // its clients and relays, not its broker
 	Revoked   [][]byte               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"` // certificate serial numbers
@@ -365,7 +365,8 @@ type Member struct {
 	FormerCa   []byte   `protobuf:"bytes,9,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"`       // DER certificate of the CA before ca, while what it issued still counts
 	// From the fifth rules, what the member has published with no vote, as in identity.TopicKey. No proposal decides them.
 	TopicKeys     [][]byte `protobuf:"bytes,10,rep,name=topic_keys,json=topicKeys,proto3" json:"topic_keys,omitempty"`
-	Left          bool     `protobuf:"varint,11,opt,name=left,proto3" json:"left,omitempty"` // from the fifth rules: it was removed or expelled, for good
+	Left          bool     `protobuf:"varint,11,opt,name=left,proto3" json:"left,omitempty"`          // from the fifth rules: it was removed or expelled, for good
+	Allowance     []byte   `protobuf:"bytes,12,opt,name=allowance,proto3" json:"allowance,omitempty"` // likewise: an encoded Allowance, if it is a participant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +478,98 @@ func (x *Member) GetLeft() bool {
 	return false
 }
 
+func (x *Member) GetAllowance() []byte {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+// Allowance is what one participant may use. A zero stands for the default.
+type Allowance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      uint32                 `protobuf:"varint,1,opt,name=requests,proto3" json:"requests,omitempty"` // a second
+	Batches       uint32                 `protobuf:"varint,2,opt,name=batches,proto3" json:"batches,omitempty"`   // a second, at each relay
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`       // likewise
+	Producers     uint32                 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
+	Workers       uint32                 `protobuf:"varint,5,opt,name=workers,proto3" json:"workers,omitempty"`
+	Connections   uint32                 `protobuf:"varint,6,opt,name=connections,proto3" json:"connections,omitempty"` // to each server
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Allowance) GetRequests() uint32 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Allowance) GetBatches() uint32 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Allowance) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Allowance) GetProducers() uint32 {
+	if x != nil {
+		return x.Producers
+	}
+	return 0
+}
+
+func (x *Allowance) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *Allowance) GetConnections() uint32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
 type Topic struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -497,7 +590,7 @@ type Topic struct {
 
 func (x *Topic) Reset() {
 	*x = Topic{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +602,7 @@ func (x *Topic) String() string {
 func (*Topic) ProtoMessage() {}
 
 func (x *Topic) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +615,7 @@ func (x *Topic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topic.ProtoReflect.Descriptor instead.
 func (*Topic) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Topic) GetId() uint32 {
@@ -619,7 +712,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +724,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +737,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetEnds() []uint64 {
@@ -667,13 +760,14 @@ type Group struct {
 	AllowSkips      bool                   `protobuf:"varint,9,opt,name=allow_skips,json=allowSkips,proto3" json:"allow_skips,omitempty"` // gateways let Kafka consumers seek past uncommitted events
 	Paused          []byte                 `protobuf:"bytes,12,opt,name=paused,proto3" json:"paused,omitempty"`                           // from the fifth rules: a lane.Set, by vote
 	Bounds          []byte                 `protobuf:"bytes,15,opt,name=bounds,proto3" json:"bounds,omitempty"`                           // likewise: an encoded GroupBounds
+	MayStall        uint32                 `protobuf:"varint,16,opt,name=may_stall,json=mayStall,proto3" json:"may_stall,omitempty"`      // likewise: how many of its members may be hostile, if more than f
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +779,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +792,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Group) GetName() string {
@@ -778,6 +872,13 @@ func (x *Group) GetBounds() []byte {
 	return nil
 }
 
+func (x *Group) GetMayStall() uint32 {
+	if x != nil {
+		return x.MayStall
+	}
+	return 0
+}
+
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RetentionAge      int64                  `protobuf:"varint,1,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`
@@ -794,7 +895,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +907,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +920,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetRetentionAge() int64 {
@@ -896,7 +997,7 @@ type CertifiedPeer struct {
 
 func (x *CertifiedPeer) Reset() {
 	*x = CertifiedPeer{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1009,7 @@ func (x *CertifiedPeer) String() string {
 func (*CertifiedPeer) ProtoMessage() {}
 
 func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1022,7 @@ func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedPeer.ProtoReflect.Descriptor instead.
 func (*CertifiedPeer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertifiedPeer) GetMember() uint32 {
@@ -999,7 +1100,7 @@ type Dictionary struct {
 
 func (x *Dictionary) Reset() {
 	*x = Dictionary{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1112,7 @@ func (x *Dictionary) String() string {
 func (*Dictionary) ProtoMessage() {}
 
 func (x *Dictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1125,7 @@ func (x *Dictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dictionary.ProtoReflect.Descriptor instead.
 func (*Dictionary) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Dictionary) GetNumber() uint32 {
@@ -1076,7 +1177,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\fRosterChange\x12\x1b\n" +
 	"\x06closes\x18\x01 \x01(\rH\x00R\x06closes\x88\x01\x01\x12\x16\n" +
 	"\x06faulty\x18\x02 \x01(\rR\x06faultyB\t\n" +
-	"\a_closes\"\xa0\x02\n" +
+	"\a_closes\"\xbe\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +
@@ -1092,7 +1193,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"topic_keys\x18\n" +
 	" \x03(\fR\ttopicKeys\x12\x12\n" +
-	"\x04left\x18\v \x01(\bR\x04left\"\xcf\x02\n" +
+	"\x04left\x18\v \x01(\bR\x04left\x12\x1c\n" +
+	"\tallowance\x18\f \x01(\fR\tallowance\"\xb1\x01\n" +
+	"\tAllowance\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\rR\brequests\x12\x18\n" +
+	"\abatches\x18\x02 \x01(\rR\abatches\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1c\n" +
+	"\tproducers\x18\x04 \x01(\rR\tproducers\x12\x18\n" +
+	"\aworkers\x18\x05 \x01(\rR\aworkers\x12 \n" +
+	"\vconnections\x18\x06 \x01(\rR\vconnections\"\xcf\x02\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1111,7 +1220,7 @@ const file_cluster_proto_rawDesc = "" +
 	"dictionary\x18\x0f \x01(\fR\n" +
 	"dictionary\"\x1b\n" +
 	"\x05Split\x12\x12\n" +
-	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xcd\x02\n" +
+	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xea\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
@@ -1124,7 +1233,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vallow_skips\x18\t \x01(\bR\n" +
 	"allowSkips\x12\x16\n" +
 	"\x06paused\x18\f \x01(\fR\x06paused\x12\x16\n" +
-	"\x06bounds\x18\x0f \x01(\fR\x06bounds\"\xc9\x02\n" +
+	"\x06bounds\x18\x0f \x01(\fR\x06bounds\x12\x1b\n" +
+	"\tmay_stall\x18\x10 \x01(\rR\bmayStall\"\xc9\x02\n" +
 	"\bSettings\x12#\n" +
 	"\rretention_age\x18\x01 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12)\n" +
@@ -1169,7 +1279,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cluster_proto_goTypes = []any{
 	(Copies)(0),           // 0: tallylog.Copies
 	(*Cluster)(nil),       // 1: tallylog.Cluster
@@ -1177,26 +1287,27 @@ var file_cluster_proto_goTypes = []any{
 	(*RosterSeat)(nil),    // 3: tallylog.RosterSeat
 	(*RosterChange)(nil),  // 4: tallylog.RosterChange
 	(*Member)(nil),        // 5: tallylog.Member
-	(*Topic)(nil),         // 6: tallylog.Topic
-	(*Split)(nil),         // 7: tallylog.Split
-	(*Group)(nil),         // 8: tallylog.Group
-	(*Settings)(nil),      // 9: tallylog.Settings
-	(*CertifiedPeer)(nil), // 10: tallylog.CertifiedPeer
-	(*Dictionary)(nil),    // 11: tallylog.Dictionary
+	(*Allowance)(nil),     // 6: tallylog.Allowance
+	(*Topic)(nil),         // 7: tallylog.Topic
+	(*Split)(nil),         // 8: tallylog.Split
+	(*Group)(nil),         // 9: tallylog.Group
+	(*Settings)(nil),      // 10: tallylog.Settings
+	(*CertifiedPeer)(nil), // 11: tallylog.CertifiedPeer
+	(*Dictionary)(nil),    // 12: tallylog.Dictionary
 }
 var file_cluster_proto_depIdxs = []int32{
-	5, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
-	6, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
-	8, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
-	9, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
-	3, // 4: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
-	4, // 5: tallylog.Roster.pending:type_name -> tallylog.RosterChange
-	0, // 6: tallylog.Group.copies:type_name -> tallylog.Copies
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5,  // 0: tallylog.Cluster.members:type_name -> tallylog.Member
+	7,  // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
+	9,  // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
+	10, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
+	3,  // 4: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
+	4,  // 5: tallylog.Roster.pending:type_name -> tallylog.RosterChange
+	0,  // 6: tallylog.Group.copies:type_name -> tallylog.Copies
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1212,7 +1323,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -235,7 +235,8 @@ type ControlSnapshot struct {
 	Opening         []byte                 `protobuf:"bytes,81,opt,name=opening,proto3" json:"opening,omitempty"`                                        // of the era, unless it is the first
 	IdFloor         uint64                 `protobuf:"varint,82,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`                        // in such an era
 	Dictionaries    []*Dictionary          `protobuf:"bytes,100,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
-	ReadyUntil      []int64                `protobuf:"varint,90,rep,packed,name=ready_until,json=readyUntil,proto3" json:"ready_until,omitempty"` // by seat, in elapsed time, while the roster is changing
+	ReadyUntil      []int64                `protobuf:"varint,90,rep,packed,name=ready_until,json=readyUntil,proto3" json:"ready_until,omitempty"`               // by seat, in elapsed time, while the roster is changing
+	RequestsPaidAt  []int64                `protobuf:"varint,91,rep,packed,name=requests_paid_at,json=requestsPaidAt,proto3" json:"requests_paid_at,omitempty"` // two for each member, for a participant's light and heavy ones, up to the last that is set
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -448,6 +449,13 @@ func (x *ControlSnapshot) GetDictionaries() []*Dictionary {
 func (x *ControlSnapshot) GetReadyUntil() []int64 {
 	if x != nil {
 		return x.ReadyUntil
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetRequestsPaidAt() []int64 {
+	if x != nil {
+		return x.RequestsPaidAt
 	}
 	return nil
 }
@@ -1640,7 +1648,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\x90\b\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xba\b\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1673,7 +1681,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\bid_floor\x18R \x01(\x04R\aidFloor\x128\n" +
 	"\fdictionaries\x18d \x03(\v2\x14.tallylog.DictionaryR\fdictionaries\x12\x1f\n" +
 	"\vready_until\x18Z \x03(\x03R\n" +
-	"readyUntil\"v\n" +
+	"readyUntil\x12(\n" +
+	"\x10requests_paid_at\x18[ \x03(\x03R\x0erequestsPaidAt\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +

@@ -21,12 +21,13 @@ func Spend(allowance *rate.Limiter, now time.Time, cost int) (wait time.Duration
 type Meter struct {
 	*Valve
 	allowance *rate.Limiter
+	price     func(cost int) int
 }
 
 // NewMeter returns an open valve that allows so much a second, and a burst.
 func NewMeter(l loop.Loop, perSecond rate.Limit, burst int) Meter {
-	return Meter{NewValve(l), rate.NewLimiter(perSecond, burst)}
+	return Meter{NewValve(l), rate.NewLimiter(perSecond, burst), func(cost int) int { return cost }}
 }
 
 // Charge is Valve.Charge for the meter's allowance.
-func (m Meter) Charge(cost int) { m.Valve.Charge(m.allowance, cost) }
+func (m Meter) Charge(cost int) { m.Valve.Charge(m.allowance, m.price(cost)) }

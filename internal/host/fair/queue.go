@@ -1,20 +1,28 @@
 package fair
 
-import "github.com/tallyway/tallylog/internal/format/wire"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
 
 // Queue keeps each member's items in order, and serves next the member that has
 // been served the fewest bytes, so a flood from one delays the others by one item.
 type Queue[T any] struct {
 	lines wire.PerMember[line[T]]
-	level int64 // bytes served to the member that went last, before it went
+	busy  []*line[T] // those with items, in the order of members
+	level int64      // bytes served to the member that went last, before it went
 }
 
 type line[T any] struct {
-	items  []sized[T]
-	bytes  int
-	served int64
-	paused bool
-	ration int // items until it is paused; 0 for no limit
+	member   wire.MemberID
+	items    []sized[T]
+	bytes    int
+	served   int64
+	dilution int64
+	paused   bool
+	ration   int // items until it is paused; 0 for no limit
 }
 
 type sized[T any] struct {
@@ -27,7 +35,17 @@ func NewQueue[T any]() *Queue[T] { return &Queue[T]{} }
 
 // Push adds an item at the end of a member's line.
 func (q *Queue[T]) Push(member wire.MemberID, item T, bytes int) {
+	q.PushDiluted(member, item, bytes, 1)
+}
+
+// PushDiluted is Push for a member that is to be served so many times less than others.
+func (q *Queue[T]) PushDiluted(member wire.MemberID, item T, bytes, dilution int) {
 	l := q.lines.Of(member)
+	l.dilution = int64(dilution)
+	if len(l.items) == 0 {
+		at, _ := slices.BinarySearchFunc(q.busy, member, func(l *line[T], m wire.MemberID) int { return cmp.Compare(l.member, m) })
+		l.member, q.busy = member, slices.Insert(q.busy, at, l)
+	}
 	// Idle time earns no credit.
 	l.served = max(l.served, q.level)
 	l.items = append(l.items, sized[T]{item, bytes})
@@ -48,12 +66,21 @@ func (q *Queue[T]) Ration(member wire.MemberID, items int) { q.lines.Of(member).
 
 // Len returns how many items can be taken.
 func (q *Queue[T]) Len() (n int) {
-	for _, l := range q.lines.All() {
+	for _, l := range q.busy {
 		if !l.paused {
 			n += len(l.items)
 		}
 	}
 	return n
+}
+
+// Members ranges over those that have items, with their bytes.
+func (q *Queue[T]) Members(yield func(wire.MemberID, int) bool) {
+	for _, l := range q.busy {
+		if !yield(l.member, l.bytes) {
+			return
+		}
+	}
 }
 
 // Bytes returns how much a member has waiting.
@@ -71,19 +98,20 @@ func (q *Queue[T]) Take(count, bytes int) []T {
 		l.items = l.items[1:]
 		l.bytes -= first.bytes
 		q.level = l.served
-		l.served += int64(first.bytes)
+		l.served += int64(first.bytes) * l.dilution
 		taken = append(taken, first.item)
 		if l.ration > 0 {
 			l.ration--
 			l.paused = l.ration == 0
 		}
 	}
+	q.busy = slices.DeleteFunc(q.busy, func(l *line[T]) bool { return len(l.items) == 0 })
 	return taken
 }
 
 func (q *Queue[T]) next() *line[T] {
 	var least *line[T]
-	for _, l := range q.lines.All() {
+	for _, l := range q.busy {
 		if len(l.items) > 0 && !l.paused && (least == nil || l.served < least.served) {
 			least = l
 		}

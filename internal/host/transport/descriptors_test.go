@@ -78,7 +78,7 @@ func withFewFiles(t *testing.T, test func(*testing.T, *cramped)) {
 	defer func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit) }()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		s := &cramped{pipes: &pipes{accepted: make(chan net.Conn), closed: make(chan struct{})}, t: t, keys: identitytest.New(4, 1), loop: startLoop(t)}
+		s := &cramped{pipes: &pipes{accepted: make(chan net.Conn), closed: make(chan struct{})}, t: t, keys: identitytest.Crowded(4, 10, 1), loop: startLoop(t)}
 		s.up.Store(true)
 		s.network = s.start(s.keys.Credential(0, identity.Broker), transport.TLSConfig{Listener: s, Dial: s.hang})
 		s.network.Serve(s.loop, channel, func(transport.Conn) transport.Handler { return transport.Handler{} })
@@ -136,6 +136,26 @@ func TestMembersShareTheDescriptorsOfAServerThatHasFew(t *testing.T) {
 		modest, second := s.call(2, 8), s.call(3, fewFiles)
 		if modest.open != 8 || first.open != second.open || modest.open+first.open+second.open != all {
 			t.Errorf("of %d connections, the members have %d, %d and %d", all, first.open, modest.open, second.open)
+		}
+	})
+}
+
+func TestParticipantsKeepToTheirAllowancesAndLeaveHalfTheDescriptors(t *testing.T) {
+	withFewFiles(t, func(t *testing.T, s *cramped) {
+		greedy := s.call(4, 65)
+		if greedy.open != 64 {
+			t.Errorf("a participant alone has %d connections: %v", greedy.open, greedy.refusal)
+		}
+		crowd := []*callers{greedy}
+		for m := range wire.MemberID(8) {
+			crowd = append(crowd, s.call(5+m, 16))
+		}
+		voter, honest, others := s.call(1, fewFiles/2), s.call(13, 2), 0
+		for _, c := range append(crowd, s.call(5, 16)) {
+			others += c.open
+		}
+		if honest.open != 2 || voter.open < others {
+			t.Errorf("a voter has %d connections, one participant %d, and the rest %d", voter.open, honest.open, others)
 		}
 	})
 }

@@ -64,6 +64,9 @@ func (l Limits) ReadBudget() int { return max(32<<20, 4*(l.Head+l.Body)) }
 // ReadCost is what a frame takes of ReadBudget, so that fewer than 256 wait for the loop.
 func (l Limits) ReadCost(frameSize int) int { return frameSize + l.ReadBudget()/256 }
 
+// ParticipantsBudget is ReadBudget for a participant's Account. It has room for the largest frame.
+func (l Limits) ParticipantsBudget() int { return l.ReadCost(l.Head + l.Body) }
+
 // Account names the callers on a channel that share its limits. A member's admins have their
 // own, so that the thief of another of its keys cannot keep out a revocation.
 type Account struct {

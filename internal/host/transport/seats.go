@@ -6,22 +6,26 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // party is the callers whose connections are counted together on all channels, since TLS keeps
 // some tens of KiB for each. A member's clients cannot use up those of its admins or its broker.
 type party struct {
 	Account
-	broker bool
+	broker      bool
+	participant bool
 }
 
 func (ch Channel) partyOf(peer identity.Peer) party {
-	return party{ch.AccountOf(peer), peer.Roles.Has(identity.Broker)}
+	return party{Account: ch.AccountOf(peer), broker: peer.Roles.Has(identity.Broker)}
 }
 
-func (p party) checkConns(open int) error {
+func (p party) checkConns(open int, allowance *wire.Allowance) error {
 	limit := 3 * DefaultConns // a worker has one each for requests, heartbeats and events
 	switch {
+	case p.participant:
+		limit = int(allowance.Connections)
 	case p.broker:
 		limit = DefaultConns / 4
 	case p.Admins:
@@ -31,6 +35,13 @@ func (p party) checkConns(open int) error {
 		return fmt.Errorf("a member's callers of this kind may have %d connections to this server", limit)
 	}
 	return nil
+}
+
+func (p party) inCrowd() int {
+	if p.participant {
+		return 1
+	}
+	return 0
 }
 
 // reservedKeys is how many admin keys of a member can have a connection in one channel's reserve.
@@ -60,14 +71,18 @@ func (t *TLS) seat(c *tlsConn, s *service) error {
 // place returns the connection that must be closed to make room, if any. The caller holds the lock.
 func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	party, key := s.channel.partyOf(c.peer), c.peer.Key
+	allowance := t.config.Trust.Cluster().Allowance(c.peer.Member)
+	party.participant = allowance != nil
 	own := s.reserves.OrNew(c.peer.Member, func() *reserve { return &reserve{newAccount(s.channel.Up), map[identity.PublicKey]bool{}} })
-	if party.Admins && !own.keys[key] && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
-		ousted, _ = t.makeRoom(0) // a reserve is small, so it can do without
+	if party.Admins && !party.participant && !own.keys[key] && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
+		ousted, _ = t.makeRoom(party, 0) // a reserve is small, so it can do without
 		c.account, own.keys[key], t.seats[c] = own.account, true, func() { delete(own.keys, key) }
 		return ousted, nil
 	}
 	if s.accounts[party.Account] == nil {
-		s.accounts[party.Account] = newAccount(s.channel.Up)
+		if s.accounts[party.Account] = newAccount(s.channel.Up); party.participant {
+			s.accounts[party.Account] = newSmallAccount(s.channel)
+		}
 	}
 	c.account = s.accounts[party.Account]
 	open := int(c.account.conns.Load())
@@ -79,23 +94,32 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 		fellows = list.New()
 		t.callers[party] = fellows
 	}
-	if err := cmp.Or(s.channel.CheckConns(open), party.checkConns(fellows.Len())); err != nil {
+	if err := cmp.Or(s.channel.CheckConns(open), party.checkConns(fellows.Len(), allowance)); err != nil {
 		return nil, err
 	}
-	if ousted, err = t.makeRoom(fellows.Len() + 1); err == nil {
+	if ousted, err = t.makeRoom(party, fellows.Len()+1); err == nil {
 		entry := fellows.PushBack(c)
-		t.seats[c] = func() { fellows.Remove(entry) }
+		t.crowd += party.inCrowd()
+		t.seats[c] = func() {
+			fellows.Remove(entry)
+			t.crowd -= party.inCrowd()
+		}
 	}
 	return ousted, err
 }
 
 // makeRoom unseats a caller if descriptors are short: the newest of the party that has most, if that is over so many.
-func (t *TLS) makeRoom(over int) (ousted *tlsConn, _ error) {
+// Participants are many and small, so once they have half, only they make room, and for any other caller.
+func (t *TLS) makeRoom(caller party, over int) (ousted *tlsConn, _ error) {
 	if len(t.seats) < t.config.Limit().forCallers() {
 		return nil, nil
 	}
-	for _, conns := range t.callers {
-		if conns.Len() > over {
+	crowded := t.crowd > 0 && 2*t.crowd >= len(t.seats)
+	if crowded && !caller.participant {
+		over = 0
+	}
+	for p, conns := range t.callers {
+		if conns.Len() > over && (p.participant || !crowded) {
 			over, ousted = conns.Len(), conns.Back().Value.(*tlsConn)
 		}
 	}

@@ -31,11 +31,11 @@ type session struct {
 	pending  chan tallylog.Pending
 }
 
-func (p *process) open(ctx context.Context, member int, name string, window int) (Session, error) {
+func (p *process) open(ctx context.Context, member, sender int, name string, window int) (Session, error) {
 	if p.Peer != nil {
 		return p.Peer.Open(member, window)
 	}
-	client, err := p.dial(ctx, member, p.atSite(member))
+	client, err := p.dial(ctx, sender, p.atSite(member))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package simhost
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -216,9 +217,14 @@ func (c *conn) propagate(p packet, gap time.Duration) {
 func (c *conn) isCut() bool { return c.network.world.isCut(c.other.machine(), c.machine()) }
 
 // account is the frames that wait for the loop, of all connections that share one ReadBudget.
-type account struct{ cost int }
+type account struct {
+	cost   int
+	budget int // if it is a participant's
+}
 
-func (c *conn) accountFull() bool { return c.account.cost >= c.in.ReadBudget() }
+func (c *conn) accountFull() bool {
+	return c.account.cost >= cmp.Or(c.account.budget, c.in.ReadBudget())
+}
 
 // release gives back a frame's cost, and wakes the connections that were waiting for room.
 func (c *conn) release(cost int) {

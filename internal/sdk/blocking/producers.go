@@ -8,6 +8,11 @@ import (
 
 // Producers lists those of a member's producers whose last session is later than a given one, oldest first.
 func (c *Conn) Producers(ctx context.Context, member string, after uint64) (producers []*wire.ProducerInfo, err error) {
+	if _, known := c.Cluster().MemberNamed(member); !known { // it may be new
+		if _, err := c.Describe(ctx); err != nil {
+			return nil, err
+		}
+	}
 	id, err := MemberNamed(c.Cluster(), member)
 	if err != nil {
 		return nil, err

@@ -143,6 +143,9 @@ func (a *app) giveTopicKeys(ctx context.Context, f *member.Folder, holder identi
 		return nil
 	case err != nil:
 		return fmt.Errorf("%s was issued, but its topics' keys are not in force. Run %s before it reads a private topic: %w", holder.Name, later, err)
+	case f.Card.Participant():
+		note("a participant has one reading key, so %s has the one that opens all its private topics", holder.Name)
+		return nil
 	case done.cluster.Rules() < identity.FifthRules:
 		note("until tallylog cluster upgrade, topics have no keys of their own, so %s has the one that opens all the member's", holder.Name)
 		return nil
@@ -182,6 +185,10 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 	c, self, dirs := conn.Cluster(), conn.Core.Credential.Member, []string{dir}
 	if err == nil && c.Rules() < identity.FifthRules {
 		note("if it could read, it still has the member's reading key. Replace that with tallylog setup reading-key, or revoke it again after tallylog cluster upgrade")
+		return nil
+	}
+	if c.Participant(self) {
+		note("if it could read, it still has the participant's reading key. Make another with tallylog setup reading-key, and have the voters run member reading-keys")
 		return nil
 	}
 	if dir == "" {

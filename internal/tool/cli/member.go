@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,20 +14,29 @@ func (a *app) member() *cobra.Command {
 		members.list(a, printMembers), members.describe(a, "NAME", "bank-0", printMember),
 		a.memberBan("ban", "Propose to shut out a member's clients and relays", true),
 		a.memberBan("unban", "Propose to let a banned member back", false),
-		a.memberAdmit(), a.memberRemove(), a.memberExpel(), a.memberFaulty(), a.memberCancel(),
+		a.memberAdmit(), a.memberAllow(), a.memberRemove(), a.memberExpel(), a.memberFaulty(), a.memberCancel(),
 		a.memberMove(), a.memberStores(), a.memberReplace(), a.memberChangeCA(), a.memberRetireCA(), a.memberReadingKeys())
 }
 
 func printMembers(t *table, all ...tallylog.MemberInfo) {
 	t.row("ID", "MEMBER", "ADDRESS", "BANNED", "REVOKED", "STORES", "STANDING")
 	for _, m := range all {
-		t.row(m.ID, m.Name, m.Address, m.Banned, len(m.Revoked), len(m.Stores), m.Standing)
+		t.row(m.ID, m.Name, cmp.Or(m.Address, "-"), m.Banned, len(m.Revoked), len(m.Stores), m.Standing)
 	}
 }
 
 func printMember(t *table, m tallylog.MemberInfo) {
 	printMembers(t, m)
-	t.section("broker_key", m.BrokerKey)
+	if own := m.Allowance; own == nil {
+		t.section("broker_key", m.BrokerKey)
+	} else {
+		t.section("requests_per_second", own.Requests)
+		t.row("batches_per_second", own.Batches)
+		t.row("bytes_per_second", own.Bytes)
+		t.row("producers", own.Producers)
+		t.row("workers", own.Workers)
+		t.row("connections", own.Connections)
+	}
 	t.row("ca", m.CA)
 	if len(m.FormerCA) > 0 {
 		t.row("former_ca", m.FormerCA)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -18,22 +19,56 @@ import (
 
 func (a *app) memberAdmit() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "admit CARD", Short: "Propose a new member, which votes once it has the history",
+		Use: "admit CARD...", Short: "Propose a new voter, or some participants",
 		Long: `Propose a new member, by the card that it has made with setup init --fingerprint.
 Approvers must compare the proposal with a card that they got from that member itself.
 
 Once it is applied, the member is a candidate, and reads every topic that is not private. Give it
 the output of cluster export, for setup join. Its broker votes once it has fetched all history.
-It takes any seat that an expulsion left empty.`,
+It takes any seat that an expulsion left empty.
+
+A card from setup init --no-broker makes a participant, which has no broker and never votes.
+One proposal may admit many of those.`,
 		Example: "  tallylog member admit bank-7-card.toml --replacing bank-2",
-		Args:    arguments(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	leaver := cmd.Flags().String("replacing", "", "the `MEMBER` that leaves when the new one begins to vote")
-	return a.proposingVoters(cmd, byCard(func(card tallylog.Card) tallylog.Change {
-		if cmd.Flags().Changed("replacing") {
-			return tallylog.SwapMember(card, *leaver)
+	return a.proposingVoters(cmd, func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
+		switch cards, err := readAll[tallylog.Card](args); {
+		case err != nil || !cmd.Flags().Changed("replacing"):
+			return tallylog.AdmitMember(cards...), badInput(err)
+		case len(cards) > 1:
+			return tallylog.Change{}, badInputf("--replacing takes one card, not %d", len(cards))
+		default:
+			return tallylog.SwapMember(cards[0], *leaver), nil
 		}
-		return tallylog.AdmitMember(card)
+	})
+}
+
+func (a *app) memberAllow() *cobra.Command {
+	var flags tallylog.Allowance
+	cmd := &cobra.Command{
+		Use: "allow PARTICIPANT", Short: "Propose another allowance for a participant; 0 restores a default",
+		Example: "  tallylog member allow shop-1 --workers 16 --requests 200",
+		Args:    arguments(1), ValidArgsFunction: members.complete(a),
+	}
+	f := cmd.Flags()
+	f.Uint32Var(&flags.Requests, "requests", 0, "a second, such as commits; at least 8 for each worker")
+	f.Uint32Var(&flags.Batches, "batches", 0, "a second, through any one relay")
+	f.TextVar(&flags.Bytes, "bytes", tallylog.Size(0), "the `SIZE` of a second's events, through any one relay")
+	f.Uint32Var(&flags.Producers, "producers", 0, "that are open")
+	f.Uint32Var(&flags.Workers, "workers", 0, "in all groups")
+	f.Uint32Var(&flags.Connections, "connections", 0, "to each server")
+	f.Lookup("bytes").DefValue = ""
+	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
+		return tallylog.UpdateAllowance(args[0], func(own *tallylog.Allowance) {
+			given(cmd, "requests", &own.Requests, flags.Requests)
+			given(cmd, "batches", &own.Batches, flags.Batches)
+			given(cmd, "bytes", &own.Bytes, flags.Bytes)
+			given(cmd, "producers", &own.Producers, flags.Producers)
+			given(cmd, "workers", &own.Workers, flags.Workers)
+			given(cmd, "connections", &own.Connections, flags.Connections)
+		})
 	}))
 }
 
@@ -41,7 +76,7 @@ func (a *app) memberRemove() *cobra.Command {
 	return a.proposingVoters(&cobra.Command{
 		Use: "remove MEMBER", Short: "Propose that a member leaves for good",
 		Long: `Propose that a member leaves for good. Its vote and its clients end once a quorum of the others have
-all history. Its broker then drains, and stops by itself. This also drops a candidate, or
+all history. Its broker then drains, and stops by itself. This also drops a candidate or participant at once, or
 closes the seat that an expelled member left empty.`,
 		Example: "  tallylog member remove bank-6 --faulty 1",
 		Args:    arguments(1), ValidArgsFunction: members.complete(a),
@@ -111,7 +146,15 @@ func (a *app) setupJoin() *cobra.Command {
 			return fmt.Errorf("%s does not have %s as a member with this folder's keys: get a file from tallylog cluster export, once member admit is applied", args[0], card.Name)
 		}
 		path := filepath.Join(dir, member.ClusterFile)
-		if err := install(dir, &known.ClusterFile, server.JoinData); err != nil {
+		switch {
+		case !card.Participant():
+			err = install(dir, &known.ClusterFile, server.JoinData)
+		case !slices.Contains(identity.FingerprintsIn(card.CA), known.Cluster.ID.String()):
+			err = fmt.Errorf("%s is another cluster's: its fingerprint is %s, which is not the one that setup init was given", args[0], known.Cluster.ID)
+		default:
+			err = config.Create(path, config.Encode(&known.ClusterFile), config.Public)
+		}
+		if err != nil {
 			return err
 		}
 		return a.printStep(known.Cluster, "cluster", path)

@@ -49,6 +49,7 @@ func (a *app) setupInit() *cobra.Command {
 	var dir, name, address, sshKey string
 	var stores []string
 	var fingerprint []byte
+	var noBroker bool
 	cmd := &cobra.Command{
 		Use:     "init --dir FOLDER --name NAME --address HOST:PORT",
 		Short:   "Make a member's keys, and the public card to send to the others",
@@ -61,6 +62,12 @@ func (a *app) setupInit() *cobra.Command {
 			} else if fingerprint != nil {
 				return fmt.Errorf("a fingerprint has %d hexadecimal digits", 2*proof.Size)
 			}
+			switch {
+			case noBroker && (founded == nil || address != "" || stores != nil):
+				return errors.New("--no-broker needs --fingerprint, and takes neither --address nor --stores")
+			case !noBroker && address == "":
+				return errors.New(`required flag(s) "address" not set: give it as HOST:PORT, or --no-broker for a participant`)
+			}
 			f, err := member.Create(dir, config.Card{Name: name, Address: address, Stores: stores}, sshKey, founded...)
 			if err != nil {
 				return err
@@ -70,7 +77,8 @@ func (a *app) setupInit() *cobra.Command {
 	}
 	folderFlag(cmd, &dir)
 	requiredFlag(cmd, &name, "name", "the member's `NAME`")
-	requiredFlag(cmd, &address, "address", "the `HOST:PORT` at which others reach its broker")
+	cmd.Flags().StringVar(&address, "address", "", "the `HOST:PORT` at which others reach its broker")
+	cmd.Flags().BoolVar(&noBroker, "no-broker", false, "make a participant, which has no broker, address or vote")
 	sshKeyFlag(cmd, &sshKey, "the CA's")
 	cmd.Flags().BytesHexVar(&fingerprint, "fingerprint", nil, "the cluster's fingerprint in `HEX`, if it is already founded")
 	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `HOST:PORT,...` of its stores, if it starts with any")

@@ -46,10 +46,14 @@ type Folder struct {
 
 // Create makes a member's CA, its broker's key, certificate and settings, its reading key, and its card.
 // For sshKey, which is the CA's, see config.CreateKey. Of the card it takes the name, address and stores.
-// A member of a cluster that is already founded gives its fingerprint.
+// A member of a cluster that is already founded gives its fingerprint. With no address, it is a participant, and gets nothing for a broker.
 func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) (*Folder, error) {
 	f, name, address := &Folder{Dir: dir, Card: card}, card.Name, card.Address
-	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address), identity.CheckStores(f.Card.Wire())); err != nil {
+	participant, unreachable := address == "" && len(founded) > 0 && len(card.Stores) == 0, error(nil)
+	if !participant {
+		unreachable = cmp.Or(identity.CheckAddress(address), identity.CheckStores(f.Card.Wire()))
+	}
+	if err := cmp.Or(identity.CheckName("member", name), unreachable); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -62,17 +66,25 @@ func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) 
 	if f.authority, err = identity.NewAuthority(name, key, founded...); err != nil {
 		return nil, errors.Join(err, os.Remove(f.Path(caKeyFile)))
 	}
-	broker, err := f.Issue(identity.Peer{Name: brokerName, Roles: identity.Broker | identity.Relay}, DefaultValidity,
-		config.BrokerFile{IdentityFile: f.Identity(brokerName), Data: DataFolder})
-	if err != nil {
+	if f.Card.CA = f.authority.Certificate; participant {
+		f.fingerprint = founded[0].String()
+	} else if err := f.createBroker(); err != nil {
 		return nil, err
 	}
-	f.Card.CA, f.Card.BrokerKey = f.authority.Certificate, broker.Key[:]
-	_, err = f.drawReadingKey()
-	if err := cmp.Or(err, createOrigin(dir)); err != nil {
+	if _, err := f.drawReadingKey(); err != nil {
 		return nil, err
 	}
 	return f, config.Create(f.Path(CardFile), config.Encode(f.Card), config.Public)
+}
+
+func (f *Folder) createBroker() error {
+	broker, err := f.Issue(identity.Peer{Name: brokerName, Roles: identity.Broker | identity.Relay}, DefaultValidity,
+		config.BrokerFile{IdentityFile: f.Identity(brokerName), Data: DataFolder})
+	if err != nil {
+		return err
+	}
+	f.Card.BrokerKey = broker.Key[:]
+	return createOrigin(f.Dir)
 }
 
 // Open loads a folder that Create made.
@@ -84,6 +96,10 @@ func Open(dir string) (*Folder, error) {
 	var broker config.BrokerFile
 	if config.Read(f.Path(BrokerFile), &broker) == nil { // the CA's machine need not have it
 		f.fingerprint = broker.Fingerprint
+	}
+	// The cluster file has only the key of a participant's CA, so it cannot show that CA's consent.
+	if named := identity.FingerprintsIn(f.Card.CA); f.Card.Participant() && len(named) > 0 {
+		f.fingerprint = named[0]
 	}
 	return f, f.loadAuthority()
 }

@@ -85,12 +85,15 @@ func (f *Folder) loadAuthority() (err error) {
 		if err != nil {
 			return err
 		}
-		if inForce := known.Cluster.Member(self).Ca; !bytes.Equal(inForce, certificate) {
+		if inForce := known.Cluster.Member(self).Ca; !bytes.Equal(inForce, f.Card.Wire().Ca) {
 			certificate, keyFile = inForce, formerKeyFile
 		}
 	}
 	f.authority.Certificate = certificate
 	f.authority.Signer, err = config.ReadKey(f.Path(keyFile))
+	if err == nil && keyFile == formerKeyFile && f.Card.Participant() { // of which the cluster has only the key
+		f.authority, err = identity.NewAuthority(f.Card.Name, f.authority.Signer)
+	}
 	return err
 }
 

@@ -98,7 +98,7 @@ func (f *Folder) PlanKeys(c *identity.Cluster, history []*wire.AppliedChange, wh
 }
 
 func (p *planner) publishes() bool {
-	return p.cluster.Rules() >= identity.FifthRules && len(p.inForce("").Public) > 0
+	return p.cluster.HasTopicKeys(p.self) && len(p.inForce("").Public) > 0
 }
 
 func (p *planner) inForce(topic string) identity.TopicKey {
@@ -254,7 +254,7 @@ func needs(holder identity.Peer, k identity.TopicKey) bool {
 }
 
 func (p *planner) keysFor(holder identity.Peer, published []identity.TopicKey) (keys []*ecdh.PrivateKey) {
-	if holder.Limits == "" || p.cluster.Rules() < identity.FifthRules {
+	if holder.Limits == "" || !p.cluster.HasTopicKeys(p.self) {
 		return p.secrets
 	}
 	for _, k := range published {

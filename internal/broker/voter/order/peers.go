@@ -15,8 +15,8 @@ import (
 
 const (
 	maxFrame = control.MaxBlockBytes + 2*answerBytes
-	// maxFields is more than any frame needs: the largest is an answer full of certificates.
-	maxFields = answerBlocks * 4 * identity.MaxSeats
+	// maxFields is more than any frame needs: the largest is a link, or an answer full of certificates.
+	maxFields = max(identity.MaxLinkFields, answerBlocks*4*identity.MaxSeats)
 	// deadAfter, or a few timeouts if that is longer, ends a silent connection. A new
 	// one works at once after a partition, where an old one would wait for TCP.
 	deadAfter = time.Second

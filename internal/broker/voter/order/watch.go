@@ -61,8 +61,11 @@ type watch struct {
 	slow        int
 }
 
-// budget returns what is left for forwarding one member's requests.
+// budget returns what is left for forwarding one member's requests, or all participants'.
 func (o *Order) budget(member wire.MemberID) *rate.Limiter {
+	if o.state.Cluster().Participant(member) {
+		member = wire.NoMember
+	}
 	return o.watch.budgets.OrNew(member, func() *rate.Limiter {
 		return rate.NewLimiter(requestBudget/rate.Limit(o.state.Cluster().Roster().Size()), control.MaxRequestBytes)
 	})

@@ -66,7 +66,7 @@ type caller struct {
 // New starts answering workers.
 func New(config Config) *Presence {
 	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}, away: config.Away}}
-	p.meterOf = fair.Meters(config.Loop, allowance, allowance)
+	p.meterOf = fair.Meters(config.Loop, config.Trust, allowance, allowance)
 	config.Network.Serve(config.Loop, channel.Presence, p.open)
 	return p
 }

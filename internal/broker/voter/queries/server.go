@@ -90,7 +90,7 @@ type fetch struct {
 // New answers the query channel.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, queue: fair.NewQueue[job]()}
-	s.meterOf = fair.Meters(cfg.Loop, bytesPerSecond, bytesPerSecond/4)
+	s.meterOf = fair.Meters(cfg.Loop, cfg.Trust, bytesPerSecond, bytesPerSecond/4)
 	cfg.Network.Serve(cfg.Loop, channel.Query, s.accept)
 	return s
 }
@@ -123,7 +123,7 @@ func (s *Server) enqueue(j job) {
 		j.putOff()
 		return
 	}
-	s.queue.Push(member, j, j.charge)
+	s.queue.PushDiluted(member, j, j.charge, s.cfg.Trust.Cluster().Dilution(member))
 	s.start()
 }
 

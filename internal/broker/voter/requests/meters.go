@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -33,8 +34,8 @@ type meter struct {
 	urgent identity.RequestID
 }
 
-func newMeters(l loop.Loop) meters {
-	fresh := func() *meter { return &meter{Meter: fair.NewMeter(l, bytesPerSecond, bytesPerSecond/burstsPerSecond)} }
+func newMeters(l loop.Loop, crowd *fair.Crowd, member wire.MemberID) meters {
+	fresh := func() *meter { return &meter{Meter: crowd.Meter(member)} }
 	ms := meters{loop: l, clients: fresh(), of: map[transport.Conn]*meter{}}
 	for i := range ms.admins {
 		ms.admins[i] = fresh()

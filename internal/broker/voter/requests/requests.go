@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -29,6 +30,8 @@ const (
 	// maxWaiting bounds the requests whose results are awaited. Past it, calls are
 	// ignored until their clients send them again.
 	maxWaiting = 16384
+	// minWaiting is that for the least of participants.
+	minWaiting = 64
 )
 
 // maxCallFields is more than the fullest call has, which is evidence with the most witnesses.
@@ -62,6 +65,7 @@ type Config struct {
 type Server struct {
 	config  Config
 	members wire.PerMember[member]
+	crowd   *fair.Crowd
 	steady  int64 // of the last executed block
 	told    int64 // steady time, as all clients were last told
 	toldAt  time.Time
@@ -86,6 +90,7 @@ type waiter struct {
 func New(config Config) *Server {
 	cluster := config.Trust.Cluster()
 	s := &Server{config: config, stage: cluster.Stage(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
+	s.crowd = fair.NewCrowd(config.Loop, config.Trust, bytesPerSecond, bytesPerSecond/burstsPerSecond)
 	config.Network.Serve(config.Loop, channel.Request, s.open)
 	config.Network.Serve(config.Loop, channel.Members, s.open)
 	loop.Every(config.Loop, tidyEvery, s.tidy)
@@ -103,7 +108,7 @@ func (s *Server) Executed(e *state.Executed) {
 		}
 		for _, a := range answers {
 			m, result := s.member(a.Member), &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
-			m.recent.add(a.Request, result)
+			m.recent.add(a.Request, result, recentBytes/s.config.Trust.Cluster().Dilution(a.Member))
 			if w, ok := m.waiting[a.Request]; ok {
 				delete(m.waiting, a.Request)
 				s.reply(w.conn, &wire.FrontReply{Result: result})
@@ -133,7 +138,7 @@ func (s *Server) announce() {
 
 func (s *Server) member(id wire.MemberID) *member {
 	return s.members.OrNew(id, func() *member {
-		return &member{meters: newMeters(s.config.Loop), waiting: map[identity.RequestID]waiter{}, recent: newRecent()}
+		return &member{meters: newMeters(s.config.Loop, s.crowd, id), waiting: map[identity.RequestID]waiter{}, recent: newRecent()}
 	})
 }
 
@@ -196,7 +201,7 @@ func (s *Server) receive(c transport.Conn, call *wire.FrontCall) (func(), error)
 func (s *Server) answer(c transport.Conn, call *wire.FrontCall) *wire.FrontReply {
 	if call.GetStatus() > 0 {
 		status := s.config.Status()
-		if !c.Peer().Roles.Has(identity.Admin) {
+		if !c.Peer().Roles.Has(identity.Admin) || s.config.Trust.Cluster().Participant(c.Peer().Member) {
 			status.Lacking = nil // it can be long, and tells of every topic
 		}
 		return &wire.FrontReply{Asked: call.GetStatus(), Status: status}
@@ -241,7 +246,7 @@ func (s *Server) submit(c transport.Conn, r *identity.Request) {
 		// It may be stuck because the client's idea of the time is wrong, as after a pause.
 		s.reply(c, &wire.FrontReply{})
 	}
-	if again || len(m.waiting) < maxWaiting || control.IsRevocation(r) && m.makesRoom(c, r) {
+	if again || len(m.waiting) < max(maxWaiting/s.config.Trust.Cluster().Dilution(r.Peer.Member), minWaiting) || control.IsRevocation(r) && m.makesRoom(c, r) {
 		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, max(s.steady, s.config.Steady())+int64(control.MaxLifetime))}
 		s.config.Submit(r)
 	}

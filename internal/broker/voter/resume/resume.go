@@ -40,9 +40,13 @@ type Config struct {
 
 // Serve gives admins the broker's account, and takes their signed statements.
 func Serve(cfg Config) {
-	meterOf := fair.Meters(cfg.Loop, callsPerSecond, callBurst)
+	meterOf := fair.Meters(cfg.Loop, cfg.Trust, callsPerSecond, callBurst)
 	held := &holdings{store: cfg.Store, self: cfg.Notary.Broker}
 	cfg.Network.Serve(cfg.Loop, channel.Recovery, func(conn transport.Conn) transport.Handler {
+		if cfg.Trust.Cluster().Participant(conn.Peer().Member) { // an account has whole blocks
+			conn.Close()
+			return transport.Handler{}
+		}
 		meter, asked := meterOf(conn.Peer().Member), false
 		meter.Add(conn)
 		meter.Charge(1) // now, so that hanging up does not dodge it

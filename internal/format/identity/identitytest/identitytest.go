@@ -68,6 +68,32 @@ func (k *Keys) Member(m wire.MemberID) *wire.Member {
 	}
 }
 
+// Participant is Member for one with no broker.
+func (k *Keys) Participant(m wire.MemberID) *wire.Member {
+	return &wire.Member{Name: memberName(m), Ca: k.Key(fmt.Sprint("ca-", m)).Public().(ed25519.PublicKey)}
+}
+
+// Admitting returns the proposal that adds so many participants to c.
+func (k *Keys) Admitting(c *identity.Cluster, participants wire.MemberID) *wire.Cluster {
+	next := c.Unchanged()
+	for m := range participants {
+		must(0, identity.Admit(next, k.Participant(c.Members()+m)))
+	}
+	return next
+}
+
+// Crowded is New for a cluster that is founded with participants, whose ids follow the voters'.
+func Crowded(voters int, participants wire.MemberID, seed uint64, edits ...func(*wire.Cluster)) *Keys {
+	k := New(voters, seed)
+	config := k.Admitting(k.Cluster, participants)
+	config.Version = 1
+	for _, edit := range edits {
+		edit(config)
+	}
+	k.Cluster = must(identity.NewCluster(config))
+	return k
+}
+
 // Closed stands for a closed seat in Seated.
 const Closed = wire.NoMember - 1
 

@@ -1,7 +1,7 @@
 // The tables of a group's members, lanes, workers, moves and rejected events.
 
 import { $, chosen, html, note, show, svg, table } from "./dom.js";
-import { clock, count, moment } from "./format.js";
+import { bytes, clock, count, moment } from "./format.js";
 import { furthestFirst, inherited, isLate, laneLink, penaltyName, penaltyOf, total, waited, workerLink } from "./group.js";
 import { colourOf } from "./maps.js";
 
@@ -70,9 +70,22 @@ export const rejectedList = (group, rejected, flag = "") =>
   ]);
 
 export function showLists(group, { moves, rejected }) {
-  show($("members"), table({ Member: "wide", Workers: "figure", Lanes: "figure", Lag: "figure", Oldest: "figure" }, group.members.map((m) => memberRow(group, m))));
+  const working = new Set([...group.workers.values()].map((w) => w.member));
+  const members = group.members.filter((m) => group.members.length <= longestList || working.has(m) || penaltyOf(group, m));
+  show($("members"), table({ Member: "wide", Workers: "figure", Lanes: "figure", Lag: "figure", Oldest: "figure" }, members.map((m) => memberRow(group, m))));
   show($("behind"), ...behindList(group));
   show($("workers"), ...workerList(group));
   show($("moves"), ...moveList(group, moves));
   show($("rejected"), ...rejectedList(group, rejected));
+}
+
+// showStandings lists every member that is not simply a voter, with those of a change under way first.
+export function showStandings(members) {
+  const order = ["candidate", "leaving", "draining", "participant", "left"];
+  const others = order.flatMap((standing) => members.filter((m) => m.standing === standing));
+  const allowed = ({ standing, allowance: a }) => (standing === "participant"
+    ? [count(a.requests_per_second), bytes(a.bytes_per_second), count(a.producers), count(a.workers)] : ["–", "–", "–", "–"]);
+  $("others").hidden = others.length === 0;
+  show($("standings"), table({ Member: "wide", Standing: "", "Requests/s": "figure", "Bytes/s": "figure", Producers: "figure", Workers: "figure" },
+    others.map((m) => [m.name, m.standing, ...allowed(m)])));
 }

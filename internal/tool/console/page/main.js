@@ -9,7 +9,7 @@ import { offerSearch } from "./find.js";
 import { clock } from "./format.js";
 import { groupOf } from "./group.js";
 import { showHealth, showVerdict } from "./health.js";
-import { showLists } from "./lists.js";
+import { showLists, showStandings } from "./lists.js";
 import { showMaps } from "./maps.js";
 
 const period = 1000;
@@ -45,6 +45,7 @@ function showView(view) {
   showHealth(view);
   showAge();
   showBrokers(view.status.value);
+  showStandings(cluster?.members ?? []);
   showDetails(view, group);
   offerSearch(view, group);
   const stale = Boolean(view.group?.assignment.problem);

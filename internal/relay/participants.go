@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"cmp"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
+)
+
+// Participants have no relay, so they are guests everywhere. Any number may be hostile, so
+// their allowances are scaled down until those that are here fit in what the host can spare.
+
+const (
+	// They may be promised overbooking times that, for as long as they do not use it.
+	overbooking = 4
+	// The scale grows back by regrowth at each tick.
+	regrowth = 1.1
+	// participantWaiting is maxWaiting for one participant.
+	participantWaiting = maxWaiting / 16
+)
+
+// crowd is all participants at this relay.
+type crowd struct {
+	scale       float64 // of their allowances of batches
+	sent        int     // batches, since the last tick
+	outstanding int     // bytes in the stream
+}
+
+// crowdBatches is guestBatches for all participants. At all relays together, they leave voters half the cluster's budget.
+func crowdBatches(c *identity.Cluster, streams uint32) float64 {
+	return float64(c.BatchBudget()) / float64(2*max(credit.SpareParts, len(c.Roster().Held()))*int(streams))
+}
+
+// scaleCrowd takes in the participants' present allowances, and what they have sent.
+func (r *Relay) scaleCrowd(c *identity.Cluster) {
+	var allowed float64
+	for id, m := range r.members.All() {
+		if m.allowance = cmp.Or(c.Allowance(id), m.allowance); len(m.producers) > 0 {
+			allowed += float64(m.allowance.GetBatches())
+		}
+	}
+	spare, all := crowdBatches(c, r.streams), &r.crowd
+	sure := spare / max(allowed, 1)
+	all.scale *= min(regrowth, spare*tickEvery.Seconds()/float64(max(all.sent, 1)))
+	all.scale, all.sent = min(max(all.scale, sure), overbooking*sure, 1), 0
+}
+
+// follow is adjust for a participant. The bursts of so many add up, so each has only one batch for each producer, and one more.
+func (m *member) follow(now time.Time, window int) {
+	m.window = window
+	m.bytes.SetLimitAt(now, rate.Limit(min(uint64(windowsPerSecond*window), m.allowance.Bytes)))
+	for _, allowance := range []*rate.Limiter{m.batches, m.sends} {
+		allowance.SetLimitAt(now, rate.Limit(m.crowd.scale*float64(m.allowance.Batches)))
+		allowance.SetBurstAt(now, 1+min(max(len(m.producers), 1), int(m.allowance.Producers)))
+	}
+}
+
+// crowdsFull reports whether participants have their part of the stream. It leaves other guests some of theirs.
+func (r *Relay) crowdsFull() bool {
+	return r.crowd.outstanding > r.stream.grant*2/5 || r.crowd.outstanding > minGuestWindow && r.lastResort()
+}

@@ -1,0 +1,66 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+// timeBatches returns the longest that any of a few batches of a member waits for its result at member 0's relay.
+func timeBatches(c *brokertest.Cluster, member wire.MemberID) (longest time.Duration) {
+	core, _ := c.Client(member, identity.Producer)
+	results := 0
+	link := transport.Keep(core.Loop, core.Network, channel.Produce, func() transport.Target { return transport.Target{Address: c.Nodes[0].Machine.Address} },
+		func(transport.Conn) transport.Handler {
+			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+				return func() { results += min(len(m.GetResult().GetLeaf()), 1) }, nil
+			})}
+		})
+	c.Await("it connects", time.Second, func() bool { return link.Conn() != nil })
+	for sent := range 3 {
+		c.RunFor(250 * time.Millisecond)
+		began := c.Elapsed()
+		link.Conn().Send(nil, batchOf(core, 10_000+sent))
+		c.Await("a result comes", 5*time.Second, func() bool { return results > sent })
+		longest = max(longest, c.Elapsed()-began)
+	}
+	return longest
+}
+
+func TestHostileParticipantsCrowdOutNeitherTheHostNorItsGuestsNorAnother(t *testing.T) {
+	const hostile = 48
+	for name, size := range map[string]int{"small batches": 1, "large ones": 64 << 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			keys := identitytest.Crowded(4, hostile+1, 1, func(c *wire.Cluster) {
+				c.Settings.BatchesPerSecond = 4000
+				for _, m := range c.Members[4:] {
+					m.Allowance = wire.Encode(&wire.Allowance{Bytes: 512 << 10})
+				}
+			})
+			c := brokertest.StartCounted(t, keys, 1)
+			for m := range wire.MemberID(hostile) {
+				core, _ := c.Client(4+m, identity.Producer)
+				flood(core, c.Nodes[0].Machine.Address, 5*time.Millisecond, batchOf(core, size))
+			}
+			began := c.Elapsed()
+			for _, member := range []wire.MemberID{0, 1, 4 + hostile} {
+				if took := timeBatches(c, member); took > 100*time.Millisecond {
+					t.Errorf("a batch of member %d took %v", member, took)
+				}
+			}
+			checks := c.Nodes[1].Usage.With(simhost.Party{Channel: channel.Stream.Name, Calls: true}).Checks
+			// The host can spare a quarter of the budget, and their allowances add up to more than the whole.
+			if rate := float64(checks) / (c.Elapsed() - began).Seconds(); rate < 250 || rate > 1000 {
+				t.Errorf("they had %.0f signatures a second checked", rate)
+			}
+		})
+	}
+}
