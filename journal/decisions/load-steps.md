@@ -30,3 +30,14 @@ That version failed on a full link, whose queue brokers cannot see. Streams that
 ## On real processes
 
 One run of `clearing.toml` at 200,000/s, with the grants mended and not the segments, had a p99 of 440, 309, 271, 250 and 215 ms in its first five seconds.
+
+## After an outage
+
+The simulated `Outage` missed its 5 s on one seed. Its brokers spent four of them on the small batches that producers had signed meanwhile. A producer now signs no more small ones once its results are about two seconds overdue.
+
+| Five seeds | Seconds until normal |
+|---|---|
+| Before | 5.3, 3.9, 3.9, 3.9, 4.3 |
+| **Producers hold back** | 3.7, 3.0, 3.0, 2.9, 3.4 |
+| Relays space their bundles by an eighth of the wait | 6.4, 3.9, 4.0, 3.0, 5.2 |
+| Both | 3.3, 3.2, 3.1, 3.1, 2.9 |

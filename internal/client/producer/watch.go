@@ -129,6 +129,12 @@ func (w *watch) overdue() time.Duration {
 	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - 2*w.typical.Mean
 }
 
+// restraint is the time to leave between small batches while results are overdue. In an outage it outgrows
+// the wait itself, since brokers must check every batch that was signed meanwhile just as they recover.
+func (w *watch) restraint() time.Duration {
+	return w.overdue()/2 + 2*max(w.overdue()-maxGrace, 0)
+}
+
 // slow reports whether results take far longer than the brokers' own delay explains.
 func (w *watch) slow() bool { return w.expected > 0 && w.lag.Mean > 4*w.expected+minGrace }
 
