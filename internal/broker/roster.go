@@ -52,7 +52,7 @@ func (b *Broker) hasHistory() bool {
 	return b.serving.Load() && !b.resigned.Load() && b.Status().MissingBlocks == 0 && !payloads.AllDown(b.cfg.Trust.Cluster(), b.cfg.Notary.Member, b.stores)
 }
 
-// stopOnceLeft takes a quorum's refusals. Until they refuse it, an expelled broker may be the only honest one with the block that put it out.
+// stopOnceLeft takes the others' refusals. Until an honest one refuses it, an expelled broker may be the only honest one with the block that put it out.
 func (b *Broker) stopOnceLeft(unwelcome error) {
 	if strings.Contains(unwelcome.Error(), identity.ErrLeft.Error()) {
 		b.fatal(fmt.Errorf("this broker's member %w", identity.ErrLeft))

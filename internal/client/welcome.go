@@ -6,11 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // Unwelcome returns ErrDenied, with a broker's reason, while n-f brokers refuse the
-// client's certificate. Fewer might be liars and one that is behind. It returns
+// client's certificate. Fewer might be liars and one that is behind, but f+1 may say that its member has left, which is final. It returns
 // identity.ErrOutdated if the build is too old for the cluster.
 func (c *Client) Unwelcome() error {
 	if err := c.outdated(); err != nil {
@@ -27,7 +28,8 @@ func (c *Client) Unwelcome() error {
 			}
 		}
 	}
-	if refusals < c.Trust.Cluster().Quorum() {
+	left := reasons[commonest] >= c.Trust.Cluster().Witnesses() && strings.Contains(commonest, identity.ErrLeft.Error())
+	if refusals < c.Trust.Cluster().Quorum() && !left {
 		return nil
 	}
 	return fmt.Errorf("%w: %d brokers refuse this client, and say %q", ErrDenied, refusals, commonest)

@@ -26,12 +26,14 @@ Four brokers on one busy machine, at about 2,000 events a second, went through a
 ## Wrong guesses
 
 - The first rules hash the words of a refusal, so better words for an old refusal changed the state. The recorded blocks caught it.
-- An expelled broker cannot stop as soon as it executes its expulsion. It may be the only honest one with that block. It stops once a quorum refuse it.
+- An expelled broker cannot stop as soon as it executes its expulsion. It may be the only honest one with that block. It stops once f+1 refuse it. A quorum was too many for one that had been down, and knew only an older roster.
+- A broker whose rejoin was ordered began to vote before its core had read the new parent and roster. Its first CHANGE then counted for nothing, which nobody saw until a boundary made it cast a second.
 - A candidate's vote log is new, so it must have its rejoining ordered before it says that it is ready. Otherwise a restart leaves a voter that needs a quorum of the others.
 
 ## Not built
 
 - There is one candidate at a time.
+- A leaver that was down until fewer than f+1 of the voters that it knows remain must be stopped by hand.
 - A worker does not leave a leaver's feed in advance. A commit with its voucher is refused, and made again.
 - A client does not refuse a file that no broker has confirmed for long.
 - A candidate's word that it has the history is not checked. One that lies is one of the f.

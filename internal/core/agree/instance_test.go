@@ -28,3 +28,25 @@ func TestVotesCountAndContradictOnlyWithinOneInstance(t *testing.T) {
 		}
 	}
 }
+
+// A broker starts to vote while it applies the block that orders its rejoin.
+func TestAFirstVoteNamesTheBlockJustDecided(t *testing.T) {
+	keys, own := identitytest.New(4, 1), Instance{Roster: proof.Hash{1}, Parent: proof.Hash{2}}
+	core := New(Config{Notary: keys.Notary(3), Cluster: func() *identity.Cluster { return keys.Cluster }, Instance: func() Instance { return own }}, 0, 0)
+	certify := func(claim Claim) *Certificate {
+		c := &Certificate{Claim: claim}
+		for seat := range wire.Seat(3) {
+			c.Votes = append(c.Votes, Sign(keys.Notary(seat), claim))
+		}
+		return c
+	}
+	block := &Block{Height: 1, Hash: proof.Hash{3}}
+	core.Step(&Message{Certificate: certify(own.Complaint(0))})
+	core.Step(&Message{Certificate: certify(Claim{Instance: own, Kind: Accept, Height: 1, Block: block.Hash}), Block: block})
+	core.Take()
+	own.Parent = block.Hash
+	core.StartVoting()
+	if cast := core.Take().Records; len(cast) != 1 || cast[0].Claim() != (Claim{Instance: own, Kind: Change, Height: 2, Term: 1}) {
+		t.Error("it did not ask for the next term on the new parent")
+	}
+}
