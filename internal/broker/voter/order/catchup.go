@@ -77,7 +77,7 @@ func (o *Order) isFarBehind() bool { return o.trails(farBehind) }
 func (o *Order) noteHeight(p *peer, height uint64) {
 	c := &o.catchUp
 	p.height = max(p.height, height)
-	if c.planned || p.height <= o.height() || p.link.asked.Load() {
+	if c.planned || p.height <= o.height() || p.link == nil || p.link.asked.Load() { // its own vote may have just ended its seat
 		return
 	}
 	c.planned = true
