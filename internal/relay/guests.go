@@ -115,8 +115,8 @@ func (m *member) guestPace() time.Duration {
 
 // admitGuests pauses the guests whose windows are full or whose allowance is spent, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
-	// Half of the grant is kept for the host, whose batches then never wait for guests' results.
-	crowded := r.stream.bytes-r.host.outstanding > r.stream.grant/2
+	// Half of what participants leave of the grant is kept for the host, whose batches then never wait for guests' results.
+	crowded := r.stream.bytes-r.host.outstanding-r.crowd.outstanding > max(r.stream.grant-r.crowd.outstanding, 0)/2
 	full, now := r.crowdsFull(), r.loop.Now()
 	for id := range r.waiting.Members {
 		m := r.member(id)
@@ -124,7 +124,7 @@ func (r *Relay) admitGuests() bool {
 			continue
 		}
 		ration := int(m.sends.TokensAt(now))
-		m.paused = crowded || m.outstanding > m.window || ration < 1 || full && m.crowd != nil
+		m.paused = crowded && m.crowd == nil || m.outstanding > m.window || ration < 1 || full && m.crowd != nil
 		r.waiting.Ration(id, max(ration, 1))
 		r.waiting.Pause(id, m.paused)
 	}

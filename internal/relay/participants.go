@@ -18,6 +18,8 @@ const (
 	overbooking = 4
 	// The scale grows back by regrowth at each tick.
 	regrowth = 1.1
+	// embeddedPart is of its member's, for an embedded relay beside others, which producers prefer.
+	embeddedPart = 1.0 / 8
 	// participantWaiting is maxWaiting for one participant.
 	participantWaiting = maxWaiting / 16
 )
@@ -29,9 +31,18 @@ type crowd struct {
 	outstanding int     // bytes in the stream
 }
 
-// crowdBatches is guestBatches for all participants. At all relays together, they leave voters half the cluster's budget.
-func crowdBatches(c *identity.Cluster, streams uint32) float64 {
-	return float64(c.BatchBudget()) / float64(2*max(credit.SpareParts, len(c.Roster().Held()))*int(streams))
+// crowdBatches is guestBatches for all participants. They get what the host's producers would leave of its even part of the budget, and half at least.
+func (r *Relay) crowdBatches(c *identity.Cluster) float64 {
+	part := float64(c.BatchBudget()) / float64(max(2*credit.SpareParts, len(c.Roster().Held())))
+	switch {
+	case r.streams <= 1:
+	case r.Embedded:
+		part *= embeddedPart
+	default:
+		part *= (1 - embeddedPart) / float64(r.streams-1)
+	}
+	own := len(r.host.producers)
+	return max(part/2, part-float64(own)/credit.Beat(own).Seconds())
 }
 
 // scaleCrowd takes in the participants' present allowances, and what they have sent.
@@ -42,7 +53,7 @@ func (r *Relay) scaleCrowd(c *identity.Cluster) {
 			allowed += float64(m.allowance.GetBatches())
 		}
 	}
-	spare, all := crowdBatches(c, r.streams), &r.crowd
+	spare, all := r.crowdBatches(c), &r.crowd
 	sure := spare / max(allowed, 1)
 	all.scale *= min(regrowth, spare*tickEvery.Seconds()/float64(max(all.sent, 1)))
 	all.scale, all.sent = min(max(all.scale, sure), overbooking*sure, 1), 0
@@ -58,7 +69,10 @@ func (m *member) follow(now time.Time, window int) {
 	}
 }
 
-// crowdsFull reports whether participants have their part of the stream. It leaves other guests some of theirs.
+// crowdsFull reports whether participants have their part of the stream. Brokers grant little more than is in use, so that must be
+// most of it while nobody else sends. Others have room to treble at each trip, until they have three fifths.
 func (r *Relay) crowdsFull() bool {
-	return r.crowd.outstanding > r.stream.grant*2/5 || r.crowd.outstanding > minGuestWindow && r.lastResort()
+	own, grant := r.crowd.outstanding, r.stream.grant
+	kept := min(max(3*(r.stream.bytes-own), grant/8), grant*3/5)
+	return own > grant-kept || own > minGuestWindow && r.lastResort()
 }

@@ -154,6 +154,10 @@ func TestParticipantsComeAndGoAmidChangesOfVotersAndDoNotLengthenTheChain(t *tes
 	c.vote(c.admitParticipant, expel(8))
 	c.steps(10, 0, 1, 3, 4)
 	c.vote(c.admitParticipant)
+	c.vote(func(config *wire.Cluster) error {
+		config.Members[9].Ca = c.Keys.Participant(99).Ca
+		return nil
+	})
 	c.vote(expel(6))
 	c.vote(c.admitParticipant)
 	c.vote(c.admitParticipant)

@@ -76,13 +76,13 @@ func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {
 	return ch, nil
 }
 
-// neededBy leaves out a last link that only admitted or removed participants. The next change
+// neededBy leaves out a last link that changed only participants. The next change
 // has the whole configuration again, so the chain would grow with the square of their number.
 func (ch *Chain) neededBy(link *wire.Link) *Chain {
 	if ch.link.GetChange() == nil || link.GetChange() == nil {
 		return ch
 	}
-	if before := ch.before.cluster; SameRoster(before, ch.cluster) && addsOnlyParticipants(ch.cluster.Config.Members, before.Config.Members) && !SameParticipants(before, ch.cluster) {
+	if before := ch.before.cluster; ch.cluster.crowd.ids > 0 && sameBrokers(before, ch.cluster) {
 		if _, err := before.Follow(link); err == nil {
 			return ch.before
 		}

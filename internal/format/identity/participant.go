@@ -134,3 +134,13 @@ func addsOnlyParticipants(later, earlier []*wire.Member) bool {
 	return len(later) >= len(earlier) && slices.EqualFunc(later[:len(earlier)], earlier, SameContact) &&
 		!slices.ContainsFunc(later[len(earlier):], func(m *wire.Member) bool { return !IsParticipant(m) })
 }
+
+// sameBrokers reports whether two configurations have one roster, and the same contacts but for participants'.
+func sameBrokers(earlier, later *Cluster) bool {
+	for m := range earlier.Members() {
+		if !earlier.Participant(m) && !SameContact(earlier.Member(m), later.Member(m)) {
+			return false
+		}
+	}
+	return SameRoster(earlier, later)
+}
