@@ -17,13 +17,14 @@ type groupView struct {
 	ID      uint64 `json:"id"`
 	Version uint64 `json:"version"`
 	lagView
+	Lanes     []groupLaneView `json:"lanes"`
+	Workers   []workerView    `json:"workers"`
+	Penalties []penaltyView   `json:"penalties"`
+
 	ArrivalRate float64 `json:"arrivals_per_second"`
 	CommitRate  float64 `json:"commits_per_second"`
 	// CatchesUpIn is nil unless the group has a backlog, and is gaining.
-	CatchesUpIn *seconds        `json:"catches_up_in_seconds"`
-	Lanes       []groupLaneView `json:"lanes"`
-	Workers     []workerView    `json:"workers"`
-	Penalties   []penaltyView   `json:"penalties"`
+	CatchesUpIn *seconds `json:"catches_up_in_seconds"`
 }
 
 // lagView counts uncommitted events, and gives the age of the oldest.
