@@ -39,4 +39,4 @@ A model that did not write the code read these rules. It found that followers di
 
 ## The gain
 
-All figures are simulated. In `BenchmarkDelivery`, events take 144/174 ms under the farthest leader and 127/152 under a central one. In `TestAFarLeaderResignsOnceToACentralOne`, a request's median wait falls from 61 ms to 51, and the longest time between blocks is 81 ms, the handover included. Four bugs are planted against the rules, and each fails a test.
+On real processes at four sites, the farthest leader resigned to a central one after its minute. The figures are simulated. In `BenchmarkDelivery`, events take 144/174 ms under the farthest leader and 127/152 under a central one. In `TestAFarLeaderResignsOnceToACentralOne`, a request's median wait falls from 61 ms to 51, and the longest time between blocks is 81 ms, the handover included. Four bugs are planted against the rules, and each fails a test.

@@ -9,12 +9,22 @@ import (
 // firstRun is the doubt about a log that holds nothing. Peers that have lost their rolls with their own logs
 // may enrol it though it is not the first. Blocks carry every broker's reports, so those that it fetches can still show that.
 type firstRun struct {
-	doubted  bool
-	earliest int64 // of the calendar readings in this run's reports
+	empty, doubted bool
+	earliest       int64 // of the calendar readings in this run's reports
 }
 
 func (o *Order) beginFirstRun(before *past) {
-	o.rejoin.first = firstRun{doubted: before.reached == 1 && len(before.records) == 0, earliest: math.MaxInt64}
+	empty := before.reached == 1 && len(before.records) == 0
+	o.rejoin.first = firstRun{empty: empty, doubted: empty, earliest: math.MaxInt64}
+}
+
+// reportedHeight is 0 until something is synced. After a power loss, a later one would show the empty log to be a second.
+func (o *Order) reportedHeight() uint64 {
+	if o.rejoin.first.empty && !o.log.grown {
+		o.log.hurry()
+		return 0
+	}
+	return o.state.Height()
 }
 
 // checkFirstRun follows each block. A report of this run ends the doubt, since no earlier run has later blocks.

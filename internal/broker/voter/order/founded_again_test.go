@@ -1,9 +1,11 @@
 package order_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -192,5 +194,32 @@ func TestABrokerEnrolsOnlyALogThatMayBeTheFirst(t *testing.T) {
 				t.Errorf("granted: %v", !test.granted)
 			}
 		})
+	}
+}
+
+// It follows the first blocks without voting, so nothing has made it sync them.
+func TestAPowerLossJustAfterAFirstStartMarksNoLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	late := c.brokers[3]
+	c.start(c.brokers[:3]...)
+	c.load(10 * time.Millisecond)
+	c.awaitProgress(5*time.Second, c.brokers[:3]...)
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
+		if from == late.id && frame.GetRequest() != nil {
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+		}
+	}
+	late.SyncTime = 200 * time.Millisecond
+	c.start(late)
+	c.await(5*time.Second, "its report in a block", func() bool {
+		return slices.ContainsFunc(c.tip.Block.Reports, func(r *control.Report) bool { return r.Broker() == late.id })
+	})
+	late.PowerLoss()
+	late.SyncTime = time.Millisecond
+	c.start(late)
+	c.awaitProgress(time.Second, late)
+	if c.RunFor(100 * time.Millisecond); late.votes.MustRejoin() {
+		t.Error("it distrusts its log, which has lost no vote")
 	}
 }
