@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -215,4 +218,19 @@ func TestAnotherSiteGetsNothingInABrowser(t *testing.T) {
 	_, err := chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("a")))
 	check(t, err)
 	b.shows("#clock", "UTC")
+}
+
+func TestCandidatesAndParticipantsAreListedInABrowser(t *testing.T) {
+	cluster, keys := tallytest.New(t, tallytest.Config{}), identitytest.New(4, 1)
+	admin, err := tallylog.Dial(t.Context(), cluster.AdminProfile())
+	check(t, err)
+	defer func() { _ = admin.Close() }()
+	_, err = admin.Admin().Propose(t.Context(), "", tallylog.AdmitMember(
+		tallylog.Card{Name: "bank-8", CA: keys.Authority(8).Certificate},
+		tallylog.Card{Name: "bank-9", CA: keys.Authority(9).Certificate, BrokerKey: keys.Member(9).BrokerKey, Address: "127.0.0.1:" + strconv.Itoa(devnettest.Ports(t))}))
+	check(t, err)
+	b := newTab(t)
+	b.do(chromedp.Navigate(serve(t, watch(t, cluster.Client(0)))))
+	b.shows("#standings tbody tr:first-child", "bank-9", "candidate")
+	b.shows("#standings tbody tr:last-child", "bank-8", "participant", "50")
 }
