@@ -60,7 +60,7 @@ type GroupConfig struct {
 	// it on only for a group whose Kafka programs must seek forward, such as those that keep offsets in a
 	// database. See "Seeking forward" in journal/decisions/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
-	// MayStall is how many of its members may be hostile, if participants make that more than f. Only delays depend on it.
+	// MayStall is how many of its members may be hostile, by default f and every participant that has a worker. Only delays depend on it.
 	MayStall uint32 `toml:"may_stall,omitempty" json:"may_stall,omitzero"`
 }
 

@@ -97,7 +97,7 @@ type Group struct {
 	// AllowSkips lets Kafka consumers seek past uncommitted events (gain not measured). It is off, since they
 	// are skipped for every member. It suits programs that must seek forward. See journal/decisions/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
-	// MayStall is how many of its members may be hostile, if that is more than f.
+	// MayStall is how many of its members may be hostile, by default f and every participant that has a worker.
 	MayStall uint32 `toml:"may_stall,omitempty" json:"may_stall,omitzero"`
 }
 

@@ -77,6 +77,8 @@ type Groups struct {
 // group is one group's state, with its indexes.
 type group struct {
 	*wire.GroupState
+	participants map[uint32]bool // those with workers, or nil if the workers have changed
+
 	all *Groups
 	// open has the lanes that do not wait, which are all that the assignor shares out. unborn has those that wait for a parent.
 	open, unborn []*wire.GroupLaneState

@@ -78,7 +78,7 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	s := gs.addSession(g, &wire.GroupWorkerState{
 		Id: gs.state.LastWorker, Peer: peer.Wire(), Name: join.Name, JoinedAt: env.Elapsed,
 	})
-	g.Workers = append(g.Workers, s.GroupWorkerState)
+	g.Workers, g.participants = append(g.Workers, s.GroupWorkerState), nil
 	g.touch(s.Id)
 	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
 }
@@ -151,6 +151,7 @@ func (g *group) end(env Env, s *session, cause wire.Cause) {
 		g.noteDeparture(env, s)
 	}
 	g.Workers = slices.DeleteFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w == s.GroupWorkerState })
+	g.participants = nil
 	g.noteWorkersChanged(env)
 
 	gs := g.all

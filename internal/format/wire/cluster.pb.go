@@ -760,7 +760,7 @@ type Group struct {
 	AllowSkips      bool                   `protobuf:"varint,9,opt,name=allow_skips,json=allowSkips,proto3" json:"allow_skips,omitempty"` // gateways let Kafka consumers seek past uncommitted events
 	Paused          []byte                 `protobuf:"bytes,12,opt,name=paused,proto3" json:"paused,omitempty"`                           // from the fifth rules: a lane.Set, by vote
 	Bounds          []byte                 `protobuf:"bytes,15,opt,name=bounds,proto3" json:"bounds,omitempty"`                           // likewise: an encoded GroupBounds
-	MayStall        uint32                 `protobuf:"varint,16,opt,name=may_stall,json=mayStall,proto3" json:"may_stall,omitempty"`      // likewise: how many of its members may be hostile, if more than f
+	MayStall        uint32                 `protobuf:"varint,16,opt,name=may_stall,json=mayStall,proto3" json:"may_stall,omitempty"`      // likewise: how many of its members may be hostile, or 0 for f and all its participants
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

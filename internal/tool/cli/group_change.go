@@ -19,7 +19,7 @@ func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
 	f.DurationVar(&g.SessionTimeout.Duration, "session-timeout", 0, "how long a silent worker keeps its lanes")
 	f.DurationVar(&g.HandoffDeadline.Duration, "handoff-deadline", 0, "how long an owner may take to give up a lane")
 	f.DurationVar(&g.StallAge.Duration, "stall-age", 0, "how old an uncommitted event may get before its lane moves")
-	f.Uint32Var(&g.MayStall, "may-stall", 0, "how many of its members may be hostile, if participants make that more than f")
+	f.Uint32Var(&g.MayStall, "may-stall", 0, "how many of its members may be hostile; 0 for f and every participant that has a worker")
 	// It lets Kafka programs seek forward (gain not measured). It is off, since one stray seek skips payments
 	// for every member. It suits programs that keep offsets elsewhere. See journal/decisions/kafka.md.
 	f.BoolVar(&g.AllowSkips, "allow-skips", false, "let Kafka consumers seek past uncommitted events, which are then listed as rejected")

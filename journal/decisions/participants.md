@@ -1,0 +1,41 @@
+# Participants
+
+## The problem
+
+A clearing network has hundreds of banks that run no broker. Every quota here was one member's, sized for at most 31 members of which at most f are hostile. A thousand members would each have had 128 requests of every block, 16 MiB/s of calls, 24,576 connections, 4,096 revocations and 2,500 batches a second at a relay. Any number of participants may be hostile, so each quota needed both a part for one and a bound for all.
+
+## Where they are kept
+
+| Option | For 1,000 | Verdict |
+|---|---|---|
+| Entries like a voter's, with the CA's certificate | About 480 KB, by estimate | A proposal may have 512 KiB |
+| A table of their own in control state, as first planned | Nothing in the configuration | Not built. Stores, relays, clients, cluster files, proofs and recoveries all learn of members from the configuration, and each would have needed a second, proven way |
+| Entries with only the CA's key, and no allowance unless it differs | About 100 KB | Chosen |
+
+The price is that each description and proposal carries those 100 KB, and that ids stop at 2,048. A table is the way past that.
+
+- With no certificate to show, a participant is found by its issuer's name. Its profiles state the fingerprint, since the cluster file cannot show that its CA signed it.
+- An admission is a link of the signed chain, so exports, `verify` and recoveries needed nothing new. But a link holds the whole configuration, and a thousand admitted singly would have made a file of 50 MB. Any later link can be followed without it, so the chain drops it.
+- A participant must not be able to grow the configuration or use up its versions. So it may revoke 16 numbers, and publishes no topic keys. At a voter's rate, 1,000 of them could take 16,000 versions at once, and no proposal to expel them could name the next.
+
+## Requests
+
+The plan was a bucket for each, with the sum inside the cluster's budget. That would starve nobody only if the sum fitted the slowest rate of blocks, which gives each of 1,000 about two requests a second. So allowances are overbooked, and the bucket's own instant serves as a turn, as in virtual-clock queueing. It is replicated, so a follower excuses a full block only if nobody in it had a later turn. In the test, a leader that keeps serving the same four friends is excused once. One that rotates 39 is excused until each has had a turn.
+
+The first version had one part of the block, and one turn for each participant. It failed in the lab. A description weighs 100 KB, so five fit in a block, and a producer that had had its description then waited behind all the others' to open its session. Of 1,000 that started at once, some waited 10.7 s, and on an overloaded machine none had sent anything after 29 s. Commits would have waited likewise at each change of the configuration. Heavy requests now have a part and a turn of their own.
+
+## Servers and relays
+
+A server's meters charge a participant its cost times its *dilution*, so that all together count as four members. They also have one member's rate in common at no extra charge. Memory is only partly pooled: a participant can pin one largest frame on each channel, and one connection's queue. Handshakes are still limited by host, and not by member.
+
+Participants name no home member, as the plan had it. They spread over all relays by id, which needs no vote when a voter leaves. A relay scales their allowances of batches by what they use, between the scale at which all fit and four times that.
+
+Two first guesses were wrong. A fixed two fifths of the stream's grant throttled a relay with no other users, since brokers grant little more than is in use. Dividing the host's batches evenly among its streams gave half to an idle embedded relay. With both, batches waited 201 ms at the relay against 20 ms for voters' producers (25,000 events/s, one run each on a crowded machine). They were mended together, so neither has a figure of its own.
+
+## Groups
+
+The plan's default was that f of a group's members may stall. Twelve slow participants beside two honest voters then passed for shared trouble: after five minutes the worst lag was 225 s, and no lane had been taken. Counting every participant with a worker gives 5.8 s, so that is the default. Its cost is that an outage which honest participants share is not excused while any member keeps up, and `may_stall` is for groups that would rather trust them.
+
+## Found on the way
+
+A client with an older cluster file gave an empty name for a member that was admitted since, in a group's description. Events and proofs had the same gap. It now learns the configuration first, and `verify` asks for a newer file. Links between brokers allowed too few fields for a change of voters beside 1,000 participants.
