@@ -117,7 +117,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 	}
 	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {
 		lacked := "stores, skips, reading keys or overlap of CAs"
-		if rules >= identity.ThirdRules {
+		if rules >= identity.FourthRules {
 			lacked = "place for this change"
 		}
 		return nil, fmt.Errorf("version %d of the rules has no %s: run tallylog cluster upgrade first", rules, lacked)
