@@ -31,7 +31,7 @@ Runs of 11 s on a 32-core virtual machine, in turn. Figures are p50 / p99 in ms,
 | Blocks a second | 64, 102, 89 | 89, 106, 99 |
 
 I expected twice that. Relays, which have one loop and no disk, gained 28%. Brokers, stores and clients gained nothing that these runs can show. Scheduler, wake-ups and monitor were still a fifth of a voter's and a store's time,
-since disk calls and posts between loops wake threads too. A disk call cannot stay on the driver's thread, because no other would then be watching the network.
+since disk calls and posts between loops wake threads too. A disk call cannot stay on the driver's thread, because no other would then be watching the network. For the same reason, a long step can hold up a process's other connections until the monitor next wakes.
 
 Two such posts were needless. A bundle's charge is followed at once by its step, and the executor wants peers' reports only to compare roots. Their call sites had about half of a voter's
 direct cost of waking, and 40% of a store's. They now wait for the loop's next work. The gain was not timed by itself.
@@ -49,6 +49,12 @@ An idle broker beside 300 workers sends about 930 frames a second: 400 statuses 
 | **Presence looks over its workers only when one could be overdue** | Kept. It made three passes every 25 ms, and now makes them about twice a second |
 | **An unchanged certificate file is not parsed again** | Kept. That was 5% of an idle client |
 
+These four were not timed one by one. **The goal of 5% of a core was missed.** In one pair of runs an idle broker went from 26% to 13%, but the host took 4.4 cores in the first and 0.6 in the second, and the later build had other changes too.
+With the governor below, a quiet host gave 9% on two processors and 7% on one. The next step would be fewer statuses to consumers that have no subscription.
+
+I have no steady figure for 3,000 workers. Started at once on one crowded machine, they overloaded it in all three runs, and a voter used 0.6 to 0.9 core, of which presence had 7% in the one profile. The last release did worse in one run of that.
+Both builds then had lanes reported as lost. In the four that I opened, the lab had read the backlog whole, and another process held one to four later acknowledgements. A trace showed that a starved process records those after the reading has begun.
+
 ## Fitting the runtime
 
 To cancel the machine's noise, three members of one cluster got each change, and three others did not. The machine was crowded. Figures are cores for each member, without and with.
@@ -61,6 +67,7 @@ To cancel the machine's noise, three members of one cluster got each change, and
 | Two processors for a voter and one for a store, not eight and four | 0.263 and 0.230 | 0.39 and 0.33 |
 
 Huge pages are kept for brokers and stores. Whole clusters, one pair of each shape on a host that took 4 to 10 cores, showed only 2 to 3%, with p99s of 184 against 163 and 104 against 99.
+Four more pairs settled nothing, since the host took 8 to 16 cores in six of the runs. So their effect on the tail is not known.
 The first touch of a huge page took 4.4 ms on this virtual machine, against 0.9 for as many small ones, and a kernel that is short of them may stop to compact memory. Libraries leave their caller's heap alone, and so does the lab's load.
 
 The last row led to a governor that kept twice the processors that a server used, and doubled them when goroutines waited. It is in the history, in the commit "Fit Go's runtime to a server's load".
