@@ -31,6 +31,15 @@ That version failed on a full link, whose queue brokers cannot see. Streams that
 
 One run of `clearing.toml` at 200,000/s, with the grants mended and not the segments, had a p99 of 440, 309, 271, 250 and 215 ms in its first five seconds.
 
+Three later pairs at that rate, which nearly fills the machine, differ by the segments and by twenty minutes of other work.
+
+| p99 in ms | The first second | The fifth | Mean wait for a sync | Cores stolen |
+|---|---|---|---|---|
+| Before | 2,150, 455, 291 | 2,252, 253, 169 | 61, 20, 11 | 1.0, 1.2, 0.0 |
+| After | 553, 332, 268 | 225, 194, 181 | 19, 16, 24 | 1.8, 0.9, 0.1 |
+
+So the goal of 250 ms is still missed there. I did not trace the rest, and fresh memory is still a suspect. At 40,000/s with stores, the first second had 44 to 46 ms, much like any other. The full load on separate machines was not run.
+
 ## After an outage
 
 The simulated `Outage` missed its 5 s on one seed. Its brokers spent four of them on the small batches that producers had signed meanwhile. A producer now signs no more small ones once its results are about two seconds overdue.
