@@ -84,7 +84,9 @@ func (p *Presence) Executed(block *state.Executed) {
 			p.silence.follow(cluster, workers)
 			p.refresh()
 		}
-		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
+		if !cluster.Votes(p.config.Credential.Member) {
+			p.silence.seatlessAt = p.silence.now
+		} else if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
 			p.submit(cluster, recovery, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
 		}
 	})

@@ -324,3 +324,25 @@ func FuzzHeartbeat(f *testing.F) {
 		b.wantAccused("after a stranger's frame")
 	})
 }
+
+// Workers do not call a candidate, so it has heard none of them when it gets a leaver's vote.
+func TestANewVoterWaitsOutTheLeasesThatALeaverMayHaveGiven(t *testing.T) {
+	b := newBroker(t)
+	credential := b.keys.Credential(1, identity.Worker)
+	live, cutOff := b.join(credential), b.join(credential)
+	seatless, executed := identitytest.New(5, 1, identitytest.Seated(identitytest.Closed, 1, 2, 3, 4)).Cluster, b.log.Executed
+	b.log.Executed = func(d *control.Decided, outcome *state.Outcome) {
+		outcome.Cluster = seatless
+		executed(d, outcome)
+	}
+	b.decide(5 * timeout)
+	b.log.Executed, b.accused = executed, nil
+	c := b.call(credential, live)
+	if b.decide(blockPeriod); c.answers == 0 {
+		t.Error("the first heartbeat went unanswered")
+	}
+	b.decide(4*timeout - time.Second)
+	b.wantAccused("within the longest lease")
+	b.decide(2 * time.Second)
+	b.wantAccused("after it", cutOff)
+}

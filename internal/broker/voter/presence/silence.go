@@ -40,6 +40,7 @@ type silence struct {
 	now, lookedAt time.Time
 	listedAt      time.Time // the unheard, which are all listed at once so that overload draws few statements
 	calmUntil     time.Time // no pass over the workers can find anything before this
+	seatlessAt    time.Time // when the broker last had no vote
 	steady        int64
 	delayedFor    time.Duration // in all
 	// The latest outage ended at resumedAt, and its backlog ends at settledAt.
@@ -178,6 +179,9 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	listing := !cluster.Rules().Retired() && s.now.Sub(s.listedAt) >= restateEvery
 	for worker := range workers.All() {
 		w := s.watches[worker.ID]
+		if w.beatAt.IsZero() && s.now.Sub(s.seatlessAt) < slowTimeouts*w.timeout {
+			continue // its lease may rest on the voter that this one replaced
+		}
 		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
 		if (gone || !s.now.Before(w.promisedUntil) && s.now.Sub(w.heardAt) >= s.allowed(w, worker.Member)) && s.now.Sub(w.statedAt) >= restateEvery {
 			silent = append(silent, uint64(worker.ID))
