@@ -1,11 +1,14 @@
 package repair
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir/datadirtest"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
@@ -35,4 +38,23 @@ func FuzzAnswers(f *testing.F) {
 			t.Error("an unsigned offer counted")
 		}
 	})
+}
+
+func TestACandidateIsNoWitnessOfAnUnsealedExtract(t *testing.T) {
+	keys := identitytest.New(4, 1)
+	config := keys.Cluster.Unchanged()
+	admitErr := identity.Admit(config, keys.Member(4))
+	roster, err := identity.RosterOf(config)
+	if err := errors.Join(admitErr, err); err != nil {
+		t.Fatal(err)
+	}
+	candidate, _ := roster.Candidate()
+	d := &extractDownload{roster: roster, summary: &chapter.Summary{}}
+	d.summary.Unsealed, d.summary.Hash[0] = true, 1
+	if d.believes(0) || d.believes(candidate) {
+		t.Error("one liar and a candidate are believed")
+	}
+	if !d.believes(1) {
+		t.Error("two voters are not believed")
+	}
 }

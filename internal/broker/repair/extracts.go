@@ -1,10 +1,9 @@
 package repair
 
 import (
-	"maps"
-	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -43,7 +42,7 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 		done(progress)
 		return
 	}
-	d, since := &extractDownload{gap: gaps[0], witnesses: k.cfg.Trust.Cluster().Witnesses()}, k.cfg.Loop.Now()
+	d, since := &extractDownload{gap: gaps[0], roster: k.cfg.Trust.Cluster().Roster()}, k.cfg.Loop.Now()
 	next := func(err error) {
 		k.warn(datadir.Gap{Height: d.gap.Height}, err)
 		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
@@ -64,11 +63,11 @@ type extractDownload struct {
 	summary *chapter.Summary
 	body    []byte
 
-	witnesses int
-	offers    map[wire.Seat]proof.Hash // of unsealed summaries
+	roster *identity.Roster
+	offers map[wire.Seat]proof.Hash // of unsealed summaries
 }
 
-// believes reports whether a peer's summary is worth a download. An unsealed one takes f+1 peers.
+// believes reports whether a peer's summary is worth a download. An unsealed one takes f+1 voters.
 func (d *extractDownload) believes(from wire.Seat) bool {
 	if !d.summary.Unsealed {
 		return true
@@ -76,7 +75,7 @@ func (d *extractDownload) believes(from wire.Seat) bool {
 		d.offers = map[wire.Seat]proof.Hash{}
 	}
 	d.offers[from] = d.summary.Hash
-	return quorum.Count(slices.Collect(maps.Values(d.offers)), func(h proof.Hash) bool { return h == d.summary.Hash }) >= d.witnesses
+	return quorum.Count(d.roster.Held(), func(seat wire.Seat) bool { return d.offers[seat] == d.summary.Hash }) >= d.roster.Witnesses()
 }
 
 func (d *extractDownload) next() *wire.RepairAsk {
