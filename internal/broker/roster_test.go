@@ -159,6 +159,14 @@ func TestAnExpelledBrokerGetsNoNewEvent(t *testing.T) {
 // Two liars alone get the boundary's ACCEPTs. They show the others its proof, and fall silent.
 func TestAProofOfABoundaryThatOnlyLiarsDecidedCutsOffNoBroker(t *testing.T) {
 	t.Parallel()
+	proveBoundaryEarly(t, func(next *wire.Cluster) { _ = identity.Expel(next, 6) })
+	proveBoundaryEarly(t, func(next *wire.Cluster) {
+		fresh := identitytest.New(7, 2).Cluster.Member(6)
+		next.Members[6].Ca, next.Members[6].BrokerKey = fresh.Ca, fresh.BrokerKey
+	})
+}
+
+func proveBoundaryEarly(t *testing.T, edit func(*wire.Cluster)) {
 	l := startLoaded(t, 7, keepAll())
 	var boundary wire.Block
 	var trusts []*identity.Trust
@@ -185,7 +193,7 @@ func TestAProofOfABoundaryThatOnlyLiarsDecidedCutsOffNoBroker(t *testing.T) {
 		l.Await("all vote", 10*time.Second, l.AllVoting)
 	}
 	next := l.Keys.Cluster.Unchanged()
-	_ = identity.Expel(next, 6)
+	edit(next)
 	proposal := l.signAndSubmit(0, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}})
 	for member := wire.Seat(1); member < 5; member++ {
 		l.RunFor(200 * time.Millisecond)

@@ -256,6 +256,19 @@ func TestABoundaryIsTheLastBlockOfItsRosterAndKeepsTheLeader(t *testing.T) {
 	}
 }
 
+func TestNoRequestInABoundaryUndoesItsChange(t *testing.T) {
+	c := changing{newChain(), t}
+	change, _ := c.requests(expel(5))
+	c.Decide(nil, change...)
+	withdrawal := c.Sign(admin(c.Chain, 0), &wire.Request{Op: &wire.Request_Withdraw{Withdraw: &wire.Withdraw{Proposal: change[0].ID[:]}}})
+	decided := c.Decide(nil, withdrawal, c.Propose(admin(c.Chain, 6), addTopic))
+	wantRefusal(t, decided.Results[0], wire.Refusal_NOT_FOUND)
+	wantRefusal(t, decided.Results[1], wire.Refusal_CONFLICT)
+	if !decided.Cluster.Gone(5) {
+		t.Error("the change did not take force")
+	}
+}
+
 func TestARosterIsProvedOnlyByAQuorumOfTheOneBefore(t *testing.T) {
 	c := changing{newChain(), t}
 	c.vote(c.swap(0))
