@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -22,6 +21,18 @@ func (p *process) readsBacklog() bool { return p.Reads.Of > 0 && p.Reads.Index <
 
 // backlogLanes is the part of the lanes whose backlogs the process reads.
 func (p *process) backlogLanes() Part { return Part{p.Reads.Index, min(p.Reads.Of, maxReaders)} }
+
+// readOverdue reads the backlogs of the lanes in which the process noted an acknowledgement too late.
+// A starved one overruns its deadlines, so those events may have been appended after the others' reads.
+func (p *process) readOverdue(ctx context.Context) error {
+	client, err := p.dial(ctx, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	p.readBacklogs(ctx, client, p.overdueProducer, func(lane int) bool { return p.overdueLanes[lane] })
+	return nil
+}
 
 func uncommitted(l tallylog.GroupLane) bool { return l.Committed < l.End }
 
@@ -57,10 +68,10 @@ func AwaitReaders(ctx context.Context, client *tallylog.Client, s *scenario.Scen
 }
 
 // showReading keeps the servers up until done is called.
-func (p *process) showReading(ctx context.Context, client *tallylog.Client) (done func()) {
+func (p *process) showReading(ctx context.Context, client *tallylog.Client, reader string) (done func()) {
 	opening, stopOpening := context.WithTimeout(ctx, p.Scenario.Overtime.Duration)
 	defer stopOpening()
-	sign, err := client.OpenProducer(opening, fmt.Sprint(readerName, p.Reads.Index))
+	sign, err := client.OpenProducer(opening, readerName+reader)
 	if err != nil {
 		slog.Warn("other hosts may stop their servers before the backlog is read", "error", err)
 		return func() {}
@@ -72,24 +83,24 @@ func (p *process) showReading(ctx context.Context, client *tallylog.Client) (don
 	}
 }
 
-// readBacklogs reads this process's share of what the groups have not committed by the end.
-func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client) {
-	defer p.showReading(ctx, client)()
+// readBacklogs reads what the groups have not committed in some lanes. No two readers share a name.
+func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client, reader string, has func(lane int) bool) {
+	defer p.showReading(ctx, client, reader)()
 	for _, g := range p.Scenario.Groups {
-		p.readBack(ctx, check.NothingLost, g.Name, p.backlogLanes(), func(ctx context.Context, progress func(uint64)) error {
-			return p.readUncommitted(ctx, client, g.Name, g.Topic(), progress)
+		p.readBack(ctx, check.NothingLost, g.Name, has, func(ctx context.Context, progress func(uint64)) error {
+			return p.readUncommitted(ctx, client, g.Name, g.Topic(), has, progress)
 		})
 	}
 }
 
-func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group, topic string, progress func(uint64)) error {
+func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group, topic string, has func(lane int) bool, progress func(uint64)) error {
 	info, err := client.DescribeGroup(ctx, group)
 	if err != nil {
 		return err
 	}
 	span := tallylog.Span{Topic: topic, From: map[int]uint64{}, UntilEnd: true}
 	for _, l := range info.Lanes {
-		if p.backlogLanes().has(l.Lane) && uncommitted(l) {
+		if has(l.Lane) && uncommitted(l) {
 			span.Lanes, span.From[l.Lane] = append(span.Lanes, l.Lane), l.Committed
 		}
 	}

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,8 +12,12 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/lab/wan"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/tallytest"
 )
 
 func TestAReadHasAsLongAsItGetsFurther(t *testing.T) {
@@ -55,12 +60,32 @@ func TestOnlyAReadThatWasGivenUpLeavesItsLanesInDoubt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := &scenario.Scenario{Overtime: scenario.Duration{Duration: time.Second}, Cluster: scenario.Cluster{Lanes: 4}}
 			p := &process{Config: Config{Scenario: s, Clock: clock.New(time.Now())}, record: &record.Load{History: check.New(Block)}}
-			p.readBack(t.Context(), check.NothingLost, "g", Part{1, 2}, func(context.Context, func(uint64)) error { return err })
+			p.readBack(t.Context(), check.NothingLost, "g", Part{1, 2}.has, func(context.Context, func(uint64)) error { return err })
 			if got := p.record.History.CutShort; doubt != (len(got) == 1) || doubt && !slices.Equal(got[0].Lanes, []uint32{1, 3}) {
 				t.Errorf("after %v: %+v", err, got)
 			}
 		})
 	}
+}
+
+func TestEventsThatAreAcknowledgedAfterOthersHaveReadTheBacklogAreReadBackToo(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 4})
+		r := playWith(t, func(cfg *Config) {
+			// The process has no share of the backlog, and stands still from its first send until after the end.
+			cfg.Share, cfg.Peer, cfg.Network = Share{Producers: Part{Of: 1}}, nil, &wan.Network{Now: cfg.Clock.Now}
+			cfg.Dir, cfg.overrides = devnet.Dir(filepath.Dir(cluster.AdminProfile())), []tallylog.Option{madeup.Dialer(t)}
+			cfg.Silenced = func(int) []check.Span {
+				if cfg.Clock.Now() >= 0 {
+					cfg.Clock.Until(t.Context(), cfg.Scenario.End()+time.Second)
+				}
+				return nil
+			}
+		}, never, unchanged, "setup=5s", "cluster.brokers=4", "cluster.lanes=4", "load.producers=1", "groups.0.name="+tallytest.Group)
+		if r.Violations != 0 || r.Late == 0 || r.Matched != r.Late {
+			t.Errorf("got %+v", r)
+		}
+	})
 }
 
 func TestASeizureNamesTheEpochThatEnded(t *testing.T) {
