@@ -1,12 +1,17 @@
 package relay_test
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -62,5 +67,54 @@ func TestHostileParticipantsCrowdOutNeitherTheHostNorItsGuestsNorAnother(t *test
 				t.Errorf("they had %.0f signatures a second checked", rate)
 			}
 		})
+	}
+}
+
+// tailOf returns the p99 of acknowledgements for busy producers, each of the member that sender names.
+func tailOf(t *testing.T, sender func(producer wire.MemberID) wire.MemberID) time.Duration {
+	const producers, perSecond, step = 70, 40, 2 * time.Millisecond
+	// The budget is to these what the default is to a thousand.
+	c := brokertest.Start(t, identitytest.Crowded(7, producers, 1, func(c *wire.Cluster) { c.Settings.BatchesPerSecond = 40 * producers }).Cheap(), 1)
+	var open []*producer.Producer
+	for i := range wire.MemberID(producers) {
+		core, _ := c.Client(sender(i), identity.Producer)
+		producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { open = append(open, p) })
+	}
+	c.Await("all are open", 10*time.Second, func() bool { return len(open) == producers })
+	random, sent, began := rand.New(rand.NewPCG(1, 1)), map[<-chan struct{}]time.Duration{}, c.Elapsed()
+	var waits []time.Duration
+	for ; c.Elapsed()-began < 2500*time.Millisecond; c.RunFor(step) {
+		for done, at := range sent {
+			select {
+			case <-done:
+				waits = append(waits, c.Elapsed()-at)
+				delete(sent, done)
+			default:
+			}
+		}
+		for _, p := range open {
+			if random.Float64() >= perSecond*step.Seconds() {
+				continue
+			}
+			ticket, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 1000)}})
+			if err != nil {
+				t.Fatal(err)
+			} else if c.Elapsed()-began > 1500*time.Millisecond {
+				sent[ticket.Done()] = cmp.Or(sent[ticket.Done()], c.Elapsed())
+			}
+		}
+	}
+	for _, at := range sent {
+		waits = append(waits, c.Elapsed()-at)
+	}
+	slices.Sort(waits)
+	return waits[len(waits)*99/100]
+}
+
+func TestParticipantsWaitLittleLongerThanVotersProducers(t *testing.T) {
+	t.Parallel()
+	voters := tailOf(t, func(i wire.MemberID) wire.MemberID { return i % 7 })
+	if participants := tailOf(t, func(i wire.MemberID) wire.MemberID { return 7 + i }); participants > voters*5/4 {
+		t.Errorf("their p99 is %v, and that of the voters' is %v", participants, voters)
 	}
 }

@@ -39,3 +39,17 @@ The plan's default was that f of a group's members may stall. Twelve slow partic
 ## Found on the way
 
 A client with an older cluster file gave an empty name for a member that was admitted since, in a group's description. Events and proofs had the same gap. It now learns the configuration first, and `verify` asks for a newer file. Links between brokers allowed too few fields for a change of voters beside 1,000 participants.
+
+## What they cost
+
+The aim was a p99 at most a quarter above that of the same producers at seven members, in `scenarios/participants.toml` against `--set load.participants=false`.
+
+On the simulated host, with 250 producers, a quarter of the budget and a relay for each voter, acknowledgements took these milliseconds. It charges nothing for processors.
+
+| Events/s of each producer | Participants, p50/p99 | Voters' producers |
+|---|---|---|
+| 15 | 13/38 | 13/39 |
+| 40 | 23/52 | 25/52 |
+| 100 | 31/52 | 32/52 |
+
+On real processes, 1,000 participants at 5,000 events/s had a p50 of 20 ms and a p99 of 52 ms, in one run with no control. Three alternating pairs at 15,000/s ran while other work held the machine's load average between 167 and 370, so they do not settle the aim. The participants' p99 was never, 2.6 s and 9.2 s, and the control's 2.6 s, 1.8 s and 7.1 s. No promise was broken, but the lab failed all three of the former and one of the latter for other problems, with the drain cut to 4 s. Starved like that, participants' batches waited 46 to 135 ms at the relay against 18 to 29, and relays used over half as much processor time again. The likely cause is their burst of two batches, which is slow to pass what a stall has bunched. A larger burst was not tried.
