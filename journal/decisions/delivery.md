@@ -349,3 +349,54 @@ On the simulated host, with Linux's largest default send buffer of 4 MiB, that l
 
 Credit cannot be taken back, so a lane that goes quiet would keep the pool. A message that lowers credit would need an answer from every source, liars included. Subscribing again does the same with no new message, and is done only when another lane wants the room.
 By doubling, a share reached 3 MiB in 1.25 s. Going straight to twice what was taken, it reaches 16 in 0.75.
+
+## What a frame costs
+
+At 100,000 events/s, 300 workers get about 24,000 frames a second. By estimate, the floor for one is a write, a read, a wake-up and a signature check, or about 35 µs, and 9 µs more for the three copies of each event.
+
+**The signature stays.** I looked again at trusting the connection, and checking a signature only to make evidence. Those checks are 13% of the clients' time and under 6% of all, by a profile. No false event could pass without them.
+But the third promise is of *signed* copies, its main test refuses a bad signature, and a liar could then witness events while spoiling the evidence against its friend. Signatures that are cheaper to check, such as Rabin's or one-time ones from hashes, would have been our own cryptography. None of these was built.
+
+The rest was flat, and mostly cold memory. So the feed now reuses one frame and finds a lane's runs without a map, and a store hashes its own events once. A consumer climbs only the new part of each path, sums a receipt only for a voucher,
+and is not woken to review a block whose copies have all come.
+
+That gained nothing in all. These are three alternating runs on a quiet machine, of `fbae3b42` with and without these changes. The side without also lacks the next section's rule, and the time in each frame.
+
+| | Without | With |
+|---|---|---|
+| `clearing.toml` at 100,000/s for 8 s: µs an event | 224, 196, 199 | 200, 203, 201 |
+| Its p99, ms | 215, 106, 105 | 128, 114, 115 |
+| Two groups with stores, one of them late: the stores' µs an event | 224, 222, 212 | 205, 207, 205 |
+| All processes' | 490, 507, 488 | 486, 489, 487 |
+| Blocks a second | 62, 64, 65 | 69, 69, 69 |
+
+Stores save about 7%, which the pace spends on blocks. In the first case two pairs of three were a little worse, also at the relays, which did not change. I did not find out why.
+
+Decoding parts by hand would save about 1% of all. A standing spare that sends only heads would save a quarter of the bytes to workers, but needs a vote. Neither was built. What is left goes by the number of blocks.
+
+## Old events go by the delay of new ones
+
+A second group that started 6 s behind caught up in 3.3 to 3.9 s, but took the first group's p99 from 55 ms to over 800 for two seconds. In a third run, on a busy host, it was 5 s, and the group took 12. Paid traffic began at the stated capacity, each member had a burst of 3 MiB at each server,
+and it gave way only once delays had doubled. It now starts from its floor, and grows while bundles take less than a quarter longer than they did without it. These are single runs at 20,000 events/s on a shared machine, whose usual p99 was about 140 ms:
+
+| Rule | Worst second's p99, ms | Caught up in, s |
+|---|---|---|
+| Before | 645 | 3.8 |
+| Slow start, and an owner's allowance falls as low as 1.25 times the load | 593 | 5.8 |
+| And small first reads | 325 | 6.0 |
+
+So I was wrong that the rate did the harm. The first lanes each read seconds ahead, and so had the disk read the whole backlog at once. A read is now for the time since the lane's last.
+
+Giving way further did harm. In `GroupFarBehind`, floors of 2 and 4 MiB/s lost lanes in three and two seeds of five, and the old one of 8 in none. Reads that stayed small lost lanes after a power loss, where each takes a long trip.
+So an owner keeps twice its load and an eighth more, which makes up 6 s in under 5. Where a machine lacks that, new events pay: on simulated links with no room for it, acknowledgements still take 80% longer.
+
+These are the alternating runs of the last section, at 40,000 events/s with stores. The first group's usual p99 was 45 ms.
+
+| | Without | With |
+|---|---|---|
+| Its p99 in the worst second, ms | 378, 696, 312 | 215, 138, 143 |
+| In the next | 197, 486, 166 | 78, 78, 67 |
+| And the next | 151, 139, 64 | 64, 63, 56 |
+| The second group made up 6 s in, s | 4.1, 3.5, 3.0 | 4.0, 3.4, 3.4 |
+
+So the goal of 5 s is met at this rate, but that of a quarter is missed for two or three seconds. All seven members share one disk there. It was not run at 400,000/s.
