@@ -27,6 +27,9 @@ var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an 
 // CreateTopic adds a topic. Its name can never change.
 func CreateTopic(topic TopicConfig) Change {
 	return Change{apply: func(c *wire.Cluster) error {
+		if slices.ContainsFunc(c.Topics, func(t *wire.Topic) bool { return t.Deleted && t.Name == topic.Name }) {
+			return fmt.Errorf("a deleted topic was named %s, and certificates may still be limited to that name", topic.Name)
+		}
 		created, err := config.Topic(topic).Wire(c, uint32(len(c.Topics)+1))
 		c.Topics = append(c.Topics, created)
 		return err
@@ -76,6 +79,15 @@ func AddDictionary(topic string, samples [][]byte) Change {
 	})
 	change.dictionary = dictionary
 	return change
+}
+
+// DeleteTopic ends a topic that has no group, and removes its events at the next checkpoints. Its name cannot be
+// used again, and it still counts against the limits on topics and lanes.
+func DeleteTopic(name string) Change {
+	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error {
+		c.Topics[i].Deleted, c.Topics[i].RetentionAge, c.Topics[i].RetentionBytes = true, 0, 0
+		return nil
+	})
 }
 
 // CreateGroup adds a group. It starts at the given offset of each lane, or with nil at
@@ -202,7 +214,10 @@ func changeMember(name string, edit func(*wire.Member)) Change {
 
 func changeNamed[T interface{ GetName() string }](kind, name string, list func(*wire.Cluster) []T, edit func(c *wire.Cluster, i int) error) Change {
 	return Change{apply: func(c *wire.Cluster) error {
-		i := slices.IndexFunc(list(c), func(x T) bool { return x.GetName() == name })
+		i := slices.IndexFunc(list(c), func(x T) bool {
+			topic, _ := any(x).(*wire.Topic)
+			return x.GetName() == name && !topic.GetDeleted()
+		})
 		if i < 0 {
 			return fmt.Errorf("%s %q %w", kind, name, ErrNotFound)
 		}

@@ -12,7 +12,10 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -207,6 +210,41 @@ func TestNoAdminApprovesTheLossOfAnEventThatBrokersDoNotLack(t *testing.T) {
 		}
 		if _, err := cluster.Client(0).Admin().Approve(t.Context(), p.ID); !errors.Is(err, tallylog.ErrConflict) {
 			t.Errorf("approving gave %v", err)
+		}
+	})
+}
+
+func TestADeletedTopicEndsItsClientsFreesItsEventsAndKeepsItsName(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "a")
+		c := cluster.Client(1)
+		p, err := c.OpenProducer(t.Context(), "")
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		for _, err = range c.Read(ctx, tallylog.Span{Topic: tallytest.Topic}) {
+			if err == nil {
+				applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group), tallylog.DeleteTopic(tallytest.Topic),
+					tallylog.UpdateSettings(func(s *tallylog.Settings) { s.RetentionAge.Duration = 12 * time.Second }))
+			}
+		}
+		if !errors.Is(err, tallylog.ErrRefused) {
+			t.Errorf("the reader ended with %v", err)
+		}
+		must(t, p.AddAsIs(lane.Fields{Lane: lane.ID{Topic: 1}}))
+		if err := p.Flush(ctx); !errors.Is(err, tallylog.ErrNotFound) {
+			t.Errorf("a send that was under way: %v", err)
+		}
+		again := tallylog.CreateTopic(tallylog.TopicConfig{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"*"}})
+		for _, change := range []tallylog.Change{again, tallylog.UpdateTopic(tallytest.Topic, func(*tallylog.TopicConfig) {})} {
+			if _, err := c.Admin().Propose(ctx, "", change); !errors.Is(err, tallylog.ErrInvalid) {
+				t.Errorf("bringing the topic back: %v", err)
+			}
+		}
+		time.Sleep(8 * time.Second) // two checkpoints, and less than the age
+		left, err := sdk.Of(c).Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: 1}}})
+		if !slices.Equal(left.GetTopic().GetStarts(), []uint64{1}) {
+			t.Errorf("brokers keep %v: %v", left, err)
 		}
 	})
 }

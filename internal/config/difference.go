@@ -63,6 +63,9 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 		gone, _ := lost.Parse(t.Lost) // the configuration is valid
 		all["topic "+t.Name]["lost"] = listLost(gone)
 		all["topic "+t.Name]["dictionary"] = hex.EncodeToString(t.Dictionary)
+		if t.Deleted {
+			all["topic "+t.Name]["deleted"] = "for good, with all its events"
+		}
 	}
 	for _, g := range c.Groups {
 		all["group "+g.Name] = fields(struct {

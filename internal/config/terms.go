@@ -147,7 +147,9 @@ func (t Terms) Wire(cards []Card) (*wire.Cluster, error) {
 func TermsOf(c *wire.Cluster) Terms {
 	t := Terms{Name: c.Name, Settings: SettingsOf(c.Settings), Topics: []Topic{}, Groups: []Group{}}
 	for _, topic := range c.Topics {
-		t.Topics = append(t.Topics, TopicOf(c, topic))
+		if !topic.Deleted {
+			t.Topics = append(t.Topics, TopicOf(c, topic))
+		}
 	}
 	for _, group := range c.Groups {
 		t.Groups = append(t.Groups, GroupOf(c, group))
@@ -201,7 +203,7 @@ func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
 
 // Wire resolves the group's names in c.
 func (g Group) Wire(c *wire.Cluster, start []uint64) (*wire.Group, error) {
-	topic := slices.IndexFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == g.Topic })
+	topic := slices.IndexFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == g.Topic && !t.Deleted })
 	if topic < 0 {
 		return nil, fmt.Errorf("group %q: there is no topic %q", g.Name, g.Topic)
 	}

@@ -86,7 +86,7 @@ func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
 }
 
 func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {
-	return len(t.above) > 0 && env.Elapsed-t.above[0].GetTime() >= env.Cluster.RetentionAge(id)
+	return len(t.above) > 0 && (env.Elapsed-t.above[0].GetTime() >= env.Cluster.RetentionAge(id) || env.Cluster.Topic(id).GetDeleted())
 }
 
 // pastSize reports whether the oldest mark has the limit after it, of so much history. Before

@@ -40,6 +40,9 @@ func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch, commit *
 			if topic = c.Topic(id.Topic); topic == nil {
 				return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
 			}
+			if topic.Deleted {
+				return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has been deleted", topic.Name)
+			}
 			if !c.MayWrite(producer.Member, id.Topic) {
 				return wire.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(producer.Member).GetName(), topic.Name)
 			}

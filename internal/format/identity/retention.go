@@ -24,7 +24,7 @@ func (c *Cluster) checkRetention() error {
 			return fmt.Errorf("topic %s: retention_age cannot be negative", t.Name)
 		case t.RetentionBytes > left:
 			return errors.New("the topics' retention_bytes add up to more than the cluster's")
-		case t.RetentionBytes == 0:
+		case t.RetentionBytes == 0 && !t.Deleted:
 			sharing = t.Name
 		}
 		left -= t.RetentionBytes

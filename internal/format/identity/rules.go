@@ -55,7 +55,7 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 
 	"tallylog.Commit.emission": true, "tallylog.Topic.only_from": true,
 
-	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true, "tallylog.Group.bounds": true,
+	"tallylog.Topic.dictionary": true, "tallylog.Propose.dictionaries": true, "tallylog.Group.bounds": true, "tallylog.Topic.deleted": true,
 	"tallylog.Member.left": true, "tallylog.Ping.whole_under": true,
 	"tallylog.Member.allowance": true, "tallylog.Group.may_stall": true,
 

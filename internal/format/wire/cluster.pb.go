@@ -584,6 +584,7 @@ type Topic struct {
 	OnlyFrom       []byte                 `protobuf:"bytes,10,opt,name=only_from,json=onlyFrom,proto3" json:"only_from,omitempty"`                   // likewise: if set, it takes only the results of the group with this name
 	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
 	Dictionary     []byte                 `protobuf:"bytes,15,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                               // likewise: the SHA-256 sum of the one that packs its values
+	Deleted        bool                   `protobuf:"varint,16,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // likewise: it only keeps its id and name from being used again
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -700,6 +701,13 @@ func (x *Topic) GetDictionary() []byte {
 		return x.Dictionary
 	}
 	return nil
+}
+
+func (x *Topic) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 // Split is one multiplying of a topic's lanes.
@@ -1201,7 +1209,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\tproducers\x18\x04 \x01(\rR\tproducers\x12\x18\n" +
 	"\aworkers\x18\x05 \x01(\rR\aworkers\x12 \n" +
-	"\vconnections\x18\x06 \x01(\rR\vconnections\"\xcf\x02\n" +
+	"\vconnections\x18\x06 \x01(\rR\vconnections\"\xe9\x02\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1218,7 +1226,8 @@ const file_cluster_proto_rawDesc = "" +
 	"firstLanes\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x0f \x01(\fR\n" +
-	"dictionary\"\x1b\n" +
+	"dictionary\x12\x18\n" +
+	"\adeleted\x18\x10 \x01(\bR\adeleted\"\x1b\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xea\x02\n" +
 	"\x05Group\x12\x12\n" +

@@ -13,7 +13,7 @@ import (
 
 func (a *app) topic() *cobra.Command {
 	return parent("topic", "List, describe, create and change topics",
-		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate(), a.topicDictionary(), a.topicCut(), a.topicSplit())
+		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate(), a.topicDictionary(), a.topicCut(), a.topicDelete(), a.topicSplit())
 }
 
 func printTopics(t *table, all ...tallylog.TopicConfig) {
@@ -145,4 +145,11 @@ No client needs a restart.`,
 	cmd.Flags().IntVar(&lanes, "lanes", 0, "the number of lanes that it is to have")
 	require(cmd, "lanes")
 	return a.proposing(cmd, offline(func(args []string) tallylog.Change { return tallylog.SplitTopic(args[0], lanes) }))
+}
+
+func (a *app) topicDelete() *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "delete TOPIC", Short: "Propose to remove a topic and all its events, for good", Example: "  tallylog topic delete refunds",
+		Args: arguments(1), ValidArgsFunction: topics.complete(a),
+	}, offline(func(args []string) tallylog.Change { return tallylog.DeleteTopic(args[0]) }))
 }
