@@ -27,6 +27,7 @@ const (
 // crowd is all participants at this relay.
 type crowd struct {
 	scale       float64 // of their allowances of batches
+	sure        float64 // the scale at which all fit
 	sent        int     // batches, since the last tick
 	outstanding int     // bytes in the stream
 }
@@ -55,17 +56,19 @@ func (r *Relay) scaleCrowd(c *identity.Cluster) {
 	}
 	spare, all := r.crowdBatches(c), &r.crowd
 	sure := spare / max(allowed, 1)
+	all.sure = min(sure, 1)
 	all.scale *= min(regrowth, spare*tickEvery.Seconds()/float64(max(all.sent, 1)))
 	all.scale, all.sent = min(max(all.scale, sure), overbooking*sure, 1), 0
 }
 
-// follow is adjust for a participant. The bursts of so many add up, so each has only one batch for each producer, and one more.
+// follow is adjust for a participant. The bursts of so many add up, so beside a batch for each producer, each has
+// only what it is sure of in a quarter of a second.
 func (m *member) follow(now time.Time, window int) {
 	m.window = window
 	m.bytes.SetLimitAt(now, rate.Limit(min(uint64(windowsPerSecond*window), m.allowance.Bytes)))
 	for _, allowance := range []*rate.Limiter{m.batches, m.sends} {
 		allowance.SetLimitAt(now, rate.Limit(m.crowd.scale*float64(m.allowance.Batches)))
-		allowance.SetBurstAt(now, 1+min(max(len(m.producers), 1), int(m.allowance.Producers)))
+		allowance.SetBurstAt(now, 1+int(m.crowd.sure*float64(m.allowance.Batches)/4)+min(max(len(m.producers), 1), int(m.allowance.Producers)))
 	}
 }
 
