@@ -191,8 +191,9 @@ func (p *Plan) Complete() []wire.Seat {
 
 // LiarsToLose is how many of the whole brokers must lie for a decided block to be overlooked. Such a block has a
 // quorum of voters, and an honest, whole one seals it or its lock. At 0, the marked and unheard brokers are a quorum by themselves.
+// An empty seat counts as unheard, since its member voted until it was expelled.
 func (p *Plan) LiarsToLose() int {
-	return max(p.Cluster.Quorum()-len(p.Marked())-len(p.Unheard()), 0)
+	return max(len(p.Whole())-p.Cluster.Faulty(), 0)
 }
 
 func (p *Plan) brokers(test func(*wire.RecoveryAccount) bool) (ids []wire.Seat) {

@@ -42,8 +42,8 @@ func (a *app) printPlan(p *recovery.Plan) error {
 	}
 	return a.print(v, func(t *table) {
 		t.row("MEMBER", "BROKER", "DECIDED", "EXECUTED")
-		for id, account := range p.Accounts {
-			name := p.Cluster.Broker(wire.Seat(id)).GetName()
+		for _, id := range p.Cluster.Roster().Held() {
+			name, account := p.Cluster.Broker(id).GetName(), p.Accounts[id]
 			switch {
 			case account == nil:
 				t.row(name, "NOT HEARD", "-", "-")

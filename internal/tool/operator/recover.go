@@ -114,8 +114,10 @@ func readRecord(admin config.Identity) ([]*wire.SignedRecovery, error) {
 
 // SignRecovery adds the signatures of a profile's admins to a plan, and records it beside their certificates.
 func SignRecovery(profile *config.Profile, plan *recovery.Plan) error {
-	now := time.Now()
-	for _, admin := range admins(profile) {
+	now, signers := time.Now(), slices.DeleteFunc(admins(profile), func(admin config.Identity) bool {
+		return admin.Credential != profile.Credential && !plan.Cluster.Votes(admin.Credential.Member) // an approver may have left
+	})
+	for _, admin := range signers {
 		signed, err := readRecord(admin)
 		if err == nil {
 			err = plan.Sign(admin.Credential, now, signed...)
@@ -126,7 +128,7 @@ func SignRecovery(profile *config.Profile, plan *recovery.Plan) error {
 			return err
 		}
 	}
-	for _, admin := range admins(profile) {
+	for _, admin := range signers {
 		if admin.CertificatePath == "" {
 			return errors.New("an admin's certificate must be in a file, beside which its plans are recorded")
 		}
@@ -174,6 +176,9 @@ func awaitEra(ctx context.Context, c *blocking.Conn, serial uint64) error {
 	var awaited []string
 	for {
 		statuses, err := c.Statuses(ctx)
+		if seat, _ := c.Cluster().Roster().Attendee(); int(seat) < len(statuses) {
+			statuses[seat] = nil
+		}
 		entered := quorum.Count(statuses, func(s *wire.BrokerStatus) bool {
 			return s.GetEra() >= serial && s.GetState() == wire.BrokerStatus_VOTING && !s.GetMarked()
 		})
@@ -205,8 +210,8 @@ func brokerPatience(ctx context.Context) time.Duration { return blocking.TimeLef
 func byMember(c *blocking.Conn, failures []error) Unheard {
 	unheard := Unheard{}
 	for id, err := range failures {
-		if err != nil {
-			unheard[c.Cluster().Broker(wire.Seat(id)).GetName()] = health.Printable(err.Error())
+		if voter := c.Cluster().Broker(wire.Seat(id)); err != nil && voter != nil {
+			unheard[voter.Name] = health.Printable(err.Error())
 		}
 	}
 	return unheard
