@@ -33,6 +33,8 @@ The comb takes k modulo the group's order, which for a key with a part of small 
 
 The tests give each case to the key with a table and without: all 196 pairs of small-order encodings, keys of mixed order, every changed bit, an unreduced scalar, and the fuzzer's inputs.
 
+A model that did not write the code compared it with the check of `d94c1eb`, in `TestTablesChangeNoVerdictOfTheBuildWithoutThem`. One long run had 100,000 batches, with keys and nonces of small and mixed order, and a near miss in half. No verdict differed.
+
 ## What it costs
 
 A table takes 24 KB and 160 µs to make. A key earns one with 16 good signatures while it is among the latest 4,096 keys, so a process has 100 MB of them at most for each cluster or `Client`. With more keys than that in even use, none
