@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,5 +151,50 @@ func TestSpreadingChangesNoOutcome(t *testing.T) {
 	a, b := outcome(loop.Spread(nil)), outcome(spreadOf(t))
 	if len(a.Runs) < 200 || !reflect.DeepEqual(a.Runs, b.Runs) || !reflect.DeepEqual(a.Root.Tree, b.Root.Tree) {
 		t.Errorf("%d runs and the root %x became %d and %x", len(a.Runs), a.Root.Tree, len(b.Runs), b.Root.Tree)
+	}
+}
+
+// Each member has several sessions, whose batches follow each other and come again within one block.
+func TestMembersThatAreAnsweredSideBySideGetTheSameResults(t *testing.T) {
+	outcomes := func(spread state.Spread) (all []any) {
+		l, random := newLog(), rand.New(rand.NewPCG(1, 1))
+		var producers []*statetest.Producer
+		for i := range wire.MemberID(20) {
+			producers = append(producers, l.OpenProducer(i%l.Keys.Cluster.Members(), fmt.Sprint("p", i)))
+		}
+		var sent []*batch.Batch
+		for range 2 {
+			from := len(sent)
+			for i := range 600 {
+				p := producers[random.IntN(len(producers))]
+				p.Acked, p.Cursor = p.Sequence/2, fmt.Append(nil, i)
+				if sent = append(sent, p.Next(statetest.Event(uint32(i%2), "x"))); i%10 == 0 && i < 300 {
+					sent = append(sent, sent[random.IntN(len(sent))])
+				}
+			}
+			bundles := l.Bundles(slices.Collect(slices.Chunk(sent[from:], 100))...)
+			var refs []batch.Ref
+			for _, b := range bundles {
+				refs = append(refs, b.Ref)
+			}
+			out, appended := l.Machine.ExecuteWith(spread, l.Decide(refs).Block, bundles), 0
+			for _, run := range out.Runs {
+				appended += len(run.Entries)
+			}
+			if all = append(all, out.Results, out.Runs, out.Root.Tree); appended != 600 {
+				t.Fatalf("%d batches were appended", appended)
+			}
+		}
+		return all
+	}
+	allAtOnce := func(n int, piece func(int)) {
+		var pieces sync.WaitGroup
+		for i := range n {
+			pieces.Go(func() { piece(n - 1 - i) })
+		}
+		pieces.Wait()
+	}
+	if !reflect.DeepEqual(outcomes(loop.Spread(nil)), outcomes(allAtOnce)) {
+		t.Error("the outcomes differ")
 	}
 }
