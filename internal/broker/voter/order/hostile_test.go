@@ -1,7 +1,9 @@
 package order_test
 
 import (
+	"bytes"
 	"math"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -175,4 +178,39 @@ func FuzzFrame(f *testing.F) {
 		c.awaitProgress(100*time.Millisecond, c.brokers[:3]...)
 		c.wantTerm(c.brokers[1], 0)
 	})
+}
+
+// forgeries counts the signatures that are refused, and those of them that held up a loop.
+type forgeries struct {
+	identitytest.CheapScheme
+	refused, onLoop int
+}
+
+func (f *forgeries) Verify(claims ...identity.Claim) bool {
+	if f.CheapScheme.Verify(claims...) {
+		return true
+	}
+	if f.refused++; bytes.Contains(debug.Stack(), []byte("(*Order).step(")) {
+		f.onLoop++
+	}
+	return false
+}
+
+func TestAFloodOfForgedVotesIsCheckedOffTheLoop(t *testing.T) {
+	t.Parallel()
+	const flood, perHeight = 2000, 4
+	c, checks := newCluster(t, 4, 1), &forgeries{}
+	c.keys.Cluster = c.keys.Cluster.WithScheme(checks)
+	c.run()
+	forged, from := agree.Sign(c.keys.Notary(3), c.complaint(0)).Signed, len(c.chain)
+	forged.Signature[0]++
+	c.impersonate(func(conn transport.Conn) {
+		for range flood {
+			transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: forged}}})
+		}
+	})
+	c.await(5*time.Second, "the flood's end", func() bool { return checks.refused >= 3*flood })
+	if heights := len(c.chain) - from + 2; checks.onLoop == 0 || checks.onLoop > 3*perHeight*heights {
+		t.Errorf("three loops checked %d forged votes in %d heights", checks.onLoop, heights)
+	}
 }
