@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,19 @@ func TestAWorkerWhoseTimersAreLateCommitsWhatItHasFinished(t *testing.T) {
 	members := c.settle(2)
 	members[0].process.Machine.TimerLag = 2400 * time.Millisecond
 	c.RunFor(30 * time.Second)
+	c.wantUndisturbed(members...)
+}
+
+func TestAWorkerWhoseTimersAreLateLosesLanesOnlyForItsLoad(t *testing.T) {
+	c := start(t, 4, 50*time.Millisecond)
+	members := c.settle(2)
+	members[0].process.Machine.TimerLag = 2400 * time.Millisecond
+	c.RunFor(30 * time.Second)
+	for _, m := range members {
+		m.losses = slices.DeleteFunc(m.losses, func(cause wire.Cause) bool {
+			return cause == wire.Cause_CAUSE_LOAD || cause == wire.Cause_CAUSE_BALANCE
+		})
+	}
 	c.wantUndisturbed(members...)
 }
 

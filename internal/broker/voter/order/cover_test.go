@@ -108,3 +108,27 @@ func TestNoWriteHidesAForgottenAccept(t *testing.T) {
 		c.await(time.Second, "the mark", leader.votes.MustRejoin)
 	}
 }
+
+// The copy has the broker's CHANGE, and lacks only its WRITE in the new term.
+func TestADiskThatLacksOnlyAnUncoveredWriteIsNoticed(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	b, sent := c.brokers[2], map[wire.Vote_Kind]bool{}
+	var old simhost.Snapshot
+	c.withhold(func(from, to wire.Seat, claim agree.Claim) bool {
+		sent[claim.Kind] = sent[claim.Kind] || from == b.id && claim.Term == 1
+		if from == b.id && claim.Kind == agree.Change && !sent[agree.Write] {
+			old = b.Disk.Snapshot()
+		}
+		return claim.Term == 1 && claim.Kind == agree.Write && from != 1 && (from != b.id || to != 1)
+	})
+	c.brokers[0].order.Resign()
+	c.await(time.Second, "its WRITE", func() bool { return sent[agree.Write] })
+	if c.RunFor(10 * time.Millisecond); !sent[agree.Change] || sent[agree.Accept] {
+		t.Fatal("the old disk does not lack just the WRITE")
+	}
+	b.process.Kill()
+	b.Disk.Restore(old)
+	c.start(b)
+	c.await(time.Second, "the mark", b.votes.MustRejoin)
+}
