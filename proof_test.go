@@ -297,11 +297,17 @@ func TestARenewedProofOutlastsMoreChangesOfKeys(t *testing.T) {
 		}
 		// Brokers judge for themselves.
 		old := &wire.Renewal{Statement: evidence.Attestation(p.Event.Query, p.Event.Answer), Attestations: p.Event.Attestations}
-		if _, err := sdk.Of(c).Ask(t.Context(), &wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: old}}); !errors.Is(err, tallylog.ErrInvalid) {
-			t.Errorf("renewing what rests on a replaced key: %v", err)
+		p, _, _ = dispute.Decode(renewed)
+		for what, forged := range map[string]*wire.Renewal{
+			"a replaced key":              old,
+			"one signature given twice":   {Statement: old.Statement, Attestations: slices.Repeat(old.Attestations[:1], 2)},
+			"another answer's signatures": {Statement: evidence.Attestation(p.Event.Query, nil), Attestations: p.Event.Attestations},
+		} {
+			if _, err := sdk.Of(c).Ask(t.Context(), &wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: forged}}); !errors.Is(err, tallylog.ErrInvalid) {
+				t.Errorf("renewing what rests on %s: %v", what, err)
+			}
 		}
 		must(t, cluster.StopBroker(int(last+1)%4))
-		p, _, _ = dispute.Decode(renewed)
 		old.Attestations = p.Event.Attestations
 		if _, err := sdk.Of(c).Ask(t.Context(), &wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: old}}); err == nil {
 			t.Error("brokers that cannot know the present keys have renewed a proof")
