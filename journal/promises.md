@@ -8,7 +8,7 @@ Unless a row says otherwise, it holds with default settings, with or without sto
 hostile (brokers, stores, relays and clients together) and any other process is killed, paused or cut off at any moment. Rows on
 progress or time apply once a quorum of honest brokers can reach each other. A quorum is n-f, so read that for 2f+1 where n is not 3f+1.
 No row covers [what no design can promise](../docs/guarantees.md#what-no-design-can-promise), but for the bounds stated there. Words in quotes are the brief's own. **Where the docs promise
-less than the brief, the brief's version is the promise,** and a note G1-G13 at the end gives the difference.
+less than the brief, the brief's version is the promise,** and a note G at the end gives the difference.
 
 ## Appending
 
@@ -214,6 +214,29 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | P142 | A candidate counts for nothing until it and a quorum of the new voters have all history. Only a quorum changes the voters or f, and an unsafe change is refused | guarantees.md, same; members.md | A newcomer that votes with blocks missing; n below 3f+1 | none |
 | P143 | A member that has left opens nothing and is sent no event. An expulsion leaves the quorum as it was | members.md, Leaving, Expelling | A leaver's call that succeeds; a write on fewer than n-f | Part, `leavers-are-shut-out` |
 
+## Slow machines, members' lives and upkeep
+
+P128 to P130 and P140 to P143 have the main promises on slow workers and on changes of voters.
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P150 | A worker that is behind sheds its busiest lanes within about 2 s, until it is two thirds full. Nobody is blamed, and no call is cut off. Lanes begin to return after 20 s to 5 minutes. A holder sheds none | go-client.md, Slow workers | A later move; a penalty or cancelled call for load; a recovered worker that stays idle | none |
+| P151 | Producers leave a slow relay for one that is well, and stay if all are slow. A voter moves streams off a store that is much slower than a sibling | protocol.md, Streams, Between a voter and its stores | Acknowledgements that stay late for one such machine; producers that keep moving | none |
+| P152 | A leader makes way after a minute if a quorum find f+1 others at least 5 ms nearer. An heir must have voted for a minute, and twice as long for each term that it has lost | protocol.md, Changing the leader; sizing.md | A far leader that stays; a resignation on f brokers' word; a lead that keeps changing hands | none |
+| P153 | A client follows any number of changes of voters from its first file, given one honest broker at a known address, and at most f hostile among the voters that it knows | guarantees.md, Changes of voters | A stranded or misled client | none |
+| P154 | f changes only by vote. There is one change at a time, which `status` explains and `member cancel` gives up. A candidate may fail at no cost. A name or id is never used again | members.md | Another f; a stop for a dead candidate; a cancelled change that takes force | none |
+| P155 | A leaver's broker serves the others until they have all that it helped to order, and then stops by itself | members.md, Leaving | An event that only the leaver had; a broker that never stops | none |
+| P156 | An expulsion takes force at once, whatever else is pending. The member's votes, copies, sends and commits then count for nothing. Empty seats, banned voters and brokers that await keys number at most f | members.md, Expelling | An expulsion that waits; a threshold that counts that member; f+1 such seats | Part, `leavers-are-shut-out` |
+| P157 | Every numbered guarantee holds with any number of hostile participants beside f voters. None counts toward a threshold, approves anything, opens a stream or takes a backup | guarantees.md, Participants; members.md | Any breach that they cause; any such act | none |
+| P158 | A participant produces, reads and works as any member does, and its events and proofs name it. Admission and removal take force at once. A cluster admits 2,048 members in its life | members.md, Participants | A wrong name; an effect after removal; a refusal below that limit | none. The lab has `participants.toml`, with honest producers only |
+| P159 | Participants take nothing from a voter's share of a block or from anyone's sessions, and together get a bounded part of each relay and server. Each is sure of its turn, even under a hostile leader | guarantees.md, Participants; protocol.md, Blocks | A flood by participants that starves a voter's clients or another participant | none |
+| P160 | A participant that is over a rate waits, and one that is over a count is refused. Unless `may_stall` is set, participants' lateness is excused only if no member keeps up | members.md, Participants | Use past an allowance; participants that excuse each other's stalls | none |
+| P161 | A proof with a quorum's signatures outlasts f replacements or departures, and `verify` warns once it has fewer to spare. One that still holds can be renewed, even after retention. No false or lapsed one can | disputes.md; `Client.RenewProof` | A renewal that fails, alters the finding, or makes a bad proof good | none |
+| P162 | The scrub ends a pass within any retention of over a minute, but slows to 20 MiB/s while new events are held up | storage.md | Damage that outlasts a pass; history that expires unread while events are on time | none |
+| P163 | A broker serves while it refills, and `status` gives the time left. Refills and backups get at most half of a server's `send_bytes`, and less while new events are held up | operations.md; monitoring.md; settings.md | A refill that never ends, or makes new events late | Part, `acknowledged-is-stored`: not its pace |
+| P164 | An owner that is behind gets at least twice what is appended. Other reading starts at 8 MiB/s a server, and rises only while new events take under a quarter longer than usual | protocol.md, Delivery | A backlog that sources keep from shrinking; a replay that makes a group late | none |
+| P165 | Only a quorum deletes a topic, and only one that has no group. Its events go within a few minutes, and no other topic's do. Its name is never used again | commands.md, Proposing; `DeleteTopic` | A deletion under a group; an append after it; disks that stay held; another topic's loss | none |
+
 ## Where the docs promise less than the brief, or than their own headline
 
 | # | Row | The difference |
@@ -231,3 +254,9 @@ less than the brief, the brief's version is the promise,** and a note G1-G13 at 
 | G11 | P66 | recovery.md: recovery fails if no checkpoint is proved and the first blocks are gone. A lost bundle costs its block and all later ones |
 | G12 | P88, P93 | disputes.md: the proof of an event in a block that a recovery carried from a lock, or from before an earlier release's recovery, must be made again |
 | G13 | P70 | go-client.md: what cannot be compared within 10 s counts as lost. kafka.md: the gateway stops after any recovery (P119) |
+| G20 | P39, P40, P41 | Since the fourth release, a worker that falls silent with its member's broker loses its session after half the timeout (P130). So while that broker is down, a pause of 1.5 to 3 s can cost a worker its lanes, which it did not before |
+| G21 | P45, P122 | The fourth release's docs let a flooded lane move once in eight stall ages, and held nobody back for it. Now it may also be shed as often, and its honest owner's member is held back while it is taken |
+| G22 | P55 | A group that emits cannot commit while more than f disks are full, so it cannot free them |
+| G23 | P72 | A vote to delete a topic removes its events before their age (P165) |
+| G24 | P88 | A result's proof holds its whole commit, with the reasons for rejecting other events. Departures wear a proof out as replaced keys do (P161). One that rests on a participant's former CA needs a cluster file of its time |
+| G25 | P98 | After a split, the gateway moves a record that was placed by the old count, and gives its batch the offset -1. A producer that is not idempotent can have a key's records change places |
