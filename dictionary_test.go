@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/payment"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -135,4 +136,39 @@ func TestADamagedValueIsListedAsRejectedAndOneForNoDictionaryIsRefused(t *testin
 			t.Errorf("the group rejected %+v: %v", rejected, err)
 		}
 	})
+}
+
+// The reader has taken several lanes' events at once, and its caller dwells on the first lane's during the recovery.
+func TestEventsInHandAreNotUnpackedWithADictionaryFromAfterARecovery(t *testing.T) {
+	for name, later := range map[string][]tallylog.Change{
+		"the number is unused":   nil,
+		"another has the number": {tallylog.AddDictionary(tallytest.Topic, somePayments(3, 200))},
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 8})
+			backup := recoverytest.BackUp(t, cluster)
+			applyChanges(t, cluster, tallylog.AddDictionary(tallytest.Topic, somePayments(2, 200)))
+			p, err := cluster.Client(0).OpenProducer(ctx, "")
+			must(t, err)
+			for i, value := range somePayments(1, 8) {
+				must(t, errorOf(p.Send(ctx, nil, tallylog.Event{Topic: tallytest.Topic, Lane: &i, Value: value})))
+			}
+			must(t, p.Close(ctx))
+			read := 0
+			for r, err := range cluster.Client(1).Read(ctx, tallylog.Span{Topic: tallytest.Topic}) {
+				if r.Err != nil || err != nil && !errors.Is(err, tallylog.ErrHistoryLost) {
+					t.Fatalf("after %d records, the next has the error %v, and the read %v", read, r.Err, err)
+				}
+				if read++; read == 1 {
+					time.Sleep(time.Second) // so that the rest are taken together
+				} else if read == 2 {
+					if backup.Recover(); later != nil {
+						applyChanges(t, cluster, later...)
+					}
+				}
+			}
+		})
+	}
 }

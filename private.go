@@ -120,7 +120,7 @@ func askLater(wire.TopicID, uint64) (*wire.Readership, error) { return nil, errM
 // open returns an event's plain form and its key.
 func (c *Client) open(ctx context.Context, e fetch.Event, offset uint64) (lane.Event, private.EventKey, error) {
 	if e.Event.Packed() && !private.Encrypted(e.Event) {
-		plain, err := c.conn.Unpack(ctx, e.Event)
+		plain, err := c.conn.Unpack(ctx, e.Event, identity.Position{Era: e.Era, Height: e.Origin.Height})
 		return plain, private.EventKey{}, err
 	}
 	followed := c.readsAfter.Load()

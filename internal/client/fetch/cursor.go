@@ -170,8 +170,9 @@ func (c *cursor) released(count int, cost uint64, live bool) {
 		c.announceSoon()
 	}
 	c.readyCost, c.eventCost = c.readyCost+cost, cost/uint64(count)
+	era := f.cfg.Client.Era()
 	for i := len(c.ready) - count; i < len(c.ready); i++ {
-		c.ready[i].Arrived = f.arrival
+		c.ready[i].Arrived, c.ready[i].Era = f.arrival, era
 	}
 	f.cfg.History.noteVerified(c)
 	f.released.Join(measure.Cohort{Since: first, Events: count})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/packed"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -61,21 +62,25 @@ func (c *Conn) Pack(f *lane.Fields) {
 
 // Unpack returns an event with its plain value. It waits for as long as f+1 brokers are out of reach. Execution
 // appends no event that names a dictionary which is not in force, so no writer can make a reader ask in vain.
-func (c *Conn) Unpack(ctx context.Context, e lane.Event) (lane.Event, error) {
+func (c *Conn) Unpack(ctx context.Context, e lane.Event, seen identity.Position) (lane.Event, error) {
 	number, _ := e.Packing()
 	if number == 0 {
 		return (*packed.Dictionary)(nil).Unpack(e)
 	}
-	s := c.dictionary(dictionaryName{era: c.Core.Era().Serial, number: number})
+	s := c.dictionary(dictionaryName{era: seen.Era.Serial, number: number})
 	select {
 	case <-s.came:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if s.err != nil {
-		return nil, s.err
+	if s.err == nil {
+		return s.dictionary.Unpack(e)
 	}
-	return s.dictionary.Unpack(e)
+	// A later era is sure to have the same dictionary only if it has kept the event.
+	if era := c.Core.Era(); era.Serial > seen.Era.Serial && c.Core.Judge(seen) == identity.Kept {
+		return c.Unpack(ctx, e, identity.Position{Era: era, Height: seen.Height})
+	}
+	return nil, s.err
 }
 
 // dictionary starts to fetch one, unless that has been done.

@@ -11,6 +11,7 @@ package verify
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -21,8 +22,9 @@ import (
 type Event struct {
 	Event  lane.Event
 	Origin lane.Origin
-	// Arrived is set once the event is verified.
+	// Arrived and Era are set once the event is verified.
 	Arrived private.Arrival
+	Era     *identity.Era
 }
 
 // Lost reports whether the members have voted the event lost. It then has nothing but its offset.
