@@ -48,6 +48,9 @@ func TestEveryMemberGetsOneCutAndAGroupCanEndThere(t *testing.T) {
 		if handled.Load() != cut.Ends[0]+cut.Ends[1] || err != nil || ranges[0].Start != ranges[0].End {
 			t.Errorf("%d events were handled for %v, and %v are kept: %v", handled.Load(), cut, ranges, err)
 		}
+		if info, err := c.DescribeGroup(t.Context(), "day"); err != nil || info.Lanes[2].WaitsFor != nil {
+			t.Errorf("the group has ended, and is described as %+v: %v", info, err)
+		}
 		cut.Ends = []uint64{ranges[0].End}
 		if err := c.AwaitCommitted(t.Context(), "day", cut); !errors.Is(err, tallylog.ErrInvalid) {
 			t.Errorf("a wait past the group's end: %v", err)

@@ -38,7 +38,11 @@ func (g *group) reviewBounds(env Env) {
 			l.Voted = l.Voted[1:]
 		}
 		stop, granted := stopOf(l), l.GrantedUntil
-		if l.Owner != 0 && l.Moving == wire.Cause_CAUSE_NONE && stop != granted && (stop == nil || granted == nil || *stop != *granted || *stop <= l.Committed) {
+		if l.Owner == 0 || l.Moving != wire.Cause_CAUSE_NONE || stop == granted {
+			continue
+		}
+		// A rejected event cannot be passed until it exists, so a new grant would be the same.
+		if stop == nil || granted == nil || *stop != *granted || finished(l) || *stop == l.Committed && *stop < g.laneEnd(env, number) {
 			g.askToGiveUp(env, l, wire.Cause_CAUSE_BOUND)
 		}
 	}

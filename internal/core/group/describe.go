@@ -41,6 +41,9 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: g.laneEnd(env, number),
 			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l), Birth: l.Birth, Paused: l.Paused, Pausers: l.Pausers,
 		})
+		if finished(l) { // its parent may end below its birth
+			info.Lanes[number].Birth = nil
+		}
 		if env.Cluster.Rules() >= identity.FifthRules {
 			info.ArrivalRate, info.CommitRate = info.ArrivalRate+sumRate(l.Load), info.CommitRate+sumRate(l.Progress)
 		}
