@@ -120,11 +120,11 @@ func TestCallsWaitForUnsentResultsAndEachLaneGetsItsTurn(t *testing.T) {
 }
 
 func TestResultsGoOutWhileEachSourceIsLateWithAnotherLane(t *testing.T) {
-	late := true
-	c, members := playLateSources(t, func(broker, place int) bool { return late && broker%3 == place }, addResultsTopic)
+	hiding := 4
+	c, members := playLateSources(t, func(broker, place int) bool { return broker < hiding && broker%3 == place }, addResultsTopic)
 	c.wantUndisturbed(members...)
 	c.drain()
-	late = false // f+1 brokers hide one lane, so a reader that began with just those would never hear of its results
+	hiding = 3 // or f+1 would hide one lane, and a reader that began with just those would never hear of its results
 	c.wantEachResultOnce()
 }
 

@@ -235,3 +235,26 @@ func BenchmarkShedding(b *testing.B) {
 		b.Fatal("no lane was shed")
 	}
 }
+
+// Again and again, the liar's workers say that they are stuck and let nothing go, while others join.
+func TestLanesThatAreShedAndKeptWinTheirMemberNoMore(t *testing.T) {
+	p := newPaced(t, 120, 1, 2, 3, 4, 5, 6, 1, 2, 3, 4, 5, 6)
+	var liars []*client
+	for range 10 {
+		for range 5 {
+			liars = append(liars, p.join(0))
+		}
+		p.play(3 * blockPeriod)
+		held := 0
+		for _, c := range liars {
+			held += len(p.grants(c))
+			p.commit(c, &wire.Commit{Worker: c.id, Pace: wire.Encode(&wire.Pace{Speed: Standstill, Behind: true})})
+		}
+		if p.play(12 * blockPeriod); held > 30 {
+			t.Fatalf("with %d workers, the liar has %d lanes", len(liars), held)
+		}
+	}
+	if penalties := p.describe().Penalties; len(penalties) != 1 || penalties[0].Member != 0 {
+		t.Errorf("the penalties are %v", penalties)
+	}
+}
