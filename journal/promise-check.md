@@ -79,6 +79,19 @@ The one row more is P61. Many rows held only in the part that it judges, and som
 
 Its author reports that six more runs found no breach, four at cfc89081 and two at 1c8c765d. The checker caught all seven doctored records that it was given, and a build whose file syncs do nothing did not come back from the first power loss.
 
+### Results, splits, votes and compression together
+
+A model that wrote none of these ran them on `tallylog dev` with four brokers, and compared whole topics with what was sent. No broker was hostile.
+
+| Run | Outcome |
+|---|---|
+| Two emitting groups in a chain, at three members. 15 kills and stops, five splits, four dictionaries, five rejections by vote, a pause, a topic made private, a group with an end, and a restart. Once with stores and once without | Of 14,080 and 14,580 payments, all but the rejected came out once, unchanged and in their keys' order |
+| A recovery from a backup that was taken while three members emitted. It gave up two dictionaries and two splits | Each of 34,000 payments had one result, in order. A second run, with a slow reader, showed [a bug](bugs/recovery/lost-dictionary.md) |
+| kcat in groups with four rejections by vote, a pause and an end | It was given just the other events, once |
+| An idempotent kcat through three splits, each with a new dictionary and a kill of the gateway | All 46,920 records were stored once and in order |
+
+Reading found [one more](bugs/groups/rejection-yet-to-come.md). A guess that a liar could pass its ceiling, by shedding lanes that it keeps while more of its workers join, was wrong in every pattern tried: a newcomer is given lanes that are already moving first.
+
 ## Each promise
 
 A row's command is `.ci/promises` with its runs. "All" means that every run has the check, though `full-disks` lacks those that need the whole history. The last column says what a row that held in part covers or leaves out, or why a row was not exercised. Other tests cover many of those, and are not counted here.
