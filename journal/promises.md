@@ -259,6 +259,7 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | G11 | P66 | recovery.md: recovery fails if no checkpoint is proved and the first blocks are gone. A lost bundle costs its block and all later ones |
 | G12 | P88, P93 | disputes.md: the proof of an event in a block that a recovery carried from a lock, or from before an earlier release's recovery, must be made again |
 | G13 | P70 | go-client.md: what cannot be compared within 10 s counts as lost. kafka.md: the gateway stops after any recovery (P119) |
+| G14 | P26, P27, P29 | Beside the exceptions of G3, a quorum can vote a group past an event that no owner received (P133). A group with an end is given no later event (P132) |
 | G20 | P39, P40, P41 | Since the fourth release, a worker that falls silent with its member's broker loses its session after half the timeout (P130). So while that broker is down, a pause of 1.5 to 3 s can cost a worker its lanes, which it did not before |
 | G21 | P45, P122 | The fourth release's docs let a flooded lane move once in eight stall ages, and held nobody back for it. Now it may also be shed as often, and its honest owner's member is held back while it is taken |
 | G22 | P55 | A group that emits cannot commit while more than f disks are full, so it cannot free them |
