@@ -18,7 +18,7 @@ These shares are from single profiles on a crowded machine, so they show only si
 | Plain votes are checked on the loop, only while needed. A key in the process is trusted to have signed | 8 to 10 checks a block in place of up to 14 |
 | Only the first new holding after a report wakes the loop | One wake-up a block, in place of one for each sync of bundles |
 | `wire.Encode` reads the generated structs | From 4.5% of a voter to 3.2%, with over three times the blocks |
-| A commit's vouchers are checked together | Two inversions fewer, or about a twentieth of a commit. Not measured |
+| A commit's vouchers are checked together | Two inversions fewer, or about a twentieth of a commit. Taken out again, since false vouchers then cost nine checks in place of two |
 
 My first leader waited for late reports only once it had made its own. Its own timer is as late as the others', so bundles missed their block, and waited 38 ms with 24 between blocks.
 

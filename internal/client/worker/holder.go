@@ -187,6 +187,10 @@ func (h *Holder) join() {
 			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)
 			h.session = newSession(h, result)
 		case h.final(err):
+			// Even if the join was executed, its session has ended with the certificate.
+			if unwelcome := h.Client.Unwelcome(); unwelcome != nil && errors.Is(err, client.ErrUnknown) && errors.Is(err, client.ErrDenied) {
+				err = fmt.Errorf("%w: %w", client.ErrRefused, unwelcome)
+			}
 			h.finish(fmt.Errorf("joining group %q: %w", h.Group, err))
 		default:
 			h.joinLater()
