@@ -27,7 +27,7 @@ A fetch counts as sent to each of its caller's consumers whose worker holds the 
 
 - **A commit past that** may be a seek, or a position that the client kept from before a restart. The old code guessed which. Now the first is always refused, and the lane is left out of one assignment. A client that kept its position drops it, and one that seeks does so again, which tells them apart.
 - **The epoch does not end for that,** as it did in the prototype. Ending it costs a round of agreement, and can move the lane to a consumer that has yet to be refused once.
-- **A second such commit** gets `POLICY_VIOLATION`. If that were all, a client that missed the one assignment would never commit again, and a simulated one did not. Sending it back every time could starve kafka-go's program, which retries a commit before its client has fetched. So it is sent back at most once in 10 s.
+- **A second such commit** gets `POLICY_VIOLATION`. If that were all, a client that missed the one assignment would never commit again, and a simulated one did not. Sending it back every time could starve kafka-go's program, which retries a commit before its client has fetched. So it is then left alone for 10 s, [or longer if that was too short](../bugs/kafka/sent-back-too-soon.md).
 - **"Second" is judged by the first unsent offset,** and not by the committed one. A program that skips one bad record commits part of the way to it in between.
 - **A member id is known only from its caller.** Another caller's fetches would not count, so it could never commit.
 

@@ -9,8 +9,10 @@ import (
 const (
 	// maxPassed bounds the events that a commit may pass unsent, since each goes into the ledger.
 	maxPassed = 16384
-	// sendBackPause leaves a client that insists on a commit the time to fetch what that passes.
-	sendBackPause = 10 * time.Second
+	// sendBackPause leaves a client that insists on a commit the time to fetch what that passes, from when it has
+	// the lane again. That takes longer if the cluster is slow, so it doubles while the group's offset stands still.
+	sendBackPause    = 10 * time.Second
+	maxSendBackPause = 8 * sendBackPause
 )
 
 // These are the refusals of a commit.
@@ -40,8 +42,10 @@ type trail struct {
 	fetched bool
 	reached uint64 // the highest offset at which the caller is known to have been
 	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.
-	refusedAt  *uint64
-	sentBackAt time.Time
+	refusedAt *uint64
+	// It was last sent back to the offset sentBackTo, and is since left alone for pause after a grant.
+	sentBackTo uint64
+	pause      time.Duration
 }
 
 // Standing takes whether the worker holds the lane with a lease.
@@ -93,7 +97,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	case l.refusedAt == nil || *l.refusedAt < l.Committed:
 		// The client may have kept its position from before it was granted the lane. If it seeks, it will again.
 		l.refusedAt = &missing
-		l.sendBack(now)
+		l.sendBack()
 		return Order{}, ErrSentBack
 	}
 	order.Rejected = l.sent.missingBelow(offset)
@@ -114,9 +118,15 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 
 // SendBack has the client start a lane again from its committed offset, unless it has just been made to.
 func (c *Consumer) SendBack(now time.Time, number int32) {
-	if l := c.lane(number); l.granted() && now.Sub(l.sentBackAt) > sendBackPause {
-		l.sendBack(now)
+	if l := c.lane(number); l.granted() && now.Sub(l.grantedAt) >= l.pause {
+		l.sendBack()
 	}
 }
 
-func (l *lane) sendBack(now time.Time) { l.grantedIn, l.withheld, l.sentBackAt = 0, true, now }
+func (l *lane) sendBack() {
+	if l.sentBackTo != l.Committed {
+		l.sentBackTo, l.pause = l.Committed, 0
+	}
+	l.grantedIn, l.withheld = 0, true
+	l.pause = min(max(2*l.pause, sendBackPause), maxSendBackPause)
+}

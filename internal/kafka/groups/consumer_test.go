@@ -64,6 +64,39 @@ func TestKIP848ClientCannotMissThatALaneWasWithheld(t *testing.T) {
 	}
 }
 
+// Each time that it is sent back, such a client starts anew on the requests that come before its first fetch.
+func TestSlowClientThatInsistsOnACommitGetsToFetch(t *testing.T) {
+	for name, slow := range map[string]struct {
+		rejoin, open time.Duration
+		grants       int
+	}{
+		"to join":  {time.Minute, 9 * time.Second, 2},
+		"to fetch": {time.Second, time.Minute, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, now, generation := holding(Held{Epoch: 1}), start, int32(0)
+			var fetchAt time.Time
+			for grants := 0; fetchAt.IsZero() || now.Before(fetchAt); now = now.Add(time.Second) {
+				if _, err := c.Commit(now, generation, 0, 1, false); err == nil {
+					t.Fatal("it committed an event that it was not sent")
+				}
+				for c.Heartbeat(now, generation) {
+					now, generation = now.Add(slow.rejoin), c.Rejoin(nil)
+					lanes, _ := c.Sync(now, generation)
+					grants, fetchAt = grants+len(lanes), now.Add(slow.open)
+				}
+				if grants > slow.grants {
+					t.Fatalf("it has had to start %d times, and has yet to fetch", grants)
+				}
+			}
+			c.Sent(0, 0, 1)
+			if _, err := c.Commit(now, generation, 0, 1, false); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestNothingIsSentForAWorkerWithNoLease(t *testing.T) {
 	c := holding(Held{Epoch: 1})
 	if got := []Standing{c.Standing(0, true), c.Standing(0, false), c.Standing(1, false)}; !slices.Equal(got, []Standing{Owner, Lapsed, Outside}) {
