@@ -242,9 +242,8 @@ func TestADeletedTopicEndsItsClientsFreesItsEventsAndKeepsItsName(t *testing.T) 
 			}
 		}
 		time.Sleep(8 * time.Second) // two checkpoints, and less than the age
-		left, err := sdk.Of(c).Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: 1}}})
-		if !slices.Equal(left.GetTopic().GetStarts(), []uint64{1}) {
-			t.Errorf("brokers keep %v: %v", left, err)
+		if _, err := sdk.Of(c).Ask(ctx, &wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1}}}); !errors.Is(err, tallylog.ErrTrimmed) {
+			t.Errorf("asking for its event: %v", err)
 		}
 	})
 }

@@ -63,6 +63,9 @@ func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.Desc
 	if c.Topic(id) == nil {
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
 	}
+	if c.Topic(id).GetDeleted() {
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has been deleted", c.Topic(id).GetName())
+	}
 	if !c.MayRead(member, id) && !c.MayWrite(member, id) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
 	}
