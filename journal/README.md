@@ -12,6 +12,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [leader-timing](decisions/leader-timing.md) | Followers time the leader against limits that follow their pings |
 | [time-without-calendars](decisions/time-without-calendars.md) | Durations come from monotonic clocks |
 | [seats](decisions/seats.md) | A member's id is not its seat, and a quorum is all but f |
+| [covered-writes](decisions/covered-writes.md) | A synced decision stands for the next few WRITEs |
+| [placing-the-leader](decisions/placing-the-leader.md) | A far leader resigns to a central one |
 | **Speed** | |
 | [flow-of-appends](decisions/flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
 | [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
@@ -20,6 +22,14 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [three-hundred-machines](decisions/three-hundred-machines.md) | The full load needs the bytes off the voter's link |
 | [stores](decisions/stores.md) | A voter accounts for bundles that its stores keep |
 | [feeding-from-a-home](decisions/feeding-from-a-home.md) | One store of each member feeds a consumer |
+| [beats](decisions/beats.md) | Steady producers keep to their relay's beat |
+| [block-costs](decisions/block-costs.md) | Reports go to the leader alone, and the pace follows the workers |
+| [wake-ups](decisions/wake-ups.md) | A reader drives an idle loop itself |
+| [signature-tables](decisions/signature-tables.md) | Keys that sign often get tables |
+| [compression](decisions/compression.md) | Producers pack each value with a voted dictionary |
+| [slow-workers](decisions/slow-workers.md) | Workers state their speeds, and lanes move by load |
+| [slow-servers](decisions/slow-servers.md) | A slow relay or store says so itself |
+| [load-steps](decisions/load-steps.md) | A new load gets its segments and grants at once |
 | **Consuming** | |
 | [lanes](decisions/lanes.md) | Execution assigns lanes, under a ceiling for each member |
 | [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
@@ -27,6 +37,9 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [kafka](decisions/kafka.md) | The gateway keeps no event or offset on disk |
 | [kafka-runs](decisions/kafka-runs.md) | Execution numbers Kafka's batches, and a gateway remembers nothing |
 | [kafka-callers](decisions/kafka-callers.md) | A fetch counts for its caller, records have no epoch, and the operator accepts each recovery |
+| [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |
+| [splits](decisions/splits.md) | A split's new lanes wait for their parents |
+| [cuts-and-poison](decisions/cuts-and-poison.md) | A grant stops at a group's end, or before an event that a vote rejected |
 | **Disks** | |
 | [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
 | [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
@@ -37,7 +50,9 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [backups](decisions/backups.md) | A backup is taken by a follower that never votes |
 | [seals](decisions/seals.md) | Running hashes cover heights, and seals are numbered trees |
 | [lost-data](decisions/lost-data.md) | Members vote a payload lost, and its digest stands for it |
+| [reading-history](decisions/reading-history.md) | The scrub follows the writes |
 | **Trust** | |
+| [participants](decisions/participants.md) | A participant has an allowance, and counts toward no threshold |
 | [trust](decisions/trust.md) | Each member has its own CA, and shared changes take a vote |
 | [private-topics](decisions/private-topics.md) | Producers encrypt events for a topic's readers |
 | [topic-keys](decisions/topic-keys.md) | Each private topic has reading keys of its own |

@@ -1,0 +1,36 @@
+# Producers compress each value with a voted dictionary
+
+## The problem
+
+A payment is about 1,800 bytes of ISO 20022 text, and each byte crosses about eleven links and seven disks. Events are delivered and proved one at a time, so each must unpack by itself.
+
+## The dictionary
+
+Each row packed 10,000 generated payments that were not among the samples, once, on a busy machine. Their mean size was 1,781 bytes.
+
+| Contents of the dictionary | Level | Bytes | µs to pack | µs to unpack |
+|---|---|---|---|---|
+| The library's trainer | Fastest | 447 | 10 | 5 |
+| The same | Better | 415 | 33 | 4 |
+| **Whole samples, with tables from the rest** | **Fastest** | **287** | **9** | **4** |
+| The same | Default | 302 | 17 | 5 |
+| The same | Better | 269 | 31 | 4 |
+
+The trainer was the first guess, and would have missed the goal of a quarter.
+
+## Which dictionary counts
+
+Readers must agree on whether an event can be read, so a dictionary counts only if it was in force at the event's height.
+
+| Option | Outcome |
+|---|---|
+| Readers compare heights, and ask about any dictionary that they lack | A writer that makes up names has every reader ask once a block |
+| **A batch names its highest dictionary, and execution refuses one that is not in force** | Chosen. A reader asks once for each dictionary, and never in vain |
+
+A recovery can give a lost number to another dictionary. So a value also has four bytes of its dictionary's hash, and a client keeps each era's apart.
+
+Credit still counts the bytes that are sent. Counting plain ones would have bounded memory in one place, but a feed's allowance grows by stored sizes, which are all that a voter with stores knows. So handlers' calls and streams are bounded by plain bytes on their own.
+
+## What it gains
+
+[The manual](../../docs/performance.md#compression) has the figures. The bytes between members fall to 23%, but the processor time hardly does. Servers save about 40 µs an event and clients spend about 30 more, which is twice what the table above predicts. The likely cause is that each client has its own encoder, whose tables leave the cache between events. That was not profiled.
