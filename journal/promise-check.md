@@ -1,10 +1,39 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 122 promises](promises.md) on real processes. In its last runs 15 held, 77 held in the part that a check judges, none broke, and 30 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 155 promises](promises.md) on real processes. In its last runs 15 held, 87 held in the part that a check judges, none broke, and 53 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
+
+A model that did not write the code ran `JOBS=5 .ci/promises` once at 6d6f4d5b, with its default seeds and rates. All 18 runs held, in 408 s on 32 cores. The load average was 440 to 590 whenever it was read.
+
+| Run | Seed | Seconds | Result | Had nothing to judge |
+|---|---|---|---|---|
+| `keys` | 1 | 74 | held |  |
+| `upgrade` | 2 | 36 | held | `no-quorum-no-write` |
+| `recovery` | 3 | 50 | held |  |
+| `kafka` | 4 | 70 | held | `only-liars-accused` |
+| `outages` | 5 | 161 | held |  |
+| `readers` | 6 | 95 | held |  |
+| `commands` | 7 | 117 | held | `only-liars-accused` |
+| `kcat` | 8 | 145 | held | `catch-up-first` |
+| `voters` | 9 | 123 | held | `only-liars-accused` |
+| `split` | 10 | 77 | held |  |
+| `loss` | 11 | 97 | held | `only-liars-accused` |
+| `retention` | 12 | 138 | held | `only-liars-accused` |
+| `full-disks` | 13 | 76 | held |  |
+| `stores` | 14 | 86 | held |  |
+| `no-stores` | 15 | 75 | held |  |
+| `siblings` | 16 | 87 | held | `catch-up-first` |
+| `backups` | 17 | 131 | held |  |
+| `results` | 18 | 93 | held |  |
+
+These rows were not exercised: P11, P19, P33, P38, P40, P42, P43, P44, P45, P56, P58, P82, P84, P86, P87, P91, P93, P101, P102, P103, P104, P105, P111, P114, P117, P118, P119, P120, P121, P122, P124, P128, P130, P131, P132, P133, P134, P135, P141, P142, P150, P151, P152, P154, P155, P157, P158, P159, P160, P161, P162, P164 and P165. So the audit says nothing of participants, dictionaries, cuts, rejections by vote, slow workers, renewed proofs or deleted topics. [The table](#each-promise) gives each reason. Its rows up to P122 were carried over, since their checks all held again.
+
+The same model read twelve late changes that only their authors had seen, and found none unsafe: 0993540a, fa81311c, 7230c87a, 1057dcf9, 92a3e904, 29a0bede, cf74d22e, b050dea1, aff9e895, 0247deb1, 1b7eb908 and d008727f.
+
+## Earlier runs
 
 They were made by a model that did not write the code. All but the last ran at most two at a time on 9 cores, at the default 1,000 events a second (9,000 for `full-disks`). CI and other tests shared those cores, and the machine's load average was 85 to 460.
 
@@ -26,7 +55,7 @@ At 6853ffb4 the whole script ran once, five at a time on 32 cores, with its defa
 
 At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bugs/kafka/franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
-To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
+To bring this file up to date, run `.ci/promises` and rewrite "The last runs" from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
 
 ## A second checker
 
@@ -220,6 +249,39 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P120 | not exercised | | | No bundle loses every copy alone |
 | P121 | not exercised | | | No vote on lost events |
 | P122 | not exercised | | | The limits are not approached |
+| P123 | held in part | `keys-keep-order` | `split` | Two splits, with one lane far behind |
+| P124 | not exercised | | | No run has both a gateway and a split |
+| P125 | held in part | `paused-lanes-stand` | `split` | Not who may ask |
+| P126 | held in part | `results-come-once` | `results` | Honest workers only |
+| P127 | held in part | `results-come-once` | `results` | That every event there is a result. Nobody tries to add another, and none is too large |
+| P128 | not exercised | | | No worker is slow on purpose |
+| P129 | held in part | `outages-cost-no-lane` | `outages` | Only after an outage |
+| P130 | not exercised | | | No bound is judged |
+| P131 | not exercised | | | No cut |
+| P132 | not exercised | | | No `group wait`, and no group with an end |
+| P133 | not exercised | | | No rejection by vote |
+| P134 | not exercised | | | No dictionary |
+| P135 | not exercised | | | No dictionary |
+| P140 | held in part | Every ordinary check | `voters` | From seven voters to ten and back. No founder leaves |
+| P141 | not exercised | | | Moves and waits at a change are not judged |
+| P142 | not exercised | | | No unsafe change is tried, and a candidate's history is not judged |
+| P143 | held in part | `leavers-are-shut-out` | `voters` | Only that a leaver's certificate opens nothing |
+| P150 | not exercised | | | No worker is slow on purpose |
+| P151 | not exercised | | | No choice of relay or store is judged |
+| P152 | not exercised | | | No distant leader |
+| P153 | held in part | `progress`, `clients-go-on` | `voters` | The voters of the clients' first file all stay |
+| P154 | not exercised | | | No change is cancelled |
+| P155 | not exercised | | | No check judges a leaver's broker |
+| P156 | held in part | `leavers-are-shut-out` | `voters` | One expulsion, and only that its certificate opens nothing |
+| P157 | not exercised | | | No participant |
+| P158 | not exercised | | | No participant |
+| P159 | not exercised | | | No participant |
+| P160 | not exercised | | | No participant |
+| P161 | not exercised | | | No proof is renewed |
+| P162 | not exercised | | | The scrub's pace is not judged |
+| P163 | held in part | `acknowledged-is-stored` | all | That refills end, but not their pace |
+| P164 | not exercised | | | No rate of reading is judged |
+| P165 | not exercised | | | No topic is deleted |
 
 ## What the check found
 
