@@ -98,7 +98,12 @@ func TestTablesChangeNoVerdictOfTheBuildWithoutThem(t *testing.T) {
 	for seed := range uint64(4) {
 		checkers.Go(func() {
 			r, accepted := rand.New(rand.NewPCG(seed, 1)), 0
-			for range rounds {
+			for round := range rounds {
+				// A batch that tables cannot confirm earns no key anything, and which those are depends on
+				// the goroutines' order. Lone signatures always count, so every key has its table from here on.
+				for i := 0; round == rounds/4 && i < tableAfter*len(keys); i++ {
+					s.Verify(keys[i%len(keys)].sign(drawMultiple(r), nil))
+				}
 				claims := make([]Claim, []int{1, 1, 1, 2, 3, 17}[r.IntN(6)])
 				for i := range claims {
 					claims[i] = keys[r.IntN(len(keys))].sign(drawMultiple(r), make([]byte, r.IntN(300)))
