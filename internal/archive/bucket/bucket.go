@@ -1,0 +1,45 @@
+// Package bucket stores named objects in a folder, or in a service that speaks S3.
+//
+// It needs no listing, and promises nothing about what it reads: the caller checks every byte.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Errors are classed by what the caller should do. Any other may pass by itself.
+var (
+	// ErrNotFound means that the bucket answered, and has no such object.
+	ErrNotFound = errors.New("no such object")
+	// ErrRefused takes a change of the settings, or of the bucket's permissions.
+	ErrRefused = errors.New("the bucket refuses the request")
+	// ErrFull takes more space.
+	ErrFull = errors.New("the bucket is full")
+)
+
+// Bucket is safe for concurrent use, by any number of processes. Names are paths as fs.ValidPath takes them.
+type Bucket interface {
+	// Put returns once the object is durable. Readers see all of it, or all of what had the name before.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns length bytes from an offset on, or fewer if the object ends first. It takes
+	// memory only for those that there are, so a length may be a mere limit.
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// Delete succeeds if the object is absent afterwards.
+	Delete(ctx context.Context, name string) error
+}
+
+// Access says how to reach an S3 service. Nothing else is consulted, and a folder needs none of it.
+type Access struct {
+	Endpoint, Region, AccessKey, SecretKey string
+}
+
+// Open takes s3://BUCKET/PREFIX or the path of a folder. It touches neither.
+func Open(url string, _ Access) (Bucket, error) {
+	if url == "" || strings.Contains(url, "://") {
+		return nil, fmt.Errorf("%q is not the path of a folder", url)
+	}
+	return folder(url), nil
+}

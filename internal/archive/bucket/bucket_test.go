@@ -1,0 +1,69 @@
+package bucket_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+)
+
+func open(t *testing.T, url string, access bucket.Access) bucket.Bucket {
+	t.Helper()
+	b, err := bucket.Open(url, access)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func TestAFolderKeepsTheContract(t *testing.T) {
+	checkContract(t, open(t, filepath.Join(t.TempDir(), "not yet", "made"), bucket.Access{}))
+}
+
+func checkContract(t *testing.T, b bucket.Bucket) {
+	const name = "payments/era 1/step+0"
+	ctx := t.Context()
+	if _, err := b.Get(ctx, name, 0, 1); !errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("an absent object gave %v", err)
+	}
+	if err := errors.Join(b.Put(ctx, name, []byte("an earlier, longer one")), b.Put(ctx, name, []byte("0123456789"))); err != nil {
+		t.Fatal(err)
+	}
+	for span, want := range map[[2]int64]string{
+		{0, 1}: "0", {3, 4}: "3456", {8, 5}: "89", {0, math.MaxInt64}: "0123456789", {1, math.MaxInt64}: "123456789", {10, 1}: "", {99, 1}: "", {0, 0}: "", {4, 0}: "",
+	} {
+		if got, err := b.Get(ctx, name, span[0], span[1]); err != nil || string(got) != want {
+			t.Errorf("%d bytes from %d are %q, %v; want %q", span[1], span[0], got, err, want)
+		}
+	}
+	if got, err := b.Get(ctx, name, -3, 2); err == nil {
+		t.Errorf("a negative offset gave %q", got)
+	}
+	if err := b.Put(ctx, "../outside", nil); err == nil {
+		t.Error("a name led out of the bucket")
+	}
+
+	var writers sync.WaitGroup
+	for i := range byte(4) {
+		writers.Go(func() {
+			const size = 1 << 20
+			err := b.Put(ctx, name, bytes.Repeat([]byte{i}, size))
+			got, getErr := b.Get(ctx, name, 0, size)
+			if err != nil || getErr != nil || len(got) != size || bytes.Count(got, got[:1]) != size {
+				t.Errorf("writers of one name left a mixture of %d bytes: %v, %v", len(got), err, getErr)
+			}
+		})
+	}
+	writers.Wait()
+
+	if err := errors.Join(b.Delete(ctx, name), b.Delete(ctx, name)); err != nil {
+		t.Error(err)
+	}
+	if _, err := b.Get(ctx, name, 0, 1); !errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("a deleted object gave %v", err)
+	}
+}
