@@ -62,6 +62,8 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Cluster.roster": true, "tallylog.Topic.private": true, "tallylog.Topic.lost": true,
 	"tallylog.Member.topic_keys": true, "tallylog.Revoke.publication": true,
 	"tallylog.Topic.first_lanes": true, "tallylog.Group.paused": true, "tallylog.GroupRequest.pause": true,
+
+	"tallylog.Topic.archives": true, "tallylog.Topic.archive_age": true, "tallylog.Request.claim": true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

@@ -585,6 +585,8 @@ type Topic struct {
 	FirstLanes     uint32                 `protobuf:"varint,12,opt,name=first_lanes,json=firstLanes,proto3" json:"first_lanes,omitempty"`            // likewise: how many it was made with, if it has been split
 	Dictionary     []byte                 `protobuf:"bytes,15,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                               // likewise: the SHA-256 sum of the one that packs its values
 	Deleted        bool                   `protobuf:"varint,16,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // likewise: it only keeps its id and name from being used again
+	Archives       []byte                 `protobuf:"bytes,17,opt,name=archives,proto3" json:"archives,omitempty"`                                   // likewise: the members whose archives retention waits for, each a u16, rising
+	ArchiveAge     int64                  `protobuf:"varint,18,opt,name=archive_age,json=archiveAge,proto3" json:"archive_age,omitempty"`            // likewise: how long those keep its events, or 0 for ever
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -708,6 +710,20 @@ func (x *Topic) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Topic) GetArchives() []byte {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+func (x *Topic) GetArchiveAge() int64 {
+	if x != nil {
+		return x.ArchiveAge
+	}
+	return 0
 }
 
 // Split is one multiplying of a topic's lanes.
@@ -1209,7 +1225,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\tproducers\x18\x04 \x01(\rR\tproducers\x12\x18\n" +
 	"\aworkers\x18\x05 \x01(\rR\aworkers\x12 \n" +
-	"\vconnections\x18\x06 \x01(\rR\vconnections\"\xe9\x02\n" +
+	"\vconnections\x18\x06 \x01(\rR\vconnections\"\xa6\x03\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1227,7 +1243,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x0f \x01(\fR\n" +
 	"dictionary\x12\x18\n" +
-	"\adeleted\x18\x10 \x01(\bR\adeleted\"\x1b\n" +
+	"\adeleted\x18\x10 \x01(\bR\adeleted\x12\x1a\n" +
+	"\barchives\x18\x11 \x01(\fR\barchives\x12\x1f\n" +
+	"\varchive_age\x18\x12 \x01(\x03R\n" +
+	"archiveAge\"\x1b\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\"\xea\x02\n" +
 	"\x05Group\x12\x12\n" +

@@ -228,6 +228,59 @@ func (x *Attested) GetAttestations() []*Signed {
 	return nil
 }
 
+// AttestedSeal is the answer to a query for a seal.
+type AttestedSeal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attested      *Attested              `protobuf:"bytes,1,opt,name=attested,proto3" json:"attested,omitempty"`
+	Opening       []byte                 `protobuf:"bytes,2,opt,name=opening,proto3" json:"opening,omitempty"` // of the era that it was made in, unless that is the first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestedSeal) Reset() {
+	*x = AttestedSeal{}
+	mi := &file_dispute_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestedSeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestedSeal) ProtoMessage() {}
+
+func (x *AttestedSeal) ProtoReflect() protoreflect.Message {
+	mi := &file_dispute_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestedSeal.ProtoReflect.Descriptor instead.
+func (*AttestedSeal) Descriptor() ([]byte, []int) {
+	return file_dispute_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttestedSeal) GetAttested() *Attested {
+	if x != nil {
+		return x.Attested
+	}
+	return nil
+}
+
+func (x *AttestedSeal) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
 var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
@@ -251,7 +304,10 @@ const file_dispute_proto_rawDesc = "" +
 	"\bAttested\x12%\n" +
 	"\x05query\x18\x01 \x01(\v2\x0f.tallylog.QueryR\x05query\x12-\n" +
 	"\x06answer\x18\x02 \x01(\v2\x15.tallylog.QueryAnswerR\x06answer\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestationsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"X\n" +
+	"\fAttestedSeal\x12.\n" +
+	"\battested\x18\x01 \x01(\v2\x12.tallylog.AttestedR\battested\x12\x18\n" +
+	"\aopening\x18\x02 \x01(\fR\aopeningB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_dispute_proto_rawDescOnce sync.Once
@@ -265,27 +321,29 @@ func file_dispute_proto_rawDescGZIP() []byte {
 	return file_dispute_proto_rawDescData
 }
 
-var file_dispute_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_dispute_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_dispute_proto_goTypes = []any{
-	(*EventProof)(nil),  // 0: tallylog.EventProof
-	(*Disclosure)(nil),  // 1: tallylog.Disclosure
-	(*Attested)(nil),    // 2: tallylog.Attested
-	(*Query)(nil),       // 3: tallylog.Query
-	(*QueryAnswer)(nil), // 4: tallylog.QueryAnswer
-	(*Signed)(nil),      // 5: tallylog.Signed
+	(*EventProof)(nil),   // 0: tallylog.EventProof
+	(*Disclosure)(nil),   // 1: tallylog.Disclosure
+	(*Attested)(nil),     // 2: tallylog.Attested
+	(*AttestedSeal)(nil), // 3: tallylog.AttestedSeal
+	(*Query)(nil),        // 4: tallylog.Query
+	(*QueryAnswer)(nil),  // 5: tallylog.QueryAnswer
+	(*Signed)(nil),       // 6: tallylog.Signed
 }
 var file_dispute_proto_depIdxs = []int32{
 	2, // 0: tallylog.EventProof.event:type_name -> tallylog.Attested
 	2, // 1: tallylog.EventProof.records:type_name -> tallylog.Attested
 	1, // 2: tallylog.EventProof.disclosure:type_name -> tallylog.Disclosure
-	3, // 3: tallylog.Attested.query:type_name -> tallylog.Query
-	4, // 4: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
-	5, // 5: tallylog.Attested.attestations:type_name -> tallylog.Signed
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 3: tallylog.Attested.query:type_name -> tallylog.Query
+	5, // 4: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
+	6, // 5: tallylog.Attested.attestations:type_name -> tallylog.Signed
+	2, // 6: tallylog.AttestedSeal.attested:type_name -> tallylog.Attested
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_dispute_proto_init() }
@@ -301,7 +359,7 @@ func file_dispute_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dispute_proto_rawDesc), len(file_dispute_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

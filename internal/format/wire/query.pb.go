@@ -90,6 +90,7 @@ type Query struct {
 	//	*Query_Readership
 	//	*Query_Renew
 	//	*Query_Dictionary
+	//	*Query_SealOf
 	//	*Query_StartOf
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
@@ -228,6 +229,15 @@ func (x *Query) GetDictionary() *Dictionary {
 	return nil
 }
 
+func (x *Query) GetSealOf() uint32 {
+	if x != nil {
+		if x, ok := x.Question.(*Query_SealOf); ok {
+			return x.SealOf
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetStartOf() string {
 	if x != nil {
 		if x, ok := x.Question.(*Query_StartOf); ok {
@@ -277,6 +287,10 @@ type Query_Dictionary struct {
 	Dictionary *Dictionary `protobuf:"bytes,30,opt,name=dictionary,proto3,oneof"` // by its number, or else by its hash
 }
 
+type Query_SealOf struct {
+	SealOf uint32 `protobuf:"varint,32,opt,name=seal_of,json=sealOf,proto3,oneof"` // a topic, one of whose steps ends at the height
+}
+
 type Query_StartOf struct {
 	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group; only the last release asks, and the answer is empty
 }
@@ -298,6 +312,8 @@ func (*Query_Readership) isQuery_Question() {}
 func (*Query_Renew) isQuery_Question() {}
 
 func (*Query_Dictionary) isQuery_Question() {}
+
+func (*Query_SealOf) isQuery_Question() {}
 
 func (*Query_StartOf) isQuery_Question() {}
 
@@ -896,20 +912,23 @@ func (x *Renewal) GetAttestations() []*Signed {
 }
 
 type QueryAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Trimmed       bool                   `protobuf:"varint,2,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	Offsets       []uint64               `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
-	Records       []*GroupRecord         `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	Next          *RecordsPlace          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
-	Event         *EventFacts            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
-	Evidence      *Evidence              `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	Topic         *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"`           // with an outline
-	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"`           // as DescribeTopic gives them
-	Recovery      uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"`    // as in a Root, if the answer is attested; with a ReadershipQuery, under any rules
-	Readership    *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
-	Chains        [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
-	Dictionary    *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Refusal    *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Trimmed    bool                   `protobuf:"varint,2,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Offsets    []uint64               `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Records    []*GroupRecord         `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	Next       *RecordsPlace          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
+	Event      *EventFacts            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
+	Evidence   *Evidence              `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Topic      *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"`           // with an outline
+	Lanes      *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"`           // as DescribeTopic gives them
+	Recovery   uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"`    // as in a Root, if the answer is attested; with a ReadershipQuery, under any rules
+	Readership *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
+	Chains     [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
+	Dictionary *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	// The hash of a step's seal. With it come the topic, its splits, and the hashes of all dictionaries so far.
+	Seal          []byte   `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
+	Dictionaries  [][]byte `protobuf:"bytes,32,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1050,20 @@ func (x *QueryAnswer) GetChains() [][]byte {
 func (x *QueryAnswer) GetDictionary() *Dictionary {
 	if x != nil {
 		return x.Dictionary
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetDictionaries() [][]byte {
+	if x != nil {
+		return x.Dictionaries
 	}
 	return nil
 }
@@ -1199,7 +1232,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x8d\x04\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xa8\x04\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
@@ -1215,7 +1248,8 @@ const file_query_proto_rawDesc = "" +
 	"\x05renew\x18\x1f \x01(\v2\x11.tallylog.RenewalH\x00R\x05renew\x126\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryH\x00R\n" +
-	"dictionary\x12\x1b\n" +
+	"dictionary\x12\x19\n" +
+	"\aseal_of\x18  \x01(\rH\x00R\x06sealOf\x12\x1b\n" +
 	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
 	"\n" +
 	"\bquestion\"W\n" +
@@ -1266,7 +1300,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\x96\x04\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xce\x04\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1284,7 +1318,9 @@ const file_query_proto_rawDesc = "" +
 	"\x06chains\x18\x16 \x03(\fR\x06chains\x124\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryR\n" +
-	"dictionary\"\xa1\x03\n" +
+	"dictionary\x12\x12\n" +
+	"\x04seal\x18\x1f \x01(\fR\x04seal\x12\"\n" +
+	"\fdictionaries\x18  \x03(\fR\fdictionaries\"\xa1\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1400,6 +1436,7 @@ func file_query_proto_init() {
 		(*Query_Readership)(nil),
 		(*Query_Renew)(nil),
 		(*Query_Dictionary)(nil),
+		(*Query_SealOf)(nil),
 		(*Query_StartOf)(nil),
 	}
 	file_query_proto_msgTypes[6].OneofWrappers = []any{}

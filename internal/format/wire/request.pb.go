@@ -233,6 +233,7 @@ type Request struct {
 	//	*Request_Approve
 	//	*Request_Withdraw
 	//	*Request_Revoke
+	//	*Request_Claim
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -422,6 +423,15 @@ func (x *Request) GetRevoke() *Revoke {
 	return nil
 }
 
+func (x *Request) GetClaim() []byte {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -482,6 +492,10 @@ type Request_Revoke struct {
 	Revoke *Revoke `protobuf:"bytes,16,opt,name=revoke,proto3,oneof"`
 }
 
+type Request_Claim struct {
+	Claim []byte `protobuf:"bytes,17,opt,name=claim,proto3,oneof"` // from the fifth rules: an encoded ArchiveClaim
+}
+
 func (*Request_OpenStream) isRequest_Op() {}
 
 func (*Request_Rejoin) isRequest_Op() {}
@@ -509,6 +523,8 @@ func (*Request_Approve) isRequest_Op() {}
 func (*Request_Withdraw) isRequest_Op() {}
 
 func (*Request_Revoke) isRequest_Op() {}
+
+func (*Request_Claim) isRequest_Op() {}
 
 // OpenStream also closes the member's stream at the same address.
 type OpenStream struct {
@@ -2537,7 +2553,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xe1\x06\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xf9\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x1a\n" +
@@ -2557,7 +2573,8 @@ const file_request_proto_rawDesc = "" +
 	"\apropose\x18\r \x01(\v2\x11.tallylog.ProposeH\x00R\apropose\x12-\n" +
 	"\aapprove\x18\x0e \x01(\v2\x11.tallylog.ApproveH\x00R\aapprove\x120\n" +
 	"\bwithdraw\x18\x0f \x01(\v2\x12.tallylog.WithdrawH\x00R\bwithdraw\x12*\n" +
-	"\x06revoke\x18\x10 \x01(\v2\x10.tallylog.RevokeH\x00R\x06revokeB\x04\n" +
+	"\x06revoke\x18\x10 \x01(\v2\x10.tallylog.RevokeH\x00R\x06revoke\x12\x16\n" +
+	"\x05claim\x18\x11 \x01(\fH\x00R\x05claimB\x04\n" +
 	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
@@ -2872,6 +2889,7 @@ func file_request_proto_init() {
 		(*Request_Approve)(nil),
 		(*Request_Withdraw)(nil),
 		(*Request_Revoke)(nil),
+		(*Request_Claim)(nil),
 	}
 	file_request_proto_msgTypes[6].OneofWrappers = []any{}
 	file_request_proto_msgTypes[7].OneofWrappers = []any{}

@@ -369,12 +369,15 @@ func (x *ExtractSeal) GetRecordCount() uint64 {
 
 // TopicRetention tells an operator how a topic stands against its limits.
 type TopicRetention struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeptBytes     uint64                 `protobuf:"varint,1,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
-	LimitBytes    uint64                 `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"` // its own, or its share at present
-	Age           int64                  `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
-	RemovedBy     RetentionLimit         `protobuf:"varint,4,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"` // when events last went
-	HeldLane      *uint32                `protobuf:"varint,5,opt,name=held_lane,json=heldLane,proto3,oneof" json:"held_lane,omitempty"`                           // has expired events that a group has not committed
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KeptBytes  uint64                 `protobuf:"varint,1,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	LimitBytes uint64                 `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"` // its own, or its share at present
+	Age        int64                  `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
+	RemovedBy  RetentionLimit         `protobuf:"varint,4,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"` // when events last went
+	HeldLane   *uint32                `protobuf:"varint,5,opt,name=held_lane,json=heldLane,proto3,oneof" json:"held_lane,omitempty"`                           // has expired events that a group has not committed
+	// The rest are from the fifth rules.
+	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"` // of the open step, with only its number, the link to the last seal, and the peaks over all those
+	Archives      []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +447,176 @@ func (x *TopicRetention) GetHeldLane() uint32 {
 	return 0
 }
 
+func (x *TopicRetention) GetNext() *ExtractSeal {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *TopicRetention) GetArchives() []*ArchiveStanding {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+// ArchiveClaim is a member's word that its archive has a topic's steps up to one.
+type ArchiveClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Topic uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"` // the serial of the one in which that step was attested
+	// These are of the step's seal.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Time          int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Seal          []byte `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"` // its hash
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveClaim) Reset() {
+	*x = ArchiveClaim{}
+	mi := &file_retention_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveClaim) ProtoMessage() {}
+
+func (x *ArchiveClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveClaim.ProtoReflect.Descriptor instead.
+func (*ArchiveClaim) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ArchiveClaim) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *ArchiveClaim) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ArchiveClaim) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ArchiveClaim) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ArchiveClaim) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// ArchiveStanding is how far one member's archive of a topic has come.
+type ArchiveStanding struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Member     uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Claim      *ArchiveClaim          `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // its latest, if any
+	LacksSince int64                  `protobuf:"varint,3,opt,name=lacks_since,json=lacksSince,proto3" json:"lacks_since,omitempty"` // the block time from which it has lacked a step, or 0 if it has all
+	// The state does not keep these.
+	Behind        int64 `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"` // how long ago that was
+	Holds         bool  `protobuf:"varint,5,opt,name=holds,proto3" json:"holds,omitempty"`   // expired events are kept for it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStanding) Reset() {
+	*x = ArchiveStanding{}
+	mi := &file_retention_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStanding) ProtoMessage() {}
+
+func (x *ArchiveStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStanding.ProtoReflect.Descriptor instead.
+func (*ArchiveStanding) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ArchiveStanding) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetClaim() *ArchiveClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ArchiveStanding) GetLacksSince() int64 {
+	if x != nil {
+		return x.LacksSince
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetBehind() int64 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
+}
+
 var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
@@ -476,7 +649,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xcb\x01\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xad\x02\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -485,9 +658,24 @@ const file_retention_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\x03R\x03age\x127\n" +
 	"\n" +
 	"removed_by\x18\x04 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\x12 \n" +
-	"\theld_lane\x18\x05 \x01(\rH\x00R\bheldLane\x88\x01\x01B\f\n" +
+	"\theld_lane\x18\x05 \x01(\rH\x00R\bheldLane\x88\x01\x01\x12)\n" +
+	"\x04next\x18\x06 \x01(\v2\x15.tallylog.ExtractSealR\x04next\x125\n" +
+	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchivesB\f\n" +
 	"\n" +
-	"_held_lane*]\n" +
+	"_held_lane\"v\n" +
+	"\fArchiveClaim\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\"\xa6\x01\n" +
+	"\x0fArchiveStanding\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12,\n" +
+	"\x05claim\x18\x02 \x01(\v2\x16.tallylog.ArchiveClaimR\x05claim\x12\x1f\n" +
+	"\vlacks_since\x18\x03 \x01(\x03R\n" +
+	"lacksSince\x12\x16\n" +
+	"\x06behind\x18\x04 \x01(\x03R\x06behind\x12\x14\n" +
+	"\x05holds\x18\x05 \x01(\bR\x05holds*]\n" +
 	"\x0eRetentionLimit\x12\x18\n" +
 	"\x14RETENTION_LIMIT_NONE\x10\x00\x12\x17\n" +
 	"\x13RETENTION_LIMIT_AGE\x10\x01\x12\x18\n" +
@@ -506,22 +694,27 @@ func file_retention_proto_rawDescGZIP() []byte {
 }
 
 var file_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_retention_proto_goTypes = []any{
-	(RetentionLimit)(0),    // 0: tallylog.RetentionLimit
-	(*Floors)(nil),         // 1: tallylog.Floors
-	(*Cut)(nil),            // 2: tallylog.Cut
-	(*ExtractSeal)(nil),    // 3: tallylog.ExtractSeal
-	(*TopicRetention)(nil), // 4: tallylog.TopicRetention
+	(RetentionLimit)(0),     // 0: tallylog.RetentionLimit
+	(*Floors)(nil),          // 1: tallylog.Floors
+	(*Cut)(nil),             // 2: tallylog.Cut
+	(*ExtractSeal)(nil),     // 3: tallylog.ExtractSeal
+	(*TopicRetention)(nil),  // 4: tallylog.TopicRetention
+	(*ArchiveClaim)(nil),    // 5: tallylog.ArchiveClaim
+	(*ArchiveStanding)(nil), // 6: tallylog.ArchiveStanding
 }
 var file_retention_proto_depIdxs = []int32{
 	2, // 0: tallylog.Floors.cuts:type_name -> tallylog.Cut
 	0, // 1: tallylog.TopicRetention.removed_by:type_name -> tallylog.RetentionLimit
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: tallylog.TopicRetention.next:type_name -> tallylog.ExtractSeal
+	6, // 3: tallylog.TopicRetention.archives:type_name -> tallylog.ArchiveStanding
+	5, // 4: tallylog.ArchiveStanding.claim:type_name -> tallylog.ArchiveClaim
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_retention_proto_init() }
@@ -536,7 +729,7 @@ func file_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

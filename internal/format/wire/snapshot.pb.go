@@ -1491,9 +1491,10 @@ type TopicHistory struct {
 	Marks         []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	Open          *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
 	RemovedBy     RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
-	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`   // bytes that other topics' events in its batches would add to its extracts
-	Inner         []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`      // inside the open step
-	Records       uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"` // what that step's group records count for, from the fourth rules
+	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`    // bytes that other topics' events in its batches would add to its extracts
+	Inner         []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`       // inside the open step
+	Records       uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`  // what that step's group records count for, from the fourth rules
+	Archives      []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"` // from the fifth rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,6 +1583,13 @@ func (x *TopicHistory) GetRecords() uint64 {
 		return x.Records
 	}
 	return 0
+}
+
+func (x *TopicHistory) GetArchives() []*ArchiveStanding {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
 }
 
 type TopicEnds struct {
@@ -1775,7 +1783,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06leaves\x18\n" +
 	" \x01(\x04R\x06leaves\x12!\n" +
 	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
-	"\x06inside\x18\f \x01(\x04R\x06inside\"\xc5\x02\n" +
+	"\x06inside\x18\f \x01(\x04R\x06inside\"\xfc\x02\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1785,7 +1793,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"removed_by\x18\x05 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\x12\x16\n" +
 	"\x06leaves\x18\x06 \x01(\x04R\x06leaves\x12-\n" +
 	"\x05inner\x18\a \x03(\v2\x17.tallylog.RetentionMarkR\x05inner\x12\x18\n" +
-	"\arecords\x18\b \x01(\x04R\arecords\"\x1f\n" +
+	"\arecords\x18\b \x01(\x04R\arecords\x125\n" +
+	"\barchives\x18\t \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
@@ -1832,6 +1841,7 @@ var file_snapshot_proto_goTypes = []any{
 	(*Refusal)(nil),           // 26: tallylog.Refusal
 	(*ExtractSeal)(nil),       // 27: tallylog.ExtractSeal
 	(RetentionLimit)(0),       // 28: tallylog.RetentionLimit
+	(*ArchiveStanding)(nil),   // 29: tallylog.ArchiveStanding
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -1871,11 +1881,12 @@ var file_snapshot_proto_depIdxs = []int32{
 	27, // 34: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
 	28, // 35: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
 	14, // 36: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	29, // 37: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
