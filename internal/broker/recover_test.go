@@ -36,6 +36,7 @@ type loaded struct {
 	producer *producer.Producer
 	acked    int
 	signed   []*wire.SignedRecovery // the admins' record
+	filed    []*wire.Link           // in the cluster file of a plan's author
 }
 
 func startLoaded(t *testing.T, n int, settings *wire.Settings) *loaded {

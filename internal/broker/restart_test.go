@@ -244,6 +244,9 @@ func (l *loaded) wipe(ids ...wire.Seat) {
 func (l *loaded) plan(signers int, without ...wire.Seat) *recovery.Plan {
 	l.t.Helper()
 	admin, _ := l.Client(0, identity.Admin)
+	if err := admin.Trust.Follow(l.filed...); err != nil {
+		l.t.Fatal(err)
+	}
 	var plan *recovery.Plan
 	survey.Gather(admin, l.signed, time.Second, func(p *recovery.Plan, _ []error, err error) {
 		if plan = p; err != nil {
@@ -305,6 +308,68 @@ func TestThreeLostDisksAreRecoveredFromUnderEitherRules(t *testing.T) {
 	}
 }
 
+// startOnBackups restarts the first brokers, each on a marked copy of its own.
+func (l *loaded) startOnBackups(backups []simhost.Snapshot) {
+	for id, backup := range backups {
+		disk := l.Nodes[id].Machine.Disk
+		disk.Restore(backup)
+		folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
+		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
+			l.t.Fatal("cannot mark the folder: ", err)
+		}
+		l.Restart(wire.Seat(id))
+	}
+	l.RunFor(2 * time.Second)
+}
+
+// Two recoveries are from the same backups, so the second gives up the first. Neither hears broker 3.
+func TestABrokerPassesOverAnEraThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ empty, firstFile, early bool }{
+		"on an old folder":                       {},
+		"on an empty folder":                     {empty: true},
+		"with that era's cluster file":           {firstFile: true},
+		"started while the later plan is signed": {early: true},
+		"started then, on an empty folder":       {early: true, empty: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startLoaded(t, 4, keepAll())
+			l.appendMany(3, 100)
+			l.RunFor(150 * time.Millisecond) // the last decision is synced, so an era carries no block that must be fetched
+			if l.Nodes[3].Kill(); c.empty {
+				l.Nodes[3].Machine.Disk.Wipe()
+			}
+			var backups []simhost.Snapshot
+			for _, n := range l.Nodes[:3] {
+				backups = append(backups, n.Machine.Disk.Snapshot())
+			}
+			for _, early := range []bool{false, c.early} {
+				l.startOnBackups(backups)
+				plan := l.plan(3)
+				if early {
+					l.Restart(3)
+					l.RunFor(time.Second)
+				}
+				l.apply(plan)
+				l.Await("they vote", 20*time.Second, l.AllVoting)
+				l.filed = l.plan(0).Chain.Links()
+			}
+			if len(l.filed) != 2 {
+				t.Fatalf("the chain has %d links, and should have both eras", len(l.filed))
+			}
+
+			l.Nodes[3].Kill()
+			l.Restart(3, func(config *broker.Config) {
+				if c.firstFile && config.Trust.Follow(l.filed[0]) != nil {
+					t.Fatal("the first era's certificate does not hold")
+				}
+			})
+			l.Await("it votes in the last era", 20*time.Second, func() bool { return l.AllVoting() && l.status(3).Era == l.status(0).Era })
+		})
+	}
+}
+
 func TestMarkedBackupsAreRecoveredFromWithAMemberOutOfReach(t *testing.T) {
 	t.Parallel()
 	l := startLoaded(t, 7, keepAll())
@@ -315,16 +380,7 @@ func TestMarkedBackupsAreRecoveredFromWithAMemberOutOfReach(t *testing.T) {
 	}
 	l.appendMany(30, 2000)
 	l.Nodes[6].Kill()
-	for id := range wire.Seat(3) {
-		disk := l.Nodes[id].Machine.Disk
-		disk.Restore(backups[id])
-		folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
-		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
-			t.Fatal("cannot mark the folder: ", err)
-		}
-		l.Restart(id)
-	}
-	l.RunFor(2 * time.Second)
+	l.startOnBackups(backups)
 	plan := l.plan(5)
 	if !slices.Equal(plan.Unheard(), []wire.Seat{6}) || plan.LiarsToLose() != 1 {
 		t.Errorf("unheard %v, and a loss takes %d liars", plan.Unheard(), plan.LiarsToLose())

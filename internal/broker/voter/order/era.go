@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
@@ -141,15 +142,24 @@ func (o *Order) followCourse() bool {
 		e.waits = true
 		e.chainFile.keep(wire.Encode(&wire.Links{Links: e.chain.Links()}), func() {
 			e.stored, e.waits = newest.Serial, false
+			o.ping(o.pingFrame()) // peers may wait for this word
 			o.settle()
 		})
 	case past:
 		o.rewind(cut.Proven)
-	case cut != nil && cut.Terms != nil && height >= control.Decidable(cut) && o.firstWanted() > cut.Last:
+	case cut != nil && cut.Terms != nil && height >= control.Decidable(cut) && o.firstWanted() > cut.Last && o.courseIsShared():
 		o.openEra(cut)
 		return true
 	}
 	return false
+}
+
+// courseIsShared reports whether a quorum have the same last era or plan as this broker, which enters no era until then.
+// The certificate of one that was given up holds for ever, and nothing that is executed can be taken back.
+func (o *Order) courseIsShared() bool {
+	horizon := max(o.eras.course.End().Serial, o.eras.serial)
+	shares := func(p *peer) bool { return p.id == o.self || o.isLive(p) && p.link.horizon == horizon }
+	return quorum.Count(o.voters, shares) >= o.seating.Quorum()
 }
 
 func (o *Order) stopAsGivenUp(from uint64) {
@@ -296,7 +306,8 @@ func (o *Order) Admit(state *control.State, done func(bool)) {
 		era, jumps := state.Cluster().Era(), state.Height() >= o.height()
 		cut := o.eras.course.After(era)
 		admitted := o.eras.course.Has(era) && (cut == nil || state.Height() <= control.Decidable(cut)) &&
-			(!o.pledged() || state.Height() <= o.limit()) && (era.Serial <= o.era().Serial || jumps && !o.eras.waits) && !o.ofOtherHistory(state)
+			(!o.pledged() || state.Height() <= o.limit()) && (era.Serial <= o.era().Serial || jumps && !o.eras.waits && o.courseIsShared()) &&
+			!o.ofOtherHistory(state)
 		if admitted {
 			o.eras.landing = state.Height()
 		}

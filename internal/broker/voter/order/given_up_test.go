@@ -105,6 +105,26 @@ func TestABrokerThatMissedARecoveryIsNotLedIntoTheOldHistory(t *testing.T) {
 	afterLoss(t, missRecovery)
 }
 
+// Five peers are up, so the broker can do without the word of one.
+func TestACheckpointOfAnotherEraWaitsUntilAQuorumKnowNoLaterOne(t *testing.T) {
+	t.Parallel()
+	l := giveUpBlocks(t, identity.NewestRules)
+	late := l.brokers[5]
+	for _, boasters := range []wire.Seat{2, 1} {
+		l.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
+			if ping := frame.GetPing(); ping != nil && from < boasters {
+				ping.Known.Serial++
+			} else if to == late.id {
+				dropDecisions(from, to, frame)
+			}
+		}
+		l.loseDisks(late)
+		if admitted := l.admits(late, l.stateAt(uint64(len(l.chain)))); admitted != (boasters == 1) {
+			t.Errorf("%d peers claim a later era, and the checkpoint is admitted: %v", boasters, admitted)
+		}
+	}
+}
+
 func TestBrokersRememberARecoveryAcrossRestarts(t *testing.T) {
 	afterLoss(t, func(t *testing.T, l loss) {
 		l.RunFor(time.Second)
