@@ -66,21 +66,25 @@ func (a *app) clusterUpdate() *cobra.Command {
 }
 
 func (a *app) clusterExport() *cobra.Command {
-	var out string
-	cmd := &cobra.Command{
+	return a.writingClusterFile(&cobra.Command{
 		Use: "export --out FILE", Short: "Write the cluster file, with proof of every change of keys and addresses",
-		Example: "  tallylog cluster export --out cluster.toml", Args: arguments(0),
-		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
-			text, err := c.ClusterFile(ctx)
-			if err != nil {
-				return err
-			}
-			if err := config.Replace(out, text, config.Public); err != nil {
-				return badInput(err)
-			}
-			return a.report("cluster", out)
-		}),
-	}
+		Example: "  tallylog cluster export --out cluster.toml",
+	}, (*tallylog.Client).ClusterFile)
+}
+
+func (a *app) writingClusterFile(cmd *cobra.Command, get func(*tallylog.Client, context.Context) ([]byte, error)) *cobra.Command {
+	var out string
+	cmd.Args = arguments(0)
+	cmd.RunE = a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+		text, err := get(c, ctx)
+		if err != nil {
+			return err
+		}
+		if err := config.Replace(out, text, config.Public); err != nil {
+			return badInput(err)
+		}
+		return a.report("cluster", out)
+	})
 	requiredFlag(cmd, &out, "out", "the `FILE` to write or replace")
 	return cmd
 }

@@ -18,7 +18,7 @@ import (
 
 func (a *app) recover() *cobra.Command {
 	cmd := parent("recover", "Bring back a cluster in which more than f brokers must rejoin, or which has lost a block's events",
-		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverExport())
+		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverClusterFile(), a.recoverExport())
 	cmd.Long = cmd.Short + `.
 
 One admin makes a plan, the admins of a quorum of members sign it, and one applies it. Every broker
@@ -125,6 +125,22 @@ func (a *app) recoverApply() *cobra.Command {
 			})
 		}),
 	}
+}
+
+func (a *app) recoverClusterFile() *cobra.Command {
+	return a.writingClusterFile(&cobra.Command{
+		Use:   "cluster-file --out FILE",
+		Short: "Write the cluster file that a plan goes by, for a broker whose new keys no export shows",
+		Long: `Write the cluster file with every change of keys and addresses that any one broker can prove.
+
+A plan goes by those, so it hears a broker only under its new key. Use this only if the cluster
+needs a recovery. Otherwise the old key may still have to vote, and cluster export waits for that.`,
+		Example: "  tallylog recover cluster-file --out cluster.toml",
+	}, func(c *tallylog.Client, ctx context.Context) ([]byte, error) {
+		file, unheard, err := operator.RecoveryClusterFile(ctx, c)
+		noteUnheard("was not heard", unheard)
+		return file, err
+	})
 }
 
 func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {

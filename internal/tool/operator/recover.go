@@ -80,6 +80,26 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, how Planning) (f
 	return plan.File(), unheard, nil
 }
 
+// RecoveryClusterFile returns the cluster file that a plan would go by, even if too few brokers are heard for one.
+// An export waits until f+1 brokers have executed a change of keys, which in a stopped cluster may be never.
+func RecoveryClusterFile(ctx context.Context, client *tallylog.Client) (file []byte, unheard Unheard, err error) {
+	c := blocking.Of(client)
+	if err := mayRecover(c); err != nil {
+		return nil, nil, err
+	}
+	failures, err := blocking.Await(ctx, c, func(done func([]error, error)) func() {
+		survey.Gather(c.Core, nil, brokerPatience(ctx), func(_ *recovery.Plan, failures []error, _ error) { done(failures, nil) })
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if unheard = byMember(c, failures); !slices.Contains(failures, nil) {
+		return nil, unheard, fmt.Errorf("%w: no broker gave an account", tallylog.ErrRefused)
+	}
+	return config.Encode(c.Profile.ClusterFile.With(c.Core.Trust.Chain())), unheard, nil
+}
+
 func gather(ctx context.Context, c *blocking.Conn, earlier []*wire.SignedRecovery, leftOut []wire.Seat) (*recovery.Plan, Unheard, error) {
 	type gathered struct {
 		plan    *recovery.Plan
@@ -89,6 +109,12 @@ func gather(ctx context.Context, c *blocking.Conn, earlier []*wire.SignedRecover
 		survey.Gather(c.Core, earlier, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) { done(gathered{plan, unheard}, err) }, leftOut...)
 		return nil
 	})
+	for id, failure := range g.unheard {
+		seat, now := wire.Seat(id), c.Cluster()
+		if failure != nil && !slices.Contains(leftOut, seat) && !identity.SameContact(c.Profile.Cluster.Broker(seat), now.Broker(seat)) {
+			g.unheard[id] = fmt.Errorf("its keys or address have changed, so it may need the file from tallylog recover cluster-file: %w", failure)
+		}
+	}
 	return g.plan, byMember(c, g.unheard), err
 }
 
