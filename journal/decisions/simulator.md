@@ -296,7 +296,7 @@ Seeds 700000 to 702199 ran at `0c8e3c5`, and five failed. None showed a loss or 
 
 | Seed | Cause | State |
 |---|---|---|
-| 700349 | [A broker enters an era that was given up](../bugs/recovery/enters-given-up-era.md) | Open |
-| 700826 | [Only a liar executed a change of keys](../bugs/recovery/change-only-a-liar-executed.md) | Open |
+| 700349 | [A broker enters an era that was given up](../bugs/recovery/enters-given-up-era.md) | Fixed |
+| 700826 | [Only a liar executed a change of keys](../bugs/recovery/change-only-a-liar-executed.md) | Fixed |
 | 701024 | A broker that lacked an extract panicked at its start | Fixed |
 | 701728, 701928 | [Two faults of the simulator](../bugs/testing/flood-during-upgrade.md) | The first is fixed |

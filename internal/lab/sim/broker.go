@@ -27,6 +27,7 @@ type brokerNode struct {
 
 	dieAfterVote bool
 	diskReplaced bool   // by a disaster
+	leftOut      bool   // by the last plan, and still on the folder that it had then
 	refilling    bool   // since one of its stores was wiped in its turn
 	silent       bool   // toward other brokers, for good
 	sealing      string // one of sealLies, or empty

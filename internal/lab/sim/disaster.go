@@ -149,6 +149,7 @@ func (b *brokerNode) pledged() *wire.SignedRecovery {
 
 func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r := s.run
+	s.handOutGatheredKeys()
 	if err == nil && plan.Needed() && r.upgrade.installEverywhere() {
 		err = errors.New("earlier releases have no eras")
 	}
@@ -173,6 +174,9 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 		if err := plan.Sign(r.keys.Credential(member, identity.Admin), now, s.records...); err != nil {
 			r.violate(StaysUp, "signing a recovery plan: %v", err)
 		}
+	}
+	for _, b := range r.brokers {
+		b.leftOut = slices.Contains(plan.Unheard(), b.id)
 	}
 	s.handOutClusterFile()
 	r.result.Fired["recovery-plan"]++
@@ -204,6 +208,16 @@ func (b *brokerNode) isNewcomer() bool {
 	}
 	enrolment, err := folder.Votes.Enrolment()
 	return err == nil && enrolment.Pending
+}
+
+// handOutGatheredKeys plays tallylog recover cluster-file. Operators then start their brokers with keys that no export may ever show.
+func (s *rescuer) handOutGatheredKeys() {
+	r, gathered := s.run, s.admin.Trust.Chain()
+	needed := slices.ContainsFunc(s.statuses(), func(b *wire.BrokerStatus) bool { return b.MustRejoin || b.Sealed })
+	if later, _ := gathered.Outranks(r.exported.Chain()); needed && later && rekeyed(r.exported.Cluster(), gathered.Cluster()) > 0 {
+		_ = r.exported.Follow(gathered.Links()...) // Gather has checked them
+		r.result.Fired["recovery-cluster-file"]++
+	}
 }
 
 // handOutClusterFile restarts with the newest file each broker whose own has no survivor's address.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"crypto/ed25519"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -91,5 +94,72 @@ func TestABrokerThatKeptItsDiskIsWholeAfterADisasterAtTheFounding(t *testing.T) 
 	})
 	if result.Fired["recovery-plan"] == 0 {
 		t.Error("the admins signed no plan")
+	}
+}
+
+// Broker 0 goes through a first recovery, and is cut off for a second from the same backups.
+func TestABrokerThatAPlanLeftOutComesBackAtItsFirstStartOnAnEmptyFolder(t *testing.T) {
+	result := playScript(t, 0, time.Millisecond, func(r *run) {
+		r.buildServers(r.plan.keys())
+		r.RunFor(2 * time.Second)
+		var backups []simhost.Snapshot
+		for _, b := range r.brokers {
+			backups = append(backups, b.Disk.Snapshot())
+		}
+		r.witness.retired = true
+		(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin))}).watch()
+		awaitEraAfter := func(serial uint64, brokers []*brokerNode) {
+			waits := func(b *brokerNode) bool {
+				return !b.alive() || b.broker.Status().Era <= serial || b.broker.Status().State != wire.BrokerStatus_VOTING
+			}
+			if !r.runUntil(calmLimit, func() bool { return !slices.ContainsFunc(brokers, waits) }) {
+				r.violate(Progress, "not all vote in an era after %d", serial)
+			}
+		}
+		var ended uint64
+		for _, heard := range [][]*brokerNode{r.brokers, r.brokers[1:]} {
+			ended = r.brokers[0].broker.Status().Era
+			for _, b := range heard {
+				b.restoreMarked(backups[b.id])
+			}
+			awaitEraAfter(ended, heard)
+			r.Partition(r.brokers[0].Machine)
+		}
+		r.Heal()
+		awaitEraAfter(ended, r.brokers)
+	})
+	if emptied := result.Fired["given-up-folder"]; emptied != 1 {
+		t.Errorf("its folder was emptied %d times", emptied)
+	}
+}
+
+// Only a liar sees the ACCEPTs of the block that gives broker 3 a new key and address. It falls silent, and broker 1 loses its disk.
+func TestARecoveryGoesThroughAChangeOfKeysThatOnlyALiarExecuted(t *testing.T) {
+	result := playScript(t, 0, time.Millisecond, func(r *run) {
+		r.plan.characters[2] = lying
+		r.build()
+		r.RunFor(time.Second)
+		w, lost, liar, moved := r.witness, r.brokers[1], r.brokers[2], r.brokers[3]
+		next := r.nextConfig()
+		next.Members[moved.member].BrokerKey = r.brokerKey(moved.member, next.Version).Public().(ed25519.PublicKey)
+		next.Members[moved.member].Address = "broker-3:7402"
+		r.propose(next)
+		isBoundary := func(encoded []byte) bool {
+			var block wire.Block
+			return wire.Decode(encoded, &block) == nil && !slices.Equal(block.NextRoster, r.keys.Cluster.Roster().Hash().OrNil())
+		}
+		r.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(slices.Collect(maps.Values(w.blocks)), isBoundary) })
+		w.losing, w.spared, liar.silent = map[wire.Vote_Kind]bool{agree.Accept: true}, 1<<liar.id, true
+		if !r.runUntil(time.Second, func() bool { return len(liar.trust.Chain().Changes()) > 0 }) || moved.trust.Cluster().Version() == next.Version {
+			t.Fatal("the liar does not alone have the change")
+		}
+		w.losing, lost.diskReplaced = nil, true
+		lost.wipe(100 * time.Millisecond)
+		(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin)), survivors: []*brokerNode{r.brokers[0], moved}}).watch()
+		r.settle()
+		r.judge()
+	})
+	if result.Fired["recovery-plan"] == 0 || result.Fired["new-broker-key"] != 1 {
+		t.Error("there was no recovery under the new key: ", result.Fired)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -82,6 +83,10 @@ func (s *server) stopped(p *simhost.Process, err error) {
 	switch b := s.of; {
 	case s.syncMayFail && errors.Is(err, syscall.EIO):
 	case s == b.server && s.run.upgrade.leftBehind(b, err):
+	case s == b.server && b.leftOut && s.run.witness.retired && errors.Is(err, order.ErrGivenUp):
+		b.leftOut = false // the step that the message gives must work at once, whatever its cluster file
+		s.run.result.Fired["given-up-folder"]++
+		s.wipe(superviseEvery)
 	case errors.Is(err, identity.ErrLeft):
 		b.retire()
 	case b.character != lying:

@@ -1,6 +1,6 @@
-# A change of keys that only a liar has executed holds up a recovery
+# A change of keys that only a liar had executed held up a recovery
 
-This bug is open, and it is the product's. It has no test. Nothing was lost, and no answer was wrong.
+Nothing was lost, and no answer was wrong.
 
 ## How it showed
 
@@ -13,21 +13,23 @@ Planning and exporting disagree about when a change counts.
 - `survey.Gather` follows any valid proof, and brokers pass on all that they have seen. So the plan looks for broker 3 at its new address, and takes its account only under the new key.
 - Broker 3 starts with that key only from a cluster file that lists it. An export takes f+1 brokers to show the change, and `linkAfter` shows it only once its block is synced, because of [an earlier bug](../proofs/early-proof-stall.md). No honest broker has that block as decided. A client's `cluster.toml.newest` comes from an export too.
 
-So broker 3 cannot be heard. A plan without it needs the liar's seal, and in a trial that plan stalled. A plan without both has no quorum. It does not help to leave out the liar with `--without`, since the others have seen the proof. The plan's file has the proof, but no command makes a cluster file of it.
+So broker 3 could not be heard. A plan without it needs the liar's seal, and in a trial that plan stalled. A plan without both has no quorum. It does not help to leave out the liar with `--without`, since the others have seen the proof. The plan's file had the proof, but no command made a cluster file of it.
 
-## What to do meanwhile
+## The fix
 
-The stop ends if the hostile member's operator runs an honest broker on its folder, by reasoning. Otherwise these steps brought the brokers back in a trial on the same seed:
+`tallylog recover cluster-file` gathers the chain as a plan does, and writes it as a cluster file. The moved broker starts from that with its new key, and the next plan hears it. The old key is not needed. `recover plan` names the command beside each unheard broker whose keys or address differ from those in the admin's file. An ordinary export still waits for f+1, since a broker that drops its old key early may be needed to decide the change.
 
-1. Cut the hostile broker off from all brokers and admins.
-2. Restart the other brokers together, so that they forget the proof. The one that is to move keeps its old key and address, so this is no way out if that key is lost, and unsafe if it was stolen.
-3. Recover with `--without` the hostile member, from a cluster file that lacks the change. The era carries the locked block, and so keeps the change.
-4. Export the cluster file, and start the moved broker from it with its new key.
+| Option | Why it was not chosen |
+|---|---|
+| Have all brokers forget the proof, and recover under the old key | It brought the brokers back in a trial, but a running client stayed stuck. It is no way out if that key is lost, and unsafe if it was stolen |
+| Make the cluster file from a plan's file | By reasoning: with four brokers, a liar that gives no account leaves two heard, and so there is no plan |
+| Have brokers decide the block from the ACCEPTs in its proof | By reasoning: after a restore from backups nobody has that block, and proofs under the fourth rules have no ACCEPTs |
+| Refuse the command unless the accounts show that a recovery is needed | By reasoning: the unheard broker may be the only marked one |
 
-All three brokers then voted, and their relays opened streams. But the seed still failed `progress`, since a client that had been left running got too few answers. The likely cause, which was not confirmed, is that it knew the new key, while the era was certified with the old one. [The guarantees](../../../docs/guarantees.md) say that such a client may need a new export. Restarting clients with one was not tried, and none of this was tried on real processes.
+So the command cannot tell whether the cluster needs a recovery, and its help and the manual say when to use it. If a broker is started from its file before the change is decided, in a cluster that needs none, liars can stall the cluster as in the earlier bug.
 
-## What a fix needs
+## Tests
 
-An admin needs a way to write a cluster file from the chain that a plan has gathered. In a trial that handed that chain to broker 3's operator, the next plan heard all four brokers, the one after it left out the liar, and the seed passed every check 5.2 s after the last fault. An ordinary export must still wait for f+1, since a broker that drops its old key early may be needed to decide the change. The simulator's operator should then take that step, and a scripted test should cover it.
+`TestARecoveryGoesThroughAChangeOfKeysThatOnlyALiarExecuted` scripts the seed's faults under load. It failed `progress` until the simulator's admins took the new step, which they do whenever they have gathered keys that no export has, and an honest broker is marked or sealed. The script `unexecuted-keys` runs the command on real processes, where one broker has the proof, none has its block, and too few are heard for a plan.
 
 **Found by** the simulator, run by a model.

@@ -1,6 +1,6 @@
-# A broker can enter an era that was given up, and then stops
+# A broker entered an era that was given up, and then stopped
 
-This bug is open. No fix has been tried, and it has no test. Nothing was lost, and no answer was wrong.
+Nothing was lost, and no answer was wrong.
 
 ## How it showed
 
@@ -10,16 +10,35 @@ Simulator seed 700349 at 0c8e3c5e recovers twice from the same backups, so the s
 
 Delivering the plan showed every broker the first era's certificate. The three that the plan named pledged themselves to it, and so stayed out of that era. Broker 0 could not take the plan, so it entered the first era and executed its opening, which has no events. The second era was certified 0.2 s later.
 
-[The manual](../../../docs/recovery.md#if-the-cluster-stays-stopped) says that such a broker stops, so this much is a gap in the simulator, whose `stays-up` does not allow for it.
+In a trial that emptied the folder at each stop, the broker entered the first era and stopped three more times. Peers show the chain one link for each ping, and `followCourse` opened an era as soon as it had the blocks, without asking whether peers knew a later one. `Admit` took a checkpoint of another era in the same way.
 
-But the step that the message gives may fail too, and that is the product's fault. In a trial that emptied the folder at each stop, the broker entered the first era and stopped three more times, and came back at the fourth start. Peers show the chain one link for each ping (`showLink`), and `followCourse` opens an era as soon as it has the blocks, without asking whether peers know a later one. By that reading, any broker on an empty or old folder can meet this, if the chain has an era that was given up and its cluster file does not lead past it.
+The scripted test found a third form. A broker that the second plan named stored the first era's certificate just before it was given the plan. It entered that era and refused the plan, which then stalled.
 
-## What to do meanwhile
+## The fix
 
-Start the broker on an empty folder, with a cluster file that was exported after the last recovery. In a trial of that on the same seed, it entered the right era at once, and every other check passed.
+Pings now carry the serial of the last plan that their sender took. The higher of that and the last era that it knows is its *horizon*. A broker opens an era, or admits a checkpoint of a later one, only while a quorum have its own horizon. It counts itself, and what live peers have said on their present links.
 
-## What a fix needs
+| Option | Result |
+|---|---|
+| Send all links at once | Not tried. It only narrows the race, and does nothing before the second era is certified |
+| Wait while f+1 peers claim a later horizon, as first proposed | The broker still stopped if it had the first era's cluster file, or ran while the second plan was delivered. Peers that have yet to speak hold nothing back |
+| Wait for a quorum with no later horizon | It stopped in those two cases, and on an old folder. A word from before the peer saw the certificate counts as consent, and so does a link with no ping yet |
+| Wait for a quorum with the same horizon | Chosen. Every case passes |
 
-A broker should open no era while f+1 peers say that they know a later one. Sending all links at once would only narrow the race. The simulator should then play the operator of a broker that a plan left out, and require that it comes back at its first start. Both were left, since there was no time to check a change to the voter.
+Liars cannot hold up n-f honest brokers, since those show each other their chains. With fewer than a quorum in reach, a broker now waits before the opening, where it used to wait after it. Each opening takes one more exchange of pings. A broker pings as soon as it has stored a certificate, so that nobody waits for a beat. In the scripted test, the first plan took 128 ms of simulated time to open its era, both before and after.
+
+## A wrong guess
+
+The test's second recovery was at first from better backups, and the stop itself was to wait for a quorum too, in case a later era kept what an earlier one gave up. But the brokers on those backups stop as the plan shows them the first era. That was left as it is, and the manual now says so. To delay the stop would let a broker go on serving blocks that it knows were given up.
+
+## What is left
+
+By reasoning, a broker that knows of no recovery yet can still be fed given-up blocks of its own era, by a peer that has kept them and shows no certificate. It stops once it learns better. A newly exported cluster file prevents that, so the manual still asks for one.
+
+## Tests
+
+`TestABrokerPassesOverAnEraThatWasGivenUp` failed before. `TestACheckpointOfAnotherEraWaitsUntilAQuorumKnowNoLaterOne` fails with the rule taken out.
+
+The simulator's operator now empties the folder of a broker that stops after a lossy plan left it out, and keeps its old cluster file. A second stop fails `stays-up`. `TestABrokerThatAPlanLeftOutComesBackAtItsFirstStartOnAnEmptyFolder` scripts that step. Its timing does not meet the race, so it passes without the rule.
 
 **Found by** the simulator, run by a model.
