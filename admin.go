@@ -100,8 +100,11 @@ func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.
 func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error) {
 	next := control.Unchanged(current)
 	for _, change := range changes {
+		if identity.OwnerOf(change.group) != "" {
+			return nil, fmt.Errorf("no vote decides group %.140q, since a name with '/' is a member's own: use ApplyOwn", change.group)
+		}
 		// A proposal is only the configuration that it leads to, in which this would be an update.
-		if name := change.createsGroup; current.Group(name) != nil && !slices.ContainsFunc(next.Groups, func(g *wire.Group) bool { return g.Name == name }) {
+		if name := change.group; change.creates && current.Group(name) != nil && !slices.ContainsFunc(next.Groups, func(g *wire.Group) bool { return g.Name == name }) {
 			return nil, fmt.Errorf("one proposal cannot delete group %s and create it again: create it once the deletion is applied", name)
 		}
 		if change.apply == nil {

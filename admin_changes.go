@@ -16,10 +16,11 @@ import (
 // Change is one edit of the shared configuration, for [Admin.Propose]. In access
 // lists "*" stands for every member, and any setting left zero gets its default.
 type Change struct {
-	apply        func(*wire.Cluster) error
-	createsGroup string
-	dictionary   []byte
-	faulty       *int
+	apply      func(*wire.Cluster) error
+	group      string // the one that it changes, if any
+	creates    bool   // that group
+	dictionary []byte
+	faulty     *int
 }
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
@@ -95,7 +96,7 @@ func DeleteTopic(name string) Change {
 // hold its start, or end there, until the proposal is applied. A name can be used
 // again only in a later proposal than the one that deletes its group.
 func CreateGroup(group GroupConfig, start []uint64) Change {
-	return Change{createsGroup: group.Name, apply: func(c *wire.Cluster) error {
+	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
 		created, err := config.Group(group).Wire(c, start)
 		c.Groups = append(c.Groups, created)
 		return err
@@ -107,7 +108,7 @@ func UpdateGroup(name string, edit func(*GroupConfig)) Change {
 	if edit == nil {
 		return needsEdit
 	}
-	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) (err error) {
+	return changeGroup(name, func(c *wire.Cluster, i int) (err error) {
 		group := config.GroupOf(c, c.Groups[i])
 		edit((*GroupConfig)(&group))
 		was := c.Groups[i]
@@ -120,7 +121,7 @@ func UpdateGroup(name string, edit func(*GroupConfig)) Change {
 
 // DeleteGroup forgets a group and its offsets, so that retention no longer waits for it.
 func DeleteGroup(name string) Change {
-	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) error {
+	return changeGroup(name, func(c *wire.Cluster, i int) error {
 		c.Groups = slices.Delete(c.Groups, i, i+1)
 		return nil
 	})
@@ -210,6 +211,12 @@ func changeMember(name string, edit func(*wire.Member)) Change {
 		edit(c.Members[i])
 		return nil
 	})
+}
+
+func changeGroup(name string, edit func(c *wire.Cluster, i int) error) Change {
+	change := changeNamed("group", name, (*wire.Cluster).GetGroups, edit)
+	change.group = name
+	return change
 }
 
 func changeNamed[T interface{ GetName() string }](kind, name string, list func(*wire.Cluster) []T, edit func(c *wire.Cluster, i int) error) Change {

@@ -88,6 +88,8 @@ type Allowance struct {
 	Workers   uint32 `json:"workers"`
 	// Connections is for each server. Its admins have as many again.
 	Connections uint32 `json:"connections"`
+	// Groups is how many of its own it may have, by default none.
+	Groups uint32 `json:"groups"`
 }
 
 // Duration is a struct whose one field is an embedded time.Duration, so make one with

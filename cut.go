@@ -55,6 +55,8 @@ func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) erro
 			return invalid(fmt.Errorf("the lanes of group %s end before the cut", group))
 		case !slices.ContainsFunc(info.Lanes, func(l GroupLane) bool { return l.Committed < lane.At(cut.Ends, l.Lane) }):
 			return nil
+		case info.Overtaken:
+			return fmt.Errorf("%w: events that group %s has not committed are %w", ErrRefused, group, ErrTrimmed)
 		}
 		select {
 		case <-ctx.Done():
@@ -67,7 +69,7 @@ func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) erro
 // CreateGroupUntil is [CreateGroup] for one that ends at a cut. Its workers get no later event, and it holds none back from retention.
 func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 	create := CreateGroup(group, start)
-	return Change{createsGroup: group.Name, apply: func(c *wire.Cluster) error {
+	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
 		if until.Topic != group.Topic || len(until.Ends) == 0 {
 			return fmt.Errorf("the cut is not of topic %s", group.Topic)
 		} else if err := create.apply(c); err != nil {
@@ -87,7 +89,7 @@ func RejectEvent(group string, at Position, reason string) Change {
 }
 
 func changeBounds(group string, edit func(*wire.GroupBounds)) Change {
-	return changeNamed("group", group, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) error {
+	return changeGroup(group, func(c *wire.Cluster, i int) error {
 		bounds := identity.BoundsOf(c.Groups[i])
 		edit(bounds)
 		c.Groups[i].Bounds = wire.Encode(bounds)

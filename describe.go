@@ -75,6 +75,13 @@ func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
 	for _, group := range terms.Groups {
 		info.Groups = append(info.Groups, GroupConfig(group))
 	}
+	own, err := identity.OwnGroupsOf(current)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range own.Groups {
+		info.Groups = append(info.Groups, GroupConfig(config.GroupOf(current, g.Group)))
+	}
 	for id, m := range current.Members {
 		member := MemberInfo{id, Card(config.CardOf(m)), m.Banned, []string{}, health.Standing(roster, wire.MemberID(id), m), (*Allowance)(config.AllowanceOf(m)), m.FormerCa}
 		for _, serial := range m.Revoked {

@@ -25,6 +25,8 @@ type GroupInfo struct {
 	// ArrivalRate and CommitRate are in events a second, over about the last four seconds.
 	// They are 0 before version 5 of the rules.
 	ArrivalRate, CommitRate float64
+	// Overtaken says that retention has removed events which a member's own group had not committed. It cannot go on.
+	Overtaken bool
 }
 
 // CatchesUpIn is how long the group would need for its uncommitted events at its present rates.
@@ -101,7 +103,7 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 		}
 		return c.conn.Cluster().Member(wire.MemberID(id)).GetName()
 	}
-	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion()}
+	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion(), Overtaken: info.GetOvertaken()}
 	g.ArrivalRate, g.CommitRate = float64(info.GetArrivalRate())/group.RatePeriod.Seconds(), float64(info.GetCommitRate())/group.RatePeriod.Seconds()
 	for number, l := range info.GetLanes() {
 		g.Lanes = append(g.Lanes, GroupLane{
@@ -143,7 +145,12 @@ func (c *Client) describeGroup(ctx context.Context, name string) (*wire.Result, 
 	if _, err := c.conn.Group(ctx, name); err != nil {
 		return nil, err
 	}
-	return c.submitDescribe(ctx, &wire.DescribeGroup{Group: name})
+	result, err := c.submitDescribe(ctx, &wire.DescribeGroup{Group: name})
+	// Only its member's workers are told when an own group is made again.
+	if own := c.conn.Cluster().OwnGroup(name); err == nil && own != nil && own.Id != result.GetGroup().GetInfo().GetIdentity().GetId() {
+		_, err = c.conn.Describe(ctx)
+	}
+	return result, err
 }
 
 func (c *Client) submitDescribe(ctx context.Context, op *wire.DescribeGroup) (*wire.Result, error) {

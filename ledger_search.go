@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -95,7 +96,12 @@ func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGrou
 	if _, err := c.conn.Describe(ctx); err != nil {
 		return foundGroup{}, err
 	}
-	if cluster := c.conn.Cluster(); cluster.Version() == version {
+	cluster := c.conn.Cluster()
+	same := cluster.Version() == version
+	if identity.OwnerOf(filter.Group) != "" {
+		same = cluster.OwnGroup(filter.Group).GetId() == now.GetGroup().GetInfo().GetIdentity().GetId()
+	}
+	if same {
 		return foundGroup{topic: wire.TopicID(cluster.Group(filter.Group).GetTopic()), described: now}, nil
 	}
 	return c.findGroup(ctx, filter)

@@ -64,7 +64,7 @@ func PauseGroup(name string, lanes ...int) Change { return changePaused(name, la
 func ResumeGroup(name string, lanes ...int) Change { return changePaused(name, lanes, false) }
 
 func changePaused(name string, lanes []int, paused bool) Change {
-	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) error {
+	return changeGroup(name, func(c *wire.Cluster, i int) error {
 		g, topic := c.Groups[i], c.Topics[c.Groups[i].Topic-1]
 		if rules := identity.RulesOf(c); rules < identity.FifthRules {
 			return fmt.Errorf("version %d of the rules cannot pause a group: run tallylog cluster upgrade first", rules)

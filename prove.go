@@ -116,8 +116,10 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	if err := c.proveDeletedGroups(ctx, p); err != nil {
 		return nil, err
 	}
-	for _, group := range c.conn.Cluster().Config.Groups {
-		if group.Topic != topic.Id || !c.mayReadHistory(group.Name) {
+	for _, group := range c.conn.Cluster().Groups() {
+		// No member may add alone to what others' proofs say, or cost.
+		foreign := identity.OwnerOf(group.Name) != "" && group.Members[0] != uint32(c.conn.Core.Credential.Member)
+		if group.Topic != topic.Id || foreign || !c.mayReadHistory(group.Name) {
 			continue
 		}
 		described, err := c.describeGroup(ctx, group.Name)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -73,4 +74,6 @@ func topicsOf(f *state.Figures, settings *wire.Settings) []state.TopicFigures {
 }
 
 // stopsRetention counts a group with no workers too, since it will once its events are old.
-func stopsRetention(g group.Figures) bool { return g.Holding || g.Workers == 0 && g.Lag > 0 }
+func stopsRetention(g group.Figures) bool {
+	return g.Holding || g.Workers == 0 && g.Lag > 0 && identity.OwnerOf(g.Name) == ""
+}

@@ -3,8 +3,10 @@ package broker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -43,7 +45,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 			if g.Holding {
 				status.HeldBy = append(status.HeldBy, g.Name)
 			}
-			if g.Late > 0 {
+			if g.Late > 0 && identity.OwnerOf(g.Name) == "" {
 				status.Late = append(status.Late, &wire.LateGroup{Name: g.Name, Lanes: uint32(g.Late), Owned: uint32(g.Stuck)})
 			}
 		}
@@ -81,11 +83,15 @@ func (b *Broker) unready(status *wire.BrokerStatus, health *order.Health, voting
 }
 
 // Figures sums up replicated state as of the last second or so. It is nil just after a start.
+// It leaves out other members' own groups, which must raise no alert here.
 func (b *Broker) Figures() *state.Figures {
-	if o := b.outlook.Load(); o != nil {
-		return o.latest
+	o := b.outlook.Load()
+	if o == nil {
+		return nil
 	}
-	return nil
+	f, self := *o.latest, b.cfg.Trust.Cluster().Member(b.cfg.Notary.Member).GetName()
+	f.Groups = slices.DeleteFunc(slices.Clone(f.Groups), func(g group.Figures) bool { return cmp.Or(identity.OwnerOf(g.Name), self) != self })
+	return &f
 }
 
 // Relay returns the embedded relay.

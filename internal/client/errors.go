@@ -55,6 +55,7 @@ var causes = map[wire.Refusal_Code]error{
 	wire.Refusal_FENCED:    ErrFenced,
 	wire.Refusal_LIMIT:     ErrLimit,
 	wire.Refusal_CONFLICT:  ErrConflict,
+	wire.Refusal_TRIMMED:   ErrTrimmed,
 
 	wire.Refusal_HISTORY_LOST: ErrHistoryLost,
 }

@@ -33,19 +33,20 @@ type Allowance struct {
 	Producers   uint32 `json:"producers"`
 	Workers     uint32 `json:"workers"`
 	Connections uint32 `json:"connections"`
+	Groups      uint32 `json:"groups"`
 }
 
 // AllowanceOf returns nil unless the member is a participant.
 func AllowanceOf(m *wire.Member) *Allowance {
 	if a := identity.AllowanceOf(m); a != nil {
-		return &Allowance{a.Requests, a.Batches, Size(a.Bytes), a.Producers, a.Workers, a.Connections}
+		return &Allowance{a.Requests, a.Batches, Size(a.Bytes), a.Producers, a.Workers, a.Connections, a.Groups}
 	}
 	return nil
 }
 
 // Wire returns the allowance as a member's entry holds it.
 func (a Allowance) Wire() []byte {
-	return wire.Encode(&wire.Allowance{Requests: a.Requests, Batches: a.Batches, Bytes: uint64(a.Bytes), Producers: a.Producers, Workers: a.Workers, Connections: a.Connections})
+	return wire.Encode(&wire.Allowance{Requests: a.Requests, Batches: a.Batches, Bytes: uint64(a.Bytes), Producers: a.Producers, Workers: a.Workers, Connections: a.Connections, Groups: a.Groups})
 }
 
 // Terms are all that members agree on, but for their cards. It is the readable

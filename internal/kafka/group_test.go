@@ -388,3 +388,21 @@ func TestKIP848ConsumerIsAnsweredWhileItsJoinGoesOn(t *testing.T) {
 		}
 	})
 }
+
+func TestAConsumerWorksInItsMembersOwnGroupUntilRetentionOvertakesIt(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const own = "bank-0/fraud"
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		if err := r.cluster.Client(0).Admin().ApplyOwn(t.Context(), tallylog.CreateGroup(tallylog.GroupConfig{Name: own, Topic: topic}, nil)); err != nil {
+			t.Fatal(err)
+		}
+		c := r.join("a", own)
+		c.one(0)
+		wantCode(t, c.commit(1), nil)
+
+		r.propose(tallylog.DeleteGroup(group), tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = time.Second }))
+		eventually(t, "the consumer is stopped", func() bool { return errors.Is(kerr.ErrorForCode(c.heartbeat()), kerr.UnknownMemberID) })
+		wantCode(t, ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(own, "", topic, nil)).ErrorCode, kerr.TopicAuthorizationFailed)
+	})
+}

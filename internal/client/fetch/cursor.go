@@ -124,7 +124,7 @@ func (c *cursor) checkTrimmed() {
 		c.fail(fmt.Errorf("lane %d, offset %d: %w", c.number, c.end(), client.ErrTrimmed))
 		return
 	}
-	// Retention never passes a group, so a commit went through whose result was lost.
+	// Retention passes no group that can go on, so a commit went through whose result was lost.
 	c.committed = max(c.committed, start)
 	for _, t := range slices.Clone(c.tracks) {
 		if t.From() < t.trimmedTo && t.trimmedTo <= c.committed {

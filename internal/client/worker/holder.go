@@ -202,7 +202,7 @@ func (h *Holder) join() {
 // a worker that was in the group waits for room.
 func (h *Holder) final(err error) bool {
 	return errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) ||
-		errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrLimit) && !h.everJoined
+		errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrLimit) && !h.everJoined
 }
 
 func (h *Holder) joinLater() {

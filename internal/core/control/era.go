@@ -72,7 +72,7 @@ func (s *State) openedBy(b *Block) (*identity.Cluster, error) {
 	if err != nil || proto.Equal(config, next.Config) {
 		return next, err
 	}
-	config.Version++
+	config.Version, config.OwnGroups = config.Version+1, nil
 	for _, m := range config.Members {
 		m.Revoked = nil
 	}

@@ -63,8 +63,12 @@ func (g *group) passRejected(env Env, number int) bool {
 			return config.Name == g.Name && slices.ContainsFunc(identity.BoundsOf(config).Rejections, func(x *wire.VotedRejection) bool { return proto.Equal(x, r) })
 		})
 	}
+	approvers := g.config(env).Members
+	if !g.own() {
+		approvers = env.Approvers(lists)
+	}
 	g.record(env, &wire.GroupRecord{Kind: wire.GroupRecord_COMMIT, Lane: r.Lane, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1})
-	g.record(env, &wire.GroupRecord{Kind: wire.GroupRecord_REJECTION, Lane: r.Lane, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1, Reason: r.Reason, Approvers: env.Approvers(lists)})
+	g.record(env, &wire.GroupRecord{Kind: wire.GroupRecord_REJECTION, Lane: r.Lane, Epoch: l.Epoch, From: r.Offset, To: r.Offset + 1, Reason: r.Reason, Approvers: approvers})
 	l.Committed, l.Stalls = r.Offset+1, 0
 	dropCommittedMarks(l)
 	restartAge(env, l)

@@ -35,7 +35,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if g.unsettled && !env.firstRules() {
 		g.settle(env)
 	}
-	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity}
+	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity, Overtaken: g.overtaken(env) != nil}
 	for number, l := range g.Lanes {
 		info.Lanes = append(info.Lanes, &wire.GroupLaneInfo{
 			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: g.laneEnd(env, number),

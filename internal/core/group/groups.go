@@ -176,6 +176,9 @@ func (gs *Groups) EndBlock(env Env) Changes {
 			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it
 				g.settle(env)
 			}
+			if len(g.Workers) > 0 && g.overtaken(env) != nil {
+				g.endAll(env, wire.Cause_CAUSE_DENIED) // their next joins learn why
+			}
 			g.review(env)
 		}
 		if g.unsettled {
@@ -189,10 +192,10 @@ func (gs *Groups) EndBlock(env Env) Changes {
 }
 
 // Committed returns the lowest offset that any group has committed in a lane, and
-// whether any group reads it.
+// whether any group reads it. Members' own groups do not count.
 func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
 	for _, g := range gs.groups {
-		if wire.TopicID(g.Topic) != id.Topic || int(id.Number) >= len(g.Lanes) || finished(g.Lanes[id.Number]) {
+		if wire.TopicID(g.Topic) != id.Topic || g.own() || int(id.Number) >= len(g.Lanes) || finished(g.Lanes[id.Number]) {
 			continue
 		}
 		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {

@@ -78,10 +78,11 @@ func (g *group) chargeReserve(env Env, member wire.MemberID, bytes int) *wire.Re
 
 // keepReserve ends all sessions once nothing is spare. Lanes would go on moving among them, and each move is a record.
 func (gs *Groups) keepReserve(env Env) {
-	if env.Reserve != nil && gs.spare(env.Reserve) == 0 {
+	if env.Reserve != nil {
+		spent := gs.spare(env.Reserve) == 0
 		for _, g := range gs.groups {
-			for _, s := range g.sessions() {
-				g.end(env, s, wire.Cause_CAUSE_FULL)
+			if spent || g.own() {
+				g.endAll(env, wire.Cause_CAUSE_FULL)
 			}
 		}
 	}

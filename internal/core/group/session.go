@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -67,7 +68,7 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	case gs.perMember[peer.Member] >= env.Cluster.MaxWorkers(peer.Member):
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, env.Cluster.MaxWorkers(peer.Member))
 	}
-	if denial := g.denial(env, peer); denial != nil {
+	if denial := cmp.Or(g.denial(env, peer), g.closed(env)); denial != nil {
 		return nil, denial
 	}
 	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(peer.Member) && !w.Leaving })

@@ -122,7 +122,7 @@ func (c *Cluster) OpenKeptRequest(s *wire.SignedRequest) (r *Request, err error)
 	return r, err
 }
 
-// Succeed returns the cluster that a proposed configuration makes of c. Topic keys and revocations
+// Succeed returns the cluster that a proposed configuration makes of c. Topic keys, own groups and revocations
 // are each member's own: they are no part of a proposal. Revocations last until no certificate of their time counts.
 func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
 	members := len(c.members)
@@ -133,6 +133,9 @@ func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
 	}
 	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > members+MaxTopics+MaxGroups {
 		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", MaxTopics, MaxGroups)
+	}
+	if c.Rules() >= FifthRules && len(proposed.GetOwnGroups()) > 0 {
+		return nil, errors.New("a proposal cannot list members' own groups")
 	}
 	banned := 0
 	for id, m := range proposed.GetMembers() {
@@ -151,6 +154,7 @@ func (c *Cluster) Succeed(proposed *wire.Cluster) (*Cluster, error) {
 		return nil, err
 	}
 	next.inheritTopicKeys(c)
+	next.inheritOwnGroups(c)
 	return next.Revoking(func(m wire.MemberID) [][]byte {
 		if !next.SharesIssuer(c, m) {
 			return nil

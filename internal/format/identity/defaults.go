@@ -24,9 +24,13 @@ func withDefaults(config *wire.Cluster) *wire.Cluster {
 	s.MaxStreams = cmp.Or(s.MaxStreams, 8)
 
 	for _, g := range config.Groups {
-		g.SessionTimeout = cmp.Or(g.SessionTimeout, int64(3*time.Second))
-		g.HandoffDeadline = cmp.Or(g.HandoffDeadline, int64(10*time.Second))
-		g.StallAge = cmp.Or(g.StallAge, int64(5*time.Second))
+		fillGroup(g)
 	}
 	return config
+}
+
+func fillGroup(g *wire.Group) {
+	g.SessionTimeout = cmp.Or(g.SessionTimeout, int64(3*time.Second))
+	g.HandoffDeadline = cmp.Or(g.HandoffDeadline, int64(10*time.Second))
+	g.StallAge = cmp.Or(g.StallAge, int64(5*time.Second))
 }

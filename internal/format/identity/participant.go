@@ -20,7 +20,7 @@ const (
 	MaxParticipantRevoked = 16
 
 	// These bound the sums of all allowances. Relays scale batches and bytes down to what they can spare.
-	crowdRequests, crowdProducers, crowdWorkers = 1 << 17, 1 << 15, 1 << 14
+	crowdRequests, crowdProducers, crowdWorkers, crowdGroups = 1 << 17, 1 << 15, 1 << 14, 64
 	// A participant's part of a server follows its requests, and must cover its workers' heartbeats.
 	requestsPerWorker = 8
 )
@@ -75,19 +75,21 @@ func (c *Cluster) MaxWorkers(m wire.MemberID) int {
 }
 
 // crowd counts the ids of participants, and sums the allowances of those that have not left.
-type crowd struct{ ids, requests, producers, workers int }
+type crowd struct{ ids, requests, producers, workers, groups int }
 
 func crowdOf(entries []*wire.Member, members []member) (all crowd, _ error) {
 	for id, m := range members {
 		if a := m.allowance; a != nil {
 			if all.ids++; !entries[id].Left {
 				all.requests, all.producers, all.workers = all.requests+int(a.Requests), all.producers+int(a.Producers), all.workers+int(a.Workers)
+				all.groups += int(a.Groups)
 			}
 		}
 	}
 	return all, cmp.Or(
 		within("the requests of all participants", all.requests, 0, crowdRequests),
 		within("the producers of all participants", all.producers, 0, crowdProducers),
+		within("the groups of all participants", all.groups, 0, crowdGroups),
 		within("the workers of all participants", all.workers, 0, crowdWorkers))
 }
 
@@ -109,7 +111,7 @@ func parseParticipant(m *wire.Member) (parsed member, _ error) {
 	a := AllowanceOf(m)
 	parsed.allowance = a
 	return parsed, cmp.Or(
-		within("batches", a.Batches, 1, 1_000_000), within("bytes", a.Bytes, 64<<10, 1<<40),
+		within("batches", a.Batches, 1, 1_000_000), within("bytes", a.Bytes, 64<<10, 1<<40), within("groups", a.Groups, 0, VotersGroups),
 		within("producers", a.Producers, 1, crowdProducers), within("workers", a.Workers, 1, crowdWorkers), within("connections", a.Connections, 8, 8192),
 		within(fmt.Sprintf("with %d workers, requests", a.Workers), a.Requests, requestsPerWorker*a.Workers, crowdRequests),
 		within("revoked certificates", len(m.Revoked), 0, MaxParticipantRevoked))

@@ -81,18 +81,22 @@ func (c *Cluster) Revocations() (total uint64) {
 	return total
 }
 
+// Amendments counts all that keeps the version, and within one it only grows.
+func (c *Cluster) Amendments() uint64 { return c.Revocations() + c.OwnRevision() }
+
 // after reports whether c is a later configuration than old.
 func (c *Cluster) after(old *Cluster) bool {
-	return cmp.Or(c.Stage().Compare(old.Stage()), cmp.Compare(c.Revocations(), old.Revocations())) > 0
+	return cmp.Or(c.Stage().Compare(old.Stage()), cmp.Compare(c.Amendments(), old.Amendments())) > 0
 }
 
 // Precedes reports whether config, which has not been checked, claims to be a later configuration than c.
 func (c *Cluster) Precedes(config *wire.Cluster) bool {
-	var revocations uint64
+	own, _ := OwnGroupsOf(config)
+	amendments := own.GetRevision()
 	for _, m := range config.GetMembers() {
-		revocations += uint64(len(m.GetRevoked()))
+		amendments += uint64(len(m.GetRevoked()))
 	}
-	return cmp.Or(cmp.Compare(config.GetVersion(), c.Stage().Version), cmp.Compare(revocations, c.Revocations())) > 0
+	return cmp.Or(cmp.Compare(config.GetVersion(), c.Stage().Version), cmp.Compare(amendments, c.Amendments())) > 0
 }
 
 // Revoking returns the same version with more of each member's serial numbers revoked.

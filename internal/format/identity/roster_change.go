@@ -188,7 +188,7 @@ func unlistLeavers(config *wire.Cluster) {
 // Unchanged returns the configuration of a proposal that changes nothing.
 func (c *Cluster) Unchanged() *wire.Cluster {
 	next := proto.CloneOf(c.Config)
-	next.Version++
+	next.Version, next.OwnGroups = next.Version+1, nil
 	for _, m := range next.Members {
 		m.Revoked, m.TopicKeys = nil, nil
 	}

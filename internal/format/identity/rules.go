@@ -64,6 +64,7 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Topic.first_lanes": true, "tallylog.Group.paused": true, "tallylog.GroupRequest.pause": true,
 
 	"tallylog.Topic.archives": true, "tallylog.Topic.archive_age": true, "tallylog.Request.claim": true,
+	"tallylog.Cluster.own_groups": true, "tallylog.Revoke.own_group": true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

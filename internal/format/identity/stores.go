@@ -91,9 +91,9 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 	}
 	inGroups := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused)+len(g.Bounds) > 0 || g.MayStall > 0 })
 	inMembers := slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return m.Left || len(m.Allowance) > 0 })
-	if r < FifthRules && (inGroups || len(config.GetRoster()) > 0 || namesTopicKeys(config) || inMembers || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
+	if r < FifthRules && (inGroups || len(config.GetRoster())+len(config.GetOwnGroups()) > 0 || namesTopicKeys(config) || inMembers || slices.ContainsFunc(config.GetTopics(), usesFifthRules)) {
 		config = proto.CloneOf(config)
-		config.Roster = nil
+		config.Roster, config.OwnGroups = nil, nil
 		for _, m := range config.Members {
 			m.TopicKeys, m.Left, m.Allowance = nil, false, nil
 		}

@@ -79,6 +79,7 @@ type Cluster struct {
 	Rules    uint32                 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"` // the version of the rules; 0 stands for 1, which had no number
 	// An encoded Roster, from the fifth rules. As a message, a torn one would fail to decode here and not where the field is unknown.
 	Roster        []byte `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"`
+	OwnGroups     []byte `protobuf:"bytes,9,opt,name=own_groups,json=ownGroups,proto3" json:"own_groups,omitempty"` // likewise: an encoded OwnGroups. No proposal decides them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +170,187 @@ func (x *Cluster) GetRoster() []byte {
 	return nil
 }
 
+func (x *Cluster) GetOwnGroups() []byte {
+	if x != nil {
+		return x.OwnGroups
+	}
+	return nil
+}
+
+// OwnGroups are those that members have made with no vote.
+type OwnGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // rises with each change
+	Groups        []*OwnGroup            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnGroups) Reset() {
+	*x = OwnGroups{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnGroups) ProtoMessage() {}
+
+func (x *OwnGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnGroups.ProtoReflect.Descriptor instead.
+func (*OwnGroups) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OwnGroups) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *OwnGroups) GetGroups() []*OwnGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type OwnGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         *Group                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`             // the height that made it
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"` // of its last change
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnGroup) Reset() {
+	*x = OwnGroup{}
+	mi := &file_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnGroup) ProtoMessage() {}
+
+func (x *OwnGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnGroup.ProtoReflect.Descriptor instead.
+func (*OwnGroup) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OwnGroup) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *OwnGroup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OwnGroup) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// OwnGroupChange makes, updates or deletes one.
+type OwnGroupChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         *Group                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Replaces      uint64                 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"` // the group's revision, or 0 to make it
+	Delete        bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`     // only its name then counts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnGroupChange) Reset() {
+	*x = OwnGroupChange{}
+	mi := &file_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnGroupChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnGroupChange) ProtoMessage() {}
+
+func (x *OwnGroupChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnGroupChange.ProtoReflect.Descriptor instead.
+func (*OwnGroupChange) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OwnGroupChange) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *OwnGroupChange) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *OwnGroupChange) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
 // Roster says whose brokers vote.
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -183,7 +365,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +377,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +390,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Roster) GetNumber() uint64 {
@@ -257,7 +439,7 @@ type RosterSeat struct {
 
 func (x *RosterSeat) Reset() {
 	*x = RosterSeat{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +451,7 @@ func (x *RosterSeat) String() string {
 func (*RosterSeat) ProtoMessage() {}
 
 func (x *RosterSeat) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +464,7 @@ func (x *RosterSeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSeat.ProtoReflect.Descriptor instead.
 func (*RosterSeat) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RosterSeat) GetMember() uint32 {
@@ -309,7 +491,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +503,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +516,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RosterChange) GetCloses() uint32 {
@@ -373,7 +555,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +567,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +580,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetName() string {
@@ -494,13 +676,14 @@ type Allowance struct {
 	Producers     uint32                 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
 	Workers       uint32                 `protobuf:"varint,5,opt,name=workers,proto3" json:"workers,omitempty"`
 	Connections   uint32                 `protobuf:"varint,6,opt,name=connections,proto3" json:"connections,omitempty"` // to each server
+	Groups        uint32                 `protobuf:"varint,7,opt,name=groups,proto3" json:"groups,omitempty"`           // of its own; none by default
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +695,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +708,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Allowance) GetRequests() uint32 {
@@ -570,6 +753,13 @@ func (x *Allowance) GetConnections() uint32 {
 	return 0
 }
 
+func (x *Allowance) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
 type Topic struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -593,7 +783,7 @@ type Topic struct {
 
 func (x *Topic) Reset() {
 	*x = Topic{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +795,7 @@ func (x *Topic) String() string {
 func (*Topic) ProtoMessage() {}
 
 func (x *Topic) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +808,7 @@ func (x *Topic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topic.ProtoReflect.Descriptor instead.
 func (*Topic) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Topic) GetId() uint32 {
@@ -736,7 +926,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +938,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +951,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Split) GetEnds() []uint64 {
@@ -791,7 +981,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +993,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1006,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Group) GetName() string {
@@ -919,7 +1109,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1121,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1134,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetRetentionAge() int64 {
@@ -1021,7 +1211,7 @@ type CertifiedPeer struct {
 
 func (x *CertifiedPeer) Reset() {
 	*x = CertifiedPeer{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1223,7 @@ func (x *CertifiedPeer) String() string {
 func (*CertifiedPeer) ProtoMessage() {}
 
 func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1236,7 @@ func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedPeer.ProtoReflect.Descriptor instead.
 func (*CertifiedPeer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CertifiedPeer) GetMember() uint32 {
@@ -1124,7 +1314,7 @@ type Dictionary struct {
 
 func (x *Dictionary) Reset() {
 	*x = Dictionary{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1326,7 @@ func (x *Dictionary) String() string {
 func (*Dictionary) ProtoMessage() {}
 
 func (x *Dictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1339,7 @@ func (x *Dictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dictionary.ProtoReflect.Descriptor instead.
 func (*Dictionary) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dictionary) GetNumber() uint32 {
@@ -1177,7 +1367,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\btallylog\"\x93\x02\n" +
+	"\rcluster.proto\x12\btallylog\"\xb2\x02\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.tallylog.MemberR\amembers\x12'\n" +
@@ -1186,7 +1376,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x12.tallylog.SettingsR\bsettings\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
 	"\x05rules\x18\a \x01(\rR\x05rules\x12\x16\n" +
-	"\x06roster\x18\b \x01(\fR\x06roster\"\xb2\x01\n" +
+	"\x06roster\x18\b \x01(\fR\x06roster\x12\x1d\n" +
+	"\n" +
+	"own_groups\x18\t \x01(\fR\townGroups\"S\n" +
+	"\tOwnGroups\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
+	"\x06groups\x18\x02 \x03(\v2\x12.tallylog.OwnGroupR\x06groups\"]\n" +
+	"\bOwnGroup\x12%\n" +
+	"\x05group\x18\x01 \x01(\v2\x0f.tallylog.GroupR\x05group\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"k\n" +
+	"\x0eOwnGroupChange\x12%\n" +
+	"\x05group\x18\x01 \x01(\v2\x0f.tallylog.GroupR\x05group\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xb2\x01\n" +
 	"\x06Roster\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06faulty\x18\x02 \x01(\rR\x06faulty\x12*\n" +
@@ -1218,14 +1421,15 @@ const file_cluster_proto_rawDesc = "" +
 	"topic_keys\x18\n" +
 	" \x03(\fR\ttopicKeys\x12\x12\n" +
 	"\x04left\x18\v \x01(\bR\x04left\x12\x1c\n" +
-	"\tallowance\x18\f \x01(\fR\tallowance\"\xb1\x01\n" +
+	"\tallowance\x18\f \x01(\fR\tallowance\"\xc9\x01\n" +
 	"\tAllowance\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\rR\brequests\x12\x18\n" +
 	"\abatches\x18\x02 \x01(\rR\abatches\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\tproducers\x18\x04 \x01(\rR\tproducers\x12\x18\n" +
 	"\aworkers\x18\x05 \x01(\rR\aworkers\x12 \n" +
-	"\vconnections\x18\x06 \x01(\rR\vconnections\"\xa6\x03\n" +
+	"\vconnections\x18\x06 \x01(\rR\vconnections\x12\x16\n" +
+	"\x06groups\x18\a \x01(\rR\x06groups\"\xa6\x03\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1307,35 +1511,41 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cluster_proto_goTypes = []any{
-	(Copies)(0),           // 0: tallylog.Copies
-	(*Cluster)(nil),       // 1: tallylog.Cluster
-	(*Roster)(nil),        // 2: tallylog.Roster
-	(*RosterSeat)(nil),    // 3: tallylog.RosterSeat
-	(*RosterChange)(nil),  // 4: tallylog.RosterChange
-	(*Member)(nil),        // 5: tallylog.Member
-	(*Allowance)(nil),     // 6: tallylog.Allowance
-	(*Topic)(nil),         // 7: tallylog.Topic
-	(*Split)(nil),         // 8: tallylog.Split
-	(*Group)(nil),         // 9: tallylog.Group
-	(*Settings)(nil),      // 10: tallylog.Settings
-	(*CertifiedPeer)(nil), // 11: tallylog.CertifiedPeer
-	(*Dictionary)(nil),    // 12: tallylog.Dictionary
+	(Copies)(0),            // 0: tallylog.Copies
+	(*Cluster)(nil),        // 1: tallylog.Cluster
+	(*OwnGroups)(nil),      // 2: tallylog.OwnGroups
+	(*OwnGroup)(nil),       // 3: tallylog.OwnGroup
+	(*OwnGroupChange)(nil), // 4: tallylog.OwnGroupChange
+	(*Roster)(nil),         // 5: tallylog.Roster
+	(*RosterSeat)(nil),     // 6: tallylog.RosterSeat
+	(*RosterChange)(nil),   // 7: tallylog.RosterChange
+	(*Member)(nil),         // 8: tallylog.Member
+	(*Allowance)(nil),      // 9: tallylog.Allowance
+	(*Topic)(nil),          // 10: tallylog.Topic
+	(*Split)(nil),          // 11: tallylog.Split
+	(*Group)(nil),          // 12: tallylog.Group
+	(*Settings)(nil),       // 13: tallylog.Settings
+	(*CertifiedPeer)(nil),  // 14: tallylog.CertifiedPeer
+	(*Dictionary)(nil),     // 15: tallylog.Dictionary
 }
 var file_cluster_proto_depIdxs = []int32{
-	5,  // 0: tallylog.Cluster.members:type_name -> tallylog.Member
-	7,  // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
-	9,  // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
-	10, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
-	3,  // 4: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
-	4,  // 5: tallylog.Roster.pending:type_name -> tallylog.RosterChange
-	0,  // 6: tallylog.Group.copies:type_name -> tallylog.Copies
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: tallylog.Cluster.members:type_name -> tallylog.Member
+	10, // 1: tallylog.Cluster.topics:type_name -> tallylog.Topic
+	12, // 2: tallylog.Cluster.groups:type_name -> tallylog.Group
+	13, // 3: tallylog.Cluster.settings:type_name -> tallylog.Settings
+	3,  // 4: tallylog.OwnGroups.groups:type_name -> tallylog.OwnGroup
+	12, // 5: tallylog.OwnGroup.group:type_name -> tallylog.Group
+	12, // 6: tallylog.OwnGroupChange.group:type_name -> tallylog.Group
+	6,  // 7: tallylog.Roster.seats:type_name -> tallylog.RosterSeat
+	7,  // 8: tallylog.Roster.pending:type_name -> tallylog.RosterChange
+	0,  // 9: tallylog.Group.copies:type_name -> tallylog.Copies
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1343,15 +1553,15 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
-	file_cluster_proto_msgTypes[2].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[3].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

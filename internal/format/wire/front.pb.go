@@ -276,10 +276,11 @@ type FrontReply struct {
 	MembersChange *MembersChange         `protobuf:"bytes,6,opt,name=members_change,json=membersChange,proto3" json:"members_change,omitempty"` // with version 0 if there is none
 	Rules         uint32                 `protobuf:"varint,15,opt,name=rules,proto3" json:"rules,omitempty"`                                    // that its configuration puts in force
 	Relays        *RelayNews             `protobuf:"bytes,20,opt,name=relays,proto3" json:"relays,omitempty"`
-	Revocations   uint64                 `protobuf:"varint,70,opt,name=revocations,proto3" json:"revocations,omitempty"` // how many its configuration lists; only relays are told
-	Recoveries    []*Recovery            `protobuf:"bytes,25,rep,name=recoveries,proto3" json:"recoveries,omitempty"`    // within the first era, as of its last executed block
-	Era           uint64                 `protobuf:"varint,26,opt,name=era,proto3" json:"era,omitempty"`                 // the serial of its own
-	Link          *Link                  `protobuf:"bytes,27,opt,name=link,proto3" json:"link,omitempty"`                // in place of members_change, if the next link is of another kind
+	Revocations   uint64                 `protobuf:"varint,70,opt,name=revocations,proto3" json:"revocations,omitempty"`                    // how many its configuration lists; only relays are told
+	Recoveries    []*Recovery            `protobuf:"bytes,25,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                       // within the first era, as of its last executed block
+	Era           uint64                 `protobuf:"varint,26,opt,name=era,proto3" json:"era,omitempty"`                                    // the serial of its own
+	Link          *Link                  `protobuf:"bytes,27,opt,name=link,proto3" json:"link,omitempty"`                                   // in place of members_change, if the next link is of another kind
+	OwnRevision   uint64                 `protobuf:"varint,40,opt,name=own_revision,json=ownRevision,proto3" json:"own_revision,omitempty"` // for a worker: that of the last change of its member's own groups
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +397,13 @@ func (x *FrontReply) GetLink() *Link {
 		return x.Link
 	}
 	return nil
+}
+
+func (x *FrontReply) GetOwnRevision() uint64 {
+	if x != nil {
+		return x.OwnRevision
+	}
+	return 0
 }
 
 // ResultHeading is the part of a Result that a client reads before it is proved.
@@ -1116,7 +1124,7 @@ const file_front_proto_rawDesc = "" +
 	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfter\x12.\n" +
 	"\x06relays\x18\x14 \x01(\v2\x14.tallylog.RelayQueryH\x00R\x06relays\x12\x10\n" +
 	"\x03era\x18\x1a \x01(\x04R\x03eraB\x06\n" +
-	"\x04call\"\xbb\x03\n" +
+	"\x04call\"\xde\x03\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
@@ -1132,7 +1140,8 @@ const file_front_proto_rawDesc = "" +
 	"recoveries\x18\x19 \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\x12\x10\n" +
 	"\x03era\x18\x1a \x01(\x04R\x03era\x12\"\n" +
-	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\")\n" +
+	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
+	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\x9a\v\n" +
 	"\fBrokerStatus\x12\x16\n" +

@@ -34,6 +34,7 @@ const (
 	Refusal_READERS_CHANGED    Refusal_Code = 7  // the batch was made for former readers; its sequence is used up, and its session goes on
 	Refusal_RUNS_TURNED_BACK   Refusal_Code = 8  // likewise, but the batch has a run that is out of order or has no room
 	Refusal_COMMIT_TURNED_BACK Refusal_Code = 12 // likewise, but the group did not accept all of the batch's commit
+	Refusal_TRIMMED            Refusal_Code = 13 // retention has overtaken a member's own group
 )
 
 // Enum value maps for Refusal_Code.
@@ -49,6 +50,7 @@ var (
 		7:  "READERS_CHANGED",
 		8:  "RUNS_TURNED_BACK",
 		12: "COMMIT_TURNED_BACK",
+		13: "TRIMMED",
 	}
 	Refusal_Code_value = map[string]int32{
 		"INVALID":            0,
@@ -61,6 +63,7 @@ var (
 		"READERS_CHANGED":    7,
 		"RUNS_TURNED_BACK":   8,
 		"COMMIT_TURNED_BACK": 12,
+		"TRIMMED":            13,
 	}
 )
 
@@ -1081,12 +1084,13 @@ func (x *Withdraw) GetProposal() []byte {
 	return nil
 }
 
-// Revoke names certificates of the member's own CA, or else replaces its topic keys.
+// Revoke names certificates of the member's own CA, or else does another thing that needs no vote.
 type Revoke struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Serials [][]byte               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
 	// An encoded Publication, from the fifth rules. As a message, a torn one would fail to decode here and not where the field is unknown.
 	Publication   []byte `protobuf:"bytes,2,opt,name=publication,proto3" json:"publication,omitempty"`
+	OwnGroup      []byte `protobuf:"bytes,3,opt,name=own_group,json=ownGroup,proto3" json:"own_group,omitempty"` // likewise: an encoded OwnGroupChange
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1135,13 @@ func (x *Revoke) GetSerials() [][]byte {
 func (x *Revoke) GetPublication() []byte {
 	if x != nil {
 		return x.Publication
+	}
+	return nil
+}
+
+func (x *Revoke) GetOwnGroup() []byte {
+	if x != nil {
+		return x.OwnGroup
 	}
 	return nil
 }
@@ -2614,10 +2625,11 @@ const file_request_proto_rawDesc = "" +
 	"\aApprove\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\"&\n" +
 	"\bWithdraw\x12\x1a\n" +
-	"\bproposal\x18\x01 \x01(\fR\bproposal\"D\n" +
+	"\bproposal\x18\x01 \x01(\fR\bproposal\"a\n" +
 	"\x06Revoke\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\fR\aserials\x12 \n" +
-	"\vpublication\x18\x02 \x01(\fR\vpublication\"|\n" +
+	"\vpublication\x18\x02 \x01(\fR\vpublication\x12\x1b\n" +
+	"\town_group\x18\x03 \x01(\fR\bownGroup\"|\n" +
 	"\vPublication\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2662,10 +2674,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topic\x124\n" +
 	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
 	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducersB\a\n" +
-	"\x05value\"\xf8\x01\n" +
+	"\x05value\"\x85\x02\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa8\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb5\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aINVALID\x10\x00\x12\n" +
 	"\n" +
@@ -2678,7 +2690,8 @@ const file_request_proto_rawDesc = "" +
 	"\fHISTORY_LOST\x10\x06\x12\x13\n" +
 	"\x0fREADERS_CHANGED\x10\a\x12\x14\n" +
 	"\x10RUNS_TURNED_BACK\x10\b\x12\x16\n" +
-	"\x12COMMIT_TURNED_BACK\x10\f\"~\n" +
+	"\x12COMMIT_TURNED_BACK\x10\f\x12\v\n" +
+	"\aTRIMMED\x10\r\"~\n" +
 	"\n" +
 	"StreamInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +

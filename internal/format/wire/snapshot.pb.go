@@ -536,6 +536,7 @@ type RevocationRoom struct {
 	Inherited       uint32                 `protobuf:"varint,2,opt,name=inherited,proto3" json:"inherited,omitempty"`                                      // entries that date from a retired CA
 	Drawers         [][]byte               `protobuf:"bytes,3,rep,name=drawers,proto3" json:"drawers,omitempty"`                                           // for each entry taken from the reserve, the key of the admin that took it
 	PublishedPaidAt int64                  `protobuf:"varint,4,opt,name=published_paid_at,json=publishedPaidAt,proto3" json:"published_paid_at,omitempty"` // elapsed time at which the member's publications of topic keys stop counting
+	GroupsPaidAt    int64                  `protobuf:"varint,5,opt,name=groups_paid_at,json=groupsPaidAt,proto3" json:"groups_paid_at,omitempty"`          // when its changes of its own groups stop counting
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -594,6 +595,13 @@ func (x *RevocationRoom) GetDrawers() [][]byte {
 func (x *RevocationRoom) GetPublishedPaidAt() int64 {
 	if x != nil {
 		return x.PublishedPaidAt
+	}
+	return 0
+}
+
+func (x *RevocationRoom) GetGroupsPaidAt() int64 {
+	if x != nil {
+		return x.GroupsPaidAt
 	}
 	return 0
 }
@@ -1696,12 +1704,13 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
 	"\x04room\x18\x03 \x01(\x0e2\x0e.tallylog.RoomR\x04room\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"\x8c\x01\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"\xb2\x01\n" +
 	"\x0eRevocationRoom\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\rR\tinherited\x12\x18\n" +
 	"\adrawers\x18\x03 \x03(\fR\adrawers\x12*\n" +
-	"\x11published_paid_at\x18\x04 \x01(\x03R\x0fpublishedPaidAt\"\xba\x01\n" +
+	"\x11published_paid_at\x18\x04 \x01(\x03R\x0fpublishedPaidAt\x12$\n" +
+	"\x0egroups_paid_at\x18\x05 \x01(\x03R\fgroupsPaidAt\"\xba\x01\n" +
 	"\rClockSnapshot\x12\x16\n" +
 	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +

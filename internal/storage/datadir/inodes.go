@@ -42,7 +42,7 @@ func (s *Dir) extractsToCome() int64 {
 		return s.reserve.topics.Load()
 	}
 	toCome := map[wire.TopicID]bool{}
-	for _, g := range cluster.Config.GetGroups() {
+	for _, g := range cluster.Groups() {
 		toCome[wire.TopicID(g.GetTopic())] = true
 	}
 	if height > s.History.Floor() {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
@@ -37,20 +38,28 @@ func (a *app) groupCreate() *cobra.Command {
 	var start groupStart
 	var until timeFlag
 	cmd := &cobra.Command{
-		Use:   "create GROUP --topic TOPIC --members MEMBERS",
+		Use:   "create GROUP --topic TOPIC (--members MEMBERS | --own)",
 		Short: "Propose a new group, from the oldest kept events or any later place",
 		Example: `  tallylog group create audit --topic payments --members bank-0
-  tallylog group create replay --topic payments --members '*' --since 2h`,
+  tallylog group create replay --topic payments --members '*' --since 2h
+  tallylog group create bank-0/fraud --topic payments --own`,
 		Args: arguments(1),
 	}
 	requiredFlag(cmd, &group.Topic, "topic", "the `TOPIC` that it works on")
 	groupFlags(cmd, &group)
-	require(cmd, "members")
+	// It saves a vote, and an idle group then stops nobody's events. It is off, since such a group can miss events.
+	// It suits one member's analytics. See journal/decisions/own-groups.md.
+	own := cmd.Flags().Bool("own", false, "make it at once, as MEMBER/NAME, for your member alone; retention will not wait for it")
 	startFlags(cmd, &start.offset, &start.since)
 	cmd.Flags().Var(&start.lanes, "lane-offsets", "start some lanes elsewhere: `LANE=OFFSET`,...")
 	cmd.Flags().Var(&until, "until", "end before the first event appended from this "+timeUsage)
 	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
-		group.Name = args[0]
+		switch group.Name = args[0]; {
+		case *own != (identity.OwnerOf(group.Name) != ""):
+			return tallylog.Change{}, badInputf("a member's own group, for which retention does not wait, takes both --own and a name of the form MEMBER/NAME")
+		case !*own && !cmd.Flags().Changed("members"):
+			return tallylog.Change{}, badInputf("--members is required, unless the group is made with --own")
+		}
 		offsets, err := start.resolve(ctx, c, group.Topic)
 		if err != nil || until.IsZero() {
 			return tallylog.CreateGroup(group, offsets), err
@@ -137,5 +146,16 @@ func (a *app) groupDelete() *cobra.Command {
 				tallylog.ErrRefused, args[0], info.Workers[0].Member)
 		}
 		return tallylog.DeleteGroup(args[0]), err
+	})
+}
+
+// applyOwn stands in for a proposal, if its group is a member's own.
+func (a *app) applyOwn(ctx context.Context, c *tallylog.Client, name string, change tallylog.Change) error {
+	if err := c.Admin().ApplyOwn(ctx, change); err != nil {
+		return err
+	}
+	return a.print(map[string]any{"group": name, "applied": true}, func(t *table) {
+		t.row("group", name)
+		t.row("state", "applied, with no vote")
 	})
 }

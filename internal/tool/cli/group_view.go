@@ -25,6 +25,7 @@ type groupView struct {
 	CommitRate  float64 `json:"commits_per_second"`
 	// CatchesUpIn is nil unless the group has a backlog, and is gaining.
 	CatchesUpIn *seconds `json:"catches_up_in_seconds"`
+	Overtaken   bool     `json:"overtaken,omitempty"`
 }
 
 // lagView counts uncommitted events, and gives the age of the oldest.
@@ -113,7 +114,7 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	for _, p := range info.Penalties {
 		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Lanes, p.Strikes, seconds(p.Wait), p.Reason})
 	}
-	v.ArrivalRate, v.CommitRate = info.ArrivalRate, info.CommitRate
+	v.ArrivalRate, v.CommitRate, v.Overtaken = info.ArrivalRate, info.CommitRate, info.Overtaken
 	if left, gaining := info.CatchesUpIn(); gaining && v.LagSeconds > backlogAge {
 		v.CatchesUpIn = new(seconds(left.Truncate(time.Second) + time.Second))
 	}
@@ -141,6 +142,10 @@ func (v groupView) print(t *table) {
 			t.section("PENALISED", "MOST LANES", "FOR", "REASON")
 		}
 		t.row(p.Member, p.Lanes, p.Wait, p.Reason)
+	}
+	if v.Overtaken {
+		t.section("retention has overtaken this group: delete it, and create it again")
+		return
 	}
 	left := when(v.LagSeconds > backlogAge && v.ArrivalRate > 0, "not gaining")
 	if v.CatchesUpIn != nil {

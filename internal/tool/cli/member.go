@@ -36,6 +36,7 @@ func printMember(t *table, m tallylog.MemberInfo) {
 		t.row("producers", own.Producers)
 		t.row("workers", own.Workers)
 		t.row("connections", own.Connections)
+		t.row("groups", own.Groups)
 	}
 	t.row("ca", m.CA)
 	if len(m.FormerCA) > 0 {

@@ -59,6 +59,7 @@ func (a *app) memberAllow() *cobra.Command {
 	f.Uint32Var(&flags.Producers, "producers", 0, "that are open")
 	f.Uint32Var(&flags.Workers, "workers", 0, "in all groups")
 	f.Uint32Var(&flags.Connections, "connections", 0, "to each server")
+	f.Uint32Var(&flags.Groups, "groups", 0, "of its own, which it makes with no vote")
 	f.Lookup("bytes").DefValue = ""
 	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
 		return tallylog.UpdateAllowance(args[0], func(own *tallylog.Allowance) {
@@ -68,6 +69,7 @@ func (a *app) memberAllow() *cobra.Command {
 			given(cmd, "producers", &own.Producers, flags.Producers)
 			given(cmd, "workers", &own.Workers, flags.Workers)
 			given(cmd, "connections", &own.Connections, flags.Connections)
+			given(cmd, "groups", &own.Groups, flags.Groups)
 		})
 	}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 func (a *app) proposal() *cobra.Command {
@@ -29,6 +30,9 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		change, err := draft(ctx, c, args)
 		if err != nil {
 			return unwritten(err)
+		}
+		if cmd.Parent().Name() == "group" && identity.OwnerOf(args[0]) != "" {
+			return a.applyOwn(ctx, c, args[0], change)
 		}
 		p, err := c.Admin().Propose(ctx, reason, change)
 		if err != nil {

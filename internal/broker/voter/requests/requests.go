@@ -71,6 +71,7 @@ type Server struct {
 	toldAt  time.Time
 	stage   identity.Stage // of the configuration, as clients were last told
 	revoked uint64         // revocations in it, as relays were last told
+	own     uint64         // the revision of members' own groups, as their workers were last told
 
 	recoveries control.Recoveries // as of the last executed block
 }
@@ -122,7 +123,8 @@ func (s *Server) Executed(e *state.Executed) {
 func (s *Server) Announce() { s.config.Loop.Post(s.announce) }
 
 // announce tells every client of a new configuration, and when steady time has not kept
-// pace with their clocks, as in an outage. Only relays need to hear of a revocation, since they admit callers.
+// pace with their clocks, as in an outage. Only relays need to hear of a revocation, since they admit callers,
+// and only a member's workers of a change of its own groups.
 func (s *Server) announce() {
 	cluster, steady, now := s.config.Trust.Cluster(), s.config.Steady(), s.config.Loop.Now()
 	drift := time.Duration(steady-s.told) - now.Sub(s.toldAt)
@@ -134,6 +136,14 @@ func (s *Server) announce() {
 		s.revoked = cluster.Revocations()
 		s.tell(identity.Relay)
 	}
+	if told := s.own; told != cluster.OwnRevision() {
+		s.own = cluster.OwnRevision()
+		for id, m := range s.members.All() {
+			if cluster.OwnRevisionOf(id) > told {
+				s.tellMember(m, identity.Worker)
+			}
+		}
+	}
 }
 
 func (s *Server) member(id wire.MemberID) *member {
@@ -144,10 +154,14 @@ func (s *Server) member(id wire.MemberID) *member {
 
 func (s *Server) tell(roles identity.Roles) {
 	for _, m := range s.members.All() {
-		for _, c := range m.meters.conns() {
-			if c.Peer().Roles.Has(roles) {
-				s.reply(c, &wire.FrontReply{})
-			}
+		s.tellMember(m, roles)
+	}
+}
+
+func (s *Server) tellMember(m *member, roles identity.Roles) {
+	for _, c := range m.meters.conns() {
+		if c.Peer().Roles.Has(roles) {
+			s.reply(c, &wire.FrontReply{})
 		}
 	}
 }
@@ -267,6 +281,9 @@ func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
 	r.Rules = uint32(s.config.Trust.Cluster().Rules())
 	if c.Peer().Roles.Has(identity.Relay) {
 		r.Revocations = s.revoked
+	}
+	if c.Peer().Roles.Has(identity.Worker) {
+		r.OwnRevision = s.config.Trust.Cluster().OwnRevisionOf(c.Peer().Member)
 	}
 	head := wire.Marshal(r)
 	c.Send(head)

@@ -199,3 +199,19 @@ func holdings(refs []batch.Ref) []*wire.Holding {
 	}
 	return holdings
 }
+
+// MakeOwn returns a request for a member's own group of the first topic, as edits leave it.
+func (c *Chain) MakeOwn(m wire.MemberID, name string, edits ...func(*wire.OwnGroupChange)) *identity.Request {
+	change := &wire.OwnGroupChange{Group: &wire.Group{Name: c.State.Cluster().Member(m).Name + "/" + name, Topic: 1, Members: []uint32{uint32(m)}}}
+	for _, edit := range edits {
+		edit(change)
+	}
+	return c.Sign(c.Keys.Credential(m, identity.Admin), &wire.Request{Op: &wire.Request_Revoke{Revoke: &wire.Revoke{OwnGroup: wire.Encode(change)}}})
+}
+
+// DeleteOwn returns a request that undoes MakeOwn.
+func (c *Chain) DeleteOwn(m wire.MemberID, name string) *identity.Request {
+	return c.MakeOwn(m, name, func(change *wire.OwnGroupChange) {
+		change.Delete, change.Replaces = true, c.State.Cluster().OwnGroup(change.Group.Name).GetRevision()
+	})
+}

@@ -1,0 +1,38 @@
+package group
+
+import (
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// own reports whether one member made the group alone. Retention does not wait for such a one.
+func (g *group) own() bool { return identity.OwnerOf(g.Name) != "" }
+
+// overtaken refuses an own group that could go on only by skipping events.
+func (g *group) overtaken(env Env) *wire.Refusal {
+	if !g.own() {
+		return nil
+	}
+	for number, l := range g.Lanes {
+		if start := env.Lanes.Start(g.laneID(number)); l.Committed < start && !finished(l) {
+			return wire.Refuse(wire.Refusal_TRIMMED,
+				"retention overtook group %q, which is at offset %d of lane %d, where events are kept from %d: delete it, and create it again", g.Name, l.Committed, number, start)
+		}
+	}
+	return nil
+}
+
+// closed says why an own group can have no workers, if so. Its commits free no room, so it gets none of the disks' reserve.
+func (g *group) closed(env Env) *wire.Refusal {
+	if g.own() && env.Reserve != nil {
+		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, so members' own groups wait")
+	}
+	return g.overtaken(env)
+}
+
+// endAll ends every session.
+func (g *group) endAll(env Env, cause wire.Cause) {
+	for _, s := range g.sessions() {
+		g.end(env, s, cause)
+	}
+}

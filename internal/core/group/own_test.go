@@ -1,0 +1,61 @@
+package group
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// toggleOwn makes a group of member 1's own, or deletes it if it exists.
+func (f *fixture) toggleOwn(name string) *group {
+	name = f.env.Cluster.Member(1).Name + "/" + name
+	old := f.env.Cluster.OwnGroup(name)
+	change := &wire.OwnGroupChange{Group: &wire.Group{Name: name, Topic: 1, Members: []uint32{1}}, Replaces: old.GetRevision(), Delete: old != nil}
+	var refusal *wire.Refusal
+	if f.env.Cluster, refusal = f.env.Cluster.ChangingOwn(1, wire.Encode(change), f.env.Height); refusal != nil {
+		f.tb.Fatal(refusal)
+	}
+	f.block()
+	return f.groups.named(name)
+}
+
+func (f *fixture) joinOwn(g *group) *wire.Refusal {
+	_, refusal := f.execute(f.peer(1), &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: g.Name}}})
+	f.block()
+	return refusal
+}
+
+func TestAMembersDeletedGroupsLeaveOneEntryAndEachNamesEpochsStillRise(t *testing.T) {
+	f, epochs := newFixture(t, 1), map[string]uint64{}
+	for i := range 30 {
+		name := fmt.Sprint(i % 10)
+		f.toggleOwn("idle")
+		g := f.toggleOwn(name)
+		if refusal := f.joinOwn(g); refusal != nil || g.Lanes[0].Epoch <= epochs[name] {
+			t.Fatalf("epoch %d follows %d: %v", g.Lanes[0].Epoch, epochs[name], refusal)
+		}
+		epochs[name] = g.Lanes[0].Epoch
+		f.toggleOwn(name)
+		f.toggleOwn("idle")
+	}
+	if left := f.groups.Snapshot(); len(left.Deleted) != 1 || len(left.Groups) != 1 {
+		t.Errorf("the state keeps %v, and %d groups", left.Deleted, len(left.Groups))
+	}
+}
+
+func TestAnOwnGroupHasNoWorkersWhileTheDisksAreDownToTheirReserve(t *testing.T) {
+	f := newFixture(t, 1)
+	g, shared := f.toggleOwn("g"), f.join(1)
+	if refusal := f.joinOwn(g); refusal != nil {
+		t.Fatal(refusal)
+	}
+	f.env.Room, f.env.Reserve = wire.Room_ROOM_RESERVE, &Reserve{Left: 1 << 20}
+	if refusal := f.joinOwn(g); refusal.GetCode() != wire.Refusal_LIMIT || len(g.Workers) > 0 || len(f.grants(shared)) != 1 {
+		t.Errorf("it has %d workers, the shared group has %v, and a join gets %v", len(g.Workers), f.grants(shared), refusal)
+	}
+	f.env.Room, f.env.Reserve = wire.Room_ROOM_AMPLE, nil
+	if refusal := f.joinOwn(g); refusal != nil {
+		t.Error(refusal)
+	}
+}
