@@ -42,6 +42,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [cuts-and-poison](decisions/cuts-and-poison.md) | A grant stops at a group's end, or before an event that a vote rejected |
 | **Disks** | |
 | [disk-layout](decisions/disk-layout.md) | Payloads go into recycled segments, and the index into chapters |
+| [own-groups](decisions/own-groups.md) | A member's own groups travel with the configuration, but take no version |
 | [retention](decisions/retention.md) | Each topic has its own floor, and a full cluster can drain |
 | [recovery](decisions/recovery.md) | Brokers jump to checkpoints, and admins sign a plan when more than f disks are lost |
 | [eras](decisions/eras.md) | A recovery seals the old era and certifies a cut, with no leader |
