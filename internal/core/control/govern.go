@@ -75,11 +75,12 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 	case *wire.Request_Withdraw:
 		refusal = s.withdraw(r.Peer.Member, op.Withdraw.GetProposal())
 	case *wire.Request_Revoke:
-		if len(op.Revoke.GetOwnGroup()) > 0 && s.cluster.Rules() >= identity.FifthRules {
+		switch {
+		case len(op.Revoke.GetOwnGroup()) > 0 && s.cluster.Rules() >= identity.FifthRules:
 			refusal = s.changeOwnGroup(r.Peer.Member, op.Revoke)
-		} else if len(op.Revoke.GetPublication()) > 0 {
+		case len(op.Revoke.GetPublication()) > 0:
 			refusal = s.publish(r, op.Revoke)
-		} else {
+		default:
 			refusal = s.revoke(r.Peer, op.Revoke.GetSerials())
 		}
 	}
