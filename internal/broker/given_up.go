@@ -3,6 +3,8 @@ package broker
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -21,6 +23,8 @@ type givenUp struct {
 	loop   loop.Loop
 	queue  []batch.Ref
 	queued map[batch.Ref]bool
+	// ordered is what the chapters have said of the bundles that are still loose.
+	ordered map[batch.Ref]bool
 	// These are the serials of the eras for which the operator was told of the files, and of a want of room.
 	last, cramped uint64
 }
@@ -53,13 +57,17 @@ func (g *givenUp) add(ref batch.Ref) {
 // copyFirst leaves a bundle that it cannot read where it is. The next checkpoint finds it again.
 func (g *givenUp) copyFirst() {
 	name := payloads.Name{Ref: g.queue[0]}
+	ordered, known := g.ordered[name.Ref]
+	if !known {
+		g.askChapters()
+		return
+	}
 	g.stores.Manifest(g.loop, name, func(_ payloads.ID, b *batch.Bundle) {
 		switch {
 		case b == nil:
 			g.next()
-		case len(b.Batches) == 0: // an idle relay's
-			g.stores.Discard(name.Ref)
-			g.next()
+		case ordered || len(b.Batches) == 0: // a second copy of one that is filed, or an idle relay's
+			g.discardFirst()
 		case b.Whole():
 			g.write(b.Bytes)
 		default:
@@ -72,6 +80,16 @@ func (g *givenUp) copyFirst() {
 				}
 			})
 		}
+	})
+}
+
+// askChapters reads them once for the whole queue.
+func (g *givenUp) askChapters() {
+	refs, last := slices.Clone(g.queue), g.cfg.Trust.Cluster().Era().Last
+	var ordered map[batch.Ref]bool
+	g.loop.Go(func() { ordered = g.store.Ordered(refs, last) }, func() {
+		maps.Copy(g.ordered, ordered)
+		g.copyFirst()
 	})
 }
 
@@ -93,9 +111,14 @@ func (g *givenUp) write(bundle []byte) {
 			g.last = serial
 			g.cfg.Log.Warn("the data folder keeps the bundles that a recovery left out as given-up-*, until you remove them: see tallylog recover export --given-up")
 		}
-		g.stores.Discard(ref)
-		g.next()
+		g.discardFirst()
 	})
+}
+
+func (g *givenUp) discardFirst() {
+	delete(g.ordered, g.queue[0])
+	g.stores.Discard(g.queue[0])
+	g.next()
 }
 
 func (g *givenUp) next() {

@@ -22,6 +22,26 @@ func (s *Dir) KeepGivenUp(ref batch.Ref, bundle []byte) error {
 	return asFull(disk.WriteChecked(s.reserve.FS, fmt.Sprintf("%s%016x-%016x-%x", givenUpPrefix, uint64(ref.Stream), ref.Number, ref.Hash[:8]), bundle, nil))
 }
 
+// Ordered says of each bundle whether a chapter names it, up to the chapter of a height. It passes over any that it cannot read.
+func (s *Dir) Ordered(refs []batch.Ref, through uint64) map[batch.Ref]bool {
+	ordered := map[batch.Ref]bool{}
+	for _, ref := range refs {
+		ordered[ref] = false
+	}
+	for _, k := range s.catalog.present() {
+		if k.after >= through {
+			break
+		} else if v, err := s.catalog.open(k); err == nil {
+			for _, ref := range v.table.Refs() {
+				if _, asked := ordered[ref]; asked {
+					ordered[ref] = true
+				}
+			}
+		}
+	}
+	return ordered
+}
+
 // GivenUp names the files that KeepGivenUp wrote, in the order of their streams and numbers.
 func (s *Dir) GivenUp() ([]string, error) {
 	names, err := s.reserve.List()

@@ -258,3 +258,50 @@ func TestStoresThatWentOnBesideRestoredVotersLoseNoBundle(t *testing.T) {
 	}
 	s.expectAll(s.disks(3)...)
 }
+
+// An empty broker has its store pull bundles that are filed there already. It then jumps, so nothing files the new copies.
+func TestSecondCopiesOfKeptBundlesAreNotSetAside(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1))
+	add := s.produce("kept-", firstLane)
+	for range 40 {
+		add(40_000)
+	}
+	restore := s.backUp()
+	for id := range s.Nodes {
+		restore(id, false)
+	}
+	s.restartWithStores(0, 1, 2, 3)
+	s.RunFor(2 * time.Second)
+	s.apply(s.plan())
+	s.Await("every broker votes", time.Minute, s.AllVoting)
+
+	copies := func() (count int) {
+		folder := s.disks(3)[1].Mount()
+		names, _ := folder.List()
+		for _, name := range names {
+			content, _ := disk.ReadFile(folder, name)
+			count += bytes.Count(content, []byte("kept-"))
+		}
+		return count
+	}
+	s.Nodes[3].Kill()
+	s.disk(3).Wipe()
+	s.Restart(3)
+	for range 500 {
+		if s.RunFor(10 * time.Millisecond); copies() > len(s.values) {
+			break
+		}
+	}
+	if s.Nodes[3].Kill(); copies() == len(s.values) {
+		t.Fatal("the store has no second copy")
+	}
+	s.RunFor(3 * time.Minute)
+	s.Restart(3)
+	s.RunFor(time.Minute)
+	s.stopWithStores()
+	if got := s.setAside(s.disk(3)); len(got) > 0 {
+		t.Errorf("these were set aside: %.8q", got)
+	}
+	s.expectAll(s.disks(3)...)
+}

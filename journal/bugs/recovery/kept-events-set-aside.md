@@ -1,11 +1,13 @@
 # Events that a recovery kept were set aside too
 
-**Open, with no test of its own.** Nothing was lost, and the export says that some of its events may be in the log too.
+Nothing was lost, but an operator who appended the export again would have doubled those events.
 
 **How it showed.** `recover-store-ahead.txtar` failed once at `d008727f`, under the race detector on a busy machine. Beside the twelve events that were given up, the broker had set aside two that the new era kept. About a hundred further runs did not show it again.
 
-**Likely cause, from reading.** A broker on an empty folder may pull bundles for the first blocks, and then jump to a checkpoint. If its store has already filed that chapter, nothing files the new copies. They stay loose, and every loose bundle of an earlier era is set aside.
+**Cause.** A broker on an empty folder pulls the bundles of the first blocks, though its store has filed them. If it then jumps to a checkpoint, the store says that those chapters are whole, and nothing files the new copies. They stay loose, and every loose bundle of an earlier era was set aside. `TestSecondCopiesOfKeptBundlesAreNotSetAside` stops the broker after its first pulls, and so failed every time.
 
-**What a fix needs.** `givenUp.copyFirst` should free a bundle that a kept chapter names.
+**Fix.** Before it copies any bundle, the broker reads the tables of the chapters up to the era's cut, once for its whole queue, and frees the bundles that they name. That covers second copies from any source, such as a sibling store. It compares hashes too: a stream's last ordered number would have been cheaper, but a given-up block may have ordered a rival under the same number.
+
+**What is left.** A broker that comes back after retention has removed those chapters cannot tell, since extracts do not name bundles. It sets such bundles aside, which is the safe side, and the manual says so.
 
 **Another race in that script** showed in those runs, in about one of four. It stopped the broker half a second after its start, before any checkpoint of its own had said that it has stores, so `inspect` took their bundles for missing. The script now waits for the broker to vote before it sends more.
