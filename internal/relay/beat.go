@@ -12,7 +12,7 @@ import (
 // bundle takes a batch of each as soon as the last has come. Nothing but cost and delay rests on their doing so.
 
 // Past these, a beat's batches fill several bundles anyway, and would only queue if they came at once.
-const maxInStep, maxBytesInStep = 64, 2 * bundleBytes
+const maxInStep, maxLoadInStep = 64, 3 * bundleBytes
 
 // beat is the rhythm of a relay's steady producers.
 type beat struct {
@@ -20,8 +20,8 @@ type beat struct {
 	next   time.Time
 	steady int // producers, at the last tick
 
-	bytes int                      // of steady batches since then
-	rate  measure.Average[float64] // of those, a second
+	load float64                  // of steady batches since then
+	rate measure.Average[float64] // of that, a second
 
 	// So many batches have come of the beat whose first came at began.
 	came  int
@@ -29,7 +29,7 @@ type beat struct {
 }
 
 func (b *beat) inStep() bool {
-	return b.steady > 1 && b.steady <= maxInStep && b.every <= credit.MaxBeat && b.rate.Mean*b.every.Seconds() <= maxBytesInStep
+	return b.steady > 1 && b.steady <= maxInStep && b.every <= credit.MaxBeat && b.rate.Mean*b.every.Seconds() <= maxLoadInStep
 }
 
 // until returns how soon the next batches are due, or zero if producers should not be in step.
@@ -44,11 +44,11 @@ func (b *beat) until(now time.Time) time.Duration {
 }
 
 // note counts a steady producer's batch.
-func (b *beat) note(now time.Time, bytes int) {
+func (b *beat) note(now time.Time, load float64) {
 	if now.Sub(b.began) > b.every*3/4 || b.came >= b.steady {
 		b.came, b.began = 0, now
 	}
-	b.came, b.bytes = b.came+1, b.bytes+bytes
+	b.came, b.load = b.came+1, b.load+load
 }
 
 // wait returns how long a small bundle is held, given what is left of the gap since the last.
@@ -73,9 +73,9 @@ func (r *Relay) setBeat(least time.Duration) {
 	for _, m := range r.members.All() {
 		b.steady += quorum.Count(m.producers, steady)
 	}
-	b.rate.Add(float64(b.bytes)/tickEvery.Seconds(), 4)
-	own := credit.Beat(quorum.Count(r.host.producers, steady))
-	b.bytes, b.every = 0, max(own, least, r.paces.Batches)
+	b.rate.Add(b.load/tickEvery.Seconds(), 4)
+	own := credit.Beat(quorum.Count(r.host.producers, steady), b.rate.Mean)
+	b.load, b.every = 0, max(own, least, r.paces.Batches)
 	if b.steady > 0 {
 		r.paces = r.paces.Beside(own)
 	}

@@ -31,7 +31,7 @@ func inStep(t *testing.T) (*brokertest.Cluster, *relay.Relay, []*sender) {
 func TestOneBundleTakesABatchOfEachSteadyProducer(t *testing.T) {
 	c, r, senders := inStep(t)
 	before := r.Figures()
-	load(c, 100*credit.Beat(len(senders)), senders...)
+	load(c, 100*credit.Beat(len(senders), 0), senders...)
 	bundles, batches := r.Figures().Bundles-before.Bundles, r.Figures().Batches-before.Batches
 	if bundles < 90 || bundles > 110 || batches < 8*bundles {
 		t.Errorf("100 beats had %d batches in %d bundles", batches, bundles)
@@ -52,7 +52,7 @@ func TestACallerThatWaitsForEachResultDoesNotWaitForTheBeat(t *testing.T) {
 			s.send(nil)
 		}
 	})
-	if load(c, 100*credit.Beat(len(senders)), senders...); len(s.tickets) < 130 {
+	if load(c, 100*credit.Beat(len(senders), 0), senders...); len(s.tickets) < 130 {
 		t.Errorf("it had %d results in 100 beats", len(s.tickets))
 	}
 }

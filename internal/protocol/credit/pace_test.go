@@ -27,8 +27,20 @@ func TestThePaceFollowsBlocksAndTheBrokersDelay(t *testing.T) {
 }
 
 func TestNoTwoMembersCanLengthenTheOthersBeat(t *testing.T) {
-	honest := LeastBeat(2, []float64{3, 3, 3, 3, 3, 3, 3})
-	if got := LeastBeat(2, []float64{3, 1000, 3, 3, 1000, 3, 3}); got != honest || honest != Beat(6) {
+	honest := LeastBeat(2, []float64{3, 3, 3, 3, 3, 3, 3}, 0)
+	if got := LeastBeat(2, []float64{3, 1000, 3, 3, 1000, 3, 3}, 0); got != honest || honest != Beat(6, 0) {
 		t.Errorf("the least beat is %v, and %v beside two crowds", honest, got)
+	}
+}
+
+func TestTheBeatShortensOnceEventsCostMoreThanTheirBatches(t *testing.T) {
+	beat := func(rate int, busy ...float64) time.Duration {
+		load := Load(rate, rate<<10)
+		return max(Beat(15, load/14), LeastBeat(2, busy, load)).Round(ms)
+	}
+	for rate, want := range map[int]time.Duration{0: 32 * ms, 100_000: 24 * ms, 400_000: 6 * ms, 2_000_000: loneBeat} {
+		if got := beat(rate, 60, 45, 35, 25, 20, 15, 10); got != want || beat(rate, 9000, 9000, 35, 25, 20, 15, 10) != want {
+			t.Errorf("at %d events a second the beat is %v, want %v, beside two crowds too", rate, got, want)
+		}
 	}
 }

@@ -35,6 +35,7 @@ type share struct {
 	early     *rate.Limiter          // bytes past both a gap and the window
 	batches   map[wire.SessionID]int // since the last count
 	commits   int                    // the checks of commits in batches, likewise
+	load      float64                // likewise, but since the last tick
 	counted   time.Time
 	busy      float64 // producers, at that count
 	slow      bool    // the next count spans two paces
@@ -46,6 +47,7 @@ func (s *share) spend(b *batch.Bundle) {
 		s.batches[b.Batches[i].Session]++
 		s.commits += b.Batches[i].CommitChecks()
 	}
+	s.load += credit.Load(b.EventCount(), b.Size())
 	s.valve.Charge(s.checks, pass.ChargedChecks(b))
 	if b.Size() < smallBundle {
 		s.valve.Charge(s.small, 1)
@@ -128,13 +130,13 @@ func (ss *shares) tick() {
 	if now.Sub(ss.counted) < credit.CountEvery {
 		return
 	}
-	ss.counted = now
 	all := ss.members.Values()
-	busy := make([]float64, len(all))
+	busy, load := make([]float64, len(all)), 0.0
 	for i, s := range all {
 		busy[i] = s.count(now, ss.budget())
+		load, s.load = load+s.load/now.Sub(ss.counted).Seconds(), 0
 	}
-	ss.beat = credit.LeastBeat(ss.cfg.Trust.Cluster().Faulty(), busy)
+	ss.counted, ss.beat = now, credit.LeastBeat(ss.cfg.Trust.Cluster().Faulty(), busy, load)
 	for i, pace := range credit.BudgetPaces(credit.Batches(ss.budget()), busy) {
 		all[i].pace = pace
 		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
