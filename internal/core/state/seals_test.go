@@ -36,7 +36,7 @@ func TestEachSealHasItsNumberAndCoversItsBatchesAndAllEarlierSeals(t *testing.T)
 			return
 		}
 		seal := o.Seals[0]
-		if seal.Number != uint64(len(earlier)+1) || !bytes.Equal(seal.Earlier, rootOver(earlier)) {
+		if seal.Number != uint64(len(earlier)+1) || !bytes.Equal(proof.Peaks(seal.Earlier).Root().OrNil(), rootOver(earlier)) {
 			t.Fatalf("after %d seals comes %v", len(earlier), seal)
 		}
 		if seal.BatchCount != uint64(len(digests)) || !bytes.Equal(seal.Batches, rootOver(digests)) {

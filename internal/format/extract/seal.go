@@ -11,6 +11,7 @@ package extract
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -119,8 +120,7 @@ func Close(open *wire.ExtractSeal) (next *wire.ExtractSeal) {
 		open.Number, open.Earlier = 0, nil
 	} else if since = open.Time; HasTrees(open) {
 		CloseTrees(open)
-		open.Earlier = earlier.Root().OrNil()
-		number, earlier = number+1, earlier.With(number-1, Last(open).Hash)
+		number, earlier = number+1, slices.Clone(earlier).With(number-1, Last(open).Hash)
 	}
 	last := Last(open)
 	return &wire.ExtractSeal{Topic: open.Topic, After: last.Height, Since: since, Previous: last.Hash[:], Number: number, Earlier: earlier}
@@ -140,8 +140,14 @@ func Before(seal *wire.ExtractSeal) Link {
 	return Link{seal.GetAfter(), proof.Hash(fixed(seal.GetPrevious()))}
 }
 
-// Earlier returns the root of the tree over the seals before a finished one.
-func Earlier(seal *wire.ExtractSeal) proof.Hash { return proof.Hash(fixed(seal.GetEarlier())) }
+// earlier returns the root of the tree over the seals before a numbered one. A seal keeps the peaks, so that
+// an archive can begin at any step. Too few of them could have the same root, and so get none.
+func earlier(seal *wire.ExtractSeal) []byte {
+	if peaks := proof.Peaks(seal.Earlier); peaks.Fit(seal.Number - 1) {
+		return fixed(peaks.Root().OrNil())
+	}
+	return nil
+}
 
 // Last names a seal's extract, or the one before if the topic got nothing.
 func Last(seal *wire.ExtractSeal) Link {
@@ -157,7 +163,7 @@ func Last(seal *wire.ExtractSeal) Link {
 		for _, n := range []uint64{seal.Events, seal.Number, seal.BatchCount, seal.RecordCount} {
 			numbers = le.AppendUint64(numbers, n)
 		}
-		kind, numbers = proof.KindSeal, append(numbers, fixed(seal.Earlier)...)
+		kind, numbers = proof.KindSeal, append(numbers, earlier(seal)...)
 	} else if seal.Events > 0 {
 		numbers = le.AppendUint64(numbers, seal.Events)
 	}

@@ -30,6 +30,7 @@ type EventProof struct {
 	EventKey      []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"` // opens the event, if it is encrypted
 	Disclosure    *Disclosure            `protobuf:"bytes,5,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
 	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"` // of the era that it was made in, unless that is the first
+	Sealed        *Sealed                `protobuf:"bytes,7,opt,name=sealed,proto3" json:"sealed,omitempty"`   // of a proof from an archive, whose event has no attestations, and which has no records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +107,167 @@ func (x *EventProof) GetOpening() []byte {
 	return nil
 }
 
+func (x *EventProof) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+// Sealed leads from an event and its commits to a seal that brokers have attested.
+type Sealed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          *Attested              `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Last          *ExtractSeal           `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"` // the one that it names
+	Dictionary    *Attested              `protobuf:"bytes,3,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	Batch         *SealedLeaves          `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`     // whose one leaf is given by the places of its events
+	Commits       []*SealedLeaves        `protobuf:"bytes,5,rep,name=commits,proto3" json:"commits,omitempty"` // each with the records after it, as far as a rejection of the event could be
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealed) Reset() {
+	*x = Sealed{}
+	mi := &file_dispute_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealed) ProtoMessage() {}
+
+func (x *Sealed) ProtoReflect() protoreflect.Message {
+	mi := &file_dispute_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
+func (*Sealed) Descriptor() ([]byte, []int) {
+	return file_dispute_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sealed) GetHead() *Attested {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Sealed) GetLast() *ExtractSeal {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Sealed) GetDictionary() *Attested {
+	if x != nil {
+		return x.Dictionary
+	}
+	return nil
+}
+
+func (x *Sealed) GetBatch() *SealedLeaves {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *Sealed) GetCommits() []*SealedLeaves {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+// SealedLeaves is some consecutive batches or records of one step.
+type SealedLeaves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seal          *ExtractSeal           `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
+	SealPath      []byte                 `protobuf:"bytes,2,opt,name=seal_path,json=sealPath,proto3" json:"seal_path,omitempty"` // in the tree over all seals up to the last
+	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Leaves        [][]byte               `protobuf:"bytes,4,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	Paths         [][]byte               `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedLeaves) Reset() {
+	*x = SealedLeaves{}
+	mi := &file_dispute_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedLeaves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedLeaves) ProtoMessage() {}
+
+func (x *SealedLeaves) ProtoReflect() protoreflect.Message {
+	mi := &file_dispute_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedLeaves.ProtoReflect.Descriptor instead.
+func (*SealedLeaves) Descriptor() ([]byte, []int) {
+	return file_dispute_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealedLeaves) GetSeal() *ExtractSeal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *SealedLeaves) GetSealPath() []byte {
+	if x != nil {
+		return x.SealPath
+	}
+	return nil
+}
+
+func (x *SealedLeaves) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SealedLeaves) GetLeaves() [][]byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
+func (x *SealedLeaves) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 // Disclosure is a member's word that it found an event's key in the event's own envelope.
 type Disclosure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -118,7 +280,7 @@ type Disclosure struct {
 
 func (x *Disclosure) Reset() {
 	*x = Disclosure{}
-	mi := &file_dispute_proto_msgTypes[1]
+	mi := &file_dispute_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +292,7 @@ func (x *Disclosure) String() string {
 func (*Disclosure) ProtoMessage() {}
 
 func (x *Disclosure) ProtoReflect() protoreflect.Message {
-	mi := &file_dispute_proto_msgTypes[1]
+	mi := &file_dispute_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +305,7 @@ func (x *Disclosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disclosure.ProtoReflect.Descriptor instead.
 func (*Disclosure) Descriptor() ([]byte, []int) {
-	return file_dispute_proto_rawDescGZIP(), []int{1}
+	return file_dispute_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Disclosure) GetMember() uint32 {
@@ -179,7 +341,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_dispute_proto_msgTypes[2]
+	mi := &file_dispute_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +353,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_dispute_proto_msgTypes[2]
+	mi := &file_dispute_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +366,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_dispute_proto_rawDescGZIP(), []int{2}
+	return file_dispute_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attested) GetQuery() *Query {
@@ -239,7 +401,7 @@ type AttestedSeal struct {
 
 func (x *AttestedSeal) Reset() {
 	*x = AttestedSeal{}
-	mi := &file_dispute_proto_msgTypes[3]
+	mi := &file_dispute_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +413,7 @@ func (x *AttestedSeal) String() string {
 func (*AttestedSeal) ProtoMessage() {}
 
 func (x *AttestedSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_dispute_proto_msgTypes[3]
+	mi := &file_dispute_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +426,7 @@ func (x *AttestedSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestedSeal.ProtoReflect.Descriptor instead.
 func (*AttestedSeal) Descriptor() ([]byte, []int) {
-	return file_dispute_proto_rawDescGZIP(), []int{3}
+	return file_dispute_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AttestedSeal) GetAttested() *Attested {
@@ -285,7 +447,7 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\xed\x01\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\x97\x02\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
@@ -295,7 +457,22 @@ const file_dispute_proto_rawDesc = "" +
 	"\n" +
 	"disclosure\x18\x05 \x01(\v2\x14.tallylog.DisclosureR\n" +
 	"disclosure\x12\x18\n" +
-	"\aopening\x18\x06 \x01(\fR\aopening\"d\n" +
+	"\aopening\x18\x06 \x01(\fR\aopening\x12(\n" +
+	"\x06sealed\x18\a \x01(\v2\x10.tallylog.SealedR\x06sealed\"\xef\x01\n" +
+	"\x06Sealed\x12&\n" +
+	"\x04head\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x04head\x12)\n" +
+	"\x04last\x18\x02 \x01(\v2\x15.tallylog.ExtractSealR\x04last\x122\n" +
+	"\n" +
+	"dictionary\x18\x03 \x01(\v2\x12.tallylog.AttestedR\n" +
+	"dictionary\x12,\n" +
+	"\x05batch\x18\x04 \x01(\v2\x16.tallylog.SealedLeavesR\x05batch\x120\n" +
+	"\acommits\x18\x05 \x03(\v2\x16.tallylog.SealedLeavesR\acommits\"\x9a\x01\n" +
+	"\fSealedLeaves\x12)\n" +
+	"\x04seal\x18\x01 \x01(\v2\x15.tallylog.ExtractSealR\x04seal\x12\x1b\n" +
+	"\tseal_path\x18\x02 \x01(\fR\bsealPath\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06leaves\x18\x04 \x03(\fR\x06leaves\x12\x14\n" +
+	"\x05paths\x18\x05 \x03(\fR\x05paths\"d\n" +
 	"\n" +
 	"Disclosure\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
@@ -321,29 +498,39 @@ func file_dispute_proto_rawDescGZIP() []byte {
 	return file_dispute_proto_rawDescData
 }
 
-var file_dispute_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_dispute_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_dispute_proto_goTypes = []any{
 	(*EventProof)(nil),   // 0: tallylog.EventProof
-	(*Disclosure)(nil),   // 1: tallylog.Disclosure
-	(*Attested)(nil),     // 2: tallylog.Attested
-	(*AttestedSeal)(nil), // 3: tallylog.AttestedSeal
-	(*Query)(nil),        // 4: tallylog.Query
-	(*QueryAnswer)(nil),  // 5: tallylog.QueryAnswer
-	(*Signed)(nil),       // 6: tallylog.Signed
+	(*Sealed)(nil),       // 1: tallylog.Sealed
+	(*SealedLeaves)(nil), // 2: tallylog.SealedLeaves
+	(*Disclosure)(nil),   // 3: tallylog.Disclosure
+	(*Attested)(nil),     // 4: tallylog.Attested
+	(*AttestedSeal)(nil), // 5: tallylog.AttestedSeal
+	(*ExtractSeal)(nil),  // 6: tallylog.ExtractSeal
+	(*Query)(nil),        // 7: tallylog.Query
+	(*QueryAnswer)(nil),  // 8: tallylog.QueryAnswer
+	(*Signed)(nil),       // 9: tallylog.Signed
 }
 var file_dispute_proto_depIdxs = []int32{
-	2, // 0: tallylog.EventProof.event:type_name -> tallylog.Attested
-	2, // 1: tallylog.EventProof.records:type_name -> tallylog.Attested
-	1, // 2: tallylog.EventProof.disclosure:type_name -> tallylog.Disclosure
-	4, // 3: tallylog.Attested.query:type_name -> tallylog.Query
-	5, // 4: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
-	6, // 5: tallylog.Attested.attestations:type_name -> tallylog.Signed
-	2, // 6: tallylog.AttestedSeal.attested:type_name -> tallylog.Attested
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4,  // 0: tallylog.EventProof.event:type_name -> tallylog.Attested
+	4,  // 1: tallylog.EventProof.records:type_name -> tallylog.Attested
+	3,  // 2: tallylog.EventProof.disclosure:type_name -> tallylog.Disclosure
+	1,  // 3: tallylog.EventProof.sealed:type_name -> tallylog.Sealed
+	4,  // 4: tallylog.Sealed.head:type_name -> tallylog.Attested
+	6,  // 5: tallylog.Sealed.last:type_name -> tallylog.ExtractSeal
+	4,  // 6: tallylog.Sealed.dictionary:type_name -> tallylog.Attested
+	2,  // 7: tallylog.Sealed.batch:type_name -> tallylog.SealedLeaves
+	2,  // 8: tallylog.Sealed.commits:type_name -> tallylog.SealedLeaves
+	6,  // 9: tallylog.SealedLeaves.seal:type_name -> tallylog.ExtractSeal
+	7,  // 10: tallylog.Attested.query:type_name -> tallylog.Query
+	8,  // 11: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
+	9,  // 12: tallylog.Attested.attestations:type_name -> tallylog.Signed
+	4,  // 13: tallylog.AttestedSeal.attested:type_name -> tallylog.Attested
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_dispute_proto_init() }
@@ -352,6 +539,7 @@ func file_dispute_proto_init() {
 		return
 	}
 	file_query_proto_init()
+	file_retention_proto_init()
 	file_signed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -359,7 +547,7 @@ func file_dispute_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dispute_proto_rawDesc), len(file_dispute_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

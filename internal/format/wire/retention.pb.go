@@ -218,7 +218,7 @@ type ExtractSeal struct {
 	Events   uint64                 `protobuf:"varint,12,opt,name=events,proto3" json:"events,omitempty"` // of the topic, as far as the fourth rules appended them
 	// The rest are for a step that began under the fifth rules.
 	Number        uint64 `protobuf:"varint,13,opt,name=number,proto3" json:"number,omitempty"`  // among the topic's such seals, from 1
-	Earlier       []byte `protobuf:"bytes,14,opt,name=earlier,proto3" json:"earlier,omitempty"` // root of the tree over the hashes of those before it
+	Earlier       []byte `protobuf:"bytes,14,opt,name=earlier,proto3" json:"earlier,omitempty"` // peaks of the tree over the hashes of those before it
 	BatchCount    uint64 `protobuf:"varint,15,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
 	RecordCount   uint64 `protobuf:"varint,16,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -46,7 +46,7 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 		After: seal.After, Height: seal.Height, Since: seal.Since, Time: seal.Time, Events: seal.Events,
 	}}
 	if extract.HasTrees(seal) {
-		x.got.Number, x.got.Earlier = seal.Number, extract.Earlier(seal).OrNil()
+		x.got.Number, x.got.Earlier = seal.Number, seal.Earlier
 	}
 	if x.draft.unsealed = starts.Unsealed && !extract.HasTrees(seal); starts.Cut {
 		x.resume(starts.skipped)

@@ -1,0 +1,73 @@
+package proof
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// Subtrees gives the root of the full subtree over the leaves from index<<level on, in a tree that Peaks would grow.
+type Subtrees func(level int, index uint64) Hash
+
+// Over returns the subtrees of some leaves, joined.
+func Over(leaves []byte) (s Subtrees) {
+	return func(level int, index uint64) Hash {
+		if level == 0 {
+			return Hash(leaves[index*Size:])
+		}
+		return s.Joined(level, index)
+	}
+}
+
+// Joined makes a subtree's root from its halves.
+func (s Subtrees) Joined(level int, index uint64) Hash {
+	return parent(new(s(level-1, 2*index)), new(s(level-1, 2*index+1)))
+}
+
+// Root returns the hash that covers the leaves [from, to). No larger subtree than theirs may lie across from.
+func (s Subtrees) Root(from, to uint64) Hash {
+	var peaks Peaks
+	for from < to {
+		level := bits.Len64(to-from) - 1
+		peak := s(level, from>>level)
+		peaks, from = append(peaks, peak[:]...), from+1<<level
+	}
+	return peaks.Root()
+}
+
+// AuditPath proves one leaf of so many, as in RFC 6962.
+func (s Subtrees) AuditPath(index, count uint64) (path []byte) {
+	for _, span := range siblings(index, count) {
+		sibling := s.Root(span[0], span[1])
+		path = append(path, sibling[:]...)
+	}
+	return path
+}
+
+// Audit reports whether an untrusted path shows a leaf to be at an index, among so many under a root.
+func Audit(leaf Hash, index, count uint64, path, root []byte) bool {
+	for _, span := range siblings(index, count) {
+		if len(path) < Size {
+			return false
+		} else if sibling := (*Hash)(path); span[0] < index {
+			leaf = parent(sibling, &leaf)
+		} else {
+			leaf = parent(&leaf, sibling)
+		}
+		path = path[Size:]
+	}
+	return index < count && len(path) == 0 && slices.Equal(leaf[:], root)
+}
+
+// siblings yields the ranges of leaves beside the way from one leaf up to the root.
+func siblings(index, count uint64) iter.Seq2[int, [2]uint64] {
+	var spans [][2]uint64
+	for from, to := uint64(0), count; to-from > 1; {
+		if middle := from + 1<<(bits.Len64(to-from-1)-1); index < middle {
+			spans, to = append(spans, [2]uint64{middle, to}), middle
+		} else {
+			spans, from = append(spans, [2]uint64{from, middle}), middle
+		}
+	}
+	return slices.Backward(spans)
+}
