@@ -47,9 +47,10 @@ func ParsePruned(pruned []byte) (*Batch, error) {
 	if !ok || len(pruned) < headerSize+cursor {
 		return nil, ErrMalformed
 	}
-	b := &Batch{Bytes: pruned, Events: make([]Item, count)}
+	one := []Batch{{Bytes: pruned, Events: newItems(count)}}
+	b := &one[0]
 	end := b.parseTerms(pruned)
-	rest, leaves := pruned[headerSize:end], make([]byte, 0, count*proof.Size)
+	rest := pruned[headerSize:end]
 	for i := range b.Events {
 		item := &b.Events[i]
 		switch {
@@ -63,11 +64,11 @@ func ParsePruned(pruned []byte) (*Batch, error) {
 		default:
 			return nil, ErrMalformed
 		}
-		leaves = append(leaves, item.Leaf[:]...)
 	}
 	if err := b.parseTrailer(rest); err != nil {
 		return nil, err
 	}
-	b.Hash = b.Sum(leaves)
+	hashEvents(b.Events)
+	hashBatches(one)
 	return b, nil
 }

@@ -24,8 +24,13 @@ func NewTree(leaves []Hash) Tree {
 	width := 1 << bits.Len(uint(max(len(leaves), 1)-1))
 	nodes := make([]Hash, 2*width)
 	copy(nodes[width:], leaves)
-	for i := width - 1; i > 0; i-- {
-		nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
+	m := NewMany()
+	defer m.Close()
+	for level := width / 2; level > 0; level /= 2 {
+		for i := level; i < 2*level; i++ {
+			m.parent(&nodes[i], &nodes[2*i], &nodes[2*i+1])
+		}
+		m.Flush()
 	}
 	return Tree{nodes}
 }
@@ -45,14 +50,17 @@ func (t Tree) With(changes []Change) Tree {
 		stale[i] = len(nodes)/2 + c.Index
 		nodes[stale[i]] = c.Leaf
 	}
+	m := NewMany()
+	defer m.Close()
 	for len(stale) > 0 && stale[0] > 1 {
 		for i := range stale {
 			stale[i] /= 2
 		}
 		stale = slices.Compact(stale)
 		for _, i := range stale {
-			nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
+			m.parent(&nodes[i], &nodes[2*i], &nodes[2*i+1])
 		}
+		m.Flush()
 	}
 	return Tree{nodes}
 }
@@ -137,10 +145,17 @@ func step(node *Hash, siblings []byte, turns uint64) Hash {
 	return parent(node, (*Hash)(siblings))
 }
 
-func parent(left, right *Hash) Hash {
-	var b [1 + 2*Size]byte
-	b[0] = byte(KindNode)
-	copy(b[1:], left[:])
-	copy(b[1+Size:], right[:])
-	return sha256.Sum256(b[:])
+// node is what a parent is the hash of.
+type node [1 + 2*Size]byte
+
+func (n *node) set(left, right *Hash) {
+	n[0], *(*Hash)(n[1:]), *(*Hash)(n[1+Size:]) = byte(KindNode), *left, *right
 }
+
+func parent(left, right *Hash) Hash {
+	var n node
+	n.set(left, right)
+	return sha256.Sum256(n[:])
+}
+
+func (m *Many) parent(sum, left, right *Hash) { (*node)(m.Room(sum, len(node{}))).set(left, right) }

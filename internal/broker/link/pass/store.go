@@ -75,7 +75,7 @@ type waiting struct {
 
 // costOf is about what a parsed bundle takes in memory.
 func costOf(b *batch.Bundle) int {
-	return len(b.Bytes) + bundleCost + b.EventCount()*int(unsafe.Sizeof(batch.Item{}))
+	return len(b.Bytes) + bundleCost + b.EventCount()*int(unsafe.Sizeof(batch.Item{})+unsafe.Sizeof(batch.Payload{}))
 }
 
 // passage is a relay's connection, and its twin to the voter.
