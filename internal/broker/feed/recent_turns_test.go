@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +38,25 @@ func TestOwnersTakeTurnsAtRecentReadsWhateverTheirCredit(t *testing.T) {
 	r.RunFor(5 * time.Second)
 	if ample, tight := peers[0].bytes, peers[1].bytes; tight == 0 || min(ample, tight) < max(ample, tight)*3/4 {
 		t.Errorf("the owner with ample credit got %d bytes, and the other %d", ample, tight)
+	}
+}
+
+// On full processors a trip to the disk is slow whatever it brings. With a trip for each lane, the last waited 3 s.
+func TestSmallReadsShareTripsSoThatEveryLaneSoonAdvances(t *testing.T) {
+	const lanes = 128
+	r := newRig(t, Config{CacheBytes: 1}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	r.readTime = 200 * ms
+	r.append(1000, firstLanes(lanes)...)
+	var peers []*peer
+	for some := range slices.Chunk(firstLanes(lanes), lanes/4) {
+		p := r.reader(wire.MemberID(len(peers)))
+		p.subscribe(32<<10, some...)
+		peers = append(peers, p)
+	}
+	r.RunFor(time.Second)
+	for i, p := range peers {
+		if p.bytes < 1000*lanes/4 {
+			t.Errorf("consumer %d got only %d bytes", i, p.bytes)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
@@ -57,16 +58,18 @@ func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
 	return r
 }
 
-func (r *rig) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	var run lane.Run
-	var err error
-	l.Go(func() { run, err = r.readLane(id, from, maxBytes) }, func() {
-		if r.readTime == 0 {
-			done(run, err)
-		} else {
-			l.After(r.readTime, func() { done(run, err) })
-		}
-	})
+func (r *rig) ReadLanes(l loop.Loop, reads ...*homelink.Read) {
+	for _, read := range reads {
+		var run lane.Run
+		var err error
+		l.Go(func() { run, err = r.readLane(read.Lane, read.From, read.MaxBytes) }, func() {
+			if r.readTime == 0 {
+				read.Done(run, err)
+			} else {
+				l.After(r.readTime, func() { read.Done(run, err) })
+			}
+		})
+	}
 }
 
 // readLane returns one event at a time, by default.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/broker/voter/queries"
 	"github.com/tallyway/tallylog/internal/broker/voter/requests"
 	"github.com/tallyway/tallylog/internal/client"
@@ -238,10 +239,12 @@ type trimmed struct {
 
 func (t trimmed) Start(lane.ID) uint64 { return t.start }
 
-func (b *broker) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	var run lane.Run
-	var err error
-	l.Go(func() { run, err = b.readLane(id, from, maxBytes) }, func() { done(run, err) })
+func (b *broker) ReadLanes(l loop.Loop, reads ...*homelink.Read) {
+	for _, r := range reads {
+		var run lane.Run
+		var err error
+		l.Go(func() { run, err = b.readLane(r.Lane, r.From, r.MaxBytes) }, func() { r.Done(run, err) })
+	}
 }
 
 func (b *broker) readLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {

@@ -14,7 +14,7 @@ const sharedBytes = 256 << 10
 // ErrUnread means that no store gave an event's true bytes.
 var ErrUnread = errors.New("no store has the event whole")
 
-// Read is one call of ReadLane. It is tried twice, since the events' chapter may have been filed
+// Read is for about MaxBytes of a lane. It is tried twice, since the events' chapter may have been filed
 // after they were located, and the second try has the first row and its bundle checked.
 type Read struct {
 	Lane     lane.ID
@@ -30,7 +30,7 @@ type Read struct {
 }
 
 // Fetch ends some located reads, or passes them to again.
-func Fetch(l loop.Loop, stores payloads.Reader, reads []*Read, again func(*Read)) {
+func Fetch(l loop.Loop, stores payloads.Reader, reads []*Read, again func(loop.Loop, ...*Read)) {
 	var rows []payloads.Row
 	first, bytes := 0, 0
 	for i, r := range reads {
@@ -46,7 +46,7 @@ func Fetch(l loop.Loop, stores payloads.Reader, reads []*Read, again func(*Read)
 }
 
 // fetchTogether takes the rows of all the reads, in order.
-func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, rows []payloads.Row, again func(*Read)) {
+func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, rows []payloads.Row, again func(loop.Loop, ...*Read)) {
 	runs := make([]lane.Run, len(reads))
 	check := func() {
 		for i, r := range reads {
@@ -56,20 +56,16 @@ func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, rows []pa
 	payloads.Fill(l, stores, rows, func() {
 		l.Go(check, func() {
 			for i, r := range reads {
-				r.finish(runs[i], again)
+				switch run := runs[i]; {
+				case len(run.Entries) > 0 || len(r.Rows) == 0:
+					r.Done(run, r.Err)
+				case r.Doubted:
+					r.Done(lane.Run{}, ErrUnread)
+				default:
+					r.Doubted = true
+					again(l, r)
+				}
 			}
 		})
 	})
-}
-
-func (r *Read) finish(run lane.Run, again func(*Read)) {
-	switch {
-	case len(run.Entries) > 0 || len(r.Rows) == 0:
-		r.Done(run, r.Err)
-	case r.Doubted:
-		r.Done(lane.Run{}, ErrUnread)
-	default:
-		r.Doubted = true
-		again(r)
-	}
 }

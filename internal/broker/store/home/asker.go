@@ -30,13 +30,9 @@ type asker struct {
 	waiting, called []*homelink.Read
 }
 
-// ReadLane implements feed.History.
-func (a *asker) ReadLane(_ loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	a.ask(&homelink.Read{Lane: id, From: from, MaxBytes: maxBytes, Done: done})
-}
-
-func (a *asker) ask(r *homelink.Read) {
-	if a.waiting = append(a.waiting, r); len(a.waiting) == 1 {
+// ReadLanes implements feed.History.
+func (a *asker) ReadLanes(_ loop.Loop, reads ...*homelink.Read) {
+	if a.waiting = append(a.waiting, reads...); len(a.waiting) == len(reads) {
 		a.loop.Post(a.call)
 	}
 }
@@ -112,7 +108,7 @@ func (a *asker) answered(located []homelink.Read) {
 		}
 	}
 	a.called = nil
-	homelink.Fetch(a.loop, a.stores, reads, a.ask)
+	homelink.Fetch(a.loop, a.stores, reads, a.ReadLanes)
 	a.call()
 }
 

@@ -22,22 +22,22 @@ type History struct {
 	Stores payloads.Stores
 }
 
-// ReadLane implements feed.History. At a lane's end the run is empty. Errors are ErrUnread and those of Index.
-func (h History) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	var try func(*homelink.Read)
-	try = func(r *homelink.Read) {
-		h.locate(l, r, func() { homelink.Fetch(l, h.Stores, []*homelink.Read{r}, try) })
-	}
-	try(&homelink.Read{Lane: id, From: from, MaxBytes: maxBytes, Done: done})
+// ReadLanes implements feed.History. At a lane's end the run is empty. Errors are ErrUnread and those of Index.
+func (h History) ReadLanes(l loop.Loop, reads ...*homelink.Read) {
+	h.locate(l, reads, func() { homelink.Fetch(l, h.Stores, reads, h.ReadLanes) })
 }
 
-func (h History) locate(l loop.Loop, r *homelink.Read, done func()) {
+// locate takes the reads one after another. One that is doubted must come alone.
+func (h History) locate(l loop.Loop, reads []*homelink.Read, done func()) {
 	l.Go(func() {
-		if r.Doubted {
-			_ = h.Index.Diagnose(r.Lane, r.From) // Locate goes by what it found
+		for _, r := range reads {
+			if r.Doubted {
+				_ = h.Index.Diagnose(r.Lane, r.From) // Locate goes by what it found
+			}
+			r.Before, r.Rows, r.Err = h.Index.Locate(r.Lane, r.From, r.MaxBytes)
 		}
-		r.Before, r.Rows, r.Err = h.Index.Locate(r.Lane, r.From, r.MaxBytes)
 	}, func() {
+		r := reads[0]
 		if !r.Doubted || len(r.Rows) == 0 || r.Rows[0].Local != nil {
 			done()
 			return

@@ -25,7 +25,7 @@ func (v *Homes) answerRows(conn transport.Conn, call *wire.RowsCall) {
 	for i, ask := range call.Asks {
 		id := lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}
 		reads[i] = homelink.Read{Lane: id, From: ask.From, MaxBytes: int(ask.MaxBytes), Doubted: ask.Doubted}
-		v.cfg.History.locate(v.cfg.RowsLoop, &reads[i], func() {
+		v.cfg.History.locate(v.cfg.RowsLoop, []*homelink.Read{&reads[i]}, func() {
 			if left--; left == 0 {
 				transport.Send(conn, replyOf(reads))
 			}
