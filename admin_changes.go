@@ -54,7 +54,7 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 		}
 		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil {
 			c.Topics[i].Private = was.Private && slices.Equal(c.Topics[i].Readers, was.Readers) // only new readers can open it
-			c.Topics[i].Lost, c.Topics[i].FirstLanes, c.Topics[i].Dictionary = was.Lost, was.FirstLanes, was.Dictionary
+			c.Topics[i].Lost, c.Topics[i].FirstLanes, c.Topics[i].Dictionary, c.Topics[i].Deleted = was.Lost, was.FirstLanes, was.Dictionary, was.Deleted
 		}
 		return err
 	})
@@ -82,7 +82,7 @@ func AddDictionary(topic string, samples [][]byte) Change {
 	return change
 }
 
-// DeleteTopic ends a topic that has no group, and removes its events at the next checkpoints. Its name cannot be
+// DeleteTopic ends a topic that has no group, and removes its events once its archives have them. Its name cannot be
 // used again, and it still counts against the limits on topics and lanes.
 func DeleteTopic(name string) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) error {
@@ -223,7 +223,7 @@ func changeNamed[T interface{ GetName() string }](kind, name string, list func(*
 	return Change{apply: func(c *wire.Cluster) error {
 		i := slices.IndexFunc(list(c), func(x T) bool {
 			topic, _ := any(x).(*wire.Topic)
-			return x.GetName() == name && !topic.GetDeleted()
+			return x.GetName() == name && (!topic.GetDeleted() || len(topic.GetArchives()) > 0) // so that a dead archive can be unlisted
 		})
 		if i < 0 {
 			return fmt.Errorf("%s %q %w", kind, name, ErrNotFound)

@@ -36,6 +36,9 @@ type TopicConfig struct {
 	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
 	// OnlyFrom, if set, names a group. The topic then takes only what writers emit as its workers.
 	OnlyFrom string `toml:"only_from,omitempty" json:"only_from,omitzero"`
+	// Archives names the members whose archives retention waits for. They keep its events for ArchiveAge, or if that is zero, for ever.
+	Archives   []string `toml:"archives,omitempty" json:"archives,omitempty"`
+	ArchiveAge Duration `toml:"archive_age,omitempty" json:"archive_age,omitzero"`
 }
 
 // GroupConfig is a group's topic, access list and timeouts. Zero means the default.

@@ -39,6 +39,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	})
 	scrubbing := loop.Named(cfg.Loop.Fork(), "repair")
 	repair.KeepScrubbing(scrubbing, folder, s.Delayed, fatal)
+	(&repair.Archivers{Loop: scrubbing, Trust: cfg.Trust, Self: cfg.Notary.Member, Bundles: folder}).Serve(cfg.Network, cfg.sendBytes(), s.Delayed)
 	followWhileIdle(cfg, s.Serving)
 	return &Store{s, folder}, nil
 }

@@ -44,7 +44,7 @@ func (c Credentials) Profile() (*Profile, error) {
 	if block, _ := pem.Decode(certificate); block != nil {
 		der = block.Bytes
 	}
-	credential, err := newCredential(known.Cluster, c.Member, der, c.Signer, identity.Clients)
+	credential, err := newCredential(known.Cluster, c.Member, der, c.Signer, identity.Clients|identity.Archiver)
 	keys := readingKeysIn(readingKeys)
 	if len(keys) == 0 && len(c.ReadingKeys) > 0 {
 		err = cmp.Or(err, errors.New("ReadingKeys holds no X25519 key in PEM form"))

@@ -40,7 +40,7 @@ func LoadProfile(path string) (*Profile, error) {
 	if err := Read(path, &file); err != nil {
 		return nil, err
 	}
-	id, err := file.load(path, identity.Clients)
+	id, err := file.load(path, identity.Clients|identity.Archiver)
 	if err != nil {
 		return nil, err
 	}

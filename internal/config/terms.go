@@ -82,6 +82,9 @@ type Topic struct {
 	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
 	// OnlyFrom, if set, names a group. The topic then takes only what writers emit as its workers.
 	OnlyFrom string `toml:"only_from,omitempty" json:"only_from,omitzero"`
+	// Archives names the members whose archives retention waits for. They keep its events for ArchiveAge, or if that is zero, for ever.
+	Archives   []string `toml:"archives,omitempty" json:"archives,omitempty"`
+	ArchiveAge Duration `toml:"archive_age,omitempty" json:"archive_age,omitzero"`
 }
 
 // Group lists the members that may work in it. Zero means the default.
@@ -168,7 +171,10 @@ func SettingsOf(s *wire.Settings) Settings {
 
 // TopicOf undoes Topic.Wire.
 func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
-	return Topic{t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers), duration(t.RetentionAge), Size(t.RetentionBytes), string(t.OnlyFrom)}
+	return Topic{
+		t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers), duration(t.RetentionAge), Size(t.RetentionBytes), string(t.OnlyFrom),
+		slices.Concat(MemberNames(c, identity.ArchivesOf(t))), duration(t.ArchiveAge),
+	}
 }
 
 // GroupOf undoes Group.Wire.
@@ -193,12 +199,17 @@ func (s Settings) Wire() *wire.Settings {
 func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
 	writers, writersErr := memberIDs(c, t.Writers)
 	readers, readersErr := memberIDs(c, t.Readers)
-	if err := cmp.Or(writersErr, readersErr); err != nil {
+	archives, archivesErr := memberIDs(c, t.Archives)
+	archives = slices.DeleteFunc(archives, func(id uint32) bool {
+		return identity.IsParticipant(c.Members[id]) && !slices.Contains(t.Archives, c.Members[id].Name)
+	})
+	if err := cmp.Or(writersErr, readersErr, archivesErr); err != nil {
 		return nil, fmt.Errorf("topic %q: %w", t.Name, err)
 	}
 	return &wire.Topic{
 		Id: id, Name: t.Name, Lanes: t.Lanes, Writers: writers, Readers: readers,
 		RetentionAge: t.RetentionAge.Nanoseconds(), RetentionBytes: uint64(t.RetentionBytes), OnlyFrom: []byte(t.OnlyFrom),
+		Archives: identity.ListArchives(archives), ArchiveAge: t.ArchiveAge.Nanoseconds(),
 	}, nil
 }
 

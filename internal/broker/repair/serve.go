@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
@@ -159,6 +160,14 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 		}
 	case wire.RepairAsk_CHECKPOINT:
 		s.readCheckpoint(m, r)
+	default:
+		r.addIndex(st, m)
+	}
+}
+
+// addIndex blocks, and answers an ask for part of a chapter or extract.
+func (r *reply) addIndex(st *datadir.Dir, m *wire.RepairAsk) {
+	switch m.Kind {
 	case wire.RepairAsk_SUMMARY:
 		if summary, err := st.Summary(wire.TopicID(m.Topic), m.Height); err == nil {
 			r.add(summary.Bytes, nil)

@@ -40,7 +40,7 @@ var (
 
 // rolesFor returns the roles of which a request's author needs one. An operation that
 // is not listed is open to nobody.
-func rolesFor(request *wire.Request) identity.Roles {
+func rolesFor(rules identity.Rules, request *wire.Request) identity.Roles {
 	switch request.GetOp().(type) {
 	case *wire.Request_OpenStream:
 		return identity.Relay
@@ -50,6 +50,10 @@ func rolesFor(request *wire.Request) identity.Roles {
 		return identity.Producer
 	case *wire.Request_Propose, *wire.Request_Approve, *wire.Request_Withdraw, *wire.Request_Revoke:
 		return identity.Admin
+	case *wire.Request_Claim:
+		if rules >= identity.FifthRules {
+			return identity.Archivers
+		}
 	case *wire.Request_Ping, *wire.Request_ListProducers, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
 		// The group core knows which of its operations need which role.
 		return identity.Anyone
@@ -62,7 +66,7 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 	if err := c.Admits(r.Peer, now); err != nil {
 		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
 	}
-	roles := rolesFor(r.Body)
+	roles := rolesFor(c.Rules(), r.Body)
 	if roles == 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
 	}
@@ -158,7 +162,7 @@ func (s *State) pending(r *identity.Request, now clock) error {
 // does. To order it and then refuse it would let a stolen key use up its member's share.
 func (s *State) unwelcome(r *identity.Request, now int64) error {
 	// To a build without limits, no block that holds a limited certificate is valid.
-	if s.firstRules() && r.Peer.Limits == "" {
+	if s.firstRules() && r.Peer.Limits == "" && !r.Peer.Roles.Has(identity.Archiver) {
 		return nil
 	}
 	if err := s.cluster.Admits(r.Peer, now); err != nil {

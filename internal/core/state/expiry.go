@@ -27,6 +27,7 @@ type topicHistory struct {
 	removedBy wire.RetentionLimit
 	inner     []*wire.RetentionMark // inside the open step; they have no time yet
 	records   uint64                // what that step's group records count for
+	archives  archives
 }
 
 // Removal is events that one checkpoint took from a topic.
@@ -46,7 +47,7 @@ func (t *topicHistory) after(mark *wire.RetentionMark, disk uint64) uint64 {
 func (t *topicHistory) snapshot() *wire.TopicHistory {
 	return &wire.TopicHistory{
 		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
-		Inner: slices.Clone(t.inner), Records: t.records,
+		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives,
 	}
 }
 
@@ -103,13 +104,29 @@ func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
 	return env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
 }
 
+// expiry returns the more pressing of the limits that the oldest mark is past, given the topic's size.
+func (t *topicHistory) expiry(env group.Env, id wire.TopicID, size uint64) wire.RetentionLimit {
+	switch {
+	case t.pastSize(env, t.disk, size):
+		return wire.RetentionLimit_RETENTION_LIMIT_SIZE
+	case t.pastAge(env, id):
+		return wire.RetentionLimit_RETENTION_LIMIT_AGE
+	}
+	return wire.RetentionLimit_RETENTION_LIMIT_NONE
+}
+
+// free reports whether no group or archive holds the events before the oldest mark, which is past a limit.
+func (t *topicHistory) free(env group.Env, groups *group.Groups, id wire.TopicID, limit wire.RetentionLimit) bool {
+	return t.archived(env, limit) && committedPast(groups, id, t.above[0].GetEnds())
+}
+
 // removeExpired moves each topic's floor to its last mark that is past its age or its size,
-// and that its groups have committed past. Age comes first, since that may leave room for all.
+// and that is free. Age comes first, since that may leave room for all.
 func (m *Machine) removeExpired(env group.Env, out *Outcome) {
 	r := &m.retention
 	remove := func(i int, limit wire.RetentionLimit, expired func(*topicHistory) bool) {
 		var ends []uint64
-		for t := &r.topics[i]; expired(t) && committedPast(m.groups, topicID(i), t.above[0].GetEnds()); t.raise(0) {
+		for t := &r.topics[i]; expired(t) && t.free(env, m.groups, topicID(i), limit); t.raise(0) {
 			ends = t.above[0].GetEnds()
 		}
 		m.startAt(env, i, ends, limit, out)
@@ -146,7 +163,7 @@ func (m *Machine) startAt(env group.Env, index int, offsets []uint64, limit wire
 // A full cluster takes no bytes, so it would otherwise stay full for a whole period.
 func (r *retention) released(env group.Env, groups *group.Groups) bool {
 	for i, limit := range r.sizeLimits(env.Cluster) {
-		if t := &r.topics[i]; t.pastSize(env, t.newest().GetDisk(), limit) && committedPast(groups, topicID(i), t.above[0].GetEnds()) {
+		if t := &r.topics[i]; t.pastSize(env, t.newest().GetDisk(), limit) && t.free(env, groups, topicID(i), wire.RetentionLimit_RETENTION_LIMIT_SIZE) {
 			return true
 		}
 	}
@@ -172,10 +189,14 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 		return nil
 	}
 	t := &r.topics[id-1]
-	return &wire.TopicRetention{
+	d := &wire.TopicRetention{
 		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[id-1], Age: env.Cluster.RetentionAge(id),
-		RemovedBy: t.removedBy, HeldLane: heldLane(groups, id, r.expiredEnds(env)[id-1]),
+		RemovedBy: t.removedBy, HeldLane: heldLane(groups, id, r.expiredEnds(env)[id-1]), Archives: r.standings(env, id),
 	}
+	if o := t.open; env.Cluster.Rules() >= identity.FifthRules {
+		d.Next, d.Checkpoint = &wire.ExtractSeal{After: o.After, Previous: o.Previous}, r.stepStart(t)
+	}
+	return d
 }
 
 // removedSince reports whether a topic's floor is at or after a moment.

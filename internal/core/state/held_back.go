@@ -12,7 +12,7 @@ import (
 // heldBack is, for each topic, whether it takes no events in the block in hand. It is nil if all do.
 type heldBack []bool
 
-// holdBack picks the topics that keep expired events for a group, once the disks have no more room
+// holdBack picks the topics that keep expired events for a group or an archive, once the disks have no more room
 // than the other topics may yet need. Full disks could not tell one topic's bundles from another's.
 func (r *retention) holdBack(env group.Env, groups *group.Groups, room uint64) heldBack {
 	var kept uint64
@@ -37,7 +37,7 @@ func (r *retention) holdBack(env group.Env, groups *group.Groups, room uint64) h
 		t := &r.topics[i]
 		// One within its size takes only what is its own, unless the disks are too small for that.
 		expired := t.pastSize(env, t.disk, limit) || room < kept/farShare && t.pastAge(env, topicID(i))
-		held[i] = expired && !committedPast(groups, topicID(i), t.above[0].GetEnds())
+		held[i] = expired && !t.free(env, groups, topicID(i), wire.RetentionLimit_RETENTION_LIMIT_SIZE)
 	}
 	return held
 }

@@ -51,6 +51,8 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 	case *wire.Request_ListProducers:
 		list, refusal := m.producers.list(env, r.Peer, op.ListProducers)
 		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
+	case *wire.Request_Claim:
+		return &wire.Result{Refusal: m.retention.claim(env, r.Peer, op.Claim)}
 	case *wire.Request_DescribeTopic:
 		info, refusal := m.describeTopic(env, r.Peer, op.DescribeTopic)
 		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}
@@ -63,10 +65,12 @@ func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.Desc
 	if c.Topic(id) == nil {
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
 	}
-	if c.Topic(id).GetDeleted() {
+	// A listed archive must be able to finish a deleted topic, and to store one that it cannot read.
+	archives := c.Archives(peer, id)
+	if c.Topic(id).GetDeleted() && !archives {
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has been deleted", c.Topic(id).GetName())
 	}
-	if !c.MayRead(member, id) && !c.MayWrite(member, id) {
+	if !archives && !c.MayRead(member, id) && !c.MayWrite(member, id) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
 	}
 	if denial := c.TopicDenial(peer, id); denial != nil {

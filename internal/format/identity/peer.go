@@ -22,14 +22,15 @@ const (
 	Worker
 	Reader
 	Admin
+	Archiver
 
-	// Clients is every role that is not a server's.
+	// Clients is every role of a program that uses the log, or of an operator.
 	Clients = Producer | Worker | Reader | Admin
 	// Anyone is for channels that every role may call. No certificate holds it.
-	Anyone = Broker | Relay | Clients
+	Anyone = Broker | Relay | Clients | Archiver
 )
 
-var roleNames = []string{"broker", "relay", "producer", "worker", "reader", "admin"}
+var roleNames = []string{"broker", "relay", "producer", "worker", "reader", "admin", "archiver"}
 
 // Has reports whether r holds any of the given roles.
 func (r Roles) Has(anyOf Roles) bool { return r&anyOf != 0 }
@@ -61,7 +62,7 @@ func ParseRoles(names []string) (Roles, error) {
 		return 0, errors.New("a certificate needs a role")
 	}
 	// A ban spares brokers, so a client must not be able to pass for one.
-	if roles.Has(Broker) && roles.Has(Clients) {
+	if roles.Has(Broker) && roles.Has(Clients|Archiver) {
 		return 0, errors.New("a broker's certificate cannot hold a client's role")
 	}
 	return roles, nil
@@ -124,6 +125,8 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 		return fmt.Errorf("the clients and relays of member %s are banned", m.Name)
 	case p.Limits != "" && c.Rules() < ThirdRules:
 		return fmt.Errorf("certificate %s is limited, which takes version %d of the rules: the cluster needs an upgrade", p.Name, ThirdRules)
+	case p.Roles.Has(Archiver) && c.Rules() < FifthRules:
+		return fmt.Errorf("certificate %s has the role archiver, which takes version %d of the rules: the cluster needs an upgrade", p.Name, FifthRules)
 	}
 	return p.ValidAt(now)
 }

@@ -179,6 +179,7 @@ func unlistLeavers(config *wire.Cluster) {
 	gone := func(m uint32) bool { return int(m) >= len(config.Members) || config.Members[m].Left }
 	for _, t := range config.Topics {
 		t.Readers, t.Writers = slices.DeleteFunc(t.Readers, gone), slices.DeleteFunc(t.Writers, gone)
+		t.Archives = ListArchives(slices.DeleteFunc(ArchivesOf(t), gone))
 	}
 	for _, g := range config.Groups {
 		g.Members = slices.DeleteFunc(g.Members, gone)

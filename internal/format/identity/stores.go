@@ -87,7 +87,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 		}
 	}
 	usesFifthRules := func(t *wire.Topic) bool {
-		return len(t.OnlyFrom) > 0 || len(t.Dictionary) > 0 || t.Deleted || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0
+		return len(t.OnlyFrom) > 0 || len(t.Dictionary) > 0 || t.Deleted || t.Private || len(t.Lost) > 0 || t.FirstLanes > 0 || len(t.Archives) > 0 || t.ArchiveAge != 0
 	}
 	inGroups := slices.ContainsFunc(config.GetGroups(), func(g *wire.Group) bool { return len(g.Paused)+len(g.Bounds) > 0 || g.MayStall > 0 })
 	inMembers := slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return m.Left || len(m.Allowance) > 0 })
@@ -100,6 +100,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 		for _, t := range config.Topics {
 			t.OnlyFrom, t.Dictionary, t.Deleted = nil, nil, false
 			t.Private, t.Lost, t.FirstLanes = false, nil, 0
+			t.Archives, t.ArchiveAge = nil, 0
 		}
 		for _, g := range config.Groups {
 			g.Paused, g.Bounds, g.MayStall = nil, nil, 0

@@ -288,7 +288,7 @@ type Query_Dictionary struct {
 }
 
 type Query_SealOf struct {
-	SealOf uint32 `protobuf:"varint,32,opt,name=seal_of,json=sealOf,proto3,oneof"` // a topic, one of whose steps ends at the height
+	SealOf uint32 `protobuf:"varint,32,opt,name=seal_of,json=sealOf,proto3,oneof"` // a topic, for its last seal as of the checkpoint at the height
 }
 
 type Query_StartOf struct {
@@ -926,9 +926,9 @@ type QueryAnswer struct {
 	Readership *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
 	Chains     [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
 	Dictionary *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
-	// The hash of a step's seal. With it come the topic, its splits, and the hashes of all dictionaries so far.
-	Seal          []byte   `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
-	Dictionaries  [][]byte `protobuf:"bytes,32,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
+	// The hash of a seal, or zeros. With it come the topic, and in lanes its splits and where each archive must start.
+	Seal          []byte `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
+	Time          int64  `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"` // of the checkpoint that was asked about
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,11 +1061,11 @@ func (x *QueryAnswer) GetSeal() []byte {
 	return nil
 }
 
-func (x *QueryAnswer) GetDictionaries() [][]byte {
+func (x *QueryAnswer) GetTime() int64 {
 	if x != nil {
-		return x.Dictionaries
+		return x.Time
 	}
-	return nil
+	return 0
 }
 
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
@@ -1300,7 +1300,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xce\x04\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xbe\x04\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1319,8 +1319,8 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryR\n" +
 	"dictionary\x12\x12\n" +
-	"\x04seal\x18\x1f \x01(\fR\x04seal\x12\"\n" +
-	"\fdictionaries\x18  \x03(\fR\fdictionaries\"\xa1\x03\n" +
+	"\x04seal\x18\x1f \x01(\fR\x04seal\x12\x12\n" +
+	"\x04time\x18  \x01(\x03R\x04time\"\xa1\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +

@@ -78,6 +78,10 @@ func (a *Author) Requests() map[string]func() *wire.Request {
 		"withdraw": func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_Withdraw{Withdraw: &wire.Withdraw{Proposal: a.Proposal}}}
 		},
+		"claim": func() *wire.Request {
+			claim := &wire.ArchiveClaim{Topic: a.Cluster.Group(a.Group).GetTopic(), Era: a.Cluster.Era().Serial, Height: 1, Seal: a.Peer.Key[:]}
+			return &wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(claim)}}
+		},
 		"join": func() *wire.Request {
 			return inGroup(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: a.Group, Name: a.name()}}})
 		},

@@ -75,7 +75,7 @@ var Stream = transport.Channel{
 // Query carries wire.QueryCall up and wire.QueryReply down.
 var Query = transport.Channel{
 	Name:    "tallylog/query/2",
-	Callers: identity.Clients,
+	Callers: identity.Clients | identity.Archiver,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 256 << 10, Queue: 16 << 20},
 	// The largest answer is an event with the leaves of its batch.

@@ -329,16 +329,7 @@ func (f *filed) begin(builds []*building) error {
 		return err
 	}
 	for _, b := range builds {
-		rows := chapter.Rows(read[rowsOf(b).Offset-all.Offset:][:rowsOf(b).Length])
-		b.appended = map[uint32]map[uint32]wire.MemberID{}
-		for i := range rows.Len() {
-			row := rows.At(i)
-			if b.appended[row.Bundle] == nil {
-				b.appended[row.Bundle] = map[uint32]wire.MemberID{}
-			}
-			b.appended[row.Bundle][row.At] = row.Member
-		}
-		b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
+		b.begin(f.Summary, read[rowsOf(b).Offset-all.Offset:][:rowsOf(b).Length])
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func advertiseFlag(cmd *cobra.Command, address *string) {
 
 // rightsFlags adds the flags that say what a certificate's holder may do, and returns their reader.
 func rightsFlags(cmd *cobra.Command) func() (identity.Peer, error) {
-	roles := cmd.Flags().StringSlice("roles", nil, "relay, or any of "+identity.Clients.String())
+	roles := cmd.Flags().StringSlice("roles", nil, "relay, or any of "+(identity.Clients|identity.Archiver).String())
 	limits := map[identity.Kind]*[]string{
 		identity.KindTopic:    cmd.Flags().StringSlice("topics", nil, "limit it to these `TOPIC,...`, and to the groups and producer names given; a last * stands for any ending"),
 		identity.KindGroup:    cmd.Flags().StringSlice("groups", nil, "the `GROUP,...` in which a limited certificate may work"),

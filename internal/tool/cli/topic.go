@@ -92,6 +92,9 @@ func topicFlags(cmd *cobra.Command, topic *tallylog.TopicConfig) {
 	// It keeps writers from adding results that no commit accounts for. It is off, since most topics have plain
 	// producers. Turn it on for a topic of results. See journal/decisions/exactly-once.md.
 	cmd.Flags().StringVar(&topic.OnlyFrom, "only-from", "", "take only what the workers of this `GROUP` emit; '' to take any event")
+	cmd.Flags().StringSliceVar(&topic.Archives, "archives", nil, "the `MEMBERS` whose archives retention waits for, '*' for all with a broker, or '' for none")
+	cmd.Flags().TextVar(&topic.ArchiveAge, "archive-age", tallylog.Duration{}, "the `DURATION` for which archives keep its events, such as 10y; 0 for ever")
+	cmd.Flags().Lookup("archive-age").DefValue = ""
 }
 
 func (a *app) topicCreate() *cobra.Command {
@@ -126,6 +129,8 @@ func (a *app) topicUpdate() *cobra.Command {
 			given(cmd, "retention-age", &topic.RetentionAge, flags.RetentionAge)
 			given(cmd, "retention-bytes", &topic.RetentionBytes, flags.RetentionBytes)
 			given(cmd, "only-from", &topic.OnlyFrom, flags.OnlyFrom)
+			given(cmd, "archives", &topic.Archives, flags.Archives)
+			given(cmd, "archive-age", &topic.ArchiveAge, flags.ArchiveAge)
 		})
 	}))
 }

@@ -17,11 +17,12 @@ type lastBlock struct {
 	versions   control.Versions
 	steady     int64
 	recoveries control.Recoveries
+	archives   [][]*wire.ArchiveStanding
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries})
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives})
 	s.notePing(o.Answers)
 }
 

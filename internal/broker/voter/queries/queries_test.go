@@ -27,6 +27,7 @@ const height = 100
 
 // history has records at rising heights, and gives one height's at each read.
 type history struct {
+	History // for what no test asks
 	records []*wire.GroupRecord
 	floor   uint64
 	err     error

@@ -11,7 +11,7 @@ import (
 // out the latest version and the time, so that brokers at different heights agree.
 func (s *Server) readership(peer identity.Peer, q *wire.ReadershipQuery) (*wire.QueryAnswer, error) {
 	id := lane.ID{Topic: wire.TopicID(q.Event.GetTopic()), Number: q.Event.GetLane()}
-	if denial := s.deny(peer, id.Topic, historyRoles); denial != nil {
+	if denial := s.denyUnlessArchiver(peer, id.Topic); denial != nil {
 		return denial, nil
 	}
 	last := s.last.Load()

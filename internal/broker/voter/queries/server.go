@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -42,6 +43,7 @@ type History interface {
 	EndAt(id lane.ID, height uint64) (uint64, error)
 	HeadAt(id lane.ID, offset uint64) (lane.Head, error)
 	SourceOf(id lane.ID, offset uint64) (datadir.Source, error)
+	SealAt(topic wire.TopicID, height uint64) (_ extract.Link, time int64, _ error)
 }
 
 // Config is what a Server needs.
@@ -217,6 +219,8 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*
 		return s.event(peer, q.Event, bundle)
 	case *wire.Query_Outline:
 		return s.outline(peer, q.Outline)
+	case *wire.Query_SealOf:
+		return s.seal(peer, wire.TopicID(q.SealOf), query.Height)
 	case *wire.Query_StartOf: // the last release asks after a description, which has refused any moved start
 		return &wire.QueryAnswer{}, nil
 	case *wire.Query_Readership:

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// archives says how far each of a topic's listed archives has come, by rising member. It is never changed in place.
+type archives []*wire.ArchiveStanding
+
+func (a archives) index(member wire.MemberID) int {
+	return slices.IndexFunc(a, func(s *wire.ArchiveStanding) bool { return wire.MemberID(s.Member) == member })
+}
+
+// claimedBy returns the height up to which so many archives have claimed, which must be at least one.
+func (a archives) claimedBy(count int) uint64 {
+	if count > len(a) {
+		return 0
+	}
+	heights := make([]uint64, len(a))
+	for i, s := range a {
+		heights[i] = s.Claim.GetHeight()
+	}
+	slices.Sort(heights)
+	return heights[len(a)-count]
+}
+
+// release returns the height up to which archives let history go. If it is pressed for room, f of them are not waited for.
+func (a archives) release(c *identity.Cluster, pressed bool) uint64 {
+	switch {
+	case len(a) == 0:
+		return math.MaxUint64
+	case pressed:
+		return a.claimedBy(max(len(a)-c.Faulty(), 1))
+	}
+	return a.claimedBy(len(a))
+}
+
+// reach returns the last block that has an event before a mark.
+func reach(mark *wire.RetentionMark) uint64 { return max(mark.GetHeight(), mark.GetInside()) }
+
+// archived reports whether archives let the floor move to the oldest mark, once that is past a limit.
+func (t *topicHistory) archived(env group.Env, limit wire.RetentionLimit) bool {
+	return reach(t.above[0]) <= t.archives.release(env.Cluster, limit == wire.RetentionLimit_RETENTION_LIMIT_SIZE || env.Room >= wire.Room_ROOM_LOW)
+}
+
+// followArchives takes up changes of the lists, and notes who lacks a new step.
+func (r *retention) followArchives(env group.Env) {
+	r.listed = make([][]*wire.ArchiveStanding, len(r.topics))
+	for i := range r.topics {
+		t := &r.topics[i]
+		from := t.floor.GetHeight()
+		if n := len(r.firstRulesMarks); n > 0 { // that history has no steps
+			from = max(from, r.firstRulesMarks[n-1].GetHeight())
+		}
+		for _, member := range identity.ArchivesOf(env.Cluster.Topic(topicID(i))) {
+			s := &wire.ArchiveStanding{Member: member, From: from}
+			if known := t.archives.index(wire.MemberID(member)); known >= 0 {
+				s = proto.CloneOf(t.archives[known])
+			}
+			if max(s.Claim.GetHeight(), s.From) < t.open.After {
+				s.LacksSince = cmp.Or(s.LacksSince, env.Time)
+			}
+			r.listed[i] = append(r.listed[i], s)
+		}
+		t.archives = r.listed[i]
+	}
+}
+
+// claim takes a member's word for its own archive. A recovery uses heights again, so a claim counts only in its era.
+func (r *retention) claim(env group.Env, peer identity.Peer, encoded []byte) *wire.Refusal {
+	claim := &wire.ArchiveClaim{}
+	if err := env.Cluster.ArchiverDenial(peer); err != nil {
+		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
+	} else if wire.Decode(encoded, claim) != nil || claim.Topic == 0 || int64(claim.Topic) > int64(len(r.topics)) || len(claim.Seal) != proof.Size {
+		return wire.Refuse(wire.Refusal_INVALID, "the claim names no seal of a topic")
+	}
+	t := &r.topics[claim.Topic-1]
+	newest := claim.Height == t.open.After
+	if claim.Era != env.Cluster.Era().Serial || claim.Height > t.open.After || newest && !bytes.Equal(claim.Seal, t.open.Previous) {
+		return wire.Refuse(wire.Refusal_CONFLICT, "the claim names a step that the topic does not have in this era")
+	}
+	if i := t.archives.index(peer.Member); i >= 0 && claim.Height > t.archives[i].Claim.GetHeight() {
+		s := &wire.ArchiveStanding{Member: uint32(peer.Member), Claim: claim}
+		if !newest {
+			s.LacksSince = max(t.archives[i].LacksSince, min(claim.Time, t.open.Since))
+		}
+		t.archives = slices.Clone(t.archives)
+		t.archives[i] = s
+	}
+	return nil
+}
+
+// standings says how far behind each of a topic's archives is.
+func (r *retention) standings(env group.Env, id wire.TopicID) (all []*wire.ArchiveStanding) {
+	t := &r.topics[id-1]
+	if len(t.archives) == 0 {
+		return nil
+	}
+	limit := t.expiry(env, id, r.sizeLimits(env.Cluster)[id-1])
+	waits := limit != wire.RetentionLimit_RETENTION_LIMIT_NONE && !t.archived(env, limit)
+	for _, s := range t.archives {
+		if s = proto.CloneOf(s); s.LacksSince != 0 {
+			s.Behind, s.Holds = max(env.Time-s.LacksSince, 0), waits && s.Claim.GetHeight() < reach(t.above[0])
+		}
+		all = append(all, s)
+	}
+	return all
+}

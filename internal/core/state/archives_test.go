@@ -1,0 +1,120 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+func archivedBy(members ...uint32) func(*wire.Cluster) {
+	return func(c *wire.Cluster) { c.Topics[0].Archives = identity.ListArchives(members) }
+}
+
+func newestStep(l *statetest.Log) *wire.ArchiveClaim {
+	next := describeTopic(l, 1).GetTopic().GetRetention().GetNext()
+	return &wire.ArchiveClaim{Topic: 1, Era: l.Machine.Era().Serial, Height: next.After, Seal: next.Previous}
+}
+
+func claim(l *statetest.Log, c *wire.ArchiveClaim, members ...wire.MemberID) (refusal *wire.Refusal) {
+	for _, m := range members {
+		refusal = l.Do(l.Keys.Credential(m, identity.Archiver), &wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(c)}}).GetRefusal()
+	}
+	return refusal
+}
+
+func appendLarge(l *statetest.Log, events int) {
+	for range events {
+		l.Append(large(1))
+	}
+}
+
+func wantStart(t *testing.T, l *statetest.Log, when string, want uint64) {
+	t.Helper()
+	restart(t, l)
+	if start := idle(l, 10*time.Second).Lanes.Start(laneID(0)); start != want {
+		t.Fatalf("%s, the lane starts at %d, want %d", when, start, want)
+	}
+}
+
+func TestPastItsAgeAStepWaitsForEveryArchive(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, 64*megabyte, 1000), archivedBy(0, 1, 2, 3, 4))
+	appendLarge(l, 3)
+	first := newestStep(l)
+	appendLarge(l, 2)
+	claim(l, newestStep(l), 0, 1, 2, 3, 5, 6)
+	wantStart(t, l, "with one listed archive silent", 0)
+	for _, s := range describeTopic(l, 1).GetTopic().GetRetention().GetArchives() {
+		if silent := s.Member == 4; s.Holds != silent || (s.Behind > int64(9*time.Second)) != silent {
+			t.Errorf("an archive stands at %v", s)
+		}
+	}
+	claim(l, first, 4, 0)
+	wantStart(t, l, "with the first steps claimed by all", 3)
+	l.Execute(nil, l.Change(archivedBy(0, 1))...)
+	wantStart(t, l, "with the slow one unlisted", 5)
+}
+
+func TestPastItsSizeAStepWaitsForAllButFArchivesAndAtLeastOne(t *testing.T) {
+	for listed, needed := range map[int]int{1: 1, 2: 1, 3: 1, 4: 2, 7: 5} {
+		l := newLog(noGroups, retain(time.Hour, megabyte, 1000), archivedBy([]uint32{0, 1, 2, 3, 4, 5, 6}[:listed]...))
+		appendLarge(l, 5)
+		early := newestStep(l)
+		appendLarge(l, 30)
+		for member := range wire.MemberID(needed) {
+			wantStart(t, l, "with too few claims", 0)
+			claim(l, early, member)
+		}
+		wantStart(t, l, "with enough", 5)
+	}
+}
+
+func TestADeletedTopicGoesOnceItsArchivesHaveIt(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(1))
+	appendLarge(l, 2)
+	last := newestStep(l)
+	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Topics[0].Deleted = true })...)
+	wantStart(t, l, "before the claim", 0)
+	describe := &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: 1}}}
+	if refusal := l.Do(l.Keys.Credential(1, identity.Archiver), describe).GetRefusal(); refusal != nil {
+		t.Errorf("its archiver is refused: %v", refusal)
+	}
+	claim(l, last, 1)
+	wantStart(t, l, "after it", 2)
+}
+
+func TestAClaimMustNameAStepOfThisEra(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(1))
+	appendLarge(l, 2)
+	for _, c := range []struct {
+		spoil func(*wire.ArchiveClaim)
+		want  wire.Refusal_Code
+	}{
+		{func(c *wire.ArchiveClaim) { c.Height++ }, wire.Refusal_CONFLICT},
+		{func(c *wire.ArchiveClaim) { c.Era++ }, wire.Refusal_CONFLICT},
+		{func(c *wire.ArchiveClaim) { c.Seal[0]++ }, wire.Refusal_CONFLICT},
+		{func(c *wire.ArchiveClaim) { c.Seal = nil }, wire.Refusal_INVALID},
+		{func(c *wire.ArchiveClaim) { c.Topic = 2 }, wire.Refusal_INVALID},
+	} {
+		spoilt := newestStep(l)
+		c.spoil(spoilt)
+		wantRefusal(t, claim(l, spoilt, 1), c.want)
+	}
+	asReader := l.Do(l.Keys.Credential(1, identity.Reader), &wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(newestStep(l))}})
+	wantRefusal(t, asReader.GetRefusal(), wire.Refusal_DENIED)
+	wantStart(t, l, "after refused claims", 0)
+}
+
+func TestEarlierRulesKnowNoArchiverAndNoClaim(t *testing.T) {
+	l := newLog(func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) })
+	if peer := l.Keys.Credential(1, identity.Archiver).Peer; l.Keys.Cluster.Admits(peer, peer.NotBefore) == nil {
+		t.Error("an archiver is admitted, whose certificate the last release cannot read")
+	}
+	admin := l.Keys.Credential(1, identity.Admin)
+	got, unknown := l.Do(admin, &wire.Request{Op: &wire.Request_Claim{Claim: []byte{0xff}}}).GetRefusal(), l.Do(admin, &wire.Request{}).GetRefusal()
+	if got.GetCode() != unknown.Code || got.GetReason() != unknown.Reason {
+		t.Errorf("a claim gets %v, and an unknown operation %v", got, unknown)
+	}
+}

@@ -1,0 +1,115 @@
+package datadir
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/payloads"
+)
+
+// PeekBundle returns a bundle, or nil. Unlike ReadBundle, it does not take a false name for damage.
+func (s *Store) PeekBundle(n payloads.Name) []byte {
+	f := finder{Store: s}
+	if at := f.find(&n); at.Exists() && int(at.Size) <= batch.MaxBundleBytes {
+		if b, err := s.log.ReadAny(at.Place); err == nil && b.Ref == n.Ref {
+			return b.Bytes
+		}
+	}
+	return nil
+}
+
+// SealAt names a topic's last step as of a checkpoint at which a kept chapter or extract ends, and gives the checkpoint's time.
+func (h *History) SealAt(topic wire.TopicID, height uint64) (_ extract.Link, time int64, _ error) {
+	for _, from := range []*catalog{h.catalog, h.extracts.catalog(topic)} {
+		if k, ok := from.present().at(height); ok {
+			f, err := from.summary(k)
+			if err != nil {
+				return extract.Link{}, 0, err
+			}
+			for _, seal := range f.Seals {
+				if wire.TopicID(seal.Topic) == topic {
+					return extract.Last(seal), f.Time, nil
+				}
+			}
+			return extract.Link{}, f.Time, nil // the topic is newer
+		}
+	}
+	if height <= h.Floor() {
+		return extract.Link{}, 0, ErrTrimmed
+	}
+	return extract.Link{}, 0, ErrMissing
+}
+
+// Build makes a topic's extract of a chapter in a process that has no folder.
+type Build struct {
+	building
+	chapter *chapter.Summary
+	index   []byte
+	holed   bool
+}
+
+// NewBuild takes one of a chapter's seals, and its body, which may lack other topics' rows.
+// It returns the bundles to give to Add, in order.
+func NewBuild(seal *wire.ExtractSeal, c *chapter.Summary, body []byte) (*Build, []payloads.Name, error) {
+	b := &Build{building: building{seal: seal}, chapter: c, index: body}
+	b.begin(c, b.part(c.RowsOf(wire.TopicID(seal.Topic))))
+	table, names := chapter.Table(b.part(c.Table)), make([]payloads.Name, len(b.left))
+	for i, index := range b.left {
+		if int64(index) >= int64(table.Len()) {
+			return nil, nil, chapter.ErrMalformed
+		}
+		entry := table.At(int(index))
+		names[i] = payloads.Name{Ref: entry.Ref, Size: entry.Size, Index: index, Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: c.Hash}}
+	}
+	return b, names, nil
+}
+
+func (b *Build) part(s chapter.Span) []byte { return b.index[s.Offset:][:s.Length] }
+
+// Add takes the next bundle, or nil if no server has it.
+func (b *Build) Add(stored []byte) {
+	index, topic := b.left[0], wire.TopicID(b.seal.Topic)
+	entry := chapter.Table(b.part(b.chapter.Table)).At(int(index))
+	if bundle, err := parseStored(stored, entry.Ref); err == nil {
+		b.add(bundle, entry, b.appended[index])
+	} else {
+		if rows := b.chapter.RowsOf(topic); !b.holed {
+			b.holed, b.events = true, b.chapter.Stretches(rows, b.part(rows), among(b.left))
+		}
+		b.extractor.AddLost(entry.Block, chapter.Digests(b.part(b.chapter.Digests)).Of(index, topic), b.events[index])
+	}
+	b.left = b.left[1:]
+}
+
+// Finish gives ErrMissing if the extract lacks an event that is not voted lost.
+func (b *Build) Finish(voted lost.Set) (*chapter.Summary, []byte, error) {
+	for _, r := range b.chapter.Records {
+		b.extractor.AddRecords(b.part(r.Span))
+	}
+	summary, body, err := b.extractor.Finish()
+	if b.holed && err == nil {
+		summary, body, err = chapter.CheckExtract(summary, body, nil, voted)
+	}
+	if b.holed && err != nil {
+		err = ErrMissing
+	}
+	return summary, body, err
+}
+
+// begin takes the topic's rows in a chapter.
+func (b *building) begin(c *chapter.Summary, rows chapter.Rows) {
+	b.appended = map[uint32]map[uint32]wire.MemberID{}
+	for i := range rows.Len() {
+		row := rows.At(i)
+		if b.appended[row.Bundle] == nil {
+			b.appended[row.Bundle] = map[uint32]wire.MemberID{}
+		}
+		b.appended[row.Bundle][row.At] = row.Member
+	}
+	b.extractor, b.left = chapter.NewExtractor(b.seal, c), slices.Sorted(maps.Keys(b.appended))
+}
