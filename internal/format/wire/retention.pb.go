@@ -376,7 +376,8 @@ type TopicRetention struct {
 	RemovedBy  RetentionLimit         `protobuf:"varint,4,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"` // when events last went
 	HeldLane   *uint32                `protobuf:"varint,5,opt,name=held_lane,json=heldLane,proto3,oneof" json:"held_lane,omitempty"`                           // has expired events that a group has not committed
 	// The rest are from the fifth rules.
-	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"` // of the open step, with only its number, the link to the last seal, and the peaks over all those
+	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`              // of the open step, with only its link to the last one
+	Checkpoint    uint64             `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the height at which that step began
 	Archives      []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -452,6 +453,13 @@ func (x *TopicRetention) GetNext() *ExtractSeal {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *TopicRetention) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
 }
 
 func (x *TopicRetention) GetArchives() []*ArchiveStanding {
@@ -545,6 +553,7 @@ type ArchiveStanding struct {
 	Member     uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Claim      *ArchiveClaim          `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // its latest, if any
 	LacksSince int64                  `protobuf:"varint,3,opt,name=lacks_since,json=lacksSince,proto3" json:"lacks_since,omitempty"` // the block time from which it has lacked a step, or 0 if it has all
+	From       uint64                 `protobuf:"varint,6,opt,name=from,proto3" json:"from,omitempty"`                               // the topic's floor when it was listed, above which it must have every step
 	// The state does not keep these.
 	Behind        int64 `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"` // how long ago that was
 	Holds         bool  `protobuf:"varint,5,opt,name=holds,proto3" json:"holds,omitempty"`   // expired events are kept for it
@@ -603,6 +612,13 @@ func (x *ArchiveStanding) GetLacksSince() int64 {
 	return 0
 }
 
+func (x *ArchiveStanding) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 func (x *ArchiveStanding) GetBehind() int64 {
 	if x != nil {
 		return x.Behind
@@ -649,7 +665,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xad\x02\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xcd\x02\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -659,7 +675,10 @@ const file_retention_proto_rawDesc = "" +
 	"\n" +
 	"removed_by\x18\x04 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\x12 \n" +
 	"\theld_lane\x18\x05 \x01(\rH\x00R\bheldLane\x88\x01\x01\x12)\n" +
-	"\x04next\x18\x06 \x01(\v2\x15.tallylog.ExtractSealR\x04next\x125\n" +
+	"\x04next\x18\x06 \x01(\v2\x15.tallylog.ExtractSealR\x04next\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\b \x01(\x04R\n" +
+	"checkpoint\x125\n" +
 	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchivesB\f\n" +
 	"\n" +
 	"_held_lane\"v\n" +
@@ -668,12 +687,13 @@ const file_retention_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\"\xa6\x01\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\"\xba\x01\n" +
 	"\x0fArchiveStanding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.tallylog.ArchiveClaimR\x05claim\x12\x1f\n" +
 	"\vlacks_since\x18\x03 \x01(\x03R\n" +
-	"lacksSince\x12\x16\n" +
+	"lacksSince\x12\x12\n" +
+	"\x04from\x18\x06 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\x03R\x06behind\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds*]\n" +
 	"\x0eRetentionLimit\x12\x18\n" +
