@@ -45,6 +45,19 @@ func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
 	return number
 }
 
+// BytesThrough returns those of the segments that Trim would release at a floor.
+func (l *Log) BytesThrough(floor uint64) (bytes int64) {
+	all := l.series.All()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, seg := range all {
+		if u := l.uses[seg.Number]; seg.Number < l.settled().Segment && u.lastHeight <= floor && u.loose == 0 {
+			bytes += seg.Size
+		}
+	}
+	return bytes
+}
+
 // Copy writes bundles again for the chapter at a height, and returns their new places. Errors are as for Append.
 func (l *Log) Copy(bundles []*batch.Bundle, height uint64) (places []Place, err error) {
 	err = l.store(bundles, func(_ *batch.Bundle, p Place) {

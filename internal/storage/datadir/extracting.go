@@ -361,7 +361,8 @@ func (s *Dir) makeRoom(size int64, freesChapter bool) error {
 			continue
 		}
 		bundles, _ := s.Bundles.log.Bytes()
-		if freesChapter && s.reserve.inodesLeft() > checkpointInodes && s.extracting.loan.take(size, s.reserve, bundles) {
+		due := s.Bundles.log.BytesThrough(s.History.extracts.floors.Load().GetChapters())
+		if freesChapter && s.reserve.inodesLeft() > checkpointInodes && s.extracting.loan.take(size, s.reserve, bundles, due) {
 			return nil
 		}
 		return ErrFull

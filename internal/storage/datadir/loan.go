@@ -8,8 +8,9 @@ type loan struct {
 }
 
 // take reports whether an extract may have so many bytes. Half of what the reserve had left
-// stays for checkpoints, however little that was.
-func (l *loan) take(size int64, r *reserve, bundles int64) bool {
+// stays for checkpoints, however little that was. A quarter is enough if the segments
+// that wait only for extracts, which have the bytes that are due, will pay it all back.
+func (l *loan) take(size int64, r *reserve, bundles, due int64) bool {
 	s := r.lastSeen()
 	if bundles < l.bundles {
 		l.owed = 0
@@ -17,7 +18,7 @@ func (l *loan) take(size int64, r *reserve, bundles int64) bool {
 	// No more is owed than the reserve lacks. Segments may have come back, and filled again, between two calls.
 	l.owed, l.bundles = min(l.owed, max(-s.room(), 0)), bundles
 	owed, left := l.owed+size-max(s.room(), 0), s.free+r.size.Load()-size
-	if owed > left {
+	if owed > max(left, min(3*left, due)) {
 		return false
 	}
 	l.owed = owed
