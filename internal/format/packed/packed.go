@@ -7,7 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -27,12 +27,42 @@ var ErrDamaged = fmt.Errorf("%w: its compressed value is damaged or too large", 
 
 // Dictionary is safe for concurrent use. A nil one packs nothing, and finds every packed value damaged.
 type Dictionary struct {
-	Number lane.DictionaryNumber
-	Hash   [sha256.Size]byte
-	id     uint32
-	// A pool makes only as many encoders as run at once, and each has large tables.
-	encoders sync.Pool
-	decoder  *zstd.Decoder // nil if the bytes are no dictionary
+	Number   lane.DictionaryNumber
+	Hash     [sha256.Size]byte
+	id       uint32
+	usable   bool
+	encoders stack[*encoder]
+	decoders stack[*decoder]
+}
+
+// stack lends what was last used, whose large tables are likeliest to be in the processor's cache. A sync.Pool would keep one for each processor.
+type stack[T any] struct {
+	make func() T
+	mu   sync.Mutex
+	idle []T
+}
+
+func (s *stack[T]) get() T {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.idle) - 1; last >= 0 {
+		defer func() { s.idle = s.idle[:last] }()
+		return s.idle[last]
+	}
+	return s.make()
+}
+
+func (s *stack[T]) put(one T) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.idle) < runtime.NumCPU() {
+		s.idle = append(s.idle, one)
+	}
+}
+
+type decoder struct {
+	*zstd.Decoder
+	frame []byte
 }
 
 type encoder struct {
@@ -45,8 +75,13 @@ func Load(number lane.DictionaryNumber, dictionary []byte) *Dictionary {
 	d := &Dictionary{Number: number, Hash: sha256.Sum256(dictionary)}
 	if info, err := zstd.InspectDictionary(dictionary); err == nil {
 		d.id = info.ID()
-		d.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderDicts(dictionary), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
-		d.encoders.New = func() any {
+		d.decoders.make = func() *decoder {
+			r, _ := zstd.NewReader(nil, zstd.WithDecoderDicts(dictionary), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(1))
+			return &decoder{Decoder: r}
+		}
+		d.decoders.put(d.decoders.make())
+		d.usable = d.decoders.idle[0].Decoder != nil
+		d.encoders.make = func() *encoder {
 			e, _ := zstd.NewWriter(nil, zstd.WithEncoderDict(dictionary), zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
 				zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
 			return &encoder{Encoder: e}
@@ -56,7 +91,7 @@ func Load(number lane.DictionaryNumber, dictionary []byte) *Dictionary {
 }
 
 // Usable reports whether its bytes are a dictionary.
-func (d *Dictionary) Usable() bool { return d != nil && d.decoder != nil }
+func (d *Dictionary) Usable() bool { return d != nil && d.usable }
 
 // Pack gives an event a packed value, unless that would be no shorter, or would break a limit.
 func (d *Dictionary) Pack(f *lane.Fields) {
@@ -64,8 +99,8 @@ func (d *Dictionary) Pack(f *lane.Fields) {
 	if !d.Usable() || len(f.Value) <= overhead || f.Size() > lane.MaxEventSize {
 		return
 	}
-	e := d.encoders.Get().(*encoder)
-	defer d.encoders.Put(e)
+	e := d.encoders.get()
+	defer d.encoders.put(e)
 	e.frame = e.EncodeAll(f.Value, e.frame[:0])
 	blocks, err := new(zstd.Header).DecodeAndStrip(e.frame)
 	if size := overhead + len(blocks); err == nil && size < len(f.Value) && len(f.Value) <= lane.MaxGrowth*size {
@@ -88,9 +123,11 @@ func (d *Dictionary) Unpack(e lane.Event) (lane.Event, error) {
 	if !marked {
 		return nil, ErrDamaged
 	}
-	frame := slices.Concat(frameStart, binary.LittleEndian.AppendUint64(nil, uint64(length)<<32|uint64(d.id)), blocks)
+	r := d.decoders.get()
+	defer d.decoders.put(r)
+	r.frame = append(binary.LittleEndian.AppendUint64(append(r.frame[:0], frameStart...), uint64(length)<<32|uint64(d.id)), blocks...)
 	plain, room := e.WithRoomForValue(length)
-	got, err := d.decoder.DecodeAll(frame, room[:0])
+	got, err := r.DecodeAll(r.frame, room[:0])
 	if err != nil || len(got) != length {
 		return nil, ErrDamaged
 	}

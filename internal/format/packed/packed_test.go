@@ -107,10 +107,15 @@ func FuzzUnpack(f *testing.F) {
 	})
 }
 
+// Many clients take turns, since each one's tables leave the processor's cache between its events.
 func BenchmarkPayment(b *testing.B) {
-	d, values := packed.Load(1, storedDictionary), payments(9, 1000)
+	var clients [50]*packed.Dictionary
+	for i := range clients {
+		clients[i] = packed.Load(1, storedDictionary)
+	}
+	values := payments(9, 1000)
 	for i := 0; b.Loop(); i++ {
-		f := lane.Fields{Value: values[i%len(values)]}
+		d, f := clients[i/2%len(clients)], lane.Fields{Value: values[i%len(values)]}
 		d.Pack(&f)
 		if _, err := d.Unpack(f.Append(nil)); err != nil {
 			b.Fatal(err)
