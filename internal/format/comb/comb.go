@@ -50,12 +50,14 @@ type Claim struct {
 
 // Confirm reports whether all the claims are confirmed. They share one inversion, and nothing is left to chance.
 func Confirm(claims []Claim) bool {
-	var sums [4 * width]point
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	sums := &w.sums
 	for len(claims) > 0 {
 		some := claims[:min(len(claims), len(sums))]
 		claims = claims[len(some):]
 		for i := 0; i < len(some); i += width {
-			if !sum(some[i:min(i+width, len(some))], sums[i:]) {
+			if !w.sum(some[i:min(i+width, len(some))], sums[i:]) {
 				return false
 			}
 		}
@@ -72,18 +74,26 @@ func Confirm(claims []Claim) bool {
 // width is how many signatures are summed at once.
 const width = 8
 
+// workspace would otherwise grow the stack of each connection's reader.
+type workspace struct {
+	sums  [4 * width]point
+	terms [width]terms
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
 // sum finds the points that signatures' first halves should encode. It returns false if one is malformed.
-func sum(claims []Claim, sums []point) bool {
-	var all [width]terms
+func (w *workspace) sum(claims []Claim, sums []point) bool {
+	all := w.terms[:len(claims)]
 	for i, c := range claims {
 		if !c.choose(&all[i]) {
 			return false
 		}
 	}
 	if wide {
-		sumWide(all[:len(claims)], sums)
+		sumWide(all, sums)
 	} else {
-		sumNarrow(all[:len(claims)], sums)
+		sumNarrow(all, sums)
 	}
 	return true
 }

@@ -24,7 +24,7 @@ type table struct {
 var half = scalar.New().Invert(scalar.NewFromUint64(2))
 
 func newTable(s shape, tooth point) *table {
-	t, weight := &table{shape: s}, scalar.One()
+	t, weight, step := &table{shape: s}, scalar.One(), scalar.NewFromUint64(1<<s.rounds)
 	points := make([]point, 0, 2*combs*s.teeth)
 	for range combs * s.teeth {
 		for round := range s.rounds {
@@ -32,8 +32,8 @@ func newTable(s shape, tooth point) *table {
 				points = append(points, tooth)
 			}
 			tooth.double()
-			weight.Add(weight, weight)
 		}
+		weight.Mul(weight, step)
 	}
 	t.offset.Mul(weight.Sub(weight, scalar.One()), half)
 	teeth, sums := addends(points), make([]point, 0, combs<<(s.teeth-1))

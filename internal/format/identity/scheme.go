@@ -63,9 +63,13 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 // the latest busyKeys. So tables take 100 MB at most, and making them adds at most a third to the checks that earned them.
 const tableAfter, busyKeys = 16, 4096
 
+// The first earlyTables keys need only sign twice, so that a client has its brokers' before any load begins.
+const earlyTables = 1024
+
 type ed25519Scheme struct {
 	verifier *cache.Verifier
 	busy     *lru.Cache[PublicKey, *busyKey]
+	repeated *atomic.Int64 // keys that have signed twice
 }
 
 type busyKey struct {
@@ -75,7 +79,7 @@ type busyKey struct {
 
 func newEd25519() Scheme {
 	busy, _ := lru.New[PublicKey, *busyKey](busyKeys) // fails only for a size below one
-	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), busy}
+	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), busy, new(atomic.Int64)}
 }
 
 func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
@@ -104,11 +108,15 @@ func (s ed25519Scheme) Verify(claims ...Claim) bool {
 	}
 	for _, c := range others {
 		s.busy.ContainsOrAdd(c.Key, new(busyKey))
-		if key, known := s.busy.Peek(c.Key); known && key.signed.Add(1) == tableAfter {
+		if key, known := s.busy.Peek(c.Key); known && key.table.Load() == nil && s.earns(key.signed.Add(1)) {
 			key.table.Store(comb.NewKey(c.Key))
 		}
 	}
 	return true
+}
+
+func (s ed25519Scheme) earns(signed int64) bool {
+	return signed == tableAfter || signed == 2 && s.repeated.Add(1) <= earlyTables
 }
 
 func (s ed25519Scheme) verifyInFull(claims []Claim) bool {
