@@ -10,6 +10,7 @@
 package extract
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -26,6 +27,18 @@ type Appended struct {
 	*batch.Batch
 	Member wire.MemberID
 	Block
+}
+
+// Facts returns one of the batch's events, with the rest of what its producer signed.
+func (b Appended) Facts(index int) *wire.EventFacts {
+	facts := &wire.EventFacts{
+		Event: b.Events[index].Event, Member: uint32(b.Member), Height: b.Height, Time: b.Time, Trailer: b.Trailer.Append(nil),
+		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(), Readership: b.Readership,
+	}
+	for i := range b.Events {
+		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)
+	}
+	return facts
 }
 
 // Block is the block that ordered a batch.
@@ -62,6 +75,20 @@ func (p Places) With(index int, offset uint64) Places {
 	return binary.AppendUvarint(binary.AppendUvarint(p, uint64(index)), offset)
 }
 
+// Has reports whether untrusted places say that the event at an index went to an offset.
+func (p Places) Has(index int, offset uint64) bool {
+	for want := Places(nil).With(index, offset); !bytes.HasPrefix(p, want); {
+		for range 2 {
+			_, size := binary.Uvarint(p)
+			if size <= 0 {
+				return false
+			}
+			p = p[size:]
+		}
+	}
+	return true
+}
+
 // Digest is what a chapter's index keeps of one topic's part of a batch. It stands for the batch if that is lost.
 type Digest struct {
 	Bundle uint32 // among those of its block or chapter
@@ -72,26 +99,39 @@ type Digest struct {
 // AddBatch notes a batch, given the places of its events of the open seal's topic. It returns the
 // batch's digest, which is zero for a seal without trees.
 func AddBatch(open *wire.ExtractSeal, b Appended, places Places) proof.Hash {
-	var numbers [20]byte
-	le.PutUint32(numbers[:], uint32(b.Member))
-	le.PutUint64(numbers[4:], b.Height)
-	le.PutUint64(numbers[12:], uint64(b.Time))
 	if !HasTrees(open) {
+		numbers := b.numbers(b.Member)
 		sum := proof.Sum(proof.KindExtractBatch, fixed(open.Batches), b.Hash[:], b.Signature(), numbers[:])
 		open.Batches = sum[:]
 		return proof.Hash{}
 	}
-	digest := proof.Sum(proof.KindBatchDigest, b.Hash[:], b.Signature(), numbers[:], places)
+	digest := b.Digest(b.Hash, b.Signature(), b.Member, places)
 	AddDigest(open, digest, b.Block)
 	return digest
 }
 
-// AddDigest is AddBatch for a seal with trees. The leaf has the block again, so that a lost batch's is proved too.
+func (b Block) numbers(member wire.MemberID) (numbers [20]byte) {
+	le.PutUint32(numbers[:], uint32(member))
+	le.PutUint64(numbers[4:], b.Height)
+	le.PutUint64(numbers[12:], uint64(b.Time))
+	return numbers
+}
+
+// Digest returns that of one topic's part of a batch in the block.
+func (b Block) Digest(batch proof.Hash, signature []byte, member wire.MemberID, places Places) proof.Hash {
+	numbers := b.numbers(member)
+	return proof.Sum(proof.KindBatchDigest, batch[:], signature, numbers[:], places)
+}
+
+// Leaf returns a digest's in its seal. It has the block again, so that a lost batch's is proved too.
+func (b Block) Leaf(digest proof.Hash) proof.Hash {
+	numbers := b.numbers(0)
+	return proof.Sum(proof.KindSealBatch, digest[:], numbers[4:])
+}
+
+// AddDigest is AddBatch for a seal with trees.
 func AddDigest(open *wire.ExtractSeal, digest proof.Hash, b Block) {
-	var numbers [16]byte
-	le.PutUint64(numbers[:], b.Height)
-	le.PutUint64(numbers[8:], uint64(b.Time))
-	open.Batches = proof.Peaks(open.Batches).With(open.BatchCount, proof.Sum(proof.KindSealBatch, digest[:], numbers[:]))
+	open.Batches = proof.Peaks(open.Batches).With(open.BatchCount, b.Leaf(digest))
 	open.BatchCount++
 }
 
@@ -147,6 +187,16 @@ func earlier(seal *wire.ExtractSeal) []byte {
 		return fixed(peaks.Root().OrNil())
 	}
 	return nil
+}
+
+// Root returns that of the tree over a true numbered seal and all before it.
+func Root(seal *wire.ExtractSeal) proof.Hash {
+	return proof.Peaks(slices.Clone(seal.Earlier)).With(seal.Number-1, Last(seal).Hash).Root()
+}
+
+// Is reports whether an untrusted seal has a hash. An empty one would pass for the one before it.
+func Is(seal *wire.ExtractSeal, hash proof.Hash) bool {
+	return seal.GetDisk() > 0 && Last(seal).Hash == hash
 }
 
 // Last names a seal's extract, or the one before if the topic got nothing.

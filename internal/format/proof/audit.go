@@ -9,11 +9,19 @@ import (
 // Subtrees gives the root of the full subtree over the leaves from index<<level on, in a tree that Peaks would grow.
 type Subtrees func(level int, index uint64) Hash
 
-// Over returns the subtrees of some leaves, joined.
-func Over(leaves []byte) (s Subtrees) {
+// Then is Above, given all the later leaves.
+func (p Peaks) Then(count uint64, leaves []Hash) Subtrees {
+	return p.Above(count, maxDepth, func(_ int, index uint64) Hash { return leaves[index-count] })
+}
+
+// Above returns the subtrees of a tree whose first leaves are known only by their peaks, which must fit. It takes
+// those of every stride-th level from stored, and joins the others. It is not for subtrees below a peak.
+func (p Peaks) Above(count uint64, stride int, stored Subtrees) (s Subtrees) {
 	return func(level int, index uint64) Hash {
-		if level == 0 {
-			return Hash(leaves[index*Size:])
+		if (index+1)<<level <= count {
+			return Hash(p[Size*bits.OnesCount64(count>>(level+1)):])
+		} else if level%stride == 0 {
+			return stored(level, index)
 		}
 		return s.Joined(level, index)
 	}

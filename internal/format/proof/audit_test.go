@@ -7,12 +7,12 @@ import (
 )
 
 func TestAnAuditPathProvesOneLeafAtOneIndex(t *testing.T) {
-	var leaves []byte
+	var leaves []proof.Hash
 	var peaks proof.Peaks
 	for count := uint64(1); count < 40; count++ {
 		last := proof.Sum(proof.KindSeal, []byte{byte(count)})
-		leaves, peaks = append(leaves, last[:]...), peaks.With(count-1, last)
-		tree, root := proof.Over(leaves), peaks.Root()
+		leaves, peaks = append(leaves, last), peaks.With(count-1, last)
+		tree, root := proof.Peaks{}.Then(0, leaves), peaks.Root()
 		if tree.Root(0, count) != root {
 			t.Fatalf("%d leaves have another root than their peaks", count)
 		}

@@ -19,6 +19,11 @@ type skipped struct {
 	places  extract.Places // of the events that the first batch here lacks
 }
 
+// Skipped returns the peaks over the batches that a cut extract lacks, their number, and the places that its first one lacks.
+func (s *Summary) Skipped() (proof.Peaks, uint64, extract.Places) {
+	return s.skipped.batches, s.skipped.count, slices.Clip(s.skipped.places)
+}
+
 // resume starts after what a summary, which may be a peer's, says is skipped.
 func (x *Extractor) resume(s skipped) {
 	switch trees := extract.HasTrees(x.got); {

@@ -91,7 +91,7 @@ func (x *Extractor) seal(b extract.Appended) proof.Hash {
 
 // AddRecords takes the next records, and keeps those of the topic.
 func (x *Extractor) AddRecords(records Records) {
-	err := records.each(func(record *wire.GroupRecord, encoded []byte) {
+	err := records.Each(func(record *wire.GroupRecord, encoded []byte) {
 		if record.Topic == x.want.Topic {
 			extract.AddRecord(x.got, encoded)
 			x.draft.addRecord(record.Height, encoded)
@@ -122,6 +122,15 @@ func (x *Extractor) Finish() (*Summary, []byte, error) {
 // ParseExtractSummary reads a peer's summary of the extract that a link names. Only its
 // seal is then known to be true, and that its body is not too large. See CheckExtract.
 func ParseExtractSummary(b []byte, topic wire.TopicID, link extract.Link) (*Summary, error) {
+	s, err := ParseSealedSummary(b, link.Hash)
+	if err == nil && (s.Topic != topic || s.Seals[0].Height != link.Height) {
+		return nil, ErrUnsealed
+	}
+	return s, err
+}
+
+// ParseSealedSummary is ParseExtractSummary, given only the hash of the seal.
+func ParseSealedSummary(b []byte, seal proof.Hash) (*Summary, error) {
 	if err := wire.DecodeAtMost(maxSummaryFields, b, &wire.ChapterSummary{}); err != nil {
 		return nil, ErrMalformed
 	}
@@ -129,8 +138,7 @@ func ParseExtractSummary(b []byte, topic wire.TopicID, link extract.Link) (*Summ
 	if err != nil {
 		return nil, err
 	}
-	// An empty seal would pass for the extract that it names as its previous one.
-	if s.Topic != topic || s.Seals[0].Disk == 0 || extract.Last(s.Seals[0]) != link || uint64(s.BodySize) > s.Seals[0].Disk {
+	if s.Topic == 0 || uint32(s.Topic) != s.Seals[0].Topic || !extract.Is(s.Seals[0], seal) || uint64(s.BodySize) > s.Seals[0].Disk {
 		return nil, ErrUnsealed
 	}
 	return s, nil

@@ -169,6 +169,9 @@ func (r Rows) At(i int) Row {
 	}
 }
 
+// Set undoes At.
+func (r Rows) Set(i int, row Row) { row.put(r[i*RowSize:]) }
+
 // Records is the encoded group records of some whole blocks.
 type Records []byte
 
@@ -178,13 +181,14 @@ func (r Records) with(encoded []byte) Records {
 
 // Decode returns the records.
 func (r Records) Decode() (records []*wire.GroupRecord, err error) {
-	if err := r.each(func(record *wire.GroupRecord, _ []byte) { records = append(records, record) }); err != nil {
+	if err := r.Each(func(record *wire.GroupRecord, _ []byte) { records = append(records, record) }); err != nil {
 		return nil, err
 	}
 	return records, nil
 }
 
-func (r Records) each(visit func(record *wire.GroupRecord, encoded []byte)) error {
+// Each visits the records in order.
+func (r Records) Each(visit func(record *wire.GroupRecord, encoded []byte)) error {
 	for len(r) > 0 {
 		if len(r) < 4 || int64(le.Uint32(r)) > int64(len(r)-4) {
 			return ErrMalformed
