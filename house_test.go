@@ -32,12 +32,13 @@ var below = map[string][]string{
 	"client":   {"format", "host", "core", "protocol"},
 	"relay":    {"format", "host", "core", "protocol", "client"},
 	"storage":  {"format", "host", "core"},
+	"archive":  {"format", "host", "core", "protocol", "client", "storage"},
 	"broker":   {"format", "host", "core", "protocol", "client", "relay", "storage"},
-	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "storage", "broker"},
+	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "storage", "broker", "archive"},
 	"sdk":      {"format", "host", "core", "config", "protocol", "client"},
-	public:     {"format", "host", "core", "config", "protocol", "client", "sdk"},
+	public:     {"format", "host", "core", "config", "protocol", "client", "sdk", "archive"},
 	"kafka":    {"format", "host", "core", "config", "protocol", "client", "sdk", public},
-	"tool":     {"format", "host", "core", "config", "protocol", "client", "storage", "broker", "server", "sdk", public, "kafka"},
+	"tool":     {"format", "host", "core", "config", "protocol", "client", "storage", "broker", "server", "sdk", public, "kafka", "archive"},
 }
 
 type goPackage struct {

@@ -122,7 +122,9 @@ func appendOrigins(b []byte, rows chapter.Rows, entry func(chapter.Row) (lane.Ev
 }
 
 func (w whole) appendBatches(b []byte, gaps []gap) []byte {
-	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(uint64(a.batch)<<32|uint64(a.at), uint64(b.batch)<<32|uint64(b.at)) })
+	slices.SortFunc(gaps, func(a, b gap) int {
+		return cmp.Compare(uint64(a.batch)<<32|uint64(a.at), uint64(b.batch)<<32|uint64(b.at))
+	})
 	b = append(b, w.table()...)
 	piece := func(bytes []byte, next uint32) {
 		b = binary.AppendUvarint(append(binary.AppendUvarint(b, uint64(len(bytes))), bytes...), uint64(next))

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
-	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/lost"
@@ -152,7 +151,7 @@ func timeless(c *identity.Cluster) *identity.Cluster { return c.In(&identity.Era
 
 func vouched(c *identity.Cluster, d identity.Domain, s *wire.ArchiveSigned) bool {
 	peer, err := c.Authenticate(wire.MemberID(s.Member), s.Certificate)
-	return err == nil && peer.Roles.Has(identity.Archiver) && !c.Revoked(peer) && timeless(c).Verify(peer.Key, d, s.Body, s.Signature)
+	return err == nil && peer.Roles.Has(identity.Archivers) && !c.Revoked(peer) && timeless(c).Verify(peer.Key, d, s.Body, s.Signature)
 }
 
 // Step reads the front of one of the steps [First, End).
@@ -199,5 +198,14 @@ func (t *Topic) Search(ctx context.Context, holds func(*Step) bool) (uint64, err
 	return from, nil
 }
 
-var _ = extract.Last
-func indexesFit(*wire.ArchiveHead) bool { return true }
+// indexesFit reports whether a head's indexes are in order, and of steps that it has had.
+func indexesFit(h *wire.ArchiveHead) bool {
+	var end uint64
+	for _, x := range h.Indexes {
+		if x.First < end || x.First >= x.End || x.End-x.First > 1<<16 || x.Depth > 3 {
+			return false
+		}
+		end = x.End
+	}
+	return end <= h.End
+}

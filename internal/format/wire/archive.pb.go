@@ -109,6 +109,8 @@ type ArchiveHead struct {
 	Indexes       []*ArchiveIndex        `protobuf:"bytes,14,rep,name=indexes,proto3" json:"indexes,omitempty"`       // in order; a step may be in none
 	Spent         []string               `protobuf:"bytes,15,rep,name=spent,proto3" json:"spent,omitempty"`           // objects that only earlier heads need
 	Topics        []string               `protobuf:"bytes,16,rep,name=topics,proto3" json:"topics,omitempty"`         // all that the archive has
+	Losses        []*AttestedSeal        `protobuf:"bytes,17,rep,name=losses,proto3" json:"losses,omitempty"`         // earlier answers, with lost events that the topic no longer lists
+	Groups        []string               `protobuf:"bytes,18,rep,name=groups,proto3" json:"groups,omitempty"`         // that the topic has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,20 @@ func (x *ArchiveHead) GetSpent() []string {
 func (x *ArchiveHead) GetTopics() []string {
 	if x != nil {
 		return x.Topics
+	}
+	return nil
+}
+
+func (x *ArchiveHead) GetLosses() []*AttestedSeal {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *ArchiveHead) GetGroups() []string {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -672,7 +688,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x90\x04\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xd8\x04\n" +
 	"\vArchiveHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12$\n" +
 	"\x05chain\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05chain\x122\n" +
@@ -690,7 +706,9 @@ const file_archive_proto_rawDesc = "" +
 	"\x06fringe\x18\r \x03(\fR\x06fringe\x120\n" +
 	"\aindexes\x18\x0e \x03(\v2\x16.tallylog.ArchiveIndexR\aindexes\x12\x14\n" +
 	"\x05spent\x18\x0f \x03(\tR\x05spent\x12\x16\n" +
-	"\x06topics\x18\x10 \x03(\tR\x06topics\"\xb8\x01\n" +
+	"\x06topics\x18\x10 \x03(\tR\x06topics\x12.\n" +
+	"\x06losses\x18\x11 \x03(\v2\x16.tallylog.AttestedSealR\x06losses\x12\x16\n" +
+	"\x06groups\x18\x12 \x03(\tR\x06groups\"\xb8\x01\n" +
 	"\fArchiveIndex\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12/\n" +
@@ -760,18 +778,19 @@ var file_archive_proto_depIdxs = []int32{
 	11, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
 	11, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
 	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
-	3,  // 7: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
-	4,  // 8: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
-	4,  // 9: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
-	11, // 10: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
-	2,  // 11: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
-	12, // 12: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
-	11, // 13: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
+	3,  // 8: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
+	4,  // 9: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
+	4,  // 10: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
+	11, // 11: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
+	2,  // 12: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
+	12, // 13: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
+	11, // 14: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
