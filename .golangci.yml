@@ -26,5 +26,6 @@ run:
   build-tags:
     - browser
     - kafkaclients
+    - seaweedfs
     - shipping
   allow-parallel-runners: true

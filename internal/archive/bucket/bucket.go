@@ -37,9 +37,12 @@ type Access struct {
 }
 
 // Open takes s3://BUCKET/PREFIX or the path of a folder. It touches neither.
-func Open(url string, _ Access) (Bucket, error) {
+func Open(url string, access Access) (Bucket, error) {
+	if location, ok := strings.CutPrefix(url, "s3://"); ok {
+		return openS3(location, access)
+	}
 	if url == "" || strings.Contains(url, "://") {
-		return nil, fmt.Errorf("%q is not the path of a folder", url)
+		return nil, fmt.Errorf("%q is neither s3://BUCKET/PREFIX nor the path of a folder", url)
 	}
 	return folder(url), nil
 }
