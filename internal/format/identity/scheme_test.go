@@ -115,8 +115,14 @@ func TestEveryPathRefusesASignatureWithItsNonceNegated(t *testing.T) {
 }
 
 func TestOnlyGoodSignaturesEarnAKeyItsTable(t *testing.T) {
+	earnsTable(t, earlyTables-1, 2)
+	earnsTable(t, earlyTables, tableAfter)
+}
+
+func earnsTable(t *testing.T, keysBefore int64, signatures int) {
 	s, good := newEd25519().(ed25519Scheme), signedClaim([]byte("pay"))
-	for range tableAfter {
+	s.repeated.Store(keysBefore)
+	for range signatures {
 		if key, known := s.busy.Peek(good.Key); known && key.table.Load() != nil {
 			t.Fatal("the table came early")
 		}
