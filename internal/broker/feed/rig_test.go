@@ -49,7 +49,7 @@ func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
 	r.feed = New(cfg)
 	r.feed.SetServing(true)
 	r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
-		for _, run := range o.Runs {
+		for _, run := range o.Runs() {
 			r.truth[run.Lane.Number] = append(r.truth[run.Lane.Number], run.Entries...)
 		}
 		r.feed.Executed(r.log.Signed(0, o))

@@ -167,7 +167,7 @@ func (r *rig) judge(_ wire.MemberID, e *wire.Evidence) {
 }
 
 func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
-	for _, run := range o.Runs {
+	for _, run := range o.Runs() {
 		n := run.Lane.Number
 		r.truth[n] = append(r.truth[n], run.Entries...)
 		r.heights[n] = append(r.heights[n], slices.Repeat([]uint64{o.Height}, len(run.Entries))...)

@@ -1,38 +1,27 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// appender turns one block's accepted batches into runs. It first counts each lane's
-// events, so that many lanes' entries share one allocation and no lane's list ever grows.
+// appender turns one block's accepted batches into rows. It first counts each lane's
+// events, so that all rows share one allocation and no lane's list ever grows.
 type appender struct {
 	topics   []topicCounts // as in LaneView
 	accepted []acceptedBatch
 	offsets  []uint64 // of all their events
-	events   int
 	lanes    int      // that have any
-	sources  []source // of each entry, in the order of lanes
-	pieces   []piece
 }
 
 // pieceEvents take several times as long to hash as another processor takes to wake.
-const pieceEvents = 512
-
-// piece is consecutive runs, and their events, that are hashed together.
-type piece struct{ run, endRun, event, endEvent int }
-
-// source is an event of an accepted batch.
-type source struct{ batch, event uint32 }
+const pieceEvents = 4096
 
 type topicCounts struct {
 	any bool
-	// slots holds each lane's count of events, and then the place of its next entry.
+	// slots holds each lane's count of events, and then the place of its next row.
 	slots []uint32
 }
 
@@ -55,6 +44,7 @@ func (a *appender) begin(v *LaneView) {
 
 // accept takes a batch that passed CheckLanes, and returns its events' offsets, which last until end.
 func (a *appender) accept(v *LaneView, b acceptedBatch) []uint64 {
+	offsets := a.offsets
 	for i := range b.Events {
 		id := b.Events[i].Lane
 		t := &a.topics[id.Topic-1]
@@ -64,70 +54,59 @@ func (a *appender) accept(v *LaneView, b acceptedBatch) []uint64 {
 			a.lanes++
 		}
 		t.slots[id.Number]++
-		a.offsets = append(a.offsets, v.topics[id.Topic-1].heads[id.Number].End+uint64(earlier))
+		offsets = append(offsets, v.topics[id.Topic-1].heads[id.Number].End+uint64(earlier))
 	}
-	b.offsets = a.offsets[a.events:]
-	a.accepted, a.events = append(a.accepted, b), a.events+len(b.Events)
+	b.offsets = offsets[len(a.offsets):]
+	a.accepted, a.offsets = append(a.accepted, b), offsets
 	return b.offsets
 }
 
-// runs returns the block's runs and the leaves of their heads, given the block's part of their origins.
-func (a *appender) runs(spread Spread, v *LaneView, block lane.Origin) ([]lane.Run, []proof.Change) {
-	runs := a.layOut(v)
-	a.sources = slices.Grow(a.sources[:0], a.events)[:a.events]
-	for i, b := range a.accepted {
-		for j := range b.Events {
-			id := b.Events[j].Lane
-			slot := &a.topics[id.Topic-1].slots[id.Number]
-			a.sources[*slot] = source{uint32(i), uint32(j)}
+// grow fills in the lanes that grew, and returns the leaves of their heads.
+func (a *appender) grow(spread Spread, v *LaneView, out *Outcome) []proof.Change {
+	rows := make([]lane.Row, len(a.offsets))
+	grown, pieces := a.layOut(v, rows)
+	if out.Grown = grown; out.Whole() {
+		out.payloads = make([]*batch.Payload, len(rows))
+	}
+	for _, b := range a.accepted {
+		for i := range b.Events {
+			item := &b.Events[i]
+			slot := &a.topics[item.Lane.Topic-1].slots[item.Lane.Number]
+			row := &rows[*slot]
+			row.Bundle, row.At, row.Size, row.Member, row.Producer, row.Chain = b.bundle, item.At, item.Size, b.member, b.Session, item.Leaf
+			if out.payloads != nil {
+				out.payloads[*slot] = item.Payload
+			}
 			*slot++
 		}
 	}
-	leaves := make([]proof.Change, len(runs))
-	spread(len(a.pieces), func(i int) { a.hash(runs, leaves, a.pieces[i], block) })
-	return runs, leaves
+	leaves := make([]proof.Change, len(grown))
+	spread(len(pieces)-1, func(piece int) {
+		m := proof.NewMany()
+		defer m.Close()
+		lane.Chain(m, grown[pieces[piece]:pieces[piece+1]], out.Origin(&lane.Row{}))
+		for i := pieces[piece]; i < pieces[piece+1]; i++ {
+			leaves[i].Index = int(grown[i].Lane.Number)
+			grown[i].After().LeafAmong(m, &leaves[i].Leaf, grown[i].Lane)
+		}
+	})
+	return leaves
 }
 
 // end leaves the appender empty.
-func (a *appender) end(runs []lane.Run) {
-	for i := range runs {
-		a.topics[runs[i].Lane.Topic-1].slots[runs[i].Lane.Number] = 0
+func (a *appender) end(grown []lane.Stretch) {
+	for i := range grown {
+		a.topics[grown[i].Lane.Topic-1].slots[grown[i].Lane.Number] = 0
 	}
 	clear(a.accepted)
-	a.accepted, a.offsets, a.pieces, a.events, a.lanes = a.accepted[:0], a.offsets[:0], a.pieces[:0], 0, 0
+	a.accepted, a.offsets, a.lanes = a.accepted[:0], a.offsets[:0], 0
 }
 
-// hash gives one piece's runs their entries and leaves. It changes nothing else.
-func (a *appender) hash(runs []lane.Run, leaves []proof.Change, p piece, block lane.Origin) {
-	runs, leaves = runs[p.run:p.endRun], leaves[p.run:]
-	sources, first := a.sources[p.event:p.endEvent], uint32(p.event)
-	entries := make([]lane.Entry, len(sources))
-	for i, s := range sources {
-		b := &a.accepted[s.batch]
-		item, e := &b.Events[s.event], &entries[i]
-		// Chain holds the event's leaf until the lane's turn comes below.
-		e.Event, e.Digest, e.Chain, e.Bundle, e.At, e.Size = item.Event, item.Digest, item.Leaf, b.bundle, item.At, item.Size
-		e.Origin = lane.Origin{Member: b.member, Producer: b.Session, Time: block.Time, Height: block.Height}
-	}
-	for i := range runs {
-		run := &runs[i]
-		count := a.topics[run.Lane.Topic-1].slots[run.Lane.Number] - first
-		first += count
-		run.Entries, entries = entries[:count:count], entries[count:]
-		head := run.Before
-		for j := range run.Entries {
-			entry := &run.Entries[j]
-			head = head.Next(entry.Origin, &entry.Chain)
-			entry.Chain = head.Chain
-		}
-		leaves[i] = proof.Change{Index: int(run.Lane.Number), Leaf: head.Leaf(run.Lane)}
-	}
-}
-
-// layOut returns a run for each lane that has events, and parts them into pieces.
-func (a *appender) layOut(v *LaneView) []lane.Run {
-	runs := make([]lane.Run, 0, a.lanes)
-	var p piece
+// layOut divides rows among the lanes that have events. It also returns the bounds of the pieces that are hashed together.
+func (a *appender) layOut(v *LaneView, rows []lane.Row) (grown []lane.Stretch, pieces []int) {
+	grown, pieces = make([]lane.Stretch, 0, a.lanes), []int{0}
+	var given, parted uint32
+	even := uint32(len(rows) / max(len(rows)/pieceEvents, 1))
 	for i := range a.topics {
 		t := &a.topics[i]
 		if !t.any {
@@ -138,12 +117,12 @@ func (a *appender) layOut(v *LaneView) []lane.Run {
 			if count == 0 {
 				continue
 			}
-			runs = append(runs, lane.Run{Lane: lane.ID{Topic: topicID(i), Number: uint32(number)}, Before: v.topics[i].heads[number]})
-			t.slots[number], p.endEvent, p.endRun = uint32(p.endEvent), p.endEvent+int(count), len(runs)
-			if p.endEvent-p.event >= pieceEvents || p.endEvent == a.events {
-				a.pieces, p.run, p.event = append(a.pieces, p), p.endRun, p.endEvent
+			id := lane.ID{Topic: topicID(i), Number: uint32(number)}
+			grown = append(grown, lane.Stretch{Lane: id, Before: v.topics[i].heads[number], Rows: rows[given:][:count:count]})
+			if t.slots[number], given = given, given+count; given-parted >= even || int(given) == len(rows) {
+				pieces, parted = append(pieces, len(grown)), given
 			}
 		}
 	}
-	return runs
+	return grown, pieces
 }

@@ -30,13 +30,13 @@ func TestBatchesInterleaveInBlockOrder(t *testing.T) {
 	wantOffsets(t, got[0], 0, 0, 1)
 	wantOffsets(t, got[1], 2)
 
-	if len(outcome.Runs) != 2 || outcome.Runs[0].Lane != laneID(1) {
-		t.Fatalf("runs are %v", outcome.Runs)
+	if len(outcome.Runs()) != 2 || outcome.Runs()[0].Lane != laneID(1) {
+		t.Fatalf("runs are %v", outcome.Runs())
 	}
 	var head lane.Head
 	for i, want := range []string{"a0", "a2", "b0"} {
-		entry := outcome.Runs[1].Entries[i]
-		stored, _, err := lane.CutEvent(outcome.Bundles[entry.Bundle].Bytes[entry.At:])
+		entry, row := outcome.Runs()[1].Entries[i], outcome.Grown[1].Rows[i]
+		stored, _, err := lane.CutEvent(outcome.Bundles[row.Bundle].Bytes[row.At:])
 		if _, value := stored.KeyValue(); err != nil || string(value) != want {
 			t.Errorf("offset %d holds %q (%v), want %q", i, value, err, want)
 		}
@@ -47,7 +47,7 @@ func TestBatchesInterleaveInBlockOrder(t *testing.T) {
 	if got, _ := outcome.Lanes.Head(laneID(3)); got != head {
 		t.Errorf("head is %v, and the events give %v", got, head)
 	}
-	if got := outcome.Runs[1].Entries[2].Origin; got != (lane.Origin{Member: 2, Producer: b.Session, Time: outcome.Time, Height: outcome.Height}) {
+	if got := outcome.Runs()[1].Entries[2].Origin; got != (lane.Origin{Member: 2, Producer: b.Session, Time: outcome.Time, Height: outcome.Height}) {
 		t.Errorf("origin is %v", got)
 	}
 }

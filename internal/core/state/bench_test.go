@@ -75,7 +75,7 @@ func (l *load) step() time.Duration {
 	start := time.Now()
 	outcome := l.Machine.ExecuteWith(l.spread, block, l.bundles)
 	took := time.Since(start)
-	if head, _ := outcome.Lanes.Head(outcome.Runs[0].Lane); head.End == 0 {
+	if head, _ := outcome.Lanes.Head(outcome.Grown[0].Lane); head.End == 0 {
 		panic("nothing was appended")
 	}
 	return took
@@ -149,8 +149,8 @@ func TestSpreadingChangesNoOutcome(t *testing.T) {
 		return l.Machine.ExecuteWith(spread, l.Decide([]batch.Ref{bundles[0].Ref}).Block, bundles)
 	}
 	a, b := outcome(loop.Spread(nil)), outcome(spreadOf(t))
-	if len(a.Runs) < 200 || !reflect.DeepEqual(a.Runs, b.Runs) || !reflect.DeepEqual(a.Root.Tree, b.Root.Tree) {
-		t.Errorf("%d runs and the root %x became %d and %x", len(a.Runs), a.Root.Tree, len(b.Runs), b.Root.Tree)
+	if len(a.Runs()) < 200 || !reflect.DeepEqual(a.Runs(), b.Runs()) || !reflect.DeepEqual(a.Root.Tree, b.Root.Tree) {
+		t.Errorf("%d runs and the root %x became %d and %x", len(a.Runs()), a.Root.Tree, len(b.Runs()), b.Root.Tree)
 	}
 }
 
@@ -178,10 +178,10 @@ func TestMembersThatAreAnsweredSideBySideGetTheSameResults(t *testing.T) {
 				refs = append(refs, b.Ref)
 			}
 			out, appended := l.Machine.ExecuteWith(spread, l.Decide(refs).Block, bundles), 0
-			for _, run := range out.Runs {
+			for _, run := range out.Runs() {
 				appended += len(run.Entries)
 			}
-			if all = append(all, out.Results, out.Runs, out.Root.Tree); appended != 600 {
+			if all = append(all, out.Results, out.Runs(), out.Root.Tree); appended != 600 {
 				t.Fatalf("%d batches were appended", appended)
 			}
 		}

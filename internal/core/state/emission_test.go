@@ -78,8 +78,8 @@ func wantBoth(t *testing.T, out *state.Outcome, offset uint64) {
 func wantNeither(t *testing.T, out *state.Outcome, code wire.Refusal_Code) []*wire.LaneVerdict {
 	t.Helper()
 	result := results(t, out)[0]
-	if wantRefusal(t, result.Refusal, code); commitsIn(out) > 0 || len(out.Runs) > 0 {
-		t.Fatalf("a batch that was refused left the records %v and the runs %v", out.Records, out.Runs)
+	if wantRefusal(t, result.Refusal, code); commitsIn(out) > 0 || len(out.Runs()) > 0 {
+		t.Fatalf("a batch that was refused left the records %v and the runs %v", out.Records, out.Runs())
 	}
 	return result.Commit.GetLanes()
 }

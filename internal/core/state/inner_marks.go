@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -21,45 +20,69 @@ const minInnerGap = 16 << 10
 type innerMarker struct {
 	*retention
 	env   group.Env
-	lanes *LaneView  // before the block
-	ends  [][]uint64 // so far, of the topics that have had an event
+	lanes *LaneView // before the block
 	gap   uint64
+	// Few batches have a mark, so those that have passed are counted only once one does.
+	batches         []acceptedBatch
+	passed, counted int
+	ends            [][]uint64 // as far as counted, of the topics that have had an event
 }
 
-func (r *retention) newInnerMarker(env group.Env, lanes *LaneView) *innerMarker {
+func (r *retention) newInnerMarker(env group.Env, lanes *LaneView, batches []acceptedBatch) *innerMarker {
 	if env.Cluster.Rules() < identity.FourthRules || len(r.topics) == 0 {
 		return nil
 	}
 	// However large a topic is now, others may later cut it to an equal share.
 	share := env.Cluster.Config.GetSettings().GetRetentionBytes() / uint64(len(r.topics))
-	return &innerMarker{r, env, lanes, make([][]uint64, len(r.topics)), max(share/stepShare, minInnerGap)}
+	return &innerMarker{retention: r, env: env, lanes: lanes, gap: max(share/stepShare, minInnerGap), batches: batches, ends: make([][]uint64, len(r.topics))}
 }
 
-// pass takes the events of the batch that was just charged, and divides its charge among them.
-func (m *innerMarker) pass(events []batch.Item) {
+// pass takes the batch that was just charged, and divides its charge among its events.
+func (m *innerMarker) pass() {
 	if m == nil {
 		return
 	}
+	if m.passed++; !slices.ContainsFunc(m.parts.topics, m.nearMark) {
+		return
+	}
+	for _, b := range m.batches[m.counted : m.passed-1] {
+		for i := range b.Events {
+			m.endsOf(b.Events[i].Lane.Topic)[b.Events[i].Lane.Number]++
+		}
+	}
+	m.counted = m.passed
+	events := m.batches[m.passed-1].Events
 	for i := range events {
 		item := &events[i]
-		index := item.Lane.Topic - 1
-		t, part := &m.topics[index], &m.parts.byTopic[index]
-		if m.ends[index] == nil {
-			m.ends[index] = m.lanes.topics[index].ends()
-		}
+		t, part, ends := &m.topics[item.Lane.Topic-1], &m.parts.byTopic[item.Lane.Topic-1], m.endsOf(item.Lane.Topic)
 		// A step's records stay until all of it goes.
 		disk, inner := part.before-t.records, marks{t.newest(), t.inner}
 		if disk-inner.newest().GetDisk() >= m.gap {
 			inner.add(&wire.RetentionMark{
 				Height: m.stepStart(t), Inside: m.env.Height, BlockTime: m.env.Time,
-				Disk: disk, Leaves: t.leaves, Ends: slices.Clone(m.ends[index]),
+				Disk: disk, Leaves: t.leaves, Ends: slices.Clone(ends),
 			}, nil)
 			t.inner = inner.above
 		}
 		own := part.disk * uint64(item.Size) / uint64(part.bytes)
 		part.before, part.disk, part.bytes = part.before+own+rowDisk, part.disk-own, part.bytes-int(item.Size)
-		m.ends[index][item.Lane.Number]++
+		ends[item.Lane.Number]++
 	}
+}
+
+// nearMark reports whether one may fall in a topic's part of the batch.
+func (m *innerMarker) nearMark(id wire.TopicID) bool {
+	t := &m.topics[id-1]
+	inner := marks{t.newest(), t.inner}
+	last := t.records + inner.newest().GetDisk()
+	return max(m.parts.byTopic[id-1].before-last, t.disk-last) >= m.gap
+}
+
+func (m *innerMarker) endsOf(id wire.TopicID) []uint64 {
+	if m.ends[id-1] == nil {
+		m.ends[id-1] = m.lanes.topics[id-1].ends()
+	}
+	return m.ends[id-1]
 }
 
 // stepStart returns the height of the last checkpoint that ended a chapter.

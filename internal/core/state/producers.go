@@ -53,6 +53,11 @@ type session struct {
 	forgotten proof.Hash
 	// unanswered counts its batches that the block in hand has appended beyond next.
 	unanswered uint64
+	// newest is the hash of its last result, or zero if that is yet to be worked out.
+	newest proof.Hash
+	// These are set only during answer: its last result is being hashed, and so many are in memberUse.dropped.
+	hashing  bool
+	dropping uint8
 }
 
 func (s *session) expected() uint64 { return s.next + s.unanswered }
@@ -76,6 +81,9 @@ type memberUse struct {
 	// away has those of the open sessions that are, quietest first.
 	away       []*session
 	unanswered []unanswered
+	// These are used only during answer. Each list has at most one result of a session.
+	many    *proof.Many
+	dropped [8][]dropped
 }
 
 func newProducers() producers {

@@ -40,7 +40,7 @@ func (w *world) executed(d *control.Decided, o *state.Outcome) {
 	if twin := w.twin.Execute(d.Block, o.Bundles); !bytes.Equal(twin.Root.Tree, o.Root.Tree) || twin.Checkpoint != o.Checkpoint || twin.Floor != o.Floor {
 		w.t.Fatalf("the twin differs at height %d", o.Height)
 	}
-	for _, run := range o.Runs {
+	for _, run := range o.Runs() {
 		for i, entry := range run.Entries {
 			if _, twice := w.stored[entry.Digest]; twice {
 				w.t.Fatalf("an event was stored twice")

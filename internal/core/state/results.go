@@ -31,32 +31,96 @@ type unanswered struct {
 	batch     *batch.Batch
 	offsets   []uint64
 	committed *wire.GroupResult
-	result    *[]byte
+	resultPlace
+}
+
+// resultPlace is where a batch's result goes, and its leaf.
+type resultPlace struct {
+	result *[]byte
+	leaf   *proof.Hash
 }
 
 // answer gives a member's appended batches their results. That is half of a batch's work, and touches nothing of
 // another member's, so it waits until all can be done side by side. Whatever else uses the member's results must call it first.
 func (p *producers) answer(env group.Env, use *memberUse) {
-	for _, u := range use.unanswered {
-		s, b := u.session, u.batch
-		var previous proof.Hash
-		if b.Acked < b.Sequence && len(s.results) > 0 {
-			previous = proof.Sum(proof.KindBatchResult, s.results[len(s.results)-1])
+	if len(use.unanswered) == 0 {
+		return
+	}
+	use.many = proof.NewMany()
+	// A result has the hash of its session's last, so only those of different sessions are hashed together.
+	hashed := 0
+	hashUpTo := func(end int) {
+		use.many.Flush()
+		for ; hashed < end; hashed++ {
+			u := &use.unanswered[hashed]
+			u.session.newest, u.session.hashing = *u.leaf, false
 		}
-		if *u.result = wire.EncodeAppended(b.Hash[:], u.offsets, previous.OrNil()); u.committed != nil {
+	}
+	for i := range use.unanswered {
+		u := &use.unanswered[i]
+		s, b := u.session, u.batch
+		if s.hashing {
+			hashUpTo(i)
+		}
+		if *u.result = wire.EncodeAppended(b.Hash[:], u.offsets, s.previous(b)); u.committed != nil {
 			*u.result = append(*u.result, wire.Encode(&wire.BatchResult{Commit: u.committed})...)
 		}
-		if s.next, s.unanswered, s.active = s.next+1, s.unanswered-1, env.Elapsed; s.name != "" {
+		if s.next, s.unanswered, s.active, s.hashing = s.next+1, s.unanswered-1, env.Elapsed, true; s.name != "" {
 			s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
 		}
+		use.many.Sum(u.leaf, proof.KindBatchResult, *u.result)
 		p.remember(env, s, b, *u.result)
 	}
-	use.unanswered = slices.Delete(use.unanswered, 0, len(use.unanswered))
+	hashUpTo(len(use.unanswered))
+	use.hashForgotten()
+	use.many.Close()
+	use.many, use.unanswered = nil, slices.Delete(use.unanswered, 0, len(use.unanswered))
+}
+
+// previous returns the hash of the result before a batch's, unless its producer has that.
+func (s *session) previous(b *batch.Batch) []byte {
+	if b.Acked >= b.Sequence || len(s.results) == 0 {
+		return nil
+	}
+	if s.newest == (proof.Hash{}) {
+		s.newest = proof.Sum(proof.KindBatchResult, s.results[len(s.results)-1])
+	}
+	return s.newest[:]
+}
+
+// dropped is a result that its session's running hash has yet to cover.
+type dropped struct {
+	session *session
+	result  []byte
+}
+
+// drop moves a session's running hash past a result, which during answer may wait for hashForgotten.
+func (use *memberUse) drop(s *session, result []byte) {
+	if use.many == nil {
+		s.forgotten = batch.AfterResult(s.forgotten, result)
+		return
+	}
+	if int(s.dropping) == len(use.dropped) {
+		use.hashForgotten()
+	}
+	use.dropped[s.dropping] = append(use.dropped[s.dropping], dropped{s, result})
+	s.dropping++
+}
+
+func (use *memberUse) hashForgotten() {
+	for turn, list := range use.dropped {
+		for _, d := range list {
+			batch.AfterResultAmong(use.many, &d.session.forgotten, d.result)
+			d.session.dropping = 0
+		}
+		use.many.Flush()
+		use.dropped[turn] = slices.Delete(list, 0, len(list))
+	}
 }
 
 // remember keeps the result of a session's last batch, and drops those that its producer has.
 func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result []byte) {
-	s.results = append(s.results, result)
+	s.results, s.newest = append(s.results, result), proof.Hash{}
 	p.members.Of(s.holder.Member).windowBytes += len(result) + resultOverhead
 	known := min(max(b.Acked, s.oldest()), s.next-1) - s.oldest()
 	p.forget(s, max(int(known), len(s.results)-SessionWindow))
@@ -125,10 +189,10 @@ func (p *producers) forget(s *session, count int) {
 	if count <= 0 {
 		return
 	}
+	use := p.members.Of(s.holder.Member)
 	for _, result := range s.results[:count] {
-		p.members.Of(s.holder.Member).windowBytes -= len(result) + resultOverhead
-		if s.begun > 0 {
-			s.forgotten = batch.AfterResult(s.forgotten, result)
+		if use.windowBytes -= len(result) + resultOverhead; s.begun > 0 {
+			use.drop(s, result)
 		}
 	}
 	// A list that was once long must not keep its memory.

@@ -35,6 +35,38 @@ func NewTree(leaves []Hash) Tree {
 	return Tree{nodes}
 }
 
+// Roots returns the Root of the tree over each list of leaves. It overwrites the lists.
+func Roots(m *Many, levels [][]Hash) []Hash {
+	for depth, more := 0, true; more; depth++ {
+		m.Flush()
+		more = false
+		for t, level := range levels {
+			for i := 0; i < len(level) && len(level) > 1; i += 2 {
+				right := &padding[depth]
+				if i+1 < len(level) {
+					right = &level[i+1]
+				}
+				m.parent(&level[i/2], &level[i], right)
+				more = true
+			}
+			levels[t] = level[:(len(level)+1)/2]
+		}
+	}
+	roots := make([]Hash, len(levels))
+	for t, level := range levels {
+		copy(roots[t:], level)
+	}
+	return roots
+}
+
+// padding has the root of a tree of zero hashes, for each depth.
+var padding = func() (roots [maxDepth]Hash) {
+	for i := range maxDepth - 1 {
+		roots[i+1] = parent(&roots[i], &roots[i])
+	}
+	return roots
+}()
+
 // Change gives the leaf at Index a new hash.
 type Change struct {
 	Index int

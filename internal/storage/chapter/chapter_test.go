@@ -12,11 +12,11 @@ var oneLane = lane.ID{Topic: 1}
 
 func longDraft() *Draft {
 	d := NewDraft(nil)
-	run := lane.Run{Lane: oneLane, Entries: make([]lane.Entry, 2*PieceSize/RowSize)}
-	for i := range run.Entries {
-		run.Entries[i].At = uint32(i)
+	run := lane.Stretch{Lane: oneLane, Rows: make([]lane.Row, 2*PieceSize/RowSize)}
+	for i := range run.Rows {
+		run.Rows[i].At = uint32(i)
 	}
-	d.Add(Block{Height: 1, Runs: []lane.Run{run}, Records: []*wire.GroupRecord{{Height: 1}}})
+	d.Add(Block{Height: 1, Grown: []lane.Stretch{run}, Records: []*wire.GroupRecord{{Height: 1}}})
 	return d
 }
 

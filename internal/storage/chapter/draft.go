@@ -24,12 +24,13 @@ type chunk [chunkRows * RowSize]byte
 
 // Block is what one executed block adds to history.
 type Block struct {
-	Height  uint64
-	Time    int64
-	Bundles []*batch.Bundle
-	Runs    []lane.Run
-	Digests []extract.Digest
-	Records []*wire.GroupRecord
+	Height       uint64
+	Time         int64
+	Bundles      []*batch.Bundle
+	Grown        []lane.Stretch
+	HeightHashed bool
+	Digests      []extract.Digest
+	Records      []*wire.GroupRecord
 	// These count only in the block of a checkpoint.
 	Seals      []*wire.ExtractSeal
 	Floors     *wire.Floors
@@ -103,7 +104,7 @@ func (d *Draft) SoFar() *Draft {
 func (d *Draft) Add(b Block) {
 	d.Height, d.Time, d.seals, d.floors, d.Unfinished = b.Height, b.Time, b.Seals, b.Floors, b.Unfinished
 	firstBundle := uint32(d.Table.Len())
-	block := extract.Block{Height: b.Height, Time: b.Time, HeightHashed: lane.HeightOf(b.Runs) > 0}
+	block := extract.Block{Height: b.Height, Time: b.Time, HeightHashed: b.HeightHashed && len(b.Grown) > 0}
 	for _, bundle := range b.Bundles {
 		d.Table = d.Table.with(Bundle{bundle.Ref, block, uint32(bundle.Size())})
 	}
@@ -111,8 +112,8 @@ func (d *Draft) Add(b Block) {
 		digest.Bundle += firstBundle
 		d.digests = d.digests.with(digest)
 	}
-	for i := range b.Runs {
-		d.lane(b.Runs[i].Lane).add(&b.Runs[i], firstBundle)
+	for i := range b.Grown {
+		d.lane(b.Grown[i].Lane).add(&b.Grown[i], firstBundle)
 	}
 	for _, record := range b.Records {
 		d.addRecord(b.Height, wire.Encode(record))
@@ -142,13 +143,13 @@ func (d *Draft) startLane(id lane.ID, at lane.Head) {
 	l.start, l.end = at, at
 }
 
-func (l *DraftLane) add(run *lane.Run, firstBundle uint32) {
-	for i := range run.Entries {
-		e := &run.Entries[i]
-		row := Row{firstBundle + e.Bundle, e.At, e.Size, e.Origin.Member, e.Origin.Producer, e.Chain}
-		row.put(l.grow())
+func (l *DraftLane) add(s *lane.Stretch, firstBundle uint32) {
+	for i := range s.Rows {
+		b := l.grow()
+		(*Row)(&s.Rows[i]).put(b)
+		le.PutUint32(b, firstBundle+s.Rows[i].Bundle)
 	}
-	l.end = run.After()
+	l.end = s.After()
 }
 
 // grow returns room for one more row. The first chunk starts small, since most of many lanes get only a few.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -136,13 +137,8 @@ func (d Digests) Of(bundle uint32, topic wire.TopicID) (hashes []proof.Hash) {
 	return hashes
 }
 
-// Row finds and checks one event.
-type Row struct {
-	Bundle, At, Size uint32
-	Member           wire.MemberID
-	Producer         wire.SessionID
-	Chain            proof.Hash
-}
+// Row is one whose bundle is among those of a chapter.
+type Row lane.Row
 
 func (r *Row) put(b []byte) {
 	le.PutUint32(b, r.Bundle)

@@ -24,7 +24,7 @@ func withHoles(t *testing.T) (*chapter.Summary, []byte, lost.Set) {
 	var batches []extract.Appended
 	var last *state.Outcome
 	l.Executed = func(_ *control.Decided, o *state.Outcome) {
-		draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Digests: o.Digests, Seals: o.Seals})
+		draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests, Seals: o.Seals})
 		for _, bundle := range o.Bundles {
 			batches = append(batches, extract.Appended{Batch: &bundle.Batches[0], Member: 2, Block: draft.Table.At(len(batches)).Block})
 		}

@@ -38,9 +38,9 @@ func (tr *traffic) next() *state.Outcome {
 		tr.bytes = slices.Repeat([]byte("tallylog"), bundleEvents*eventSize/8)
 	}
 	tr.height++
-	o := &state.Outcome{Height: tr.height, Runs: make([]lane.Run, benchLanes)}
-	for i := range o.Runs {
-		o.Runs[i] = lane.Run{Lane: lane.ID{Topic: 1, Number: uint32(i)}, Before: tr.heads[i]}
+	o := &state.Outcome{Height: tr.height, Grown: make([]lane.Stretch, benchLanes)}
+	for i := range o.Grown {
+		o.Grown[i] = lane.Stretch{Lane: lane.ID{Topic: 1, Number: uint32(i)}, Before: tr.heads[i]}
 	}
 	event := lane.Event(tr.bytes[:eventSize])
 	leaf := lane.Leaf(new(event.Digest()))
@@ -49,9 +49,10 @@ func (tr *traffic) next() *state.Outcome {
 		for e := range uint32(bundleEvents) {
 			n := rand.IntN(benchLanes)
 			tr.heads[n] = tr.heads[n].Next(lane.Origin{}, &leaf)
-			o.Runs[n].Entries = append(o.Runs[n].Entries, lane.Entry{Event: event, Chain: tr.heads[n].Chain, Bundle: b, At: e * eventSize, Size: eventSize})
+			o.Grown[n].Rows = append(o.Grown[n].Rows, lane.Row{Chain: tr.heads[n].Chain, Bundle: b, At: e * eventSize, Size: eventSize})
 		}
 	}
+	o.Grown = slices.DeleteFunc(o.Grown, func(s lane.Stretch) bool { return len(s.Rows) == 0 })
 	return o
 }
 

@@ -41,7 +41,7 @@ type History struct {
 func (h *History) Add(o *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Digests: o.Digests, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
+	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
 	h.steps = o.Steps
 	h.cluster.Store(o.Cluster)
 	h.Follow(o.Cluster.Lost())

@@ -50,7 +50,7 @@ func Check(id lane.ID, before lane.Head, rows []Row) lane.Run {
 		if head = head.Next(row.Origin, &leaf); head.Chain == row.Chain {
 			good = i + 1
 		}
-		entries[i] = lane.Entry{Event: row.Local, Origin: row.Origin, Digest: digest, Chain: head.Chain, Size: uint32(len(row.Local))}
+		entries[i] = lane.Entry{Event: row.Local, Origin: row.Origin, Digest: digest, Chain: head.Chain}
 	}
 	return lane.Run{Lane: id, Before: before, Entries: entries[:good]}
 }

@@ -45,7 +45,7 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 		}
 		outcome := machine.Execute(block, bundles)
 		h.Cluster, h.Height = outcome.Cluster, height
-		for _, run := range outcome.Runs {
+		for _, run := range outcome.Runs() {
 			if h.Cluster.Topic(run.Lane.Topic).GetName() == topic {
 				h.tail[run.Lane] = append(h.tail[run.Lane], run)
 			}

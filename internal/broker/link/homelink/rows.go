@@ -39,13 +39,13 @@ func (e *RowEncoder) Name(n payloads.Name) uint32 {
 }
 
 // Add takes the index of the row's bundle in place of its name. It leaves out the time, the height and the running hash.
-func (e *RowEncoder) Add(index uint32, row *payloads.Row) {
-	if row.Local != nil {
-		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
-		e.LocalBytes += len(row.Local)
+func (e *RowEncoder) Add(index uint32, row *lane.Row, local lane.Event) {
+	if local != nil {
+		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), local)
+		e.LocalBytes += len(local)
 	}
-	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Length)
-	e.Member, e.Producer = append(e.Member, uint32(row.Origin.Member)), append(e.Producer, uint64(row.Origin.Producer))
+	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Size)
+	e.Member, e.Producer = append(e.Member, uint32(row.Member)), append(e.Producer, uint64(row.Producer))
 }
 
 func encodeName(n payloads.Name) *wire.RowBundle {

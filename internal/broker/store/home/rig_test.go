@@ -101,15 +101,18 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 	for _, b := range o.Bundles {
 		r.bundles[b.Ref] = b.Bytes
 	}
-	for _, run := range o.Runs {
+	for i, run := range o.Runs() {
 		n := run.Lane.Number
-		for i := range run.Entries {
-			e := &run.Entries[i]
-			part := payloads.Part{Name: payloads.Name{Ref: o.Bundles[e.Bundle].Ref}, At: e.At, Length: e.Size}
+		for j, e := range run.Entries {
+			row := o.Grown[i].Rows[j]
+			part := payloads.Part{Name: payloads.Name{Ref: o.Bundles[row.Bundle].Ref}, At: row.At, Length: row.Size}
 			r.rows[n], r.truth[n] = append(r.rows[n], payloads.Row{Part: part, Origin: e.Origin, Chain: e.Chain}), append(r.truth[n], e.Event)
-			if !r.pulled {
-				e.Event = nil
-			}
+		}
+	}
+	if o = new(*o); !r.pulled {
+		o.Bundles = slices.Clone(o.Bundles)
+		for i, whole := range o.Bundles {
+			o.Bundles[i], _ = batch.ParseManifest(whole.Manifest())
 		}
 	}
 	if !r.skipping {

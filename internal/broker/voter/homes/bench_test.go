@@ -28,16 +28,15 @@ func BenchmarkBlock(b *testing.B) {
 			}
 			bundles[i] = []*batch.Batch{p.Next(fields...)}
 		}
-		return log.Signed(0, log.Execute(log.Bundles(bundles...)))
+		manifests := log.Bundles(bundles...)
+		for i, whole := range manifests {
+			manifests[i], _ = batch.ParseManifest(whole.Manifest())
+		}
+		return log.Signed(0, log.Execute(manifests))
 	}
 	previous, v, h := execute(), &Homes{latest: execute()}, &served{ends: map[lane.ID]uint64{}}
 	for n := uint32(0); n < lanes; n += 14 {
 		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
-	}
-	for _, run := range v.latest.Runs {
-		for i := range run.Entries {
-			run.Entries[i].Event = nil
-		}
 	}
 
 	var f transport.Frame

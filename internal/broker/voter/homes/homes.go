@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -127,41 +128,51 @@ func (v *Homes) blockFor(h *served) *wire.HomeBlock {
 		v.route(h)
 	}
 	e := v.latest
-	runs, events := runsOf(e.Runs, h.lanes)
+	runs, events := runsOf(e.Grown, h.lanes)
 	rows, named := homelink.NewRowEncoder(min(events, homelink.MaxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
-	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs)), Height: lane.HeightOf(e.Runs)}
+	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs)), Height: e.Origin(&lane.Row{}).Height}
+	anyLocal := slices.ContainsFunc(e.Bundles, (*batch.Bundle).Whole)
 	for i, run := range runs {
 		local := 0
-		for j := range run.Entries {
-			local += len(run.Entries[j].Event)
+		for j := 0; anyLocal && j < len(run.Rows); j++ {
+			local += len(localOf(e.Bundles, &run.Rows[j]))
 		}
-		fits := len(rows.At)+len(run.Entries) <= homelink.MaxBlockRows && rows.LocalBytes+local <= homelink.MaxBlockLocal
-		m := &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost}
+		fits := len(rows.At)+len(run.Rows) <= homelink.MaxBlockRows && rows.LocalBytes+local <= homelink.MaxBlockLocal
+		m := &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthBy(run).Cost}
 		if block.Runs[i] = m; !fits {
 			continue
 		}
 		if end, known := h.ends[run.Lane]; !known || end != run.Before.End {
 			m.Before = run.Before.Chain[:]
 		}
-		m.HasRows, m.After, h.ends[run.Lane] = true, run.Entries[len(run.Entries)-1].Chain[:], run.After().End
-		for j := range run.Entries {
-			entry := &run.Entries[j]
-			if bundle := e.Bundles[entry.Bundle]; named[entry.Bundle] == 0 {
+		m.HasRows, m.After, h.ends[run.Lane] = true, run.Rows[len(run.Rows)-1].Chain[:], run.After().End
+		for j := range run.Rows {
+			entry := &run.Rows[j]
+			if named[entry.Bundle] == 0 {
+				bundle := e.Bundles[entry.Bundle]
 				named[entry.Bundle] = 1 + rows.Name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
 			}
-			rows.Add(named[entry.Bundle]-1, &payloads.Row{Part: payloads.Part{At: entry.At, Length: entry.Size}, Origin: entry.Origin, Local: entry.Event})
+			rows.Add(named[entry.Bundle]-1, entry, localOf(e.Bundles, entry))
 		}
 	}
 	return block
 }
 
+// localOf returns an event's bytes, if the voter has them.
+func localOf(bundles []*batch.Bundle, row *lane.Row) lane.Event {
+	if b := bundles[row.Bundle]; b.Whole() {
+		return b.Bytes[row.At:][:row.Size]
+	}
+	return nil
+}
+
 // runsOf picks the runs of some lanes, and counts their events. Both lists are in order.
-func runsOf(all []lane.Run, lanes []lane.ID) (runs []*lane.Run, events int) {
-	runs = make([]*lane.Run, 0, min(len(all), len(lanes)))
+func runsOf(all []lane.Stretch, lanes []lane.ID) (runs []*lane.Stretch, events int) {
+	runs = make([]*lane.Stretch, 0, min(len(all), len(lanes)))
 	for len(all) > 0 && len(lanes) > 0 {
 		order := all[0].Lane.Compare(lanes[0])
 		if order == 0 {
-			runs, events = append(runs, &all[0]), events+len(all[0].Entries)
+			runs, events = append(runs, &all[0]), events+len(all[0].Rows)
 		}
 		if order <= 0 {
 			all = all[1:]

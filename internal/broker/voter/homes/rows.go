@@ -50,7 +50,7 @@ func replyOf(reads []homelink.Read) *wire.RowsReply {
 				index = rows.Name(row.Name)
 				named[row.Name] = index
 			}
-			rows.Add(index, row)
+			rows.Add(index, &lane.Row{At: row.At, Size: row.Length, Member: row.Origin.Member, Producer: row.Origin.Producer}, row.Local)
 			rows.Time, rows.Chains = append(rows.Time, row.Origin.Time), append(rows.Chains, row.Chain[:]...)
 			rows.Height = append(rows.Height, row.Origin.Height)
 		}

@@ -93,7 +93,7 @@ func (r *replica) run(s step) hashes {
 	}
 	r.control.Apply(block)
 	o := r.machine.Execute(block, bundles)
-	r.draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Digests: o.Digests, Records: o.Records, Unfinished: o.Unfinished})
+	r.draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests, Records: o.Records, Unfinished: o.Unfinished})
 
 	h := hashes{Root: short(wire.Encode(o.Root)), Assignments: short(assignments(o.Workers)), Floor: o.Floor}
 	if o.Checkpoint {

@@ -44,11 +44,8 @@ func NewScript(keys *identitytest.Keys, blocks, chapterBlocks, eventSize int) *S
 		if o.Checkpoint = o.Height%uint64(chapterBlocks) == 0; o.Checkpoint {
 			s.States[o.Height] = log.Machine.Snapshot().Encode()
 		}
-		for _, run := range o.Runs {
-			for _, e := range run.Entries {
-				e.Bundle, e.At = 0, 0
-				s.Events[run.Lane.Number] = append(s.Events[run.Lane.Number], e)
-			}
+		for _, run := range o.Runs() {
+			s.Events[run.Lane.Number] = append(s.Events[run.Lane.Number], run.Entries...)
 		}
 		s.Blocks = append(s.Blocks, &o)
 	}
