@@ -435,8 +435,9 @@ type OffsetsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`    // each answer is moved into its range
-	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"` // asks for each lane's running hash at its answer too
+	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`        // each answer is moved into its range
+	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"`     // asks for each lane's running hash at its answer too
+	Archived      bool                   `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"` // looks in the archive too, and is trimmed if that begins after a time other than 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +496,13 @@ func (x *OffsetsQuery) GetLanes() []*LaneRange {
 func (x *OffsetsQuery) GetChains() bool {
 	if x != nil {
 		return x.Chains
+	}
+	return false
+}
+
+func (x *OffsetsQuery) GetArchived() bool {
+	if x != nil {
+		return x.Archived
 	}
 	return false
 }
@@ -928,7 +936,8 @@ type QueryAnswer struct {
 	Dictionary *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	// The hash of a seal, or zeros. With it come the topic, and in lanes its splits and where each archive must start.
 	Seal          []byte `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
-	Time          int64  `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"` // of the checkpoint that was asked about
+	Time          int64  `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"`             // of the checkpoint that was asked about
+	Unarchived    bool   `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1075,13 @@ func (x *QueryAnswer) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *QueryAnswer) GetUnarchived() bool {
+	if x != nil {
+		return x.Unarchived
+	}
+	return false
 }
 
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
@@ -1260,12 +1276,13 @@ const file_query_proto_rawDesc = "" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"{\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\x97\x01\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x13.tallylog.LaneRangeR\x05lanes\x12\x16\n" +
-	"\x06chains\x18\x04 \x01(\bR\x06chains\"C\n" +
+	"\x06chains\x18\x04 \x01(\bR\x06chains\x12\x1a\n" +
+	"\barchived\x18\x05 \x01(\bR\barchived\"C\n" +
 	"\tLaneRange\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1300,7 +1317,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xbe\x04\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xde\x04\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1320,7 +1337,10 @@ const file_query_proto_rawDesc = "" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryR\n" +
 	"dictionary\x12\x12\n" +
 	"\x04seal\x18\x1f \x01(\fR\x04seal\x12\x12\n" +
-	"\x04time\x18  \x01(\x03R\x04time\"\xa1\x03\n" +
+	"\x04time\x18  \x01(\x03R\x04time\x12\x1e\n" +
+	"\n" +
+	"unarchived\x18! \x01(\bR\n" +
+	"unarchived\"\xa1\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
