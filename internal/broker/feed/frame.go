@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"slices"
-
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -35,12 +33,7 @@ func (fr *frame) full() bool {
 
 // nextPart returns an empty part, which the caller may append to the frame's. Its slices are to be appended to.
 func (fr *frame) nextPart(s *subscription) *wire.FeedPart {
-	n := len(fr.down.Parts)
-	fr.down.Parts = slices.Grow(fr.down.Parts, 1)
-	p := fr.down.Parts[:n+1][n]
-	if p == nil {
-		p = &wire.FeedPart{Path: &wire.Path{}}
-	}
+	p := delivery.NextPart(&fr.down)
 	p.Lane, p.Subscription, p.Cost, p.Path.Turns = s.lane.Number, s.id, 0, 0
 	p.Before, p.Chain, p.Seal = p.Before[:0], p.Chain[:0], p.Seal[:0]
 	p.Origins, p.Heights, p.Path.Siblings = p.Origins[:0], p.Heights[:0], p.Path.Siblings[:0]

@@ -153,6 +153,9 @@ func (c *cursor) advance() {
 		f.dismiss(f.sources[liar.Broker], lied)
 		f.doubtHistory()
 	}
+	for _, id := range found.Unsigned {
+		f.sources[id].hangUp()
+	}
 	c.retireTracks()
 	c.mendTracks()
 	c.passLost()

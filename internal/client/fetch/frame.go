@@ -1,31 +1,32 @@
 package fetch
 
 import (
+	"sync"
+
 	"github.com/tallyway/tallylog/internal/client/fetch/verify"
-	"github.com/tallyway/tallylog/internal/core/group"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// frame is a source's message, well formed and with its signatures checked.
+// frame is a source's message, which is well formed. Its parts lie in memory that is only lent.
 type frame struct {
-	*wire.FeedDown
+	wire.FeedDown
 	parts []verify.Part
 }
 
-// openFrame runs off the loop.
-func openFrame(c *identity.Cluster, topic wire.TopicID, from wire.Seat, down *wire.FeedDown, body []byte) (*frame, error) {
-	if len(down.Parts)+len(down.Notices) > delivery.FrameParts {
-		return nil, errProtocol
+var frames = sync.Pool{New: func() any { return new(frame) }}
+
+// open runs off the loop.
+func (s *source) open(raw transport.Frame) (step func(), err error) {
+	f, fr := s.fetcher, frames.Get().(*frame)
+	if err = delivery.Decode(raw.Head, &fr.FeedDown); err == nil {
+		fr.parts, err = verify.OpenParts(fr.parts[:0], f.cluster(), f.cfg.Topic, s.id, &fr.FeedDown, raw.Body)
 	}
-	fr := &frame{FeedDown: down}
-	if down.Voucher != nil {
-		if signed := down.Voucher.Voucher; signed.GetBroker() != uint32(from) || c.Open(group.DomainVoucher, signed, &wire.Voucher{}) != nil {
-			return nil, errProtocol
+	return func() {
+		defer frames.Put(fr)
+		if !f.closed {
+			s.receive(fr)
 		}
-	}
-	var err error
-	fr.parts, err = verify.OpenParts(c, topic, from, down, body)
-	return fr, err
+	}, err
 }

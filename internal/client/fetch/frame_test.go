@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
@@ -42,8 +43,12 @@ func (r *rig) frameOf(t *track) (*wire.FeedDown, []byte) {
 }
 
 func (c *consumer) hand(s *source, down *wire.FeedDown, body []byte) {
-	if fr, err := openFrame(c.cluster(), c.cfg.Topic, s.id, down, body); err == nil {
-		s.receive(fr)
+	c.handEncoded(s, wire.Encode(down), body)
+}
+
+func (c *consumer) handEncoded(s *source, head, body []byte) {
+	if step, err := s.open(transport.Frame{Head: head, Body: body}); err == nil {
+		step()
 	}
 }
 
@@ -80,15 +85,43 @@ func TestNothingIsReleasedWithoutALastSoundCopy(t *testing.T) {
 	}
 }
 
+func TestACopyWithABadSignatureNeverCountsAndConvictsNobody(t *testing.T) {
+	for bad := range 3 {
+		for _, forged := range []bool{false, true} {
+			r, c := stopped(t)
+			r.append(3, 10, 0)
+			c.activate(c.sources[4], tooFew)
+			for i, s := range c.sources[1:5] {
+				if _, events := c.Take(0); len(events) > 0 {
+					t.Fatalf("copy %d was badly signed, and %d were enough", bad, i)
+				}
+				truth := r.truth[0]
+				if i == bad && forged {
+					r.truth[0] = nil
+					r.append(3, 11, 0)
+				}
+				down, body := r.frameOf(c.cursor(0).trackOf(s))
+				if r.truth[0] = truth; i == bad {
+					down.Root.Signature[0] ^= 1
+				}
+				c.hand(s, down, body)
+			}
+			s := c.sources[1+bad]
+			if _, events := c.Take(0); len(events) != 3 || s.active() || c.cfg.Client.Caught(s.id) {
+				t.Errorf("copy %d, forged %v: %d events came, and its source is active %v, caught %v", bad, forged, len(events), s.active(), c.cfg.Client.Caught(s.id))
+			}
+		}
+	}
+}
+
 // redeliver returns a function that hands the same events to a fresh opening of lane 0, from three sources.
 func redeliver(t testing.TB, events int) func() {
 	r, c := stopped(t)
 	r.append(events, 1000, 0)
-	var downs []*wire.FeedDown
-	var bodies [][]byte
+	var downs, bodies [][]byte
 	for _, t := range c.cursor(0).tracks {
 		down, body := r.frameOf(t)
-		downs, bodies = append(downs, down), append(bodies, body)
+		downs, bodies = append(downs, wire.Encode(down)), append(bodies, body)
 	}
 	cursor := c.cursor(0)
 	return func() {
@@ -97,7 +130,7 @@ func redeliver(t testing.TB, events int) func() {
 			t.Copy, t.spent = cursor.verifier.Add(t.source.id, 0, delivery.NewReceipt(c.hello, 0, 1, 0)), 0
 		}
 		for i, t := range cursor.tracks {
-			c.hand(t.source, downs[i], bodies[i])
+			c.handEncoded(t.source, downs[i], bodies[i])
 		}
 		if _, got := c.Take(0); len(got) != events {
 			t.Fatalf("got %d events", len(got))

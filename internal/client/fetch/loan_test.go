@@ -20,7 +20,7 @@ func TestASourceThatKeepsItsLoansIsDropped(t *testing.T) {
 			Lane: cursor.number, Subscription: cursor.trackOf(liar).id, Reason: &wire.FeedNotice_Needs{Needs: delivery.MaxCost},
 		})
 	}
-	liar.receive(&frame{FeedDown: down})
+	c.hand(liar, down, nil)
 	if out := c.ahead.out + c.awaited.out; out < maxLoans {
 		t.Fatalf("the source got only %d loans", out)
 	}

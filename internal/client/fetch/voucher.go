@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -70,9 +71,10 @@ func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
 // pursueVouchers asks each source as soon as it has delivered enough to vouch.
 func (f *Fetcher) pursueVouchers() {
 	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
+		complete := f.complete(r)
 		r.needs = slices.DeleteFunc(r.needs, func(n need) bool {
 			c := n.cursor
-			met := c.stopped || n.to <= c.committed || len(r.got) >= f.witnesses()
+			met := c.stopped || n.to <= c.committed || complete
 			if met {
 				c.vouching--
 				c.grant()
@@ -158,7 +160,7 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 		return nil // asked before the source was last dropped
 	}
 	f, a := s.fetcher, s.asked[0]
-	if !bytes.Equal(answer.Voucher.Body, wire.Encode(delivery.Voucher(f.hello, f.cfg.Client.Credential.Peer.Key, a.receipts))) {
+	if answer.Voucher.GetBroker() != uint32(s.id) || !bytes.Equal(answer.Voucher.GetBody(), wire.Encode(delivery.Voucher(f.hello, f.cfg.Client.Credential.Peer.Key, a.receipts))) {
 		return errProtocol
 	}
 	s.asked = slices.Delete(s.asked, 0, 1)
@@ -169,4 +171,18 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 		a.request.got = append(a.request.got, answer.Voucher)
 	}
 	return nil
+}
+
+// complete reports whether the request has f+1 vouchers. It checks their signatures only then, together.
+func (f *Fetcher) complete(r *voucherRequest) bool {
+	if len(r.got) >= f.witnesses() && !f.cluster().SignedAll(group.DomainVoucher, r.got...) {
+		r.got = slices.DeleteFunc(r.got, func(v *wire.Signed) bool {
+			bad := !f.cluster().SignedAll(group.DomainVoucher, v)
+			if bad {
+				f.post(f.sources[v.Broker].hangUp)
+			}
+			return bad
+		})
+	}
+	return len(r.got) >= f.witnesses()
 }

@@ -29,10 +29,10 @@ func TestAFrameWhoseBytesKeepComingIsWaitedForAndShowsStrain(t *testing.T) {
 				_, _ = sender.tls.Write(make([]byte, recordSize))
 			}
 		}()
-		if _, err := receiver.readFrame(0, pieces*recordSize); err != nil || !receiver.Strain().Until.IsZero() {
+		if _, err := receiver.readFrame(make([]byte, pieces*recordSize), 0); err != nil || !receiver.Strain().Until.IsZero() {
 			t.Fatalf("a quick frame gave %v, and strain until %v", err, receiver.Strain().Until)
 		}
-		if _, err := receiver.readFrame(0, pieces*recordSize); err != nil || !receiver.Strain().Until.Equal(time.Now().Add(StrainLasts)) {
+		if _, err := receiver.readFrame(make([]byte, pieces*recordSize), 0); err != nil || !receiver.Strain().Until.Equal(time.Now().Add(StrainLasts)) {
 			t.Errorf("a slow frame gave %v, and strain until %v", err, receiver.Strain().Until)
 		}
 		if synctest.Wait(); sender.Taken() < 2*pieces*recordSize {

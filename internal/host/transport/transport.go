@@ -40,10 +40,12 @@ type Channel struct {
 type Limits struct {
 	Head, Body int // of one frame
 	Queue      int // sent and not yet written
+	// Lent says that the receiver keeps nothing of a frame once its step has run, so the memory can take another.
+	Lent bool
 }
 
 // Frame is an encoded control message, and payload bytes that are never copied
-// into one. The receiver may keep both, and must not change them.
+// into one. The receiver may keep both unless they are lent, and must not change them.
 type Frame struct{ Head, Body []byte }
 
 // Conn is one connection. Its methods are safe from any goroutine and never block.

@@ -303,6 +303,11 @@ func (c *conn) receive(f transport.Frame) error {
 	c.traffic.Read += len(f.Head) + len(f.Body)
 	var step func()
 	var err error
+	var lent []byte // is wiped after the step, so that a receiver which keeps any of it fails
+	if c.in.Lent {
+		lent = slices.Concat(f.Head, f.Body)
+		f.Head, f.Body = lent[:len(f.Head):len(f.Head)], lent[len(f.Head):]
+	}
 	w.as(Step{Process: c.network.process, traffic: c.traffic}, func() { step, err = c.handler.Receive(f) })
 	if err == nil && step == nil {
 		return nil
@@ -316,6 +321,7 @@ func (c *conn) receive(f transport.Frame) error {
 		if live && !c.dropSteps {
 			step()
 		}
+		clear(lent)
 		c.release(cost)
 	})
 	return nil

@@ -24,8 +24,8 @@ const (
 
 	// UpFields bounds what the head of a consumer's frame may decode into.
 	UpFields = 8 * identity.MaxLanes
-	// DownFields does the same for a source's.
-	DownFields = 16 * FrameParts
+	// downFields does the same for a source's.
+	downFields = 16 * FrameParts
 
 	// bookkeeping is what a consumer spends on holding an event, beyond its bytes.
 	bookkeeping = 128
@@ -47,7 +47,7 @@ var Channel = transport.Channel{
 	Server:   identity.Broker,
 	AtStores: true,
 	Up:       transport.Limits{Head: 512 << 10, Queue: 8 << 20},
-	Down:     transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20},
+	Down:     transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20, Lent: true},
 	// A source speaks at least twice a second, and a frozen store may hold up lanes for only about one.
 	Haste: 600 * time.Millisecond,
 }

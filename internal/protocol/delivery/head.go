@@ -1,7 +1,9 @@
 package delivery
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -37,21 +39,29 @@ func SignTree(notary *identity.Notary, recovery uint64, tree proof.Tree) *wire.S
 	return notary.Sign(DomainHeads, &wire.Root{Tree: root[:], Recovery: recovery})
 }
 
-// OpenRoot checks the signature above a delivery's heads, and returns the root of their tree.
-func OpenRoot(c *identity.Cluster, signed *wire.Signed, onDemand bool) (proof.Hash, error) {
-	domain := identity.DomainRoot
+// RootDomain is that of the signature above a delivery's heads.
+func RootDomain(onDemand bool) identity.Domain {
 	if onDemand {
-		domain = DomainHeads
+		return DomainHeads
 	}
+	return identity.DomainRoot
+}
+
+// OpenRoot checks that signature, and returns the root of the heads' tree.
+func OpenRoot(c *identity.Cluster, signed *wire.Signed, onDemand bool) (proof.Hash, error) {
+	if !c.SignedAll(RootDomain(onDemand), signed) {
+		return proof.Hash{}, fmt.Errorf("%s of broker %d: %w", RootDomain(onDemand), signed.GetBroker(), identity.ErrSignature)
+	}
+	return TreeOf(signed)
+}
+
+// TreeOf is OpenRoot without the check.
+func TreeOf(signed *wire.Signed) (proof.Hash, error) {
 	var root wire.Root
-	if err := c.Open(domain, signed, &root); err != nil {
-		return proof.Hash{}, err
-	}
-	tree, ok := proof.ToHash(root.Tree)
-	if !ok || len(signed.Body) > maxRootSize {
+	if len(signed.GetBody()) > maxRootSize || len(signed.GetSignature()) > ed25519.SignatureSize || wire.Decode(signed.GetBody(), &root) != nil || len(root.Tree) != proof.Size {
 		return proof.Hash{}, errors.New("malformed root")
 	}
-	return tree, nil
+	return proof.Hash(root.Tree), nil
 }
 
 // HeadUnder returns the head with an untrusted end and chain, if path leads from it to the root.

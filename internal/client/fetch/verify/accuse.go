@@ -18,9 +18,9 @@ type Conviction struct {
 
 // convict finds the copies whose signed heads cannot be true, given that truth is
 // right up to end. A nil truth stands for the verified head alone.
-func (l *Lane) convict(truth *Copy, end uint64) (convictions []Conviction) {
+func (l *Lane) convict(truth *Copy, end uint64, found *Findings) {
 	if truth == nil && !l.anchored {
-		return nil
+		return
 	}
 	right := func(offset uint64) proof.Hash {
 		if truth == nil {
@@ -29,22 +29,28 @@ func (l *Lane) convict(truth *Copy, end uint64) (convictions []Conviction) {
 		return *truth.chainAt(offset)
 	}
 	for _, c := range l.copies {
-		if offset, wrong := c.firstWrong(right, end); wrong {
-			convictions = append(convictions, Conviction{c.broker, l.accuse(c, offset, right(offset))})
+		switch offset, above := c.firstWrong(right, end); {
+		case above == nil:
+		case above.holds():
+			found.Liars = append(found.Liars, Conviction{c.broker, l.accuse(c, offset, right(offset))})
+		default: // as an honest broker's would be, if it is in another era
+			found.Unsigned = append(found.Unsigned, c.broker)
 		}
 	}
-	return convictions
 }
 
-// firstWrong finds an offset, up to end, at which the copy signed for a wrong running hash.
-func (c *Copy) firstWrong(right func(offset uint64) proof.Hash, end uint64) (offset uint64, wrong bool) {
+// firstWrong finds an offset, up to end, at which the copy claims a wrong running hash. The root is nil if there is none.
+func (c *Copy) firstWrong(right func(offset uint64) proof.Hash, end uint64) (offset uint64, above *root) {
 	for i := range c.claims {
-		if head := &c.claims[i].head; head.End <= end && head.Chain != right(head.End) {
-			return head.End, true
+		if m := &c.claims[i]; m.head.End <= end && m.head.Chain != right(m.head.End) {
+			return m.head.End, m.root
 		}
 	}
 	// The head that covers end may lie past it.
-	return end, c.known > end && *c.chainAt(end) != right(end)
+	if c.known > end && *c.chainAt(end) != right(end) {
+		return end, c.backing
+	}
+	return 0, nil
 }
 
 func (l *Lane) accuse(liar *Copy, offset uint64, right proof.Hash) *wire.Evidence {
@@ -62,12 +68,12 @@ func (l *Lane) accuse(liar *Copy, offset uint64, right proof.Hash) *wire.Evidenc
 
 // claim shows what the broker signed for at an offset, or is nil if it signed for nothing there.
 func (c *Copy) claim(offset uint64) *wire.HeadClaim {
-	i := slices.IndexFunc(c.claims, func(m Claim) bool { return m.head.End >= offset })
+	i := slices.IndexFunc(c.claims, func(m Claim) bool { return m.head.End >= offset && m.root.holds() })
 	if i < 0 {
 		return nil
 	}
 	m := c.claims[i]
-	claim := &wire.HeadClaim{Chain: m.head.Chain[:], Path: m.path, Root: m.root, OnDemand: m.onDemand}
+	claim := &wire.HeadClaim{Chain: m.head.Chain[:], Path: &wire.Path{Turns: m.turns, Siblings: m.siblings}, Root: m.root.signed, OnDemand: m.root.onDemand}
 	if m.head.End == offset {
 		return claim
 	}
@@ -77,7 +83,7 @@ func (c *Copy) claim(offset uint64) *wire.HeadClaim {
 	claim.Chain = slices.Clone(c.chainAt(offset)[:])
 	verified := c.lane.verified.End
 	for _, e := range c.entries[offset-verified : m.head.End-verified] {
-		claim.Links, claim.Heights = evidence.AppendLink(claim.Links, e.Origin, &e.digest), delivery.AppendHeight(claim.Heights, e.Origin)
+		claim.Links, claim.Heights = evidence.AppendLink(claim.Links, e.origin, &e.digest), delivery.AppendHeight(claim.Heights, e.origin)
 	}
 	return claim
 }

@@ -41,7 +41,7 @@ func (l *Lane) AdvanceLost(events []Event, most int) []Event {
 	for _, c := range l.copies {
 		var cost uint64 // of those that its broker sent before the vote
 		for _, e := range c.entries[:min(uint64(len(c.entries)), count)] {
-			cost += delivery.Cost(e.Event.Event)
+			cost += delivery.Cost(e.event)
 		}
 		c.forget(from+count, cost)
 	}

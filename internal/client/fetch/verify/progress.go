@@ -54,5 +54,5 @@ func (c *Copy) Span() time.Duration {
 	if len(c.entries) == 0 {
 		return 0
 	}
-	return time.Duration(c.entries[len(c.entries)-1].Origin.Time - c.entries[0].Origin.Time)
+	return time.Duration(c.entries[len(c.entries)-1].origin.Time - c.entries[0].origin.Time)
 }

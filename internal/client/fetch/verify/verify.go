@@ -4,8 +4,8 @@
 // An event counts as lost by the same rule: f+1 brokers say that the members have voted so.
 //
 // Nothing else makes an event trusted, and nothing here depends on time, credit or which brokers
-// are asked. OpenParts checks signatures, Copy.Receive checks that events lead to a signed head,
-// and Lane.Advance counts the copies that agree.
+// are asked. OpenParts checks that heads lie under a root, Copy.Receive checks that events lead to a head,
+// and Lane.Advance counts the copies that agree, and checks the signatures on their roots.
 package verify
 
 import (
@@ -71,13 +71,16 @@ type Findings struct {
 	Cost uint64
 	// Liars signed heads that contradict verified events.
 	Liars []Conviction
+	// Unsigned brokers sent a root with a bad signature.
+	Unsigned []wire.Seat
 	// Disputed says that two copies disagree on events that were not yet verified.
 	Disputed bool
 }
 
 // Advance appends the events that f+1 copies now agree on.
 func (l *Lane) Advance(events []Event) ([]Event, Findings) {
-	found := Findings{Liars: l.convict(nil, l.verified.End)}
+	var found Findings
+	l.convict(nil, l.verified.End, &found)
 	for _, c := range l.copies {
 		if c.known < c.claimed.End && c.known >= l.verified.End {
 			for _, other := range l.copies {
@@ -86,14 +89,23 @@ func (l *Lane) Advance(events []Event) ([]Event, Findings) {
 		}
 	}
 	truth, disputed := l.agreed()
+	for ; truth != nil; truth, disputed = l.agreed() {
+		c := l.unsigned(truth)
+		if c == nil {
+			break
+		}
+		l.Remove(c.broker)
+		found.Unsigned = append(found.Unsigned, c.broker)
+	}
 	if found.Disputed = found.Disputed || disputed; truth == nil {
 		return events, found
 	}
-	found.Liars = append(found.Liars, l.convict(truth, truth.known)...)
+	l.convict(truth, truth.known, &found)
 	events = slices.Grow(events, len(truth.entries))
 	for i := range truth.entries {
-		events = append(events, truth.entries[i].Event)
-		found.Cost += delivery.Cost(truth.entries[i].Event.Event)
+		e := &truth.entries[i]
+		events = append(events, Event{Event: e.event, Origin: e.origin})
+		found.Cost += delivery.Cost(e.event)
 	}
 	head := lane.Head{End: truth.known, Chain: *truth.chainAt(truth.known)}
 	for _, c := range l.copies {
@@ -104,7 +116,7 @@ func (l *Lane) Advance(events []Event) ([]Event, Findings) {
 }
 
 // agreed returns the longest copy whose unverified events f+1 copies all have, or nil. Equal
-// running hashes mean equal events, and a copy's events always lead to a head that its broker signed.
+// running hashes mean equal events, and a copy's events always lead to a head under its backing root.
 func (l *Lane) agreed() (truth *Copy, disputed bool) {
 	for _, c := range l.copies {
 		if c.known <= l.verified.End {
@@ -113,10 +125,9 @@ func (l *Lane) agreed() (truth *Copy, disputed bool) {
 		support := 0
 		for _, other := range l.copies {
 			switch {
-			case other.known < c.known:
-			case *other.chainAt(c.known) == *c.chainAt(c.known):
+			case other.supports(c):
 				support++
-			default:
+			case other.known >= c.known:
 				disputed = true
 			}
 		}
@@ -125,4 +136,9 @@ func (l *Lane) agreed() (truth *Copy, disputed bool) {
 		}
 	}
 	return truth, disputed
+}
+
+// supports reports whether c has all the unverified events of a copy that has some.
+func (c *Copy) supports(other *Copy) bool {
+	return c.known >= other.known && *c.chainAt(other.known) == *other.chainAt(other.known)
 }

@@ -33,7 +33,7 @@ func (o offer) part(t *testing.T, keys *identitytest.Keys) *verify.Part {
 		Cost: delivery.Cost(body), Origins: delivery.AppendOrigin(nil, lane.Origin{}),
 	}}}
 	delivery.SignHeads(keys.Notary(o.signer), 0, identitytest.TopicID, down)
-	parts, err := verify.OpenParts(keys.Cluster, identitytest.TopicID, o.signer, down, body)
+	parts, err := verify.OpenParts(nil, keys.Cluster, identitytest.TopicID, o.signer, down, body)
 	if err != nil {
 		t.Fatal(err)
 	}
