@@ -31,7 +31,7 @@ A worker reads a payment and writes a result. The best that a user could do was 
 
 ## Full disks
 
-Full disks take no batches, so an emitting group cannot commit to free them. The rule that holds back a stuck topic leaves an eighth of the retention and two checkpoints for other topics. In the simulator, a group drained a held topic with retentions and checkpoints of 96 and 12 MiB, and of 16 and 10 MiB, where it also did so with results twice the size of their inputs. With 24 and 3 MiB, and with 2 MiB and 256 KiB, it stuck. In the first of those, disks refused a batch of 3 MB with 8 MiB left, and the group went on once they were grown. To let such batches into the reserve would let a hostile worker use it up, so the limit stays.
+Full disks take no batches, so an emitting group cannot commit to free them. Its topic is therefore [held back while there is room for the results](../bugs/disks/no-room-for-results.md).
 
 ## How it was checked
 

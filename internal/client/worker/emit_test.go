@@ -134,25 +134,59 @@ func TestATopicIsHeldBackWhileThereIsStillRoomForItsGroupsResults(t *testing.T) 
 	c := start(t, 4, time.Hour, addResultsTopic, func(c *wire.Cluster) {
 		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 16 << 20, CheckpointBytes: 10 << 20}
 	})
+	c.fillDisks(96<<20, slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: identitytest.TopicID}, Value: make([]byte, size)}}, 20), 20, 5000)
+	c.emitter(0, size)
+	if c.RunFor(time.Minute); c.describe().Lanes[0].Committed != 5000 {
+		t.Errorf("the group stands at %v", c.describe().Lanes[0])
+	}
+}
+
+// Nothing is freed until every lane has advanced. By then the others' results have taken their topic's whole share.
+func TestAnEmittingGroupDrainsAHeldTopicThoughOneLaneIsLate(t *testing.T) {
+	t.Parallel()
+	for retention, disk := range map[uint64]int64{2 << 20: 40 << 20, 24 << 20: 96 << 20} {
+		t.Run(fmt.Sprint(retention>>20, " MiB"), func(t *testing.T) {
+			const size = 15_000
+			c := start(t, 4, time.Hour, addResultsTopic, func(c *wire.Cluster) {
+				c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: retention, CheckpointBytes: retention / 8}
+			})
+			var events []lane.Fields
+			for number := range uint32(lanes) {
+				events = append(events, lane.Fields{Lane: lane.ID{Topic: identitytest.TopicID, Number: number}, Value: make([]byte, size)})
+			}
+			all := int(disk) * 5 / 8 / (lanes * size)
+			c.fillDisks(disk, events, 1, all)
+			late := c.Elapsed() + 3*time.Second
+			c.emitter(0, size).handle = func(call worker.Call) (takes time.Duration, _ error) {
+				if call.Lane == 0 {
+					takes = max(late-c.Elapsed(), 0)
+				}
+				return takes, withResults(call, size)
+			}
+			if c.RunFor(15 * time.Second); c.describe().Lanes[0].Committed != uint64(all) {
+				t.Errorf("the group stands at %v of %d", c.describe().Lanes[0], all)
+			}
+		})
+	}
+}
+
+// fillDisks sends a batch, which has so many events of the first lane, again and again. It returns once that is held back.
+func (c *cluster) fillDisks(capacity int64, events []lane.Fields, each, all int) {
 	for id, n := range c.Nodes {
 		n.Kill()
-		n.Machine.Disk.SetCapacity(96 << 20)
+		n.Machine.Disk.SetCapacity(capacity)
 		c.Restart(wire.Seat(id))
 	}
 	core, _ := c.Client(1, identity.Producer)
 	producer.Open(producer.Config{Client: core}, 5*time.Second, func(p *producer.Producer, _ error) {
 		loop.Every(core.Loop, 10*time.Millisecond, func() {
-			if last := p.Last(); c.sent < 5000 && (last.Batch == nil || isDone(last)) {
-				_, _, _ = p.Add(nil, slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: identitytest.TopicID}, Value: make([]byte, size)}}, 20))
-				c.sent += 20
+			if last := p.Last(); c.sent < all && (last.Batch == nil || isDone(last)) {
+				_, _, _ = p.Add(nil, events)
+				c.sent += each
 			}
 		})
 	})
-	if c.RunFor(10 * time.Second); c.sent < 1000 || c.sent == 5000 {
-		t.Fatalf("%d events were sent, so the topic was not held back", c.sent)
-	}
-	c.emitter(0, size)
-	if c.RunFor(time.Minute); c.describe().Lanes[0].Committed != 5000 {
-		t.Errorf("the group stands at %v", c.describe().Lanes[0])
+	if c.RunFor(10 * time.Second); c.sent < all/5 || c.sent == all {
+		c.t.Fatalf("%d events were sent, so the topic was not held back", c.sent)
 	}
 }

@@ -23,15 +23,7 @@ func (r *retention) holdBack(env group.Env, groups *group.Groups, room uint64) h
 	if env.Cluster.Rules() < identity.FourthRules || len(r.topics) < 2 || room >= kept {
 		return nil
 	}
-	settings, limits := env.Cluster.Config.GetSettings(), r.sizeLimits(env.Cluster)
-	unused := settings.GetRetentionBytes()
-	for i, limit := range limits {
-		unused -= min(r.topics[i].kept(), limit, unused)
-	}
-	// History goes in steps, and batches that are turned away stay until their chapters go.
-	if room-min(room, unused) >= settings.GetRetentionBytes()/farShare+2*settings.GetCheckpointBytes() {
-		return nil
-	}
+	limits := r.sizeLimits(env.Cluster)
 	held := make(heldBack, len(r.topics))
 	for i, limit := range limits {
 		t := &r.topics[i]
@@ -39,7 +31,34 @@ func (r *retention) holdBack(env group.Env, groups *group.Groups, room uint64) h
 		expired := t.pastSize(env, t.disk, limit) || room < kept/farShare && t.pastAge(env, topicID(i))
 		held[i] = expired && !t.free(env, groups, topicID(i), wire.RetentionLimit_RETENTION_LIMIT_SIZE)
 	}
+	if room >= r.roomNeeded(env.Cluster, limits, held) {
+		return nil
+	}
 	return held
+}
+
+// roomNeeded is what the topics may yet take within their sizes, beside some that are stuck. That
+// includes the results without which an emitting group cannot commit, and so cannot free anything.
+func (r *retention) roomNeeded(c *identity.Cluster, limits []uint64, stuck heldBack) uint64 {
+	settings, fifth := c.Config.GetSettings(), c.Rules() >= identity.FifthRules
+	unused, shared, sharing := settings.GetRetentionBytes(), settings.GetRetentionBytes(), uint64(0)
+	for _, t := range c.Config.GetTopics() {
+		if shared -= t.RetentionBytes; t.RetentionBytes == 0 && !t.Deleted {
+			sharing++
+		}
+	}
+	for i, limit := range limits {
+		if fifth && stuck[i] && c.Topic(topicID(i)).GetRetentionBytes() == 0 {
+			limit = shared / max(sharing, 1) // it cannot give back what it has of the others' shares
+		}
+		unused -= min(r.topics[i].kept(), limit, unused)
+	}
+	// History goes in steps, and batches that are turned away stay until their chapters go.
+	needed := unused + settings.GetRetentionBytes()/farShare + 2*settings.GetCheckpointBytes()
+	if fifth {
+		return max(needed, 2*uint64(batch.MaxBundleBytes)) // results come in whole batches
+	}
+	return needed
 }
 
 // stops reports whether a batch that passed CheckLanes must wait.

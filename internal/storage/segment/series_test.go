@@ -56,3 +56,23 @@ func TestAFullDiskGetsASmallerFileOfWholePages(t *testing.T) {
 		t.Errorf("it made a file of %d bytes: %v", seg.Size, err)
 	}
 }
+
+func TestReleasedFilesMakeWayForALargerOneOnAFullDisk(t *testing.T) {
+	var s *Series
+	fits := func(size int64) bool {
+		used, released := s.Bytes()
+		return used+released+size <= 8*disk.Align
+	}
+	s = Open(Config{FS: simhost.NewDisk(1).Mount(), Kind: "test", MinSize: disk.Align, MaxSize: disk.Align, Shape: Prewrite, Fits: fits}, nil)
+	for range 8 {
+		if _, err := s.Advance(1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, seg := range s.All()[:6] {
+		s.Release(seg.Number)
+	}
+	if _, err := s.Advance(4 * disk.Align); err != nil {
+		t.Error(err)
+	}
+}

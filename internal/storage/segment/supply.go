@@ -120,8 +120,11 @@ func (s *Series) make(need, size int64) (Segment, error) {
 			return seg, s.cfg.FS.SyncDir()
 		}
 	}
-	if s.cfg.Fits != nil && !s.cfg.Fits(seg.Size) {
-		return Segment{}, fmt.Errorf("new %s segment: %w", seg.kind, syscall.ENOSPC)
+	for s.cfg.Fits != nil && !s.cfg.Fits(seg.Size) {
+		// Released files count as room, so those that are too small for what is needed must make way.
+		if shed, err := s.shed(func(Segment) bool { return size == need }); err != nil || !shed {
+			return Segment{}, fmt.Errorf("new %s segment: %w", seg.kind, cmp.Or[error](err, syscall.ENOSPC))
+		}
 	}
 	return seg, disk.Publish(s.cfg.FS, seg.Name(), func(f disk.File) error { return s.cfg.Shape(f, seg.Size) })
 }
