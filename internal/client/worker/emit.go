@@ -35,9 +35,20 @@ type emitting struct {
 
 // emitSoon is for news that may make a commit due. One that is on its way is followed by the next anyway.
 func (s *session) emitSoon() {
-	if s.unsent > 0 && s.holder.outlet.done == nil && len(s.vouching) == 0 && (!s.nextEmit.IsSet() || s.unsent >= fullBatch) {
-		s.nextEmit.Within(0)
+	if s.unsent > 0 && s.holder.outlet.done == nil {
+		s.nextEmit.Within(max(s.emitWait(false), 0))
 	}
+}
+
+// emitWait is the time until the next commit with results may begin.
+func (s *session) emitWait(urgent bool) time.Duration {
+	pace := s.interval * 2 / 15 // 67 ms, or what keeps a larger group near 3,000 such commits a second
+	if len(s.vouching) > 0 {
+		pace = overtakeAfter
+	} else if urgent || s.unsent >= fullBatch {
+		return 0
+	}
+	return pace - s.pulse.now().Sub(s.began)
 }
 
 // emit begins the next commit with results, if one is due.
@@ -51,13 +62,7 @@ func (s *session) emit() {
 	}
 	now := s.pulse.now()
 	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool { return !l.hasResults() || now.Before(l.sitsOut) || s.inRoutine(l) })
-	pace := s.interval * 2 / 15 // 67 ms, or what keeps a larger group near 3,000 such commits a second
-	if len(s.vouching) > 0 {
-		pace = overtakeAfter
-	} else if s.unsent >= fullBatch || slices.ContainsFunc(lanes, func(l *Lane) bool { return l.released || l.pressing() }) {
-		pace = 0
-	}
-	if wait := pace - now.Sub(s.began); wait > 0 {
+	if wait := s.emitWait(slices.ContainsFunc(lanes, func(l *Lane) bool { return l.released || l.pressing() })); wait > 0 {
 		s.nextEmit.Within(wait)
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 const resultsTopic wire.TopicID = 2
@@ -188,5 +189,19 @@ func (c *cluster) fillDisks(capacity int64, events []lane.Fields, each, all int)
 	})
 	if c.RunFor(10 * time.Second); c.sent < all/5 || c.sent == all {
 		c.t.Fatalf("%d events were sent, so the topic was not held back", c.sent)
+	}
+}
+
+// A wait for vouchers once left its long alarm set. Results that came after a lull then waited for the routine commit.
+func TestResultsNeverWaitLongerThanTheirPace(t *testing.T) {
+	c := start(t, 4, 230*time.Millisecond, addResultsTopic)
+	m := c.settle(1)[0]
+	c.Latency = simhost.Delay{Min: 10 * time.Millisecond, Max: 11 * time.Millisecond}
+	for began, committedAt := c.Elapsed(), c.Elapsed(); c.Elapsed()-began < 20*time.Second; c.RunFor(5 * time.Millisecond) {
+		if l := m.held[0]; l.Committed() == l.Next() {
+			committedAt = c.Elapsed()
+		} else if wait := c.Elapsed() - committedAt; wait > 200*time.Millisecond {
+			t.Fatalf("a result has waited %v", wait)
+		}
 	}
 }
