@@ -1,7 +1,7 @@
 package store
 
 import (
-	"cmp"
+	"bytes"
 	"slices"
 	"time"
 
@@ -23,11 +23,10 @@ const (
 // Live implements payloads.Live, with the memory of a store and its siblings.
 type Live struct{ s *Store }
 
-// pushedEvent is one that a sibling sent ahead of its block.
-type pushedEvent struct {
-	at     uint32
-	bytes  []byte
-	digest proof.Hash // taken on arrival, so that its block need not wait for that
+// pushedEvents are those of one bundle that came ahead of their block.
+type pushedEvents struct {
+	at     []uint32 // in order
+	events []payloads.Hashed
 }
 
 // Expect implements payloads.Live.
@@ -39,16 +38,22 @@ func (lv Live) Expect(lanes []lane.ID) {
 }
 
 // Peek implements payloads.Live.
-func (lv Live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
-	events := lv.s.pushed.get(p.Ref)
-	if i, found := slices.BinarySearchFunc(events, p.At, func(e pushedEvent, at uint32) int { return cmp.Compare(e.at, at) }); found {
-		return events[i].bytes, &events[i].digest
+func (lv Live) Peek(ref batch.Ref) func(at, length uint32) *payloads.Hashed {
+	pushed := lv.s.pushed.get(ref)
+	return func(at, length uint32) *payloads.Hashed {
+		if i, found := slices.BinarySearch(pushed.at, at); found {
+			return &pushed.events[i]
+		}
+		// A copy, so that a home's cache holds on to no whole bundle.
+		if own := lane.Event(partOf(lv.s.recent.get(ref), &payloads.Part{At: at, Length: length})); own != nil {
+			return &payloads.Hashed{Event: slices.Clone(own), Digest: own.Digest()}
+		}
+		return nil
 	}
-	return slices.Clone(partOf(lv.s.recent.get(p.Ref), p)), nil // so that a home's cache holds on to no whole bundle
 }
 
 // Forget implements payloads.Live.
-func (lv Live) Forget(p *payloads.Part) { lv.s.pushed.forget(p.Ref) }
+func (lv Live) Forget(refs ...batch.Ref) { lv.s.pushed.forget(refs) }
 
 // Pushed implements payloads.Live.
 func (lv Live) Pushed() int64 { return lv.s.pushedBytes.Load() }
@@ -80,17 +85,18 @@ func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byt
 
 // keepOwn copies out a bundle's events for this store's home while they are in the processor's cache. Its check has hashed them.
 func (s *Store) keepOwn(ref batch.Ref, items []*batch.Item) {
-	size := 0
+	pushed, bodies := pushedEvents{make([]uint32, len(items)), make([]payloads.Hashed, len(items))}, make([][]byte, 0, 64)
 	for _, item := range items {
-		size += len(item.Event)
+		bodies = append(bodies, item.Event)
 	}
-	events, buffer := make([]pushedEvent, len(items)), make([]byte, size)
+	buffer := bytes.Join(bodies, nil)
+	size := len(buffer)
 	for i, item := range items {
-		n := copy(buffer, item.Event)
-		events[i], buffer = pushedEvent{item.At, buffer[:n:n], item.Digest}, buffer[n:]
+		n := len(item.Event)
+		pushed.at[i], pushed.events[i], buffer = item.At, payloads.Hashed{Event: buffer[:n:n], Digest: item.Digest}, buffer[n:]
 	}
 	s.pushedBytes.Add(int64(size))
-	s.pushed.add(ref, events, size+len(items)*storelink.PartCost)
+	s.pushed.add(ref, pushed, size+len(items)*storelink.PartCost)
 }
 
 // takePushed runs off the loop, and so before any answer that follows.
@@ -101,14 +107,19 @@ func (s *Store) takePushed(list *wire.PartList, body []byte) error {
 		return storelink.ErrMalformed
 	}
 	s.pushedBytes.Add(int64(len(body)))
-	events := make([]pushedEvent, len(bodies))
+	events, hashed := make([]payloads.Hashed, len(bodies)), len(list.Digests) == len(bodies)*proof.Size
 	next := 0
 	for i, ref := range refs {
-		first, bytes := next, chapter.RefSize
+		first, size := next, chapter.RefSize
 		for ; next < len(events) && int(list.Ref[next]) == i; next++ {
-			events[next], bytes = pushedEvent{list.At[next], bodies[next], lane.Event(bodies[next]).Digest()}, bytes+len(bodies[next])+storelink.PartCost
+			e := &events[next]
+			if e.Event, size = bodies[next], size+len(bodies[next])+storelink.PartCost; hashed {
+				e.Digest = proof.Hash(list.Digests[next*proof.Size:])
+			} else {
+				e.Digest = e.Event.Digest()
+			}
 		}
-		s.pushed.add(ref, events[first:next], bytes)
+		s.pushed.add(ref, pushedEvents{list.At[first:next], events[first:next]}, size)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ func (v *voter) pull(e *wire.Errand) {
 	v.store.peers.Ask(wire.Seat(e.Broker), e.Pull, func(b *batch.Bundle) {
 		var manifest []byte
 		if b != nil {
-			v.store.pulled.add(b.Ref, []*batch.Bundle{b}, b.Size())
+			v.store.pulled.add(b.Ref, b, b.Size())
 			manifest = b.Manifest()
 		}
 		transport.Send(v.conn, &wire.ToVoter{Pulled: e.Number}, manifest)

@@ -38,8 +38,8 @@ type pusher struct {
 type expectant struct {
 	conn  transport.Conn
 	lanes []lane.ID
-	sent  *recent[uint32] // where the events lie that were pushed, in order
-	taken []*batch.Item   // of the bundle in hand
+	sent  *recent[[]uint32] // where the events lie that were pushed, in order
+	taken []*batch.Item     // of the bundle in hand
 
 	// The next frame.
 	list  *wire.PartList
@@ -48,7 +48,7 @@ type expectant struct {
 }
 
 func (p *pusher) add(c transport.Conn) *expectant {
-	e := &expectant{conn: c, sent: newRecent[uint32](p.loop, maxPushedBytes), list: &wire.PartList{}}
+	e := &expectant{conn: c, sent: newRecent[[]uint32](p.loop, maxPushedBytes), list: &wire.PartList{}}
 	p.homes = append(p.homes, e)
 	return e
 }
@@ -112,6 +112,7 @@ func (e *expectant) take(ref batch.Ref) {
 	list.Refs = chapter.AppendRef(list.Refs, ref)
 	for _, item := range e.taken {
 		list.Ref, list.At, list.Length = append(list.Ref, index), append(list.At, item.At), append(list.Length, item.Size)
+		list.Digests = append(list.Digests, item.Digest[:]...)
 		e.body, e.bytes = append(e.body, item.Event), e.bytes+len(item.Event)
 	}
 	e.sent.add(ref, slices.Clone(list.At[first:]), storelink.PartCost*len(e.taken))
@@ -127,7 +128,7 @@ func (e *expectant) flush() bool {
 	}
 	transport.Send(e.conn, &wire.StoreAnswer{Pushed: e.list}, e.body...)
 	l := e.list
-	l.Refs, l.Ref, l.At, l.Length = l.Refs[:0], l.Ref[:0], l.At[:0], l.Length[:0]
+	l.Refs, l.Ref, l.At, l.Length, l.Digests = l.Refs[:0], l.Ref[:0], l.At[:0], l.Length[:0], l.Digests[:0]
 	e.body, e.bytes = make([][]byte, 0, len(e.body)), 0
 	return true
 }

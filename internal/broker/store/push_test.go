@@ -97,7 +97,7 @@ func TestAPushedEventWaitsForALateBlockAndThenGoes(t *testing.T) {
 	}
 	part, event := eventOf(r.bundle(0, 100))
 	kept := home.peek(t, part)
-	if home.Live().Forget(&part); !bytes.Equal(kept, event) || home.peek(t, part) != nil {
+	if home.Live().Forget(part.Ref); !bytes.Equal(kept, event) || home.peek(t, part) != nil {
 		t.Errorf("the home had %d bytes for the block, and %d after it", len(kept), len(home.peek(t, part)))
 	}
 }
@@ -124,9 +124,12 @@ func TestALiveReadOutwaitsACrowdedLink(t *testing.T) {
 }
 
 func (s *testStore) peek(t *testing.T, p payloads.Part) []byte {
-	event, digest := s.Live().Peek(&p)
-	if digest != nil && *digest != lane.Event(event).Digest() {
+	found := s.Live().Peek(p.Ref)(p.At, p.Length)
+	if found == nil {
+		return nil
+	}
+	if found.Digest != found.Event.Digest() {
 		t.Error("an event came with another's digest")
 	}
-	return event
+	return found.Event
 }

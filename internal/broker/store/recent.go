@@ -16,13 +16,13 @@ const (
 	maxRecentBytes = 512 << 20
 )
 
-// recent remembers a list for each of the latest bundles. It is safe from any goroutine.
+// recent remembers something of each of the latest bundles. It is safe from any goroutine.
 type recent[T any] struct {
 	loop  loop.Loop
 	limit int
 
 	mu    sync.Mutex
-	lists map[batch.Ref][]T
+	lists map[batch.Ref]T
 	order []arrival // oldest first
 	bytes int
 }
@@ -34,30 +34,32 @@ type arrival struct {
 }
 
 func newRecent[T any](l loop.Loop, limit int) *recent[T] {
-	return &recent[T]{loop: l, limit: limit, lists: map[batch.Ref][]T{}}
+	return &recent[T]{loop: l, limit: limit, lists: map[batch.Ref]T{}}
 }
 
-func (r *recent[T]) get(ref batch.Ref) []T {
+func (r *recent[T]) get(ref batch.Ref) T {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.lists[ref]
 }
 
 // add leaves alone a list that is there already.
-func (r *recent[T]) add(ref batch.Ref, list []T, bytes int) {
+func (r *recent[T]) add(ref batch.Ref, list T, bytes int) {
 	r.mu.Lock()
-	if r.lists[ref] == nil {
+	if _, known := r.lists[ref]; !known {
 		r.lists[ref], r.order, r.bytes = list, append(r.order, arrival{ref, r.loop.Now(), bytes}), r.bytes+bytes
 	}
 	r.mu.Unlock()
 	r.expire()
 }
 
-// forget frees a list early. Its bytes count until they would have expired.
-func (r *recent[T]) forget(ref batch.Ref) {
+// forget frees lists early. Their bytes count until they would have expired.
+func (r *recent[T]) forget(refs []batch.Ref) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.lists, ref)
+	for _, ref := range refs {
+		delete(r.lists, ref)
+	}
 }
 
 func (r *recent[T]) expire() {

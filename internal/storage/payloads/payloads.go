@@ -71,14 +71,20 @@ type Reader interface {
 	Read(l loop.Loop, parts []Part, done func([][]byte))
 }
 
+// Hashed is an event with the digest that one of the member's stores took of it in memory.
+type Hashed struct {
+	Event  lane.Event
+	Digest proof.Hash
+}
+
 // Live gives a home new events, unchecked, from stores' memory. Its methods are safe from any goroutine, and do not block.
 type Live interface {
 	// Expect has the events of these lanes, and of no others, brought here while they are being ordered.
 	Expect([]lane.ID)
-	// Peek returns an event's bytes if they are here already, and their digest if that is known.
-	Peek(*Part) ([]byte, *proof.Hash)
-	// Forget lets go of all that was brought here of an event's bundle.
-	Forget(*Part)
+	// Peek returns a function that finds a bundle's events, if they are here already.
+	Peek(batch.Ref) func(at, length uint32) *Hashed
+	// Forget lets go of all that was brought here of some bundles.
+	Forget(...batch.Ref)
 	// Pushed returns the bytes that have been brought here so far. An event from Peek holds on to all that came with it.
 	Pushed() int64
 	// Await asks all stores, and gives up soon on one that is silent. came runs on l with all that

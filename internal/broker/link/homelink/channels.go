@@ -21,7 +21,7 @@ var (
 	BlocksChannel = transport.Channel{
 		Name: "tallylog/home/1", Callers: identity.Broker, Server: identity.Broker, Conns: maxConns,
 		Up:   transport.Limits{Head: 64 << 10, Queue: 16 << 20},
-		Down: transport.Limits{Head: 16 << 20, Body: 32 << 20, Queue: 64 << 20},
+		Down: transport.Limits{Head: 16 << 20, Body: 32 << 20, Queue: 64 << 20, Lent: true},
 	}
 	// RowsChannel carries wire.RowsCall up and wire.RowsReply down, so that no block waits behind old events.
 	RowsChannel = transport.Channel{

@@ -2,6 +2,7 @@ package homelink
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -66,34 +67,45 @@ func decodeName(b *wire.RowBundle) payloads.Name {
 	return n
 }
 
-// DecodeRows takes the time and height of rows that have none.
-func DecodeRows(m *wire.EventRows, time int64, height uint64) ([]payloads.Row, error) {
-	n, old := len(m.GetAt()), len(m.GetTime())
-	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || len(m.GetChains()) != old*proof.Size {
+// DecodeNames checks that the columns fit, and returns the bundles that they index.
+func DecodeNames(m *wire.EventRows) ([]payloads.Name, error) {
+	n := len(m.GetAt())
+	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || n > 0 && int64(slices.Max(m.Bundle)) >= int64(len(m.Bundles)) {
 		return nil, ErrMalformed
 	}
+	names := make([]payloads.Name, len(m.GetBundles()))
 	for i, b := range m.GetBundles() {
 		if i > 0 && b.Height > 0 && len(b.Chapter) == 0 {
 			b.Chapter = m.Bundles[i-1].Chapter
 		}
+		names[i] = decodeName(b)
 	}
-	rows := make([]payloads.Row, n)
+	return names, nil
+}
+
+// LocalIn returns the bytes of a row, if they came with it.
+func LocalIn(m *wire.EventRows, i int) lane.Event {
+	if i < len(m.Local) && len(m.Local[i]) > 0 {
+		return m.Local[i]
+	}
+	return nil
+}
+
+// DecodeRows is for those of old events.
+func DecodeRows(m *wire.EventRows) ([]payloads.Row, error) {
+	names, err := DecodeNames(m)
+	if n := len(m.GetAt()); err != nil || len(m.GetTime()) != n || len(m.GetChains()) != n*proof.Size {
+		return nil, ErrMalformed
+	}
+	rows := make([]payloads.Row, len(m.GetAt()))
 	for i := range rows {
-		if int64(m.Bundle[i]) >= int64(len(m.Bundles)) {
-			return nil, ErrMalformed
-		}
 		rows[i] = payloads.Row{
-			Part:   payloads.Part{Name: decodeName(m.Bundles[m.Bundle[i]]), At: m.At[i], Length: m.Length[i]},
-			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: time, Height: height},
-		}
-		if i < old {
-			rows[i].Origin.Time, rows[i].Chain = m.Time[i], proof.Hash(m.Chains[i*proof.Size:])
+			Part:   payloads.Part{Name: names[m.Bundle[i]], At: m.At[i], Length: m.Length[i]},
+			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: m.Time[i]},
+			Chain:  proof.Hash(m.Chains[i*proof.Size:]), Local: LocalIn(m, i),
 		}
 		if i < len(m.Height) { // a voter of the fourth release sends none
 			rows[i].Origin.Height = m.Height[i]
-		}
-		if i < len(m.Local) && len(m.Local[i]) > 0 {
-			rows[i].Local = m.Local[i]
 		}
 	}
 	return rows, nil

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -29,7 +28,7 @@ type Reading struct {
 	asked   int // answers to come
 	done    func([][]byte)
 	// A live read also looks among what was pushed, and tells of each answer that brings only some parts.
-	Peek     func(*payloads.Part) ([]byte, *proof.Hash)
+	Peek     func(batch.Ref) func(at, length uint32) *payloads.Hashed
 	Progress func()
 	// Gave, if set, is told who gave each part: a store, or nil for the process's own disk.
 	Gave func(*payloads.Part, *Caller)
@@ -84,9 +83,10 @@ func (r *Reading) Take(from *Caller, first int, answer [][]byte) {
 		}
 	}
 	for i := 0; r.Peek != nil && i < len(r.lacking); i++ {
-		if r.Found[r.index[i]] == nil {
-			pushed, _ := r.Peek(&r.lacking[i])
-			r.put(i, pushed)
+		if p := &r.lacking[i]; r.Found[r.index[i]] == nil {
+			if pushed := r.Peek(p.Ref)(p.At, p.Length); pushed != nil {
+				r.put(i, pushed.Event)
+			}
 		}
 	}
 	if r.asked--; r.asked == 0 || r.left == 0 {

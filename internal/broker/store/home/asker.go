@@ -77,7 +77,7 @@ func decodeReply(head []byte) ([]homelink.Read, error) {
 	if err := wire.Decode(head, reply); err != nil {
 		return nil, err
 	}
-	rows, err := homelink.DecodeRows(reply.Rows, 0, 0)
+	rows, err := homelink.DecodeRows(reply.Rows)
 	located := make([]homelink.Read, len(reply.Answers))
 	for i, answer := range reply.Answers {
 		chain, isHash := proof.ToHash(answer.Before)

@@ -18,14 +18,18 @@ import (
 // block is an executed block as it comes from the voter.
 type block struct {
 	feed.Block
-	wanted   []wantedRun    // until they are in Runs or Unread
-	gathered *wire.LaneList // nil unless it has changed
+	wanted   []wantedRun     // until they are in Runs or Unread
+	names    []payloads.Name // of the rows' bundles
+	gathered *wire.LaneList  // nil unless it has changed
 }
 
+// wantedRun has a row and an entry for each event. Neither has a running hash until it is checked, which must end at after.
 type wantedRun struct {
 	feed.Growth
-	before lane.Head
-	rows   []payloads.Row
+	before  lane.Head
+	after   proof.Hash
+	rows    []lane.Row
+	entries []lane.Entry
 }
 
 // blockDecoder follows one connection's blocks, off the loop.
@@ -67,15 +71,26 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if m.Complete {
 		return b, nil // the feed sees the jump, and no lane is owed anything
 	}
-	rows, err := homelink.DecodeRows(m.Rows, changes.Time, m.Height)
-	if err != nil {
+	if b.names, err = homelink.DecodeNames(m.Rows); err != nil {
 		return nil, err
 	}
-	return b, d.sortGrowth(b, changes.Topics, m.Runs, rows, before)
+	return b, d.sortGrowth(b, changes.Topics, m, before)
+}
+
+func decodeRows(m *wire.EventRows, time int64, height uint64) ([]lane.Row, []lane.Entry) {
+	rows, entries := make([]lane.Row, len(m.GetAt())), make([]lane.Entry, len(m.GetAt()))
+	for i := range rows {
+		row := &rows[i]
+		row.Bundle, row.At, row.Size, row.Member, row.Producer = m.Bundle[i], m.At[i], m.Length[i], wire.MemberID(m.Member[i]), wire.SessionID(m.Producer[i])
+		entries[i].Event, entries[i].Origin = homelink.LocalIn(m, i), lane.Origin{Member: row.Member, Producer: row.Producer, Time: time, Height: height}
+	}
+	return rows, entries
 }
 
 // sortGrowth parts the lanes that grew into those that have rows and the rest.
-func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, runs []*wire.HomeRun, rows []payloads.Row, old state.Bounds) error {
+func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, m *wire.HomeBlock, old state.Bounds) error {
+	runs := m.Runs
+	rows, entries := decodeRows(m.Rows, b.Time, m.Height)
 	b.wanted = make([]wantedRun, 0, len(runs))
 	for _, topic := range changes {
 		b.Unread = slices.Grow(b.Unread, len(topic.Lanes))
@@ -94,11 +109,11 @@ func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, runs [
 			case events > uint64(len(rows)):
 				return homelink.ErrMalformed
 			default:
-				w := wantedRun{g, lane.Head{End: from, Chain: d.chains.Get(id)}, rows[:events]}
+				w := wantedRun{g, lane.Head{End: from, Chain: d.chains.Get(id)}, proof.Hash{}, rows[:events], entries[:events]}
 				copy(w.before.Chain[:], run.Before)
-				copy(w.rows[events-1].Chain[:], run.After)
-				d.chains.Set(id, w.rows[events-1].Chain)
-				b.wanted, rows = append(b.wanted, w), rows[events:]
+				copy(w.after[:], run.After)
+				d.chains.Set(id, w.after)
+				b.wanted, rows, entries = append(b.wanted, w), rows[events:], entries[events:]
 			}
 		}
 	}

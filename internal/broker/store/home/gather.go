@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -34,20 +36,23 @@ type gatherer struct {
 
 // take checks the runs of a block whose bytes are here, and returns the step that goes on. It runs off the loop.
 func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
+	refs, finders := make([]batch.Ref, len(b.names)), make([]func(at, length uint32) *payloads.Hashed, len(b.names))
+	for i := range b.names {
+		refs[i], finders[i] = b.names[i].Ref, g.stores.Peek(b.names[i].Ref)
+	}
 	for _, w := range b.wanted {
 		for i := range w.rows {
-			if row := &w.rows[i]; row.Local == nil {
-				row.Local, row.Digest = g.stores.Peek(&row.Part)
+			row, e := &w.rows[i], &w.entries[i]
+			if e.Event != nil {
+				e.Digest = e.Event.Digest()
+			} else if found := finders[row.Bundle](row.At, row.Size); found != nil {
+				e.Event, e.Digest = found.Event, found.Digest
 			}
 		}
 	}
 	whole, late := partWhole(b.wanted)
 	if len(late) == 0 { // or else a sibling may leave out of its answer what has come meanwhile
-		for _, w := range whole {
-			for i := range w.rows {
-				g.stores.Forget(&w.rows[i].Part)
-			}
-		}
+		g.stores.Forget(refs...)
 	}
 	var damaged []feed.Growth
 	b.Runs, b.Bytes, damaged = check(whole)
@@ -67,27 +72,27 @@ func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
 		b.Bytes = g.buffers(b.Bytes)
 		g.publish(b.Block)
 		if g.time(whole, arrived); len(late) > 0 {
-			g.await(late, arrived)
+			g.await(b.names, late, arrived)
 		} else if len(whole) > 0 {
 			g.judge(arrived)
 		}
 	}
 }
 
-func (g *gatherer) await(late []wantedRun, arrived time.Time) {
-	var rows []*payloads.Row
+func (g *gatherer) await(names []payloads.Name, late []wantedRun, arrived time.Time) {
+	var lacking []*lane.Entry
 	var parts []payloads.Part
 	for _, w := range late {
-		for i := range w.rows {
-			if row := &w.rows[i]; row.Local == nil {
-				rows, parts = append(rows, row), append(parts, row.Part)
+		for i, row := range w.rows {
+			if e := &w.entries[i]; e.Event == nil {
+				lacking, parts = append(lacking, e), append(parts, payloads.Part{Name: names[row.Bundle], At: row.At, Length: row.Size})
 			}
 		}
 	}
 	g.stores.Await(g.loop, parts, func(found [][]byte, over bool) {
-		for i, row := range rows {
-			if row.Local == nil {
-				row.Local = found[i]
+		for i, e := range lacking {
+			if e.Event == nil {
+				e.Event = found[i]
 			}
 		}
 		ended := late
@@ -130,7 +135,7 @@ func (g *gatherer) buffers(cost int64) int64 {
 func partWhole(runs []wantedRun) (whole, rest []wantedRun) {
 	whole = make([]wantedRun, 0, len(runs))
 	for _, w := range runs {
-		if slices.ContainsFunc(w.rows, func(r payloads.Row) bool { return r.Local == nil }) {
+		if slices.ContainsFunc(w.entries, func(e lane.Entry) bool { return e.Event == nil }) {
 			rest = append(rest, w)
 		} else {
 			whole = append(whole, w)
@@ -141,9 +146,27 @@ func partWhole(runs []wantedRun) (whole, rest []wantedRun) {
 
 // check returns the runs whose bytes are all true, what those cost, and the others. It runs off the loop.
 func check(wanted []wantedRun) (runs []lane.Run, cost int64, others []feed.Growth) {
+	many, stretches := proof.NewMany(), make([]lane.Stretch, len(wanted))
+	defer many.Close()
+	var origin lane.Origin
+	for i, w := range wanted {
+		stretches[i], origin = lane.Stretch{Before: w.before, Rows: w.rows}, w.entries[0].Origin
+		for j := range w.entries {
+			e := &w.entries[j]
+			if e.Digest == (proof.Hash{}) { // it was asked for
+				e.Digest = e.Event.Digest()
+			}
+			lane.LeafAmong(many, &w.rows[j].Chain, &e.Digest)
+		}
+	}
+	many.Flush()
+	lane.Chain(many, stretches, origin)
 	runs = make([]lane.Run, 0, len(wanted))
 	for _, w := range wanted {
-		if run := payloads.Check(w.Lane, w.before, w.rows); run.After().End == w.To {
+		for j := range w.entries {
+			w.entries[j].Chain = w.rows[j].Chain
+		}
+		if run := (lane.Run{Lane: w.Lane, Before: w.before, Entries: w.entries}); run.After().Chain == w.after {
 			runs, cost = append(runs, run), cost+int64(w.Cost)
 		} else {
 			others = append(others, w.Growth)

@@ -61,6 +61,7 @@ type store struct {
 	*home.Home
 	*simhost.Process
 	live, bulk int
+	peeked     []batch.Ref // for each event
 	forgotten  int
 	expected   []lane.ID
 	frames     int64 // bytes that siblings have pushed
@@ -168,19 +169,28 @@ type live struct {
 
 func (lv live) Expect(lanes []lane.ID) { lv.store.expected = lanes }
 
-func (lv live) Forget(*payloads.Part) { lv.store.forgotten++ }
+func (lv live) Forget(refs ...batch.Ref) {
+	for _, ref := range lv.store.peeked {
+		if slices.Contains(refs, ref) {
+			lv.store.forgotten++
+		}
+	}
+}
 
 func (lv live) Pushed() int64 { return lv.store.frames }
 
-func (lv live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
-	if lv.pushed == nil || !lv.pushed(*p) {
-		return nil, nil
+func (lv live) Peek(ref batch.Ref) func(at, length uint32) *payloads.Hashed {
+	return func(at, length uint32) *payloads.Hashed {
+		p := payloads.Part{Name: payloads.Name{Ref: ref}, At: at, Length: length}
+		if lv.pushed == nil || !lv.pushed(p) {
+			return nil
+		}
+		b := lv.bundles[ref][at:][:length]
+		if lv.store.peeked = append(lv.store.peeked, ref); lv.spoil != nil {
+			b = lv.spoil(p, b)
+		}
+		return &payloads.Hashed{Event: b, Digest: lane.Event(b).Digest()}
 	}
-	b := lv.bundles[p.Ref][p.At:][:p.Length]
-	if lv.spoil != nil {
-		b = lv.spoil(*p, b)
-	}
-	return b, new(lane.Event(b).Digest())
 }
 
 func (lv live) Await(l loop.Loop, parts []payloads.Part, came func([][]byte, bool)) {
