@@ -32,6 +32,8 @@ func UpdateAllowance(participant string, edit func(*Allowance)) Change {
 		allowance := config.AllowanceOf(c.Members[i])
 		if allowance == nil {
 			return fmt.Errorf("%s is no participant, so the cluster's settings limit it", participant)
+		} else if c.Members[i].Left {
+			return fmt.Errorf("%s has left the cluster", participant)
 		}
 		edit((*Allowance)(allowance))
 		c.Members[i].Allowance = allowance.Wire()

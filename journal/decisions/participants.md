@@ -40,6 +40,19 @@ The plan's default was that f of a group's members may stall. Twelve slow partic
 
 A client with an older cluster file gave an empty name for a member that was admitted since, in a group's description. Events and proofs had the same gap. It now learns the configuration first, and `verify` asks for a newer file. Links between brokers allowed too few fields for a change of voters beside 1,000 participants.
 
+## Checked on real processes
+
+A model that did not write the code used six participants on four brokers with stores. Events, proofs and the gateway's headers named them, also after they had left. A private topic opened only for its reader. Counts were refused at their limits, and a removal ended a running producer, worker and reader at once, with every acknowledged event in the log and no later one delivered. Three flooded with 18 producers and endless descriptions, on a crowded machine. A fourth's `produce` then took 203 to 273 ms from start to exit, and a voter's 114 to 264, against 47 to 129 before.
+
+It found these, and mended the code or the manual:
+
+- A participant can revoke 8 certificates, since each takes two numbers. The manual said 16.
+- `recover plan` told a participant to start brokers that were running, and `member allow` took a member that had left.
+- One with 128 KiB/s sent 19 MB in 10 s. Each relay allows a burst, and a producer that waits moves on to the next relay.
+- Killed producers keep their places for 10 minutes, which matters with only 8.
+
+A candidate's time left goes by blocks, and not by bytes. With 1.2 GB of history whose oldest blocks were small, `status` said 36 s when 6 were left. Once it counted more blocks than the log had.
+
 ## What they cost
 
 The aim was a p99 at most a quarter above that of the same producers at seven members, in `scenarios/participants.toml` against `--set load.participants=false`.

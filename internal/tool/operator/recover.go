@@ -226,6 +226,8 @@ func awaitEra(ctx context.Context, c *blocking.Conn, serial uint64) error {
 func mayRecover(c *blocking.Conn) error {
 	if !c.Core.Credential.Peer.Roles.Has(identity.Admin) {
 		return fmt.Errorf("%w: recovery is %w without the role admin", tallylog.ErrRefused, tallylog.ErrDenied)
+	} else if c.Cluster().Participant(c.Core.Credential.Member) {
+		return fmt.Errorf("%w: recovery is %w for a participant, so ask a voter's admin", tallylog.ErrRefused, tallylog.ErrDenied)
 	}
 	return nil
 }
