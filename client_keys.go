@@ -11,13 +11,18 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// rememberEvery is how often a client looks for new keys, and how long Close waits for their proofs.
-const rememberEvery = time.Second
+const (
+	// rememberEvery is how often a client looks for new keys, and how long Close waits for their proofs.
+	rememberEvery = time.Second
+	// A client notes this often that a quorum confirm its keys. One that starts from an older note than trustedFor asks them first.
+	confirmEvery, trustedFor = time.Hour, 24 * time.Hour
+)
 
-// rememberKeys keeps each change of keys and each recovery that the client learns of, for its next start. It looks
-// once more when ctx ends, since most commands are over at once.
+// rememberKeys keeps each change of keys and each recovery that the client learns of, for its next start, and
+// when it last knew that there was no other. It looks once more when ctx ends, since most commands are over at once.
 func (c *Client) rememberKeys(ctx context.Context) {
-	kept := c.conn.Profile.Cluster
+	profile := c.conn.Profile
+	kept, confirmed := profile.Chain, profile.Confirmed
 	for tick, ended := time.Tick(rememberEvery), false; !ended; {
 		asking, patience := ctx, blocking.TimeLeft(ctx)
 		select {
@@ -25,19 +30,33 @@ func (c *Client) rememberKeys(ctx context.Context) {
 		case <-ctx.Done():
 			asking, patience, ended = context.WithoutCancel(ctx), rememberEvery, true
 		}
-		if !lacksKeysOrEra(kept, c.conn.Cluster()) {
+		current := time.Since(confirmed) > confirmEvery && c.isCurrent(asking)
+		changed := lacksKeysOrEra(kept.Cluster(), c.conn.Cluster())
+		if changed {
+			chain, err := c.exportChain(asking, patience)
+			// Brokers may be a step behind what this client has heard from others.
+			if err != nil || lacksKeysOrEra(chain.Cluster(), c.conn.Cluster()) {
+				continue
+			}
+			kept = chain
+		}
+		if current {
+			confirmed = time.Now()
+		} else if !changed {
 			continue
 		}
-		chain, err := c.exportChain(asking, patience)
-		// Brokers may be a step behind what this client has heard from others.
-		if err != nil || lacksKeysOrEra(chain.Cluster(), c.conn.Cluster()) {
-			continue
-		}
-		kept = chain.Cluster()
-		if err := c.conn.Profile.Remember(chain, c.conn.Core.FirstEraDoubts()); err != nil {
+		if err := profile.Remember(kept, c.conn.Core.FirstEraDoubts(), confirmed); err != nil && changed {
 			c.log.Warn("the cluster has changed keys or voters, or been recovered since its file was made: give this client a file from tallylog cluster export", "error", err)
 		}
 	}
+}
+
+func (c *Client) isCurrent(ctx context.Context) bool {
+	current, _ := blocking.Await(ctx, c.conn, func(done func(bool, error)) func() {
+		done(c.conn.Core.IsCurrent(), nil)
+		return nil
+	})
+	return current
 }
 
 // exportChain starts from the cluster file itself, so that f+1 brokers can show what was only kept beside it.

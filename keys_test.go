@@ -347,6 +347,44 @@ func TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys(t *testing.T) {
 	})
 }
 
+func TestAClientWithADayOldFileTakesNoEventFromReplacedKeys(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		profile := serveWithReplacedKey(t).MemberProfile(0)
+		ageClusterFile(t, profile, 25*time.Hour)
+		for range 2 { // the first try must not count as a confirmation
+			c, err := tallylog.Dial(t.Context(), profile, madeup.Dialer(t))
+			must(t, err)
+			if err := wantNoEvent(t, c, 3*time.Second); err == nil || !strings.Contains(err.Error(), "no quorum for a day") {
+				t.Errorf("the read ended with %v", err)
+			}
+			must(t, c.Close())
+		}
+	})
+}
+
+func TestAClientThatReachesAQuorumFreshensItsFileForTheNext(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		for m, age := range []time.Duration{2 * time.Hour, 25 * time.Hour} {
+			ageClusterFile(t, cluster.Profile(m), age)
+			c, err := tallylog.Dial(t.Context(), cluster.Profile(m), madeup.Dialer(t))
+			must(t, err)
+			_, err = c.DescribeCluster(t.Context())
+			must(t, errors.Join(err, c.Close()))
+			next, err := config.LoadProfile(cluster.Profile(m))
+			if must(t, err); time.Since(next.Confirmed).Abs() > time.Minute {
+				t.Errorf("a file of %v ago counts as confirmed at %v", age, next.Confirmed)
+			}
+		}
+	})
+}
+
+func ageClusterFile(t *testing.T, profile string, age time.Duration) {
+	var file config.ProfileFile
+	must(t, config.Read(profile, &file))
+	must(t, os.Chtimes(config.Beside(profile, file.Cluster), time.Time{}, time.Now().Add(-age)))
+}
+
 func TestAClientThatCanKeepNoFileFollowsAChangeOfKeysAndGoesOn(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})

@@ -3,8 +3,10 @@ package config
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -127,6 +129,8 @@ type Known struct {
 	// Chain leads from Genesis, which is version 1, to Cluster.
 	Genesis, Cluster *identity.Cluster
 	Chain            *identity.Chain
+	// Confirmed is when a quorum last knew of no later keys or voters. The file's time of change stands for it.
+	Confirmed time.Time
 
 	path string
 	// filed is the cluster file itself, if the rest is from the copy that clients keep beside it.
@@ -139,7 +143,11 @@ func LoadCluster(path string) (Known, error) {
 	if err != nil {
 		return Known{}, err
 	}
-	return parseCluster(path, text)
+	k, err := parseCluster(path, text)
+	if info, err := os.Stat(path); err == nil {
+		k.Confirmed = info.ModTime()
+	}
+	return k, err
 }
 
 func parseCluster(path string, text []byte) (Known, error) {

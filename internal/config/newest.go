@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -78,13 +79,15 @@ func (k Known) readCopies() (newest Known, doubt, err error) {
 		case kept.Cluster.ID != k.Cluster.ID:
 			continue
 		}
-		later, settled := kept.outranks(newest)
-		if !settled {
+		switch later, settled := kept.outranks(newest); {
+		case !settled:
 			doubt = fmt.Errorf("%s has a change of keys that %s lacks, and nothing proves whether a recovery gave it up: "+
 				"delete %[1]s if %[3]s is a new file from your own member's tallylog cluster export, and otherwise get such a file first", path, from, k.path)
-		} else if later {
+		case later:
 			kept.path, kept.filed, kept.ClusterFile = k.path, &k, kept.ClusterFile.After(k.ClusterFile.Doubts())
 			newest, from = kept, path
+		case kept.Cluster.Stage() == newest.Cluster.Stage() && kept.Confirmed.After(newest.Confirmed):
+			newest.Confirmed = kept.Confirmed
 		}
 	}
 	return newest, doubt, nil
@@ -117,15 +120,21 @@ func (k Known) outranks(file Known) (later, settled bool) {
 }
 
 // Remember keeps a chain that goes on from Filed's, with the first era's recoveries, for the next client that loads the cluster file.
-func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries) error {
+func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confirmed time.Time) error {
 	filed := k.Filed()
 	// Another client may have written since.
 	kept, _, err := filed.readCopies()
-	if err != nil || chain.Cluster().Stage().Compare(kept.Cluster.Stage()) <= 0 {
+	if err != nil || cmp.Or(chain.Cluster().Stage().Compare(kept.Cluster.Stage()), confirmed.Compare(kept.Confirmed)) <= 0 {
 		return err
 	}
 	text := Encode(filed.ClusterFile.After(doubts).With(chain))
-	beside := Replace(k.path+newestSuffix, text, Public)
+	write := func(path string) error {
+		if err := Replace(path, text, Public); err != nil {
+			return err
+		}
+		return os.Chtimes(path, confirmed, confirmed)
+	}
+	beside := write(k.path + newestSuffix)
 	spare, exists, err := k.spareCopy()
 	if beside == nil && !exists { // one that exists must follow, or it could contradict the other
 		return nil
@@ -134,7 +143,7 @@ func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries) error 
 		err = os.MkdirAll(filepath.Dir(spare), 0o700)
 	}
 	if err == nil {
-		err = Replace(spare, text, Public)
+		err = write(spare)
 	}
 	if err != nil {
 		return errors.Join(beside, err)

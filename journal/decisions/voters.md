@@ -38,3 +38,15 @@ Four brokers on one busy machine, at about 2,000 events a second, went through a
 - A client does not refuse a file that no broker has confirmed for long.
 - A candidate's word that it has the history is not checked. One that lies is one of the f.
 - A recovery that gives up an admission keeps the member as a voter and a reader of open topics. Its other lists and reading key must be voted again.
+
+## A client that has been off
+
+A client that missed a change trusts former voters, and f liars with one leaver's key pass for f+1. One that can keep no file already asked a quorum before it believed anything. Now so does one whose file has gone unconfirmed for a day. The price is that such a client cannot start to read while more than f brokers are down.
+
+| Where the confirmation is noted | Verdict, by reasoning |
+|---|---|
+| Nowhere: go by the cluster file's own age | After the first day, no client could restart and read in an outage |
+| A file of its own | In the user's folder it would vouch for that user's older cluster files too |
+| The time of change of `cluster.toml.newest` | Chosen. The time and the keys that it is about stay together |
+
+A running client notes it each hour, from what brokers have said on its open links, so it costs no message. A change that f+1 brokers show keeps the earlier time, or a thief could freshen a file by showing one true link. A copy of an old file looks new unless its time is kept, so this narrows the hole and does not close it.
