@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -27,14 +24,7 @@ func (c *Client) RenewProof(ctx context.Context, proof []byte) ([]byte, error) {
 		return nil, invalid(errors.New("only the proof of an event can be renewed"))
 	}
 	for _, page := range dispute.Pages(p) {
-		old := &wire.Renewal{Opening: p.Opening, Attestations: page.Attestations, Statement: evidence.Attestation(page.Query, page.Answer)}
-		renewed, err := c.conn.Ask(ctx, &wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: old}})
-		if err != nil {
-			return nil, err
-		}
-		both := proto.CloneOf(old) // a broker that is down now may have signed before
-		both.Attestations = slices.Concat(renewed.Attestations, old.Attestations)
-		if _, page.Attestations, err = evidence.OpenRenewal(c.conn.Cluster(), both); err != nil {
+		if err := evidence.Renew(c.conn.Cluster(), p.Opening, page, func(q *wire.Query) (*wire.Attested, error) { return c.conn.Ask(ctx, q) }); err != nil {
 			return nil, err
 		}
 	}

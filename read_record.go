@@ -83,7 +83,7 @@ func (c *Client) openIn(ctx context.Context, topic *wire.Topic, laneNumber uint3
 	for i, e := range events {
 		r := &records[i]
 		if e.Lost() {
-			*r = Record{Lane: int(laneNumber), Offset: first + uint64(i), Timestamp: time.Unix(0, 0), Appended: time.Unix(0, 0), Err: ErrLost}
+			*r = lostRecord(laneNumber, first+uint64(i))
 			continue
 		}
 		if cluster.Member(e.Origin.Member) == nil {
@@ -108,6 +108,10 @@ func (c *Client) openIn(ctx context.Context, topic *wire.Topic, laneNumber uint3
 		}
 	}
 	return records, nil
+}
+
+func lostRecord(laneNumber uint32, offset uint64) Record {
+	return Record{Lane: int(laneNumber), Offset: offset, Timestamp: time.Unix(0, 0), Appended: time.Unix(0, 0), Err: ErrLost}
 }
 
 // newRecord has all that brokers can see of an event.

@@ -149,7 +149,7 @@ func (s *Step) plain(ctx context.Context, numbers ...uint32) (sections [][]byte,
 	for _, n := range numbers {
 		const slack = 16 // lets the decoder copy whole words
 		size := int(s.front.PlainSizes[n])
-		section, err := decoder().DecodeAll(stored[s.sections[n]-from:s.sections[n+1]-from], make([]byte, 0, size+slack))
+		section, err := decoder.DecodeAll(stored[s.sections[n]-from:s.sections[n+1]-from], make([]byte, 0, size+slack))
 		if sections = append(sections, section); err != nil || len(section) != size {
 			return nil, s.changed
 		}
@@ -170,6 +170,13 @@ func (s *Step) lanes() (numbers []uint32) {
 		}
 	}
 	return numbers
+}
+
+func (s *Step) events() (count uint64) {
+	for number := range s.Seal.Lanes {
+		count += s.Extent(number).End.End - s.Extent(number).Start.End
+	}
+	return count
 }
 
 // part is some lanes of a step, in order, that one request brings.
@@ -256,11 +263,17 @@ func parseEntries(section []byte, count uint64) []lane.Entry {
 // check fills in a run's hashes, which must lead to the seal, or to the vote on a hole. So nothing
 // proves the events between the start of a voted range and its hole, and they count as lost.
 func (s *Step) check(run *lane.Run) bool {
+	many := proof.NewMany()
+	for i := range run.Entries {
+		if e := &run.Entries[i]; e.Event != nil {
+			many.Digest(&e.Digest, e.Event)
+		}
+	}
+	many.Close()
 	head, cleared := run.Before, 0
 	for i := range run.Entries {
 		e := &run.Entries[i]
 		if e.Event != nil {
-			e.Digest = e.Event.Digest()
 			head = head.Next(e.Origin, new(lane.Leaf(&e.Digest)))
 			e.Chain = head.Chain
 			continue

@@ -49,14 +49,6 @@ func (s *Step) pieces(section []byte, visit func(piece)) (chapter.Table, error) 
 	return table, nil
 }
 
-// stepIn opens a step whose object is in memory.
-func (t *Topic) stepIn(ctx context.Context, id stepID, object []byte) (*Step, error) {
-	s := &Step{lost: t.lost, changed: t.changed(id.object()), read: func(_ context.Context, offset, length int64) ([]byte, error) {
-		return object[min(offset, int64(len(object))):min(offset+length, int64(len(object)))], nil
-	}}
-	return s, s.open(ctx, t.Config, id.hash)
-}
-
 // load reads a step's whole object, makes its extract again, and checks all of that.
 func (s *Step) load(ctx context.Context) (w whole, object []byte, err error) {
 	size := s.sections[len(s.sections)-1]
@@ -173,12 +165,9 @@ func (s *Step) sealedFacts(ctx context.Context, number uint32, offset uint64) (*
 	} else if found > 0 {
 		places = nil
 	}
-	var facts *wire.EventFacts
 	for i := 0; i < len(b.Events) && len(pieces) > 1; i++ {
-		if p := pieces[0]; b.Events[i].Event != nil {
-			if places, pieces = places.With(i, p.offset), pieces[1:]; b.Events[i].Lane == (lane.ID{Topic: s.Topic, Number: number}) && p.offset == offset && places.Has(i, offset) {
-				facts = b.Facts(i)
-			}
+		if b.Events[i].Event != nil {
+			places, pieces = places.With(i, pieces[0].offset), pieces[1:]
 		}
 	}
 	leaves := make([]proof.Hash, table.Len())
@@ -187,10 +176,15 @@ func (s *Step) sealedFacts(ctx context.Context, number uint32, offset uint64) (*
 	}
 	index := skipped + uint64(found)
 	path := peaks.Then(skipped, leaves).AuditPath(index, s.Seal.BatchCount)
-	if facts == nil || !proof.Audit(b.Leaf(b.Digest(b.Hash, b.Signature(), b.Member, places)), index, s.Seal.BatchCount, path, s.Seal.Batches) {
+	if !proof.Audit(b.Leaf(b.Digest(b.Hash, b.Signature(), b.Member, places)), index, s.Seal.BatchCount, path, s.Seal.Batches) {
 		return nil, nil, s.changed
 	}
-	return facts, &wire.SealedLeaves{Seal: s.Seal, First: index, Leaves: [][]byte{places}, Paths: [][]byte{path}}, nil
+	for i, at := range places.All() {
+		if at == offset && b.Events[i].Lane == (lane.ID{Topic: s.Topic, Number: number}) {
+			return b.Facts(i), &wire.SealedLeaves{Seal: s.Seal, First: index, Leaves: [][]byte{places}, Paths: [][]byte{path}}, nil
+		}
+	}
+	return nil, nil, s.changed
 }
 
 // fill joins one batch's pieces and events, unchecked.

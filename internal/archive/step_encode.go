@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -25,15 +24,8 @@ import (
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	// Only wrong options fail.
-	encoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(false), zstd.WithWindowSize(1<<20))
-		return e
-	}}
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
-		return d
-	})
+	// Only wrong options fail, here and below.
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
 
 // whole is an extract in memory that has been checked against its seal.
@@ -67,8 +59,7 @@ type gap struct{ batch, at, size, lane uint32 }
 
 // encode returns the step's object, given the seal before it, if that is known.
 func (w whole) encode(previous *wire.ExtractSeal) []byte {
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(false), zstd.WithWindowSize(1<<20))
 	front, lanes := &wire.ArchiveFront{Summary: w.Bytes, Previous: previous}, w.Seals[0].Lanes
 	// The front is known last, so it gets more room than it can need.
 	room := len(wire.Encode(front)) + 2*binary.MaxVarintLen32*int(lanes+4)

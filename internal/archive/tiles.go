@@ -25,6 +25,8 @@ const (
 type tileCache struct {
 	*lru.Cache[string, []byte]
 	loading singleflight.Group
+	// loaded, if set, gets each object that has been checked.
+	loaded func(name string, object []byte) error
 }
 
 func newTileCache() *tileCache {
@@ -41,11 +43,17 @@ func (t *Topic) hashes(ctx context.Context, name string, limit int64, check func
 		b, err := t.get(context.WithoutCancel(ctx), name, 0, limit) // others may be waiting too
 		if err != nil {
 			return b, err
-		} else if b = check(b); b == nil {
-			return b, t.changed(name)
 		}
-		t.tiles.Add(name, b)
-		return b, nil
+		hashes := check(b)
+		if hashes == nil {
+			err = t.changed(name)
+		} else if t.tiles.loaded != nil {
+			err = t.tiles.loaded(name, b)
+		}
+		if err == nil {
+			t.tiles.Add(name, hashes)
+		}
+		return hashes, err
 	})
 	select {
 	case r := <-loaded:

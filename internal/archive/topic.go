@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -84,7 +86,7 @@ func readHead(ctx context.Context, f folder, chain *identity.Chain) (*Topic, *wi
 		return nil, nil, fmt.Errorf("%s/%s: %w", f.name, headObject, errForeign)
 	}
 	answer := h.Attested.Attested.Answer
-	if last := idOf(h.Last).hash; !slices.Equal(last[:], answer.Seal) || (h.Last.GetDisk() > 0) != (h.End > 0) || h.End == 0 && h.Last != nil ||
+	if last := proof.Hash(answer.Seal); h.End > 0 && !extract.Is(h.Last, last) || h.End == 0 && h.Last != nil ||
 		h.First >= max(h.End, 1) || answer.GetTopic().GetName() != f.name || !t.fringeFits(ctx) || !indexesFit(h) {
 		return nil, nil, f.changed(headObject)
 	}
@@ -196,16 +198,4 @@ func (t *Topic) Search(ctx context.Context, holds func(*Step) bool) (uint64, err
 		}
 	}
 	return from, nil
-}
-
-// indexesFit reports whether a head's indexes are in order, and of steps that it has had.
-func indexesFit(h *wire.ArchiveHead) bool {
-	var end uint64
-	for _, x := range h.Indexes {
-		if x.First < end || x.First >= x.End || x.End-x.First > 1<<16 || x.Depth > 3 {
-			return false
-		}
-		end = x.End
-	}
-	return end <= h.End
 }

@@ -10,8 +10,8 @@
 package extract
 
 import (
-	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -75,18 +75,17 @@ func (p Places) With(index int, offset uint64) Places {
 	return binary.AppendUvarint(binary.AppendUvarint(p, uint64(index)), offset)
 }
 
-// Has reports whether untrusted places say that the event at an index went to an offset.
-func (p Places) Has(index int, offset uint64) bool {
-	for want := Places(nil).With(index, offset); !bytes.HasPrefix(p, want); {
-		for range 2 {
-			_, size := binary.Uvarint(p)
-			if size <= 0 {
-				return false
+// All yields each event's index and offset, from places that a digest has proved.
+func (p Places) All() iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		for rest := p; len(rest) > 0; {
+			index, n := binary.Uvarint(rest)
+			offset, m := binary.Uvarint(rest[n:])
+			if rest = rest[n+m:]; !yield(int(index), offset) {
+				return
 			}
-			p = p[size:]
 		}
 	}
-	return true
 }
 
 // Digest is what a chapter's index keeps of one topic's part of a batch. It stands for the batch if that is lost.

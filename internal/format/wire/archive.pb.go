@@ -679,6 +679,111 @@ func (x *ArchiveFront) GetPlainSizes() []uint32 {
 	return nil
 }
 
+// ArchiveBackup lists the files of a backup.
+type ArchiveBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         []*Link                `protobuf:"bytes,1,rep,name=chain,proto3" json:"chain,omitempty"`
+	Files         []*ArchiveFile         `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveBackup) Reset() {
+	*x = ArchiveBackup{}
+	mi := &file_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveBackup) ProtoMessage() {}
+
+func (x *ArchiveBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveBackup.ProtoReflect.Descriptor instead.
+func (*ArchiveBackup) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArchiveBackup) GetChain() []*Link {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *ArchiveBackup) GetFiles() []*ArchiveFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type ArchiveFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Pieces        [][]byte               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"` // their SHA-256 sums
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveFile) Reset() {
+	*x = ArchiveFile{}
+	mi := &file_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveFile) ProtoMessage() {}
+
+func (x *ArchiveFile) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveFile.ProtoReflect.Descriptor instead.
+func (*ArchiveFile) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ArchiveFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ArchiveFile) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
@@ -740,7 +845,13 @@ const file_archive_proto_rawDesc = "" +
 	"\bprevious\x18\x02 \x01(\v2\x15.tallylog.ExtractSealR\bprevious\x12!\n" +
 	"\fstored_sizes\x18\x03 \x03(\rR\vstoredSizes\x12\x1f\n" +
 	"\vplain_sizes\x18\x04 \x03(\rR\n" +
-	"plainSizesB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"plainSizes\"b\n" +
+	"\rArchiveBackup\x12$\n" +
+	"\x05chain\x18\x01 \x03(\v2\x0e.tallylog.LinkR\x05chain\x12+\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.tallylog.ArchiveFileR\x05files\"9\n" +
+	"\vArchiveFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06pieces\x18\x02 \x03(\fR\x06piecesB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -754,7 +865,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_archive_proto_goTypes = []any{
 	(*ArchiveSigned)(nil), // 0: tallylog.ArchiveSigned
 	(*ArchiveHead)(nil),   // 1: tallylog.ArchiveHead
@@ -764,33 +875,37 @@ var file_archive_proto_goTypes = []any{
 	(*ArchivePages)(nil),  // 5: tallylog.ArchivePages
 	(*ArchiveNote)(nil),   // 6: tallylog.ArchiveNote
 	(*ArchiveFront)(nil),  // 7: tallylog.ArchiveFront
-	(*Link)(nil),          // 8: tallylog.Link
-	(*AttestedSeal)(nil),  // 9: tallylog.AttestedSeal
-	(*Attested)(nil),      // 10: tallylog.Attested
-	(*ExtractSeal)(nil),   // 11: tallylog.ExtractSeal
-	(*Query)(nil),         // 12: tallylog.Query
+	(*ArchiveBackup)(nil), // 8: tallylog.ArchiveBackup
+	(*ArchiveFile)(nil),   // 9: tallylog.ArchiveFile
+	(*Link)(nil),          // 10: tallylog.Link
+	(*AttestedSeal)(nil),  // 11: tallylog.AttestedSeal
+	(*Attested)(nil),      // 12: tallylog.Attested
+	(*ExtractSeal)(nil),   // 13: tallylog.ExtractSeal
+	(*Query)(nil),         // 14: tallylog.Query
 }
 var file_archive_proto_depIdxs = []int32{
-	8,  // 0: tallylog.ArchiveHead.chain:type_name -> tallylog.Link
-	9,  // 1: tallylog.ArchiveHead.attested:type_name -> tallylog.AttestedSeal
-	10, // 2: tallylog.ArchiveHead.aids:type_name -> tallylog.Attested
-	11, // 3: tallylog.ArchiveHead.last:type_name -> tallylog.ExtractSeal
-	11, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
-	11, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
+	10, // 0: tallylog.ArchiveHead.chain:type_name -> tallylog.Link
+	11, // 1: tallylog.ArchiveHead.attested:type_name -> tallylog.AttestedSeal
+	12, // 2: tallylog.ArchiveHead.aids:type_name -> tallylog.Attested
+	13, // 3: tallylog.ArchiveHead.last:type_name -> tallylog.ExtractSeal
+	13, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
+	13, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
 	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
-	9,  // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
+	11, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
 	3,  // 8: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
 	4,  // 9: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
 	4,  // 10: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
-	11, // 11: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
+	13, // 11: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
 	2,  // 12: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
-	12, // 13: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
-	11, // 14: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 13: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
+	13, // 14: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
+	10, // 15: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
+	9,  // 16: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -808,7 +923,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

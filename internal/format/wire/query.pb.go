@@ -934,7 +934,7 @@ type QueryAnswer struct {
 	Readership *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
 	Chains     [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
 	Dictionary *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
-	// The hash of a seal, or zeros. With it come the topic, and in lanes its splits and where each archive must start.
+	// The hash of a seal, or zeros. With it come the topic, and in lanes the seal's height, the splits and where each archive must start.
 	Seal          []byte `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
 	Time          int64  `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"`             // of the checkpoint that was asked about
 	Unarchived    bool   `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it

@@ -376,7 +376,7 @@ type TopicRetention struct {
 	RemovedBy  RetentionLimit         `protobuf:"varint,4,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"` // when events last went
 	HeldLane   *uint32                `protobuf:"varint,5,opt,name=held_lane,json=heldLane,proto3,oneof" json:"held_lane,omitempty"`                           // has expired events that a group has not committed
 	// The rest are from the fifth rules.
-	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`              // of the open step, with only its link to the last one
+	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`              // of the open step, with only its number, its disk and its link to the last one
 	Checkpoint    uint64             `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the height at which that step began
 	Archives      []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -91,7 +91,7 @@ type Event struct {
 
 // EventOf returns the event that a proof is about, and checks only its form.
 func EventOf(p *wire.EventProof) (*Event, error) {
-	asked, facts := p.Event.Query.GetEvent(), p.Event.Answer.GetEvent()
+	asked, facts := p.GetEvent().GetQuery().GetEvent(), p.GetEvent().GetAnswer().GetEvent()
 	event, _, err := lane.CutEvent(facts.GetEvent())
 	if asked == nil || err != nil {
 		return nil, errors.New("it is not about an event")
@@ -106,15 +106,19 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := evidence.VerifyAttested(c, p.GetEvent()); err != nil {
+	if err := evidence.VerifyAttested(c, Pages(p)[0]); err != nil {
 		return nil, err
 	}
 	e, err := EventOf(p)
 	if err != nil {
 		return nil, err
 	}
-	if !producerSigned(c, e.Event, e.Facts) {
+	if batch, signed := producerSigned(c, e.Event, e.Facts); !signed {
 		return nil, errors.New("the producer's signature does not cover the event")
+	} else if p.Sealed != nil {
+		if err := e.verifySealed(c, p, batch); err != nil {
+			return nil, err
+		}
 	}
 	if err := e.open(c, p); err != nil {
 		return nil, err
@@ -128,19 +132,15 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 			return nil, errors.New("a group's record is of another event")
 		}
 		for _, r := range page.Answer.GetRecords() {
-			if slices.ContainsFunc(e.Records, func(other *wire.GroupRecord) bool { return proto.Equal(r, other) }) {
-				return nil, errors.New("a group's record is given twice")
-			}
-			// The range of a rejection may have events that were handled.
-			if r.Kind != wire.GroupRecord_REJECTION || r.Rejection().Covers(e.Offset) {
-				e.Records = append(e.Records, r)
+			if err := e.addRecord(r); err != nil {
+				return nil, err
 			}
 		}
 	}
 	if err := e.verifyRequests(c, p.Requests, p.Records); err != nil {
 		return nil, err
 	}
-	if err := e.checkWhole(p.Records); err != nil {
+	if err := e.checkWhole(p.Records); err != nil && p.Sealed == nil {
 		return nil, err
 	}
 	e.Spare = identity.MaxSeats
@@ -148,6 +148,17 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 		e.Spare = min(e.Spare, evidence.Spare(c, page))
 	}
 	return e, nil
+}
+
+func (e *Event) addRecord(r *wire.GroupRecord) error {
+	if slices.ContainsFunc(e.Records, func(other *wire.GroupRecord) bool { return proto.Equal(r, other) }) {
+		return errors.New("a group's record is given twice")
+	}
+	// The range of a rejection may have events that were handled.
+	if r.Kind != wire.GroupRecord_REJECTION || r.Rejection().Covers(e.Offset) {
+		e.Records = append(e.Records, r)
+	}
+	return nil
 }
 
 // checkWhole requires of each commit something that would show a rejection of the event, had there been one.
@@ -244,19 +255,20 @@ func says(request *identity.Request, r *wire.GroupRecord) bool {
 	return commit.Lanes[i].Offset == r.To
 }
 
-// producerSigned needs no broker's word: not even all of them could forge it.
-func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFacts) bool {
+// producerSigned needs no broker's word: not even all of them could forge it. It also returns the batch's hash.
+func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFacts) (hash proof.Hash, _ bool) {
 	terms := batch.Terms{Session: wire.SessionID(facts.Session), Sequence: facts.Sequence, Acked: facts.Acked, Cursor: facts.Cursor, Readership: facts.Readership}
 	copy(terms.Key[:], facts.Key)
 	if len(facts.Leaves)%proof.Size != 0 || len(facts.Cursor) > batch.MaxCursor || facts.Readership > batch.MaxReadership {
-		return false
+		return hash, false
 	}
 	if len(facts.Trailer) > 0 {
 		var err error
 		if terms.Trailer, err = batch.ParseTrailer(facts.Trailer, len(facts.Leaves)/proof.Size); err != nil {
-			return false
+			return hash, false
 		}
 	}
-	signedIn := func(then *identity.Cluster) bool { return terms.Signed(then, terms.Sum(facts.Leaves), facts.Signature) }
-	return indexIn(facts, event) >= 0 && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
+	hash = terms.Sum(facts.Leaves)
+	signedIn := func(then *identity.Cluster) bool { return terms.Signed(then, hash, facts.Signature) }
+	return hash, indexIn(facts, event) >= 0 && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
 }

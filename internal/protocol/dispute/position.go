@@ -17,7 +17,7 @@ var errMixedEra = errors.New("an earlier release made a recovery, and the proof 
 // HeightOf returns that of the latest block which an answer speaks of. A broker must have executed it before it signs.
 func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
 	height := answer.GetEvent().GetHeight()
-	if q.GetRecords().GetKind() == wire.GroupRecord_REJECTION { // even an empty list says something of its block
+	if q.GetRecords().GetKind() == wire.GroupRecord_REJECTION || q.GetSealOf() != 0 { // even an empty list says something of its block
 		height = q.GetHeight()
 	}
 	for _, r := range answer.GetRecords() {
@@ -28,6 +28,11 @@ func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
 
 // Pages returns all the parts of a proof that brokers sign.
 func Pages(p *wire.EventProof) []*wire.Attested {
+	if s := p.GetSealed(); s.GetDictionary() != nil {
+		return []*wire.Attested{s.Head, s.Dictionary}
+	} else if s != nil {
+		return []*wire.Attested{s.Head}
+	}
 	return slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords())
 }
 

@@ -73,3 +73,18 @@ func OpenRenewal(c *identity.Cluster, r *wire.Renewal) (*identity.Cluster, []*wi
 	}
 	return c, sound, nil
 }
+
+// Renew has the present voters sign an answer again, in the era of an opening.
+func Renew(c *identity.Cluster, opening []byte, a *wire.Attested, ask func(*wire.Query) (*wire.Attested, error)) error {
+	old := &wire.Renewal{Opening: opening, Attestations: a.Attestations, Statement: Attestation(a.Query, a.Answer)}
+	renewed, err := ask(&wire.Query{Attest: true, Question: &wire.Query_Renew{Renew: old}})
+	if err != nil {
+		return err
+	}
+	// A broker that is down now may have signed before.
+	_, both, err := OpenRenewal(c, &wire.Renewal{Opening: opening, Statement: old.Statement, Attestations: slices.Concat(renewed.Attestations, old.Attestations)})
+	if err == nil {
+		a.Attestations = both
+	}
+	return err
+}

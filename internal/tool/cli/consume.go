@@ -17,6 +17,7 @@ type consumeFlags struct {
 	group, keySep    string
 	command, key     string
 	emit, emitFormat string
+	header           string
 	lanes            []int
 	offset           offsetFlag
 	since, until     timeFlag
@@ -48,6 +49,7 @@ batch is committed.`,
   tallylog consume payments --lanes 3,7 --offset -10 --json
   tallylog consume payments --since 15m
   tallylog consume payments --key acct-1 --until-end --json
+  tallylog consume payments --archive s3://bank-0/log --cluster cluster.toml --key acct-1 --since 2027-01-01
   tallylog consume payments --group settlement
   tallylog consume payments --group settlement --exec ./settle.sh
   tallylog consume payments --group netting --exec ./net --emit netted --key-sep :`,
@@ -60,6 +62,9 @@ batch is committed.`,
 			// An unset shell variable must not pass every key's events for one's.
 			if flags.key == "" && cmd.Flags().Changed("key") {
 				return errors.New("--key is empty")
+			}
+			if flags.header != "" && !strings.Contains(flags.header, "=") {
+				return errors.New("--header must be NAME=VALUE")
 			}
 			if cmd.Flags().Changed("exec") && (flags.group == "" || strings.TrimSpace(flags.command) == "") {
 				return errors.New("--exec needs a command, and --group")
@@ -75,10 +80,15 @@ batch is committed.`,
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
 			outliveReaders()
-			r := &consumption{consumeFlags: flags, app: a, client: c, out: flags.output(ctx)}
+			r := &consumption{consumeFlags: flags, app: a, client: c, source: c, out: flags.output(ctx)}
 			return ignore(unwritten(r.run(ctx, args[0])), syscall.EPIPE)
 		}),
 	}
+	new(archiveFlags).instead(a, cmd, func(ctx context.Context, archive *tallylog.Archive, args []string) error {
+		outliveReaders()
+		r := &consumption{consumeFlags: flags, app: a, source: archive, out: flags.output(ctx)}
+		return ignore(r.readArchive(ctx, archive, args[0]), syscall.EPIPE)
+	})
 	f := cmd.Flags()
 	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
 	f.StringVar(&flags.command, "exec", "", "in a group, run `COMMAND` on each batch, and commit if it exits with 0")
@@ -90,14 +100,15 @@ batch is committed.`,
 	f.Var(&flags.until, "until", "wait for this "+timeUsage+", and exit after the last event from before it")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
 	f.StringVar(&flags.key, "key", "", "print only events with this `KEY`, and read only its lane")
+	f.StringVar(&flags.header, "header", "", "print only events with this header, given as `NAME=VALUE`")
 	startFlags(cmd, &flags.offset, &flags.since)
 	f.Uint64VarP(&flags.count, "count", "n", 0, "exit after `N` events")
 	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value, and read emitted lines so too")
 	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
 	cmd.MarkFlagsMutuallyExclusive("until", "until-end")
-	cmd.MarkFlagsMutuallyExclusive("group", "lanes")
-	cmd.MarkFlagsMutuallyExclusive("group", "key")
-	cmd.MarkFlagsMutuallyExclusive("group", "count")
+	for _, name := range []string{"lanes", "key", "header", "count", "archive"} {
+		cmd.MarkFlagsMutuallyExclusive("group", name)
+	}
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("group", groups.complete(a)))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("emit", topics.complete(a)))
 	return cmd

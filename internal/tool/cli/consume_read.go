@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,11 +19,19 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
+// eventSource is a client or an archive.
+type eventSource interface {
+	DescribeTopic(context.Context, string) ([]tallylog.LaneRange, error)
+	Read(context.Context, tallylog.Span) iter.Seq2[tallylog.Record, error]
+	ReadBatches(context.Context, tallylog.Span) iter.Seq2[[]tallylog.Record, error]
+}
+
 // consumption is one run of consume.
 type consumption struct {
 	consumeFlags
 	app    *app
 	client *tallylog.Client
+	source eventSource
 	out    *sink
 	// ranges are the topic's lanes as they were at the start.
 	ranges []tallylog.LaneRange
@@ -55,12 +65,28 @@ func (r *consumption) openUntil(ctx context.Context, name string) error {
 	if err == nil {
 		err = r.open(ctx, name)
 	}
+	return cmp.Or(err, r.endAt(cut))
+}
+
+func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive, topic string) (err error) {
+	r.untilEnd = true
+	if r.ranges, err = archive.DescribeTopic(ctx, topic); err == nil && !r.until.IsZero() {
+		cut, uncut := archive.Cut(ctx, topic, r.until.Time)
+		err = cmp.Or(uncut, r.endAt(cut))
+	}
+	if err = cmp.Or(err, r.checkLanes(tallylog.TopicConfig{Name: topic, Lanes: uint32(len(r.ranges))})); err != nil {
+		return r.ended(ctx, err)
+	}
+	return cmp.Or(r.read(ctx, topic), r.out.flush())
+}
+
+func (r *consumption) endAt(cut tallylog.Cut) error {
 	for i, l := range r.ranges {
 		if r.ranges[i].End = lane.At(cut.Ends, i); r.ranges[i].End < l.Start {
 			return fmt.Errorf("the events of lane %d before the cut are %w", i, tallylog.ErrTrimmed)
 		}
 	}
-	return err
+	return nil
 }
 
 func (r *consumption) open(ctx context.Context, name string) error {
@@ -132,6 +158,9 @@ func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
 	if r.key != "" {
 		span.Key, total = []byte(r.key), 0
 	}
+	if name, value, ok := strings.Cut(r.header, "="); ok {
+		span.Header, total = &tallylog.Header{Name: name, Value: []byte(value)}, 0
+	}
 	return span, total
 }
 
@@ -141,13 +170,14 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 	defer bar.finish()
 	reading, watchdog := r.app.watch(ctx)
 	defer watchdog.close()
-	// Only events that are known to exist must come in time.
-	if !r.untilEnd {
+	// Only events that are known to exist must come in time. A bucket's requests have their own limits.
+	timed := r.untilEnd && r.client != nil
+	if !timed {
 		watchdog.pause()
 	}
 
 	left := cmp.Or(r.count, math.MaxUint64)
-	for records, err := range r.client.ReadBatches(reading, span) {
+	for records, err := range r.source.ReadBatches(reading, span) {
 		if err != nil {
 			return r.ended(ctx, watchdog.explain(err))
 		}
@@ -164,7 +194,7 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 		if left -= counted; left == 0 {
 			break
 		}
-		if r.untilEnd {
+		if timed {
 			watchdog.resume()
 		}
 	}
@@ -178,7 +208,7 @@ func (r *consumption) pick(records []tallylog.Record, most uint64) (picked []tal
 		if counted == most {
 			return records[:i], counted
 		}
-		if r.key == "" || records[i].Err == nil {
+		if r.key == "" && r.header == "" || records[i].Err == nil {
 			counted++
 		}
 	}

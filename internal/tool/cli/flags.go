@@ -115,7 +115,11 @@ func (*laneOffsetsFlag) String() string { return "" }
 func (*laneOffsetsFlag) Type() string   { return "offsets" }
 
 // timeFlag is an instant, given with its zone or as so long ago.
-type timeFlag struct{ time.Time }
+type timeFlag struct {
+	time.Time
+	// endOfDay has a date stand for the end of that day in UTC, and not for its start.
+	endOfDay bool
+}
 
 func (f *timeFlag) Set(text string) (err error) {
 	if ago, err := config.ParseDuration(text); err == nil {
@@ -125,8 +129,14 @@ func (f *timeFlag) Set(text string) (err error) {
 	if f.Time, err = time.ParseInLocation("2006-01-02 15:04", time.Now().Format("2006-01-02 ")+text, time.Local); err == nil {
 		return nil
 	}
+	if f.Time, err = time.Parse(time.DateOnly, text); err == nil {
+		if f.endOfDay {
+			f.Time = f.AddDate(0, 0, 1)
+		}
+		return nil
+	}
 	if f.Time, err = time.Parse(time.RFC3339, text); err != nil {
-		return errors.New("give a time with its zone, as in 2027-01-04T09:00:00Z, one of today, as in 17:00, or how long ago, as in 15m")
+		return errors.New("give a time with its zone, as in 2027-01-04T09:00:00Z, a date in UTC, a time of today, as in 17:00, or how long ago, as in 15m")
 	}
 	return nil
 }

@@ -25,7 +25,8 @@ func (a *app) proveEvent() *cobra.Command {
 		Use:   "event TOPIC (--key KEY | --lane N --offset N)",
 		Short: "Prove who signed one event, its lane, offset and time, and who committed it",
 		Example: `  tallylog prove event payments --lane 7 --offset 1041 > payment.proof
-  tallylog prove event payments --key acct-1 --since 2d > payment.proof`,
+  tallylog prove event payments --key acct-1 --since 2d > payment.proof
+  tallylog prove event payments --archive s3://bank-0/log --cluster cluster.toml --lane 7 --offset 1`,
 		Args: arguments(1),
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			at.hasLane, at.hasOffset = cmd.Flags().Changed("lane"), cmd.Flags().Changed("offset")
@@ -36,13 +37,22 @@ func (a *app) proveEvent() *cobra.Command {
 		},
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			if at.key != "" {
-				if err := at.find(ctx, c, args[0]); err != nil {
+				if _, _, err := topics.fetch(ctx, c, args[0]); err != nil {
 					return err
 				}
+			}
+			if err := at.find(ctx, c, args[0]); err != nil {
+				return err
 			}
 			return a.printProof(c.Prove(ctx, args[0], at.lane, at.offset))
 		}),
 	}
+	new(archiveFlags).instead(a, cmd, func(ctx context.Context, archive *tallylog.Archive, args []string) error {
+		if err := at.find(ctx, archive, args[0]); err != nil {
+			return err
+		}
+		return a.printProof(archive.Prove(ctx, args[0], at.lane, at.offset))
+	})
 	f := cmd.Flags()
 	f.StringVar(&at.key, "key", "", "the event's `KEY`; only the lanes that it has had are searched")
 	f.IntVar(&at.lane, "lane", 0, "the event's lane")
@@ -53,9 +63,9 @@ func (a *app) proveEvent() *cobra.Command {
 }
 
 // find fills in the lane and offset of the one event that has the key. It never chooses among several.
-func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string) error {
-	if _, _, err := topics.fetch(ctx, c, name); err != nil {
-		return err
+func (at *eventPlace) find(ctx context.Context, c eventSource, name string) error {
+	if at.key == "" {
+		return nil
 	}
 	ranges, err := c.DescribeTopic(ctx, name)
 	if err != nil {

@@ -70,7 +70,7 @@ written), 4 outcome unknown.`
 	a.addClientFlags(root)
 
 	helpSection(root, "Events", a.produce(), a.consume())
-	helpSection(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.console(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal(), a.backup(), a.recover())
+	helpSection(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.console(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal(), a.backup(), a.archive(), a.recover())
 	helpSection(root, "Disputes", a.prove(), a.verify())
 	helpSection(root, "Servers", a.dev(), a.broker(), a.store(), a.relay(), a.kafka(), a.inspect())
 	helpSection(root, "Keys", a.setup(), a.cert())

@@ -23,7 +23,7 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, height uint64) (*w
 	for _, a := range last.archives[topic-1] {
 		info.Retention.Archives = append(info.Retention.Archives, &wire.ArchiveStanding{Member: a.Member, From: a.From})
 	}
-	return &wire.QueryAnswer{Seal: link.Hash[:], Time: time, Topic: last.cluster.Topic(topic), Lanes: &wire.Result{Value: &wire.Result_Topic{Topic: info}}}, err
+	return &wire.QueryAnswer{Seal: link.Hash[:], Time: time, Topic: last.cluster.Topic(topic), Lanes: &wire.Result{Height: link.Height, Value: &wire.Result_Topic{Topic: info}}}, err
 }
 
 // denyUnlessArchiver is deny for what an archive keeps beside the events.

@@ -1,0 +1,186 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// renewEvery is how often the head of a topic that gets nothing is attested again.
+const renewEvery = 30 * time.Second
+
+// keeper is an archiver's work on one topic.
+type keeper struct {
+	*Archiver
+	folder
+	chain *identity.Chain
+	stage identity.Stage // of the cluster when the chain was fetched
+
+	// draft is the next head. It is nil at the start, and when the bucket's must be read anew.
+	draft     *Topic
+	dirty     bool // it has more than the bucket's
+	published time.Time
+	pending   []*job // the steps after the draft's last
+	target    *uint64
+	progress  Progress
+
+	merges  map[string]*merge // by the id of the result
+	merging sync.WaitGroup
+}
+
+func (k *keeper) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer k.merging.Wait()
+	defer cancel()
+	return k.persist(ctx, "topic "+k.name, func() (outcome, error) {
+		o, err := k.round(ctx)
+		if errors.Is(err, errOvertaken) {
+			return gained, nil
+		} else if k.draft != nil && k.draft.Time > 0 {
+			k.progress.Through = utc(k.draft.Time)
+		}
+		k.progress.Topic, k.progress.Behind = k.name, len(k.pending)
+		k.Progress(k.progress)
+		return o, err
+	})
+}
+
+func (k *keeper) round(ctx context.Context) (outcome, error) {
+	c := k.Source.Trust().Cluster()
+	if !slices.ContainsFunc(c.Config.Topics, func(t *wire.Topic) bool { return t.Name == k.name && k.isListed(t) }) {
+		return k.keepUp(ctx)
+	}
+	config, info, floor, err := k.Source.Describe(ctx, k.name)
+	if err != nil || k.Source.Trust().Cluster().Stage() != c.Stage() {
+		return waiting, err
+	}
+	now := info.GetRetention()
+	if k.target == nil {
+		k.target = new(now.GetCheckpoint() + min(now.GetNext().GetDisk(), 1))
+	}
+	if k.rests() && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
+		return waiting, nil
+	}
+	if err := k.adopt(ctx, c); err != nil {
+		return waiting, err
+	}
+	t := k.draft
+	t.Config, t.lost = config, lost.Union(t.lost, lostIn(config))
+	// Each stage does what it can, so that a step which cannot be had holds up neither those before it nor the head's renewal.
+	before := t.indexed()
+	err = cmp.Or(k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.indexSteps(ctx), k.mergeIndexes(ctx), k.expire(ctx), k.publish(ctx, now), k.sweep(ctx))
+	switch indexed := t.indexed(); {
+	case errors.Is(err, errDiverged):
+		k.draft = nil
+	case indexed > before && (len(k.pending) > 0 || indexed < t.head.End):
+		return gained, err
+	case k.Patience > 0 && !k.dirty && len(k.merges) == 0 && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
+		return finished, err
+	}
+	return waiting, err
+}
+
+// rests reports whether the bucket's head needs no renewal.
+func (k *keeper) rests() bool {
+	return k.draft != nil && !k.dirty && time.Since(k.published) < renewEvery && k.stage == k.Source.Trust().Cluster().Stage()
+}
+
+// keepUp only renews the head of a topic that no longer lists the member.
+func (k *keeper) keepUp(ctx context.Context) (o outcome, err error) {
+	if k.Patience > 0 {
+		o = finished
+	}
+	if !k.rests() {
+		k.draft = nil
+		if err = k.adopt(ctx, k.Source.Trust().Cluster()); err == nil {
+			err = k.renew(ctx)
+		}
+	}
+	return o, err
+}
+
+// adopt takes in the bucket's head, which the member's other archivers write too.
+func (k *keeper) adopt(ctx context.Context, c *identity.Cluster) error {
+	if k.chain == nil || c.Stage() != k.stage {
+		chain, err := k.Source.Chain(ctx)
+		if err != nil {
+			return err
+		} else if c.Stage().Serial != k.stage.Serial {
+			k.draft = nil
+		}
+		k.chain, k.stage, k.dirty = chain, c.Stage(), true
+	}
+	stored, signed, err := readHead(ctx, k.folder, k.chain)
+	switch {
+	case k.draft != nil && errors.Is(err, bucket.ErrNotFound):
+		k.dirty = true
+	case errors.Is(err, bucket.ErrNotFound):
+		k.begin(k.empty())
+	case errors.Is(err, ErrChanged), errors.Is(err, errForeign):
+		return fmt.Errorf("%w: if this is the right archive, delete that object, and it is made again from the steps", err)
+	case err != nil:
+		return err
+	case k.draft == nil || !bytes.Equal(stored.stored, k.draft.stored):
+		stored.Cluster = c
+		if err := k.takeIn(ctx, stored, stored.Member == k.Credential.Member && vouched(c, domainHead, signed)); err != nil {
+			return err
+		}
+	}
+	k.draft.Cluster, k.draft.Member = c, k.Credential.Member
+	return nil
+}
+
+func (k *keeper) empty() *Topic {
+	return &Topic{folder: k.folder, head: &wire.ArchiveHead{Format: headFormat}, tiles: newTileCache()}
+}
+
+func (k *keeper) begin(t *Topic) {
+	k.draft, k.dirty, k.pending, k.merges = t, true, nil, map[string]*merge{}
+}
+
+// takeIn believes no more of a head than brokers have attested, unless one of the member's own archivers signed it.
+func (k *keeper) takeIn(ctx context.Context, t *Topic, own bool) error {
+	h, mine := t.head, cmp.Or(k.draft, k.empty()).head
+	earlier := h.End > 0 && (mine.End == 0 || h.Origin.GetHeight() < mine.Origin.GetHeight())
+	if t.Member != k.Credential.Member && k.draft != nil && !earlier {
+		return fmt.Errorf("%s/%s has been written by %s: each member needs an archive of its own", k.name, headObject, t.Cluster.Member(t.Member).GetName())
+	}
+	if !own {
+		h.Indexes, h.Spent, h.Topics, h.Swept = nil, nil, nil, h.First
+	}
+	usable, err := t.rollBack(ctx)
+	if t.Member = k.Credential.Member; err != nil {
+		return err
+	} else if !usable || !own && h.First > 0 && errors.Is(t.checkStart(ctx), errLateStart) {
+		t, earlier = &Topic{folder: k.folder, head: k.empty().head, tiles: t.tiles, stored: t.stored}, false
+	}
+	switch h = t.head; {
+	case k.draft == nil || earlier:
+		k.begin(t)
+	case idOf(h.Origin) != idOf(mine.Origin):
+		k.dirty, k.draft.stored = true, t.stored
+	default:
+		if k.draft.stored = t.stored; h.End > mine.End {
+			for k.draft, h.Spent = t, mine.Spent; len(k.pending) > 0 && k.pending[0].height <= h.Last.Height; k.pending = k.pending[1:] {
+				if j := k.pending[0]; j.note != nil {
+					h.Spent = append(append(h.Spent, j.noteObject()), indexObjects(j.note.Index)...)
+				}
+			}
+		}
+		next, first, theirs := k.draft.head, h.First, h.Indexes
+		next.First = max(h.First, mine.First)
+		k.draft.cover(slices.Concat(theirs, mine.Indexes))
+		k.dirty = k.dirty || next.End > h.End || next.First > first || !slices.Equal(next.Indexes, theirs)
+	}
+	return nil
+}

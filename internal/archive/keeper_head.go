@@ -1,0 +1,282 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+const (
+	// maxSwept is how many expired steps one round deletes.
+	maxSwept = 1024
+	// maxSpent bounds a head if the bucket refuses to delete.
+	maxSpent = 1 << 15
+)
+
+var errOvertaken = errors.New("another archiver has stored a head")
+
+// advance adds the next steps to the draft, or with an error none of them.
+func (k *keeper) advance(ctx context.Context, notes []*wire.ArchiveNote) error {
+	if len(notes) == 0 {
+		return nil
+	}
+	t := *k.draft
+	t.head = proto.CloneOf(t.head)
+	h := t.head
+	var early []byte
+	for _, note := range notes {
+		for _, q := range note.Aids {
+			if t.aid(aidOf(q)) == nil {
+				aid, err := k.Source.Ask(ctx, q)
+				if h.Aids = append(h.Aids, aid); err != nil {
+					return err
+				}
+			}
+		}
+		if h.End == 0 {
+			h.Origin, h.Starts = note.Seal, note.Starts
+		}
+		x := proto.CloneOf(note.Index)
+		x.First, x.End = h.End, h.End+1
+		if h.Last, h.End, h.Indexes = note.Seal, x.End, append(h.Indexes, x); !extract.HasTrees(note.Seal) {
+			seal := wire.Encode(note.Seal)
+			h.Early, early = h.End, append(binary.AppendUvarint(early, uint64(len(seal))), seal...)
+		} else if err := t.grow(ctx); err != nil {
+			return err
+		}
+	}
+	if err := t.listEarly(ctx, k.draft, early); err != nil {
+		return err
+	}
+	k.draft.head, k.dirty = h, true
+	return nil
+}
+
+// grow adds the last seal to the tree, and stores the tiles that it fills.
+func (t *Topic) grow(ctx context.Context) error {
+	h := t.head
+	if h.Base == nil {
+		h.Base = h.Last
+		for level := range tileLevels {
+			h.Fringe = append(h.Fringe, make([]byte, t.base()>>(level*tileHeight)%tileWidth*proof.Size))
+		}
+	}
+	for i, hash := 0, idOf(h.Last).hash; ; i++ {
+		if h.Fringe[i] = append(h.Fringe[i], hash[:]...); len(h.Fringe[i]) < tileWidth*proof.Size {
+			return nil
+		}
+		level, tile := i*tileHeight, h.Fringe[i]
+		column := h.Last.Number>>level/tileWidth - 1
+		hash, h.Fringe[i] = t.tileRoot(level, column, tile), nil
+		if err := t.put(ctx, t.tileObject(level, column, hash), tile); err != nil {
+			return err
+		}
+	}
+}
+
+// listEarly stores the list of an earlier draft's seals without numbers, and of some more.
+func (t *Topic) listEarly(ctx context.Context, earlier *Topic, more []byte) (err error) {
+	if len(more) == 0 {
+		return nil
+	}
+	var list []byte
+	if old, _ := earlier.earlyObject(); earlier.head.Early > 0 {
+		if list, err = t.get(ctx, old, 0, maxObject); err != nil || earlier.earlyHashes(list) == nil {
+			return cmp.Or(err, t.changed(old))
+		}
+	}
+	name, _ := t.earlyObject()
+	return t.put(ctx, name, append(list, more...))
+}
+
+// rollBack cuts off the steps that a recovery may have given up, and reports whether the rest can be built on.
+// Their objects stay, with a copy of the head that has them.
+func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
+	h := t.head
+	if t.kept(h.Last.GetHeight()) {
+		return true, nil
+	}
+	end, err := t.Search(ctx, func(s *Step) bool { return !t.kept(s.Height) })
+	if err == nil {
+		err = t.put(ctx, fmt.Sprintf("%s-given-up-%x", headObject, idOf(h.Last).hash.OrNil()[:16]), t.stored)
+	}
+	if err != nil || end <= max(h.First, h.Early) {
+		return false, err
+	}
+	last, err := t.Step(ctx, end-1)
+	if err != nil {
+		return false, err
+	}
+	fringe, tree := make([][]byte, tileLevels), t.tree(ctx, &err)
+	for i := range fringe {
+		level := i * tileHeight
+		count := last.Seal.Number >> level
+		unknown := t.unknown(level, count/tileWidth)
+		fringe[i] = make([]byte, unknown*proof.Size)
+		for index := count - count%tileWidth + unknown; index < count; index++ {
+			fringe[i] = append(fringe[i], new(tree(level, index))[:]...)
+		}
+	}
+	h.Last, h.End, h.Fringe = last.Seal, end, fringe
+	h.Indexes = slices.DeleteFunc(h.Indexes, func(x *wire.ArchiveIndex) bool { return x.End > end })
+	h.Aids = slices.DeleteFunc(h.Aids, func(aid *wire.Attested) bool { return aid.Query.GetHeight() > last.Height })
+	return true, err
+}
+
+// expire lets go of the steps that are past the topic's archive_age, both by an attested time and by this machine's clock. The last one stays.
+func (k *keeper) expire(ctx context.Context) (err error) {
+	t, h := k.draft, k.draft.head
+	if t.Config.ArchiveAge == 0 || h.End == 0 {
+		return nil
+	}
+	kept := func(s *Step) bool { return s.Time > min(t.Time, time.Now().UnixNano())-t.Config.ArchiveAge }
+	first := h.First
+	for s, unread := range inOrder(ctx, between(first, min(h.Swept+maxSwept, h.End-1)), func(uint64) int64 { return window / 2 }, t.Step) {
+		if err = unread; err != nil || kept(s) {
+			break
+		}
+		first, k.dirty = first+1, true
+	}
+	h.First = first
+	t.cover(h.Indexes)
+	return err
+}
+
+// publish has the draft attested, stores it, and claims it.
+func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
+	t, h := k.draft, k.draft.head
+	height, from := h.Last.GetHeight(), listedAt(now, t.Member)
+	if len(k.pending) == 0 && (h.End == 0 && now.GetNext().GetAfter() <= from || idOf(h.Last).hash == idBefore(now.GetNext()).hash) {
+		height = now.GetCheckpoint()
+	}
+	if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
+		return nil
+	}
+	attested, err := k.Source.Attest(ctx, wire.TopicID(t.Config.Id), height)
+	if errors.Is(err, client.ErrTrimmed) {
+		return k.renew(ctx)
+	} else if err != nil {
+		return err
+	}
+	if !slices.Equal(attested.Opening, t.Cluster.Era().Opening) || h.End > 0 && !slices.Equal(attested.Attested.Answer.Seal, idOf(h.Last).hash.OrNil()) {
+		return errDiverged
+	}
+	if err := k.putHead(ctx, attested); err != nil || h.End == 0 {
+		return err
+	}
+	if h.First == 0 && h.Origin.After > from {
+		if err := t.checkStart(ctx); err != nil {
+			return fmt.Errorf("%w, so it claims nothing: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again", err)
+		}
+	}
+	err = k.Source.Claim(ctx, h.Last, attested)
+	k.dirty = err != nil
+	return err
+}
+
+// renew has the present voters sign again what they can no longer look up, unless the draft has moved on from it.
+func (k *keeper) renew(ctx context.Context) error {
+	h := k.draft.head
+	if old := h.Attested; old != nil && (h.End == 0 || slices.Equal(old.Attested.Answer.Seal, idOf(h.Last).hash.OrNil())) {
+		if err := k.signAgain(ctx, old.Opening, old.Attested); err != nil {
+			return err
+		}
+		return k.putHead(ctx, old)
+	}
+	return nil
+}
+
+// signAgain adds signatures to an answer that has fewer than f to spare.
+func (k *keeper) signAgain(ctx context.Context, opening []byte, a *wire.Attested) error {
+	c, err := k.draft.Cluster.Opened(opening)
+	if err != nil || evidence.Spare(c, a) >= c.Faulty() {
+		return err
+	}
+	return evidence.Renew(c, opening, a, func(q *wire.Query) (*wire.Attested, error) { return k.Source.Ask(ctx, q) })
+}
+
+func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error {
+	t, h := k.draft, k.draft.head
+	for i, aid := range h.Aids {
+		if k.signAgain(ctx, attested.Opening, aid) != nil {
+			fresh, err := k.Source.Ask(ctx, aid.Query)
+			if err != nil {
+				return err
+			}
+			h.Aids[i] = fresh
+		}
+	}
+	if old := h.Attested; lostIn(old.GetAttested().GetAnswer().GetTopic()).Beyond(lostIn(attested.Attested.Answer.Topic)).Len() > 0 {
+		h.Losses = append(h.Losses, old)
+	}
+	h.Losses = slices.DeleteFunc(h.Losses, func(old *wire.AttestedSeal) bool {
+		_ = k.signAgain(ctx, old.Opening, old.Attested) // it is tried again with the next head, while it holds
+		_, _, err := evidence.OpenSeal(t.Cluster, old)
+		return err != nil
+	})
+	h.Attested, h.Chain, h.Groups = attested, k.chain.Links(), nil
+	for _, g := range t.Cluster.Groups() {
+		if g.Topic == attested.Attested.Answer.Topic.GetId() {
+			h.Groups = append(h.Groups, g.Name)
+		}
+	}
+	t.describe()
+	h.Spent = t.spent()
+	h.Topics = union(h.Topics, k.withHeads())
+	// Any head is true, but one that another archiver has stored meanwhile may have more.
+	if stored, err := k.get(ctx, headObject, 0, maxObject); err == nil && !slices.Equal(stored, t.stored) {
+		k.dirty = true
+		return errOvertaken
+	}
+	stored, err := k.putSigned(ctx, k.folder, headObject, domainHead, h)
+	if err != nil {
+		return err
+	}
+	err = list(ctx, k.bucket, k.withHeads(k.name)...)
+	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
+	return err
+}
+
+// spent leaves out the indexes that have been made again.
+func (t *Topic) spent() []string {
+	names := union(t.head.Spent)
+	for _, x := range t.head.Indexes {
+		prefix := strings.TrimSuffix(indexObject(x, 0), "0")
+		names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
+	}
+	return names[:min(len(names), maxSpent)]
+}
+
+// sweep deletes what the stored head has let go. That head says so too, in case the archiver is killed first.
+func (k *keeper) sweep(ctx context.Context) error {
+	t, h := k.draft, k.draft.head
+	if k.dirty {
+		return nil
+	}
+	names, end := t.spent(), min(h.First, h.Swept+maxSwept)
+	for n := h.Swept; n < end; n++ {
+		id, err := t.id(ctx, n)
+		if err != nil {
+			return err
+		}
+		names = append(names, id.object())
+	}
+	if err := k.delete(ctx, names); err != nil {
+		return err
+	}
+	h.Spent, h.Swept = nil, end
+	return nil
+}

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"crypto/ecdh"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/packed"
+	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Keys are some of one member's reading keys, or none.
+type Keys struct {
+	Member wire.MemberID
+	Held   []*ecdh.PrivateKey
+}
+
+// Opener unpacks and decrypts a topic's events with what its head has. It is safe for concurrent use.
+type Opener struct {
+	topic        *Topic
+	reader       *private.Reader // nil without keys
+	dictionaries map[lane.DictionaryNumber]*packed.Dictionary
+}
+
+// Opener returns one for the holder of some keys.
+func (t *Topic) Opener(keys Keys) *Opener {
+	o, held := &Opener{topic: t, dictionaries: map[lane.DictionaryNumber]*packed.Dictionary{0: nil}}, slices.Clone(keys.Held)
+	for _, aid := range t.head.Aids {
+		if number, r := aidOf(aid.Query).dictionary, aid.Answer.GetReadership(); number > 0 {
+			o.dictionaries[number] = packed.Load(number, aid.Answer.GetDictionary().GetBytes())
+		} else if int(keys.Member) < len(r.GetGenerations()) {
+			// The reader would take the topic's name from the cluster file, which may be older than the topic.
+			key := private.SecretOf(identity.TopicKey{Topic: t.name, Generation: r.Generations[keys.Member], Public: r.Keys[keys.Member]}, held)
+			if key != nil && !slices.Contains(held, key) {
+				held = append(held, key)
+			}
+		}
+	}
+	if len(held) > 0 {
+		o.reader = private.NewReader(keys.Member, held, nil)
+	}
+	return o
+}
+
+func (t *Topic) aid(id aidID) *wire.Attested {
+	if i := slices.IndexFunc(t.head.Aids, func(aid *wire.Attested) bool { return aidOf(aid.Query) == id }); i >= 0 && id != (aidID{}) {
+		return t.head.Aids[i]
+	}
+	return nil
+}
+
+// Open returns an event's plain form and, if it was encrypted, its key.
+func (o *Opener) Open(e lane.Event, origin lane.Origin) (plain lane.Event, key private.EventKey, err error) {
+	if !private.Encrypted(e) {
+		number, _ := e.Packing()
+		dictionary, ok := o.dictionaries[number]
+		if !ok {
+			return nil, key, o.topic.changed(headObject)
+		}
+		plain, err = dictionary.Unpack(e)
+		return plain, key, err
+	} else if o.reader == nil {
+		return nil, key, fmt.Errorf("%w: the event is encrypted, so give the profile of one of its readers", private.ErrNoReadingKey)
+	}
+	return o.reader.OpenAsked(o.topic.Cluster, e, origin, func(_ wire.TopicID, version uint64) (*wire.Readership, error) {
+		return o.topic.aid(aidID{version: version}).GetAnswer().GetReadership(), nil
+	})
+}

@@ -1,0 +1,248 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Range is a lane's events below the offset To: from the offset From if that is given, or else from the first that was appended at Since or later.
+type Range struct {
+	From  *uint64
+	Since int64
+	To    uint64
+}
+
+// Selection says which events to read.
+type Selection struct {
+	Lanes map[uint32]Range
+	// With a Field, steps and lanes in which an index rules out the Value are passed over.
+	Field Field
+	Value []byte
+	Keys  Keys
+}
+
+// Read yields what use makes of each run of the selected events, a step at a time. It calls use on several at once. A
+// step's lanes come in order, and a split gives a lane only higher ones, so each key's events are in order too.
+func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		first, end, err := t.bounds(ctx, s.Lanes)
+		if err != nil {
+			yield(*new(T), err)
+			return
+		}
+		parts := inOrder(ctx, t.hits(ctx, first, end, s.terms(t)), func(hit) int64 { return window / 32 }, func(ctx context.Context, h hit) ([]part, error) {
+			step, err := t.Step(ctx, h.step)
+			if err != nil {
+				return nil, err
+			}
+			return step.parts(slices.DeleteFunc(step.lanes(), func(number uint32) bool {
+				r, e := s.Lanes[number], step.Extent(number)
+				return !r.begunBy(step, number) || e.Start.End >= r.To || h.lanes != nil && !slices.Contains(h.lanes, number)
+			})), nil
+		})
+		flat(inOrder(ctx, flat(parts), part.weight, func(ctx context.Context, p part) (used []T, _ error) {
+			runs, err := p.runs(ctx)
+			for _, run := range runs {
+				if run = s.Lanes[run.Lane.Number].trim(p.Step, run); len(run.Entries) > 0 {
+					used = append(used, use(run))
+				}
+			}
+			return used, err
+		}))(yield)
+	}
+}
+
+func (r Range) begunBy(s *Step, number uint32) bool {
+	if r.From != nil {
+		return *r.From < min(r.To, s.Extent(number).End.End)
+	}
+	return r.To > 0 && s.Time >= r.Since
+}
+
+func (r Range) trim(s *Step, run lane.Run) lane.Run {
+	index := func(offset uint64) int {
+		return int(min(max(offset, run.Before.End), run.After().End) - run.Before.End)
+	}
+	from := 0
+	if r.From != nil {
+		from = index(*r.From)
+	}
+	for i := 0; r.From == nil && s.Since < r.Since && i < len(run.Entries) && run.Entries[i].Origin.Time < r.Since; i++ {
+		if run.Entries[i].Event != nil { // a lost one has no time, and may be late enough
+			from = i + 1
+		}
+	}
+	return lane.Run{Lane: run.Lane, Before: run.Head(from), Entries: run.Entries[from:max(from, index(r.To))]}
+}
+
+// bounds returns the steps that have any events of some ranges.
+func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end uint64, err error) {
+	some := func(holds func(uint32, Range) bool) bool {
+		for number, r := range lanes {
+			if holds(number, r) {
+				return true
+			}
+		}
+		return false
+	}
+	first, end = t.First, t.End
+	if first < end && some(func(_ uint32, r Range) bool { return r.From != nil || r.Since > 0 }) {
+		if err = t.checkKept(ctx, lanes); err == nil {
+			first, err = t.Search(ctx, func(s *Step) bool { return some(func(number uint32, r Range) bool { return r.begunBy(s, number) }) })
+		}
+	}
+	if err == nil && !some(func(_ uint32, r Range) bool { return r.To == math.MaxUint64 }) {
+		end, err = t.Search(ctx, func(s *Step) bool {
+			return !some(func(number uint32, r Range) bool { return s.Extent(number).Start.End < r.To })
+		})
+	}
+	return first, end, err
+}
+
+// checkKept fails if a range may have events from before the archive's first.
+func (t *Topic) checkKept(ctx context.Context, lanes map[uint32]Range) error {
+	oldest, err := t.Step(ctx, t.First)
+	for number := uint32(0); err == nil && number < oldest.Seal.Lanes; number++ {
+		r, start, whole := lanes[number], oldest.Extent(number).Start.End, oldest.Since
+		if oldest.events() < oldest.Seal.Events {
+			whole = oldest.Time
+		}
+		if r.From != nil && *r.From < min(r.To, start) || r.From == nil && min(r.To, start) > 0 && r.Since > 0 && r.Since <= whole {
+			err = fmt.Errorf("some of those events are %w: the archive has all after %s, and lane %d starts there at offset %d", client.ErrTrimmed, moment(whole), number, start)
+		}
+	}
+	return err
+}
+
+func utc(t int64) time.Time { return time.Unix(0, t).UTC() }
+func moment(t int64) string { return utc(t).Format(time.RFC3339) }
+
+// terms gives those to look up in an index, or nil if that cannot help.
+type terms func(*wire.ArchiveScheme) []entry
+
+func (s Selection) terms(t *Topic) terms {
+	encrypted := slices.ContainsFunc(t.head.Aids, func(aid *wire.Attested) bool { return aidOf(aid.Query).version > 0 })
+	return func(scheme *wire.ArchiveScheme) []entry {
+		if !hasField(scheme, s.Field) {
+			return nil
+		}
+		terms := []entry{term(nil, s.Field, s.Value)}
+		if t.lost.Len() > 0 {
+			terms = append(terms, lostTerm)
+		}
+		if !encrypted {
+			return terms
+		} else if secret := secretOf(scheme, t.name, s.Keys.Held); secret != nil {
+			return append(terms, term(secret, s.Field, s.Value), unopenedTerm)
+		}
+		return append(terms, encryptedTerm)
+	}
+}
+
+// hit is a step to look at. Its lanes are nil if no index says which.
+type hit struct {
+	step  uint64
+	lanes []uint32
+}
+
+// stretch is steps that share an index, or have none.
+type stretch struct {
+	first, end uint64
+	index      *wire.ArchiveIndex
+}
+
+func (t *Topic) stretches(first, end uint64) (all []stretch) {
+	add := func(to uint64, x *wire.ArchiveIndex) {
+		for to = min(to, end); first < to; first = all[len(all)-1].end {
+			all = append(all, stretch{first, min(to, first+1<<stepBits), x})
+		}
+	}
+	for _, x := range t.head.Indexes {
+		add(x.First, nil)
+		add(x.End, x)
+	}
+	add(end, nil)
+	return all
+}
+
+// hits yields the steps in [first, end) that may have some terms.
+func (t *Topic) hits(ctx context.Context, first, end uint64, terms terms) iter.Seq2[hit, error] {
+	return flat(inOrder(ctx, each(t.stretches(first, end)), lightest, func(ctx context.Context, s stretch) (hits []hit, _ error) {
+		wanted := terms(s.index.GetScheme())
+		if s.index == nil || wanted == nil {
+			for n := s.first; n < s.end; n++ {
+				hits = append(hits, hit{step: n})
+			}
+			return hits, nil
+		}
+		var places []uint64
+		err := t.consult(ctx, s.index, func(x *wire.ArchiveIndex) (err error) {
+			for i := 0; i < len(wanted) && err == nil; i++ {
+				err = all(flat(t.scan(ctx, x, wanted[i], wanted[i]|placeMask)), func(e entry) {
+					if n := x.First + e.step(); s.first <= n && n < s.end {
+						places = append(places, n<<laneBits|uint64(e.lane()))
+					}
+				})
+			}
+			return err
+		})
+		slices.Sort(places)
+		for _, place := range places {
+			if len(hits) == 0 || hits[len(hits)-1].step != place>>laneBits {
+				hits = append(hits, hit{step: place >> laneBits})
+			}
+			hits[len(hits)-1].lanes = append(hits[len(hits)-1].lanes, entry(place).lane())
+		}
+		return hits, err
+	}))
+}
+
+// Offsets returns where each lane starts and ends in the archive.
+func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) {
+	var steps []*Step
+	if starts, ends = make([]uint64, t.Config.Lanes), make([]uint64, t.Config.Lanes); t.End > 0 {
+		err = all(inOrder(ctx, each([]uint64{t.First, t.End - 1}), lightest, t.Step), func(s *Step) { steps = append(steps, s) })
+	}
+	for number := uint32(0); len(steps) == 2 && number < t.Config.Lanes; number++ {
+		starts[number], ends[number] = steps[0].Extent(number).Start.End, steps[1].Extent(number).End.End
+	}
+	return starts, ends, err
+}
+
+// EndsAt returns where each lane ended just before a time.
+func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
+	if at > t.Time {
+		return nil, t.endsBefore(at)
+	}
+	n, err := t.Search(ctx, func(s *Step) bool { return s.Time >= at })
+	if err != nil || t.End == 0 {
+		return nil, err
+	}
+	s, err := t.Step(ctx, min(n, t.End-1))
+	if err != nil {
+		return nil, err
+	}
+	ends, lanes := make([]uint64, s.Seal.Lanes), map[uint32]Range{}
+	for number := range s.Seal.Lanes {
+		ends[number], lanes[number] = s.Extent(number).End.End, Range{Since: max(at, 1), To: math.MaxUint64}
+	}
+	if err := t.checkKept(ctx, lanes); err != nil {
+		return nil, err
+	}
+	read := func(ctx context.Context, p part) ([]lane.Run, error) { return p.runs(ctx) }
+	return ends, all(flat(inOrder(ctx, each(s.parts(s.lanes())), part.weight, read)), func(run lane.Run) {
+		ends[run.Lane.Number] = lanes[0].trim(s, run).Before.End
+	})
+}
+
+func (t *Topic) endsBefore(at int64) error {
+	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s", t.name, headObject, moment(t.Time), moment(at))
+}

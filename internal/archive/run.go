@@ -1,0 +1,214 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+const (
+	pollEvery = time.Second
+	maxRetry  = 15 * time.Second
+)
+
+// Source is an archiver's end of the cluster. Package steps has it.
+type Source interface {
+	Cluster(context.Context) (*identity.Cluster, error)
+	Chain(context.Context) (*identity.Chain, error)
+	Trust() *identity.Trust
+	Describe(ctx context.Context, topic string) (_ *wire.Topic, _ *wire.TopicInfo, floor uint64, _ error)
+	Seal(ctx context.Context, topic wire.TopicID, height uint64) (*wire.ExtractSeal, error)
+	Extract(context.Context, *wire.ExtractSeal) (*chapter.Summary, []byte, error)
+	Attest(ctx context.Context, topic wire.TopicID, height uint64) (*wire.AttestedSeal, error)
+	Ask(context.Context, *wire.Query) (*wire.Attested, error)
+	Claim(context.Context, *wire.ExtractSeal, *wire.AttestedSeal) error
+}
+
+// Archiver copies the topics that list its member into a bucket. It keeps nothing elsewhere, holds no lease, and stores
+// every object before anything that names it. So it may be killed at any moment, and any number may run at once.
+type Archiver struct {
+	Source     Source
+	Bucket     bucket.Bucket
+	Credential *identity.Credential
+	// Keys returns the member's reading keys, with which it indexes private topics.
+	Keys func() Keys
+	// Fields are indexed from now on, beside those that the archive has.
+	Fields []Field
+	// It takes the steps whose numbers leave Part when divided by Parts, and any other that is Overdue.
+	Part, Parts uint64
+	Overdue     time.Duration
+	// Memory bounds the steps in hand, unless one takes more.
+	Memory int64
+	// Patience, unless it is 0, has Run end once all that came before it is archived, or nothing has been gained for so long.
+	Patience time.Duration
+	// Progress is called after each round of a topic's, from any goroutine.
+	Progress func(Progress)
+	Log      *slog.Logger
+
+	memory *semaphore.Weighted
+	mu     sync.Mutex
+	headed []string // the topics whose heads this run has stored
+}
+
+// Progress is how far one topic has come.
+type Progress struct {
+	Topic string `json:"topic"`
+	// Steps counts those that this run has stored, which have Bytes and take Stored. Behind counts those that the head lacks.
+	Steps  uint64 `json:"steps"`
+	Bytes  uint64 `json:"bytes"`
+	Stored uint64 `json:"stored_bytes"`
+	Behind int    `json:"steps_behind"`
+	// Through is the time of the head.
+	Through time.Time `json:"through"`
+}
+
+// Run works until ctx ends. It logs each failure, and tries again.
+func (a *Archiver) Run(ctx context.Context) error {
+	a.memory = semaphore.NewWeighted(a.Memory)
+	var group errgroup.Group
+	var started []string
+	warn := sync.OnceFunc(func() { a.Log.WarnContext(ctx, errUnlisted.Error()) })
+	err := a.persist(ctx, "the list of topics", func() (outcome, error) {
+		names, err := a.topics(ctx)
+		for _, name := range names {
+			if !slices.Contains(started, name) {
+				started = append(started, name)
+				k := &keeper{Archiver: a, folder: folder{a.Bucket, name}}
+				group.Go(func() error { return k.run(ctx) })
+			}
+		}
+		switch {
+		case err != nil:
+			return waiting, err
+		case a.Patience > 0:
+			return finished, nil
+		case len(started) == 0:
+			warn()
+		}
+		return waiting, sleep(ctx, time.Duration(min(len(started), 1))*4*pollEvery)
+	})
+	if err == nil && len(started) == 0 {
+		err = errUnlisted
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+var errUnlisted = errors.New("no topic lists this member's archive: see tallylog topic update --archives")
+
+// topics returns those that list the member, and those whose heads it must keep up.
+func (a *Archiver) topics(ctx context.Context) (names []string, _ error) {
+	c, err := a.Source.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := listedTopics(ctx, a.Bucket)
+	if err != nil && !isFault(err) {
+		return nil, err
+	}
+	for _, t := range c.Config.Topics {
+		if a.isListed(t) || slices.Contains(stored, t.Name) {
+			names = append(names, t.Name)
+		}
+	}
+	return names, nil
+}
+
+func (a *Archiver) isListed(t *wire.Topic) bool {
+	return slices.Contains(identity.ArchivesOf(t), uint32(a.Credential.Member))
+}
+
+// outcome is that of one round of work.
+type outcome int
+
+const (
+	waiting outcome = iota
+	gained          // and there is more to do
+	finished
+)
+
+// persist repeats a round until it is finished.
+func (a *Archiver) persist(ctx context.Context, what string, round func() (outcome, error)) error {
+	var pause time.Duration
+	for sound := time.Now(); ; {
+		o, err := round()
+		switch {
+		case ctx.Err() != nil || err == nil && o == finished:
+			return ctx.Err()
+		case err == nil:
+			if sound, pause = time.Now(), pollEvery; o == gained {
+				pause = 0
+			}
+		case o == gained:
+			sound, pause = time.Now(), pollEvery
+		case a.Patience > 0 && time.Since(sound) > a.Patience:
+			return fmt.Errorf("cannot archive %s: %w", what, err)
+		default:
+			pause = loop.Backoff(pause, pollEvery, cmp.Or(min(a.Patience/2, maxRetry), maxRetry))
+		}
+		if err != nil {
+			a.Log.WarnContext(ctx, "cannot archive "+what+", and will try again", "error", err)
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err()
+}
+
+// list adds topics to the bucket's list. One that a race leaves out comes back with its next head.
+func list(ctx context.Context, b bucket.Bucket, more ...string) error {
+	old, err := listedTopics(ctx, b)
+	if names := union(old, more); isFault(err) || err == nil && !slices.Equal(names, old) {
+		return b.Put(ctx, topicsObject, []byte(strings.Join(names, "\n")+"\n"))
+	}
+	return err
+}
+
+func (a *Archiver) withHeads(more ...string) []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.headed = union(a.headed, more)
+	return a.headed
+}
+
+func union[T cmp.Ordered](lists ...[]T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+func (a *Archiver) putSigned(ctx context.Context, f folder, name string, d identity.Domain, m proto.Message) (_ []byte, err error) {
+	credential := a.Credential.Current()
+	s := &wire.ArchiveSigned{Body: wire.Encode(m), Member: uint32(credential.Member), Certificate: credential.Certificate}
+	if s.Signature, err = timeless(a.Source.Trust().Cluster()).Sign(credential.Signer, d, s.Body); err != nil {
+		return nil, err
+	}
+	object := wire.Encode(s)
+	return object, f.put(ctx, name, object)
+}
+
+// due reports whether some work is this part's by now. The others take it up one after another.
+func (a *Archiver) due(number uint64, since time.Time, overdue time.Duration) bool {
+	return time.Since(since) >= overdue*time.Duration((a.Part+a.Parts-number%a.Parts)%a.Parts)
+}
