@@ -22,9 +22,13 @@ func (c *Cluster) Stores(id wire.MemberID) []string {
 	return c.members[id].stores
 }
 
-// AllListStores reports whether no member's voter carries payloads.
-func (c *Cluster) AllListStores() bool {
-	return !slices.ContainsFunc(c.roster.held, func(seat wire.Seat) bool { return len(c.Broker(seat).GetStores()) == 0 })
+// FewestStores returns the number that every voter lists at least.
+func (c *Cluster) FewestStores() int {
+	stores := MaxStores
+	for _, seat := range c.roster.held {
+		stores = min(stores, len(c.Broker(seat).GetStores()))
+	}
+	return stores
 }
 
 // maxScaledBatches is about what one core of a voter executes with time to spare. Stores do not raise that.
@@ -33,14 +37,11 @@ const maxScaledBatches = 120_000
 // BatchBudget returns the batches a second that producers may send in all. The setting is what one machine
 // checks, and stores share the checks. So it counts for each store of the member that has fewest.
 func (c *Cluster) BatchBudget() int {
-	each, stores := int(c.Config.GetSettings().GetBatchesPerSecond()), MaxStores
+	each := int(c.Config.GetSettings().GetBatchesPerSecond())
 	if c.Rules() < ThirdRules {
 		return each
 	}
-	for _, seat := range c.roster.Held() {
-		stores = min(stores, len(c.Broker(seat).GetStores()))
-	}
-	return max(each, min(each*stores, maxScaledBatches))
+	return max(each, min(each*c.FewestStores(), maxScaledBatches))
 }
 
 // StoresOf returns the addresses of the stores that a member lists.
