@@ -48,6 +48,8 @@ type Group struct {
 	P99ByMember  []Millis `json:"p99_by_member_ms"`
 	P99BySecond  []Millis `json:"p99_by_second_ms"`
 	RateBySecond []uint64 `json:"events_by_second"`
+	// P99ByProcess is of the events that each process's workers got, which shows a slow machine.
+	P99ByProcess map[string]Millis `json:"p99_by_process_ms"`
 }
 
 // fold combines each element of from into the same element of into.
@@ -124,8 +126,14 @@ func (b *builder) waits(from, to time.Duration) (all, one Millis) {
 
 func (b *builder) group(spec scenario.Group) Group {
 	var d record.Deliveries
+	byProcess := map[string]Millis{}
 	for _, l := range b.run.Loads {
 		if part := l.Groups[spec.Name]; part != nil {
+			var got record.Histogram
+			for _, h := range part.ByMember {
+				got.Merge(h)
+				byProcess[l.Name] = Millis(got.Quantile(0.99))
+			}
 			fold(&d.BySecond, part.BySecond, merged)
 			fold(&d.ByMember, part.ByMember, merged)
 			fold(&d.ByLane, part.ByLane, merged)
@@ -145,6 +153,7 @@ func (b *builder) group(spec scenario.Group) Group {
 		Redelivered:  verdict.Redelivered,
 		LeftOut:      sum(d.LeftOutBySecond),
 		UnmovedStall: Millis(d.Stall),
+		P99ByProcess: byProcess,
 		P99ByMember:  p99s(d.ByMember, without(b.sent.DueByMember, d.LeftOutByMember)),
 		P99BySecond:  p99s(d.BySecond, without(b.sent.DueBySecond, d.LeftOutBySecond)),
 		RateBySecond: d.HandledBySecond,
