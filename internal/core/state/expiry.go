@@ -154,7 +154,8 @@ func (m *Machine) startAt(env group.Env, index int, offsets []uint64, limit wire
 		events += offset - min(offset, m.lanes.topics[index].starts[number])
 	}
 	if events > 0 {
-		m.lanes, m.retention.topics[index].removedBy = m.lanes.withStarts(index, offsets), limit
+		m.lanes.startAt(index, offsets)
+		m.retention.topics[index].removedBy = limit
 		out.Removed = append(out.Removed, Removal{env.Cluster.Topic(topicID(index)).GetName(), events, limit})
 	}
 }

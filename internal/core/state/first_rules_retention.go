@@ -25,7 +25,7 @@ func (m *Machine) retainByFirstRules(env group.Env, block *control.Block, out *O
 		for mark, _ := r.oldestFirstRulesMark(env); !leaving && mark != nil && allCommittedPast(m.groups, mark); mark, _ = r.oldestFirstRulesMark(env) {
 			r.chapters = marks{withoutEnds(mark), slices.Delete(r.chapters.above, 0, 1)}
 			for i, topic := range mark.GetTopics() {
-				m.lanes = m.lanes.withStarts(i, topic.GetEnds())
+				m.lanes.startAt(i, topic.GetEnds())
 			}
 		}
 		r.markByFirstRules(env, &m.lanes)

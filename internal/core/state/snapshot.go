@@ -34,11 +34,14 @@ type Snapshot struct {
 
 // Snapshot returns the state as of the last executed block.
 func (m *Machine) Snapshot() *Snapshot {
-	sessions := make([]session, 0, len(m.producers.sessions))
+	sessions, kept := make([]session, 0, len(m.producers.sessions)), 0
 	for _, s := range m.producers.sessions {
-		copied := *s
-		copied.results = slices.Clone(s.results)
-		sessions = append(sessions, copied)
+		sessions, kept = append(sessions, *s), kept+len(s.results)
+	}
+	results := make([][]byte, 0, kept)
+	for i := range sessions {
+		results = append(results, sessions[i].results...)
+		sessions[i].results, results = results, results[len(results):]
 	}
 	return &Snapshot{
 		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,

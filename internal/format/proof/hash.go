@@ -5,6 +5,7 @@ package proof
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 )
 
 // Size is the length of a Hash.
@@ -64,6 +65,13 @@ func Sum(kind Kind, parts ...[]byte) Hash {
 	var sum Hash
 	h.Sum(sum[:0])
 	return sum
+}
+
+// New starts a Sum whose parts are written one by one.
+func New(kind Kind) hash.Hash {
+	h := sha256.New()
+	h.Write([]byte{byte(kind)})
+	return h
 }
 
 // ToHash converts untrusted bytes, and reports whether they had the right length.

@@ -27,8 +27,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Checksum(crc uint32, b []byte) uint32 { return crc32.Update(crc, castagnoli, b) }
 
 // WriteChecked publishes a checked file.
-func WriteChecked(folder FS, name string, section, rest []byte) error {
-	return WriteFile(folder, name, headerOf(section), section, rest)
+func WriteChecked(folder FS, name string, section []byte, rest ...[]byte) error {
+	return WriteFile(folder, name, append([][]byte{headerOf(section), section}, rest...)...)
 }
 
 // Checked returns the bytes of a checked file that has only its section.

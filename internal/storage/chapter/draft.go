@@ -2,6 +2,7 @@ package chapter
 
 import (
 	"cmp"
+	"hash"
 	"maps"
 	"slices"
 	"sort"
@@ -83,6 +84,7 @@ func NewDraft(previous *Summary) *Draft {
 // Next starts the chapter after d.
 func (d *Draft) Next() *Draft {
 	next := &Draft{Bounds: d.next(), lanes: make(map[wire.TopicID][]DraftLane, len(d.lanes))}
+	next.Table, next.digests = make(Table, 0, len(d.Table)*9/8), make(Digests, 0, len(d.digests)*9/8) // or each would be copied many times
 	for topic, old := range d.lanes {
 		lanes := make([]DraftLane, len(old))
 		for i := range old {
@@ -154,11 +156,13 @@ func (l *DraftLane) add(s *lane.Stretch, firstBundle uint32) {
 
 // grow returns room for one more row. The first chunk starts small, since most of many lanes get only a few.
 func (l *DraftLane) grow() []byte {
-	if len(l.rest) == len(chunk{}) {
-		l.chunks, l.rest = append(l.chunks, (*chunk)(l.rest)), new(chunk)[:0]
-	}
 	at := len(l.rest)
-	l.rest = slices.Grow(l.rest, RowSize)[:at+RowSize]
+	if at == len(chunk{}) {
+		l.chunks, l.rest, at = append(l.chunks, (*chunk)(l.rest)), new(chunk)[:], 0
+	} else if at == cap(l.rest) {
+		l.rest = append(make([]byte, 0, max(4*at, RowSize)), l.rest...)
+	}
+	l.rest = l.rest[:at+RowSize]
 	return l.rest[at:]
 }
 
@@ -212,6 +216,19 @@ func (d *Draft) Encode(previous proof.Hash) (summary, body []byte) { return d.en
 
 // encode makes an extract if it is given a topic, and adds the rest of the body to its batches.
 func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summary, body []byte) {
+	summary, _, _, parts := d.layOut(previous, batches, topic)
+	return summary, append(batches, slices.Concat(parts[1:]...)...)
+}
+
+// Finish is Encode and ParseSummary for a broker's own chapter. It leaves the body in parts, since that can be 60 MB.
+func (d *Draft) Finish(previous proof.Hash) (s *Summary, body [][]byte, err error) {
+	summary, lanes, rest, body := d.layOut(previous, nil, 0)
+	s, err = newSummary(summary, lanes, rest)
+	return s, body, err
+}
+
+// layOut returns the summary, what cutLanes would make of that, and the body.
+func (d *Draft) layOut(previous proof.Hash, batches []byte, topic uint32) (summary []byte, lanes []laneSummary, rest []byte, body [][]byte) {
 	m := &wire.ChapterSummary{After: d.After, Height: d.Height, Time: d.Time, Bundles: uint32(d.Table.Len())}
 	afterLanes := &wire.ChapterSummary{
 		Since: d.Since, Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic, Unfinished: d.Unfinished,
@@ -221,34 +238,51 @@ func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summa
 	if d.After > 0 {
 		m.Previous = previous[:]
 	}
-	lanes, bodySize := d.measure()
-	body = append(append(slices.Grow(batches, bodySize), d.Table...), d.digests...)
+	body = [][]byte{batches, d.Table, d.digests}
 	for _, span := range d.records {
 		m.Records = append(m.Records, &wire.ChapterRecords{Through: span.through, Size: uint32(len(span.Records))})
-		body = append(body, span.Records...)
+		body = append(body, span.Records)
 	}
-	summary = slices.Grow(wire.Encode(m), lanes*mostLaneSize)
+	count := 0
+	for _, topic := range d.lanes {
+		count += len(topic)
+	}
+	lanes, body = make([]laneSummary, 0, count), slices.Grow(body, count)
 	for _, topic := range slices.Sorted(maps.Keys(d.lanes)) {
 		for _, l := range d.lanes[topic] {
-			summary, body = l.appendTo(summary, topic), l.AppendRows(body, 0, l.count())
+			for _, full := range l.chunks {
+				body = append(body, full[:])
+			}
+			lanes, body = append(lanes, laneSummary{id: lane.ID{Topic: topic, Number: l.number}, start: l.start, end: l.end}), append(body, l.rest)
 		}
 	}
-	for piece := range slices.Chunk(body, PieceSize) {
-		hash := pieceHash(piece)
-		afterLanes.Pieces = append(afterLanes.Pieces, hash[:]...)
+	afterLanes.Pieces = hashPieces(body)
+	before, after := wire.Encode(m), wire.Encode(afterLanes)
+	summary = append(make([]byte, 0, len(before)+count*mostLaneSize+len(after)), before...)
+	for i := range lanes {
+		summary = lanes[i].appendTo(summary)
 	}
-	return append(summary, wire.Encode(afterLanes)...), body
+	return append(summary, after...), lanes, append(before, after...), body
 }
 
-func (d *Draft) measure() (lanes, bodySize int) {
-	bodySize = len(d.Table) + len(d.digests)
-	for _, span := range d.records {
-		bodySize += len(span.Records)
-	}
-	for _, topic := range d.lanes {
-		for i := range topic {
-			lanes, bodySize = lanes+1, bodySize+topic[i].count()*RowSize
+// hashPieces returns the pieceHash of each piece of a body, joined.
+func hashPieces(body [][]byte) (hashes []byte) {
+	var h hash.Hash
+	left := 0
+	for _, part := range body {
+		for len(part) > 0 {
+			if left == 0 {
+				h, left = proof.New(proof.KindChapterPiece), PieceSize
+			}
+			n := min(left, len(part))
+			h.Write(part[:n])
+			if part, left = part[n:], left-n; left == 0 {
+				hashes = h.Sum(hashes)
+			}
 		}
 	}
-	return lanes, bodySize
+	if left > 0 {
+		hashes = h.Sum(hashes)
+	}
+	return hashes
 }

@@ -16,16 +16,16 @@ const (
 )
 
 // appendTo adds the lane to a summary, as wire.Encode would.
-func (l *DraftLane) appendTo(b []byte, topic wire.TopicID) []byte {
+func (l *laneSummary) appendTo(b []byte) []byte {
 	b = append(protowire.AppendTag(b, lanesField, protowire.BytesType), 0)
 	start := len(b)
-	for i, n := range [...]uint64{uint64(topic), uint64(l.number), l.start.End, uint64(l.count())} {
+	for i, n := range [...]uint64{uint64(l.id.Topic), uint64(l.id.Number), l.start.End, l.end.End - l.start.End} {
 		if n != 0 {
 			b = protowire.AppendVarint(protowire.AppendTag(b, protowire.Number(i+1), protowire.VarintType), n)
 		}
 	}
 	b = protowire.AppendBytes(protowire.AppendTag(b, chainField, protowire.BytesType), l.end.Chain[:])
-	if l.count() > 0 {
+	if l.end.End > l.start.End {
 		b = protowire.AppendBytes(protowire.AppendTag(b, chainBeforeField, protowire.BytesType), l.start.Chain[:])
 	}
 	b[start-1] = byte(len(b) - start)

@@ -76,9 +76,16 @@ func Hash(summary []byte) proof.Hash { return proof.Sum(proof.KindChapter, summa
 
 // ParseSummary reads a summary. Check the hash of a peer's first: parsed, it may be far larger.
 func ParseSummary(b []byte) (*Summary, error) {
-	var m wire.ChapterSummary
 	lanes, rest, ok := cutLanes(b)
-	if err := wire.Decode(rest, &m); !ok || err != nil || m.After >= m.Height || m.Batches > maxBody || m.Topic != 0 && len(m.Seals) != 1 {
+	if !ok {
+		return nil, ErrMalformed
+	}
+	return newSummary(b, lanes, rest)
+}
+
+func newSummary(b []byte, lanes []laneSummary, rest []byte) (*Summary, error) {
+	var m wire.ChapterSummary
+	if err := wire.Decode(rest, &m); err != nil || m.After >= m.Height || m.Batches > maxBody || m.Topic != 0 && len(m.Seals) != 1 {
 		return nil, ErrMalformed
 	}
 	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), lanes: lanes, pieces: m.Pieces}

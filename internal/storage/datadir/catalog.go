@@ -182,9 +182,9 @@ func (s *catalog) noteChapter(k key, err error) error {
 	return err
 }
 
-func (s *catalog) putChapter(summary *chapter.Summary, body []byte) error {
+func (s *catalog) putChapter(summary *chapter.Summary, body ...[]byte) error {
 	k := keyOf(summary)
-	if err := disk.WriteChecked(s.fs, k.name(kindChapter), summary.Bytes, body); err != nil {
+	if err := disk.WriteChecked(s.fs, k.name(kindChapter), summary.Bytes, body...); err != nil {
 		return err
 	}
 	s.locked(func() {

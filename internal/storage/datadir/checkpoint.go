@@ -61,15 +61,14 @@ func (s *Dir) Offers() (offers []control.Offer) {
 // ParseSnapshot reads what Bytes returned on another broker, if it has a given hash.
 func ParseSnapshot(b []byte, hash proof.Hash) (*Snapshot, error) {
 	var content wire.CheckpointContent
-	if err := wire.Decode(b, &content); err != nil || contentHash(&content) != hash {
+	if err := wire.Decode(b, &content); err != nil || contentHash(chapter.Hash(content.Summary), content.State) != hash {
 		return nil, errors.New("not the checkpoint that was asked for")
 	}
 	return newSnapshot(&content)
 }
 
-func contentHash(content *wire.CheckpointContent) proof.Hash {
-	summary := chapter.Hash(content.Summary)
-	return proof.Sum(proof.KindCheckpoint, summary[:], content.State)
+func contentHash(summary proof.Hash, state []byte) proof.Hash {
+	return proof.Sum(proof.KindCheckpoint, summary[:], state)
 }
 
 func newSnapshot(content *wire.CheckpointContent) (*Snapshot, error) {
@@ -77,7 +76,11 @@ func newSnapshot(content *wire.CheckpointContent) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{control.Checkpoint{Height: summary.Height, Hash: contentHash(content)}, content.State, summary}, nil
+	return snapshotOf(summary, content.State), nil
+}
+
+func snapshotOf(summary *chapter.Summary, state []byte) *Snapshot {
+	return &Snapshot{control.Checkpoint{Height: summary.Height, Hash: contentHash(summary.Hash, state)}, state, summary}
 }
 
 func (s *Snapshot) content() *wire.CheckpointContent {
@@ -179,15 +182,15 @@ func (s *Dir) WriteCheckpoint(c *Chapter, state []byte) (control.Checkpoint, err
 	if c.After != previous.Height {
 		return control.Checkpoint{}, fmt.Errorf("the chapter after height %d does not follow the one that ends at %d", c.After, previous.Height)
 	}
-	summary, body := c.Encode(previous.Hash)
-	snapshot, err := newSnapshot(&wire.CheckpointContent{State: state, Summary: summary})
+	summary, body, err := c.Finish(previous.Hash)
 	if err != nil {
 		return control.Checkpoint{}, err
 	}
-	if err := s.dropStrays(snapshot.summary); err != nil {
+	snapshot := snapshotOf(summary, state)
+	if err := s.dropStrays(summary); err != nil {
 		return control.Checkpoint{}, err
 	}
-	refs, err := s.file(snapshot.summary, body, c.Table)
+	refs, err := s.file(summary, body, c.Table)
 	if err != nil {
 		return control.Checkpoint{}, asFull(err)
 	}
@@ -202,7 +205,7 @@ func (s *Dir) WriteCheckpoint(c *Chapter, state []byte) (control.Checkpoint, err
 // file puts a chapter in the catalog, and returns its bundles that are loose here. A full broker
 // that stored none of them, here or in its stores, leaves it as a gap, since those who stored them
 // have it. Its reserve then lasts for checkpoints, without which it could never free anything.
-func (s *Dir) file(summary *chapter.Summary, body []byte, table chapter.Table) ([]batch.Ref, error) {
+func (s *Dir) file(summary *chapter.Summary, body [][]byte, table chapter.Table) ([]batch.Ref, error) {
 	if summary.Unfinished {
 		return nil, nil
 	}
@@ -210,13 +213,13 @@ func (s *Dir) file(summary *chapter.Summary, body []byte, table chapter.Table) (
 	if err != nil {
 		return nil, err
 	}
-	if table.Len() > 0 && len(refs) == 0 && !s.elsewhere.mayHaveAbove(summary.After) && !s.reserve.spares(int64(len(body))) {
+	if table.Len() > 0 && len(refs) == 0 && !s.elsewhere.mayHaveAbove(summary.After) && !s.reserve.spares(summary.BodySize) {
 		return nil, nil
 	}
 	if s.elsewhere.any() {
 		s.elsewhere.locked(func() { s.elsewhere.awaiting[summary.Height] = true })
 	}
-	return refs, s.catalog.putChapter(summary, body)
+	return refs, s.catalog.putChapter(summary, body...)
 }
 
 func (s *Dir) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
@@ -225,7 +228,7 @@ func (s *Dir) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
 		// Damage is noted only in memory, so after a restart the scrub must come to it again.
 		Scrubbed: min(s.Bundles.scrub.done.Load(), s.WholeThrough()), Stores: s.elsewhere.any(),
 	}
-	if err := disk.WriteChecked(s.reserve, checkpointName(snapshot.Height), wire.Encode(stored), nil); err != nil {
+	if err := disk.WriteChecked(s.reserve, checkpointName(snapshot.Height), wire.Marshal(stored)); err != nil {
 		return asFull(err)
 	}
 	if i, found := slices.BinarySearch(s.checkpoints, snapshot.Height); !found {

@@ -28,8 +28,8 @@ type History struct {
 	cluster atomic.Pointer[identity.Cluster] // nil until a block is added
 	voted   atomic.Pointer[lost.Set]
 
-	mu    sync.Mutex      // never held during a disk call
-	added []chapter.Block // and not yet indexed
+	mu    sync.Mutex // never held during a disk call
+	added []func()   // what the chapters in memory have yet to be given
 	steps control.Steps
 
 	drafts sync.Mutex // taken by lockDrafts
@@ -41,7 +41,11 @@ type History struct {
 func (h *History) Add(o *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
+	b := chapter.Block{
+		Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests,
+		Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished,
+	}
+	h.added = append(h.added, func() { h.open.Add(b) })
 	h.steps = o.Steps
 	h.cluster.Store(o.Cluster)
 	h.Follow(o.Cluster.Lost())
@@ -59,8 +63,8 @@ func (h *History) lockDrafts() *sync.Mutex {
 	added := h.added
 	h.added = nil
 	h.mu.Unlock()
-	for _, b := range added {
-		h.open.Add(b)
+	for _, add := range added {
+		add()
 	}
 	return &h.drafts
 }
@@ -84,14 +88,24 @@ func (h *History) raiseFloor(height uint64) bool {
 
 // Cut ends the chapter at the last block added, unless that leaves it unfinished. The chapter
 // stays in memory until it is given to WriteCheckpoint. Cut does not block.
-func (h *History) Cut() *Chapter {
-	defer h.lockDrafts().Unlock()
-	c := h.open
-	if c.Unfinished {
-		return c.SoFar()
+func (h *History) Cut() *Chapter { return h.CutLater()() }
+
+// CutLater is Cut for a caller that must not wait for the index. It leaves the work as Add does.
+func (h *History) CutLater() (cut func() *Chapter) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var c *Chapter
+	h.added = append(h.added, func() {
+		if c = h.open; c.Unfinished {
+			c = c.SoFar()
+		} else {
+			h.cut, h.open = append(h.cut, c), c.Next()
+		}
+	})
+	return func() *Chapter {
+		defer h.lockDrafts().Unlock()
+		return c
 	}
-	h.cut, h.open = append(h.cut, c), c.Next()
-	return c
 }
 
 // Floor returns the height at and below which chapters may be gone. It does not block.

@@ -52,7 +52,7 @@ func BenchmarkVoter(b *testing.B) {
 				stage("index", func() {
 					draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: bundles, Grown: o.Grown, HeightHashed: o.HeightHashed, Digests: o.Digests})
 					if o.Checkpoint {
-						draft.Encode(proof.Hash{})
+						_, _, _ = draft.Finish(proof.Hash{})
 						log.Machine.Snapshot().Encode()
 						draft = draft.Next()
 					}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -75,12 +76,14 @@ func (cs *checkpoints) noteWhole(broker wire.Seat, height uint64, lacksChapters 
 
 func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritten }
 
-// take queues a checkpoint of the block just executed.
+// take queues a checkpoint of the block just executed. It is made ready while those before it are written.
 func (cs *checkpoints) take() {
-	snapshot, streams, chapter := cs.cfg.Machine.Snapshot(), cs.cfg.Machine.Streams(), cs.cfg.Store.History.Cut()
+	encoded, streams, cut := sync.OnceValue(cs.cfg.Machine.Snapshot().Encode), cs.cfg.Machine.Streams(), cs.cfg.Store.History.CutLater()
+	cs.cfg.Loop.Go(func() { cut(); encoded() }, func() {})
 	var filing datadir.Filing
-	cs.add(&job{after: chapter.Height, write: func() error {
-		_, err := cs.cfg.Store.WriteCheckpoint(chapter, snapshot.Encode())
+	cs.add(&job{after: cs.cfg.Machine.Height(), write: func() error {
+		chapter := cut()
+		_, err := cs.cfg.Store.WriteCheckpoint(chapter, encoded())
 		filing = cs.cfg.Store.FilingOf(chapter)
 		return err
 	}, then: func() { cs.offer(filing, streams) }})
