@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -102,6 +103,31 @@ func byEnd(a, b *session) int {
 func insertByEnd(sorted []*session, s *session) []*session {
 	at, _ := slices.BinarySearchFunc(sorted, s, byEnd)
 	return slices.Insert(sorted, at, s)
+}
+
+// warm brings some batches' sessions into the processor's cache. Thousands do not stay there,
+// and misses overlap only in loops as short as these.
+func (p *producers) warm(batches []batch.Batch) {
+	found := make([]*session, 0, batch.MaxBatches)
+	for i := range batches {
+		if s := p.sessions[batches[i].Session]; s != nil {
+			found = append(found, s)
+		}
+	}
+	for _, s := range found {
+		s.touch()
+	}
+}
+
+// touch reads from each line of memory that a batch of the session needs. Inlined, it would be dropped.
+//
+//go:noinline
+func (s *session) touch() int { //nolint:unparam // the result only keeps the reads
+	sum := int(s.holder.Member) + int(s.holder.Serial[0]) + int(s.holder.NotAfter) + int(s.expected()) + int(s.dropping)
+	if len(s.results) > 0 {
+		sum += len(s.results[0]) + len(s.results[len(s.results)-1])
+	}
+	return sum
 }
 
 // openSession returns nil for a session that has ended or never was.

@@ -23,6 +23,8 @@ const (
 	resultOverhead = 48
 	// spareResults is room that spares a busy session a new list for each batch.
 	spareResults = 8
+	// warmTogether sessions fit well within the processor's first cache.
+	warmTogether = 32
 )
 
 // unanswered is a batch that was appended, and has no result yet.
@@ -57,6 +59,11 @@ func (p *producers) answer(env group.Env, use *memberUse) {
 		}
 	}
 	for i := range use.unanswered {
+		if i%warmTogether == 0 {
+			for _, next := range use.unanswered[i:min(i+warmTogether, len(use.unanswered))] {
+				next.session.touch()
+			}
+		}
 		u := &use.unanswered[i]
 		s, b := u.session, u.batch
 		if s.hashing {
