@@ -72,6 +72,6 @@ func (r *Relay) tell(p *producerConn) {
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)
 	}
-	p.told, p.gathered = r.loop.Now(), gathered{}
+	p.told, p.held, p.gathered = r.loop.Now(), p.held-len(p.gathered.leaves), gathered{}
 	transport.Send(p.conn, m)
 }

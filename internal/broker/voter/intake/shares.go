@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
@@ -89,6 +90,7 @@ type shares struct {
 	cfg     *Config
 	members wire.PerMember[share]
 	beat    time.Duration
+	growth  credit.Growth
 	counted time.Time
 }
 
@@ -99,7 +101,7 @@ func newShares(cfg *Config) *shares {
 	for _, seat := range cluster.Roster().Held() {
 		ss.of(cluster.MemberAt(seat))
 	}
-	ss.tick()
+	ss.tick(0)
 	return ss
 }
 
@@ -125,7 +127,7 @@ func (ss *shares) streams() int {
 	return int(ss.cfg.Trust.Cluster().Config.GetSettings().GetMaxStreams())
 }
 
-func (ss *shares) tick() {
+func (ss *shares) tick(queueing time.Duration) {
 	now := ss.cfg.Loop.Now()
 	if now.Sub(ss.counted) < credit.CountEvery {
 		return
@@ -137,10 +139,15 @@ func (ss *shares) tick() {
 		load, s.load = load+s.load/now.Sub(ss.counted).Seconds(), 0
 	}
 	ss.counted, ss.beat = now, credit.LeastBeat(ss.cfg.Trust.Cluster().Faulty(), busy, load)
-	for i, pace := range credit.BudgetPaces(credit.Batches(ss.budget()), busy) {
+	paces := credit.BudgetPaces(credit.Batches(ss.budget()), busy)
+	allowed := paces
+	if c := ss.cfg.Trust.Cluster(); c.Rules() >= identity.FifthRules { // earlier builds would hold the relays
+		paces, allowed = ss.growth.Paces(credit.Batches(ss.budget()), c.Faulty(), busy, queueing)
+	}
+	for i, pace := range paces {
 		all[i].pace = pace
 		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
 		all[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
-		all[i].checks.SetLimitAt(now, rate.Limit(credit.Checks(ss.budget(), busy[i]/pace.Seconds())))
+		all[i].checks.SetLimitAt(now, rate.Limit(credit.Checks(ss.budget(), busy[i]/min(pace, allowed[i]).Seconds())))
 	}
 }
