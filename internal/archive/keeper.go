@@ -30,6 +30,7 @@ type keeper struct {
 	draft     *Topic
 	dirty     bool // it has more than the bucket's
 	published time.Time
+	lateStart error  // why the last head was not claimed
 	pending   []*job // the steps after the draft's last
 	target    *uint64
 	progress  Progress
@@ -84,8 +85,8 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		k.draft = nil
 	case indexed > before && (len(k.pending) > 0 || indexed < t.head.End):
 		return gained, err
-	case k.Patience > 0 && !k.dirty && len(k.merges) == 0 && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
-		return finished, err
+	case k.Patience > 0 && !k.dirty && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
+		return finished, cmp.Or(err, k.lateStart)
 	}
 	return waiting, err
 }

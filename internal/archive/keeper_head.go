@@ -97,6 +97,7 @@ func (t *Topic) listEarly(ctx context.Context, earlier *Topic, more []byte) (err
 		if list, err = t.get(ctx, old, 0, maxObject); err != nil || earlier.earlyHashes(list) == nil {
 			return cmp.Or(err, t.changed(old))
 		}
+		t.head.Spent = append(t.head.Spent, old)
 	}
 	name, _ := t.earlyObject()
 	return t.put(ctx, name, append(list, more...))
@@ -177,9 +178,10 @@ func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
 	if err := k.putHead(ctx, attested); err != nil || h.End == 0 {
 		return err
 	}
-	if h.First == 0 && h.Origin.After > from {
+	if k.lateStart = nil; h.First == 0 && h.Origin.After > from {
 		if err := t.checkStart(ctx); err != nil {
-			return fmt.Errorf("%w, so it claims nothing: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again", err)
+			k.lateStart = fmt.Errorf("%w, so it claims nothing: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again", err)
+			return k.lateStart
 		}
 	}
 	err = k.Source.Claim(ctx, h.Last, attested)

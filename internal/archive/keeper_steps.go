@@ -75,7 +75,7 @@ func (k *keeper) listSteps(ctx context.Context, later *wire.ExtractSeal, floor u
 		} else if !extract.Is(seal, j.id.hash) {
 			return fmt.Errorf("this member's broker gave a false seal for block %d", j.height)
 		}
-		j.disk, found, later = seal.Disk, append(found, j), seal
+		j.id, j.disk, found, later = idOf(seal), seal.Disk, append(found, j), seal
 	}
 	switch {
 	case tip.height > 0 && later.GetAfter() > tip.height:

@@ -195,7 +195,7 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 		RemovedBy: t.removedBy, HeldLane: heldLane(groups, id, r.expiredEnds(env)[id-1]), Archives: r.standings(env, id),
 	}
 	if o := t.open; env.Cluster.Rules() >= identity.FifthRules {
-		d.Next, d.Checkpoint = &wire.ExtractSeal{After: o.After, Previous: o.Previous}, r.stepStart(t)
+		d.Next, d.Checkpoint = &wire.ExtractSeal{After: o.After, Previous: o.Previous, Number: o.Number, Disk: o.Disk}, r.stepStart(t)
 	}
 	return d
 }

@@ -1,0 +1,286 @@
+package tallylog_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/tool/steps"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+var listArchives = tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = []string{"*"} })
+
+// archiveRig is a folder, and the cluster file of the time at which it was made.
+type archiveRig struct {
+	*testing.T
+	dir, file string
+}
+
+func newArchiveRig(t *testing.T, c *tallylog.Client) archiveRig {
+	r := archiveRig{t, t.TempDir(), filepath.Join(t.TempDir(), "cluster.toml")}
+	text, err := c.ClusterFile(t.Context())
+	must(t, errors.Join(err, os.WriteFile(r.file, text, 0o600)))
+	return r
+}
+
+func (r archiveRig) archiver(c *tallylog.Client, patience time.Duration) *archive.Archiver {
+	conn := sdk.Of(c)
+	source, err := steps.Open(conn)
+	must(r.T, err)
+	folder, err := bucket.Open(r.dir, bucket.Access{})
+	must(r.T, err)
+	return &archive.Archiver{
+		Source: source, Bucket: folder, Credential: conn.Core.Credential, Fields: []archive.Field{archive.Key, archive.Header("payee")},
+		Keys: func() archive.Keys {
+			return archive.Keys{Member: conn.Core.Credential.Member, Held: conn.Profile.ReadingKeys()}
+		},
+		Parts: 1, Memory: 1 << 30, Patience: patience, Progress: func(archive.Progress) {}, Log: slog.New(slog.NewTextHandler(r.Output(), nil)),
+	}
+}
+
+func (r archiveRig) catchUp(c *tallylog.Client) {
+	r.Helper()
+	must(r.T, r.archiver(c, time.Minute).Run(r.Context()))
+}
+
+func (r archiveRig) keepRunning(c *tallylog.Client) {
+	var running sync.WaitGroup
+	a := r.archiver(c, 0)
+	running.Go(func() { _ = a.Run(r.Context()) })
+	r.Cleanup(running.Wait)
+}
+
+func (r archiveRig) open(options ...tallylog.ArchiveOption) *tallylog.Archive {
+	a, err := tallylog.OpenArchive(r.dir, r.file, options...)
+	must(r.T, err)
+	return a
+}
+
+func (r archiveRig) verify(options ...tallylog.ArchiveOption) tallylog.ArchivedTopic {
+	r.Helper()
+	topics, err := r.open(options...).Verify(r.Context(), time.Time{}, nil)
+	must(r.T, err)
+	return topics[0]
+}
+
+// wantAsLive requires that the archive gives what the cluster does, which is so many events.
+func (r archiveRig) wantAsLive(c *tallylog.Client, count int, span tallylog.Span, options ...tallylog.ArchiveOption) []tallylog.Record {
+	r.Helper()
+	span.Topic, span.UntilEnd = tallytest.Topic, true
+	want, err := collect(c.Read(r.Context(), span))
+	must(r.T, err)
+	got, err := collect(r.open(options...).Read(r.Context(), span))
+	byLane := func(records []tallylog.Record) []tallylog.Record {
+		return slices.SortedStableFunc(slices.Values(records), func(a, b tallylog.Record) int { return cmp.Compare(a.Lane, b.Lane) })
+	}
+	if err != nil || len(got) != count || !reflect.DeepEqual(byLane(got), byLane(want)) {
+		r.Fatalf("for %+v the archive gives %d events, and the cluster %d: %v", span, len(got), len(want), err)
+	}
+	return got
+}
+
+func (r archiveRig) prove(lane int, offset uint64, options ...tallylog.ArchiveOption) ([]byte, *tallylog.ProvenEvent) {
+	r.Helper()
+	proof, err := r.open(options...).Prove(r.Context(), tallytest.Topic, lane, offset)
+	must(r.T, err)
+	finding, err := tallylog.Verify(r.file, proof)
+	must(r.T, err)
+	return proof, finding.Event
+}
+
+// sendTransfers gives each of ten accounts four payments, and each of four payees ten.
+func sendTransfers(t *testing.T, c *tallylog.Client, seed uint64) {
+	t.Helper()
+	must(t, errorOf(c.DescribeCluster(t.Context())))
+	p, err := c.OpenProducer(t.Context(), "")
+	must(t, err)
+	for i, value := range somePayments(seed, 40) {
+		payee := tallylog.Header{Name: "payee", Value: fmt.Append(nil, "payee-", i%4)}
+		must(t, errorOf(p.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Key: countedKey(i % 10), Value: value, Headers: []tallylog.Header{payee}})))
+	}
+	must(t, p.Close(t.Context()))
+}
+
+var toOnePayee = tallylog.Span{Header: &tallylog.Header{Name: "payee", Value: []byte("payee-1")}}
+
+func TestAnArchiveReadsAsTheClusterDoesThroughADictionaryASplitAndADeletion(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		applyChanges(t, cluster, listArchives)
+		r.keepRunning(cluster.Client(1))
+		if time.Sleep(70 * time.Second); r.verify().Events != 0 {
+			t.Fatal("an empty topic has events")
+		}
+		sendTransfers(t, c, 1)
+		applyChanges(t, cluster, tallylog.AddDictionary(tallytest.Topic, somePayments(2, 200)))
+		time.Sleep(time.Minute)
+		between := time.Now().Add(-2 * time.Second)
+		sendTransfers(t, c, 3)
+		applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 6))
+		sendTransfers(t, c, 4)
+		time.Sleep(70 * time.Second)
+
+		all := r.wantAsLive(c, 120, tallylog.Span{})
+		r.wantAsLive(c, 80, tallylog.Span{Since: between})
+		r.wantAsLive(c, 30, toOnePayee)
+		for key := range 10 {
+			if !slices.IsSortedFunc(r.wantAsLive(c, 12, tallylog.Span{Key: countedKey(key)}), func(a, b tallylog.Record) int { return cmp.Compare(a.Session, b.Session) }) {
+				t.Errorf("the events of key %d are out of order", key)
+			}
+		}
+		applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group))
+		sendTransfers(t, c, 5)
+		applyChanges(t, cluster, tallylog.DeleteTopic(tallytest.Topic))
+		time.Sleep(130 * time.Second)
+		if _, e := r.prove(all[119].Lane, all[119].Offset); !bytes.Equal(e.Value, all[119].Value) || r.verify().Events != 160 {
+			t.Errorf("it has %+v, and proves %+v", r.verify(), e)
+		}
+	})
+}
+
+func TestAProofFromAnArchiveShowsWhatALiveOneDoesAndHidesNoRejection(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		applyChanges(t, cluster, listArchives)
+		appendPayments(t, c, 2, 0, 70)
+		time.Sleep(70 * time.Second) // so that the commits are in a later step
+		settle(t, c, 66)
+		r.catchUp(c)
+		for _, offset := range []uint64{0, 1, 2, 63, 64, 65, 66} {
+			live, err := c.Prove(t.Context(), tallytest.Topic, 0, offset)
+			must(t, err)
+			want, err := c.Verify(live)
+			must(t, err)
+			if _, got := r.prove(0, offset); !reflect.DeepEqual(got, want.Event) || len(got.Commits) == 0 != (offset == 66) || len(got.Rejections) == 1 != (offset == 1) {
+				t.Errorf("the archive proves %+v, and the cluster %+v", got, want.Event)
+			}
+		}
+		proof, _ := r.prove(0, 1)
+		renewed, err := c.RenewProof(t.Context(), proof)
+		must(t, errors.Join(err, errorOf(tallylog.Verify(r.file, renewed))))
+		p, _, _ := dispute.Decode(proof)
+		commit := p.Sealed.Commits[0]
+		p.Requests, commit.Leaves, commit.Paths = nil, commit.Leaves[:1], commit.Paths[:1]
+		if _, err := tallylog.Verify(r.file, dispute.EncodeEvent(p)); err == nil {
+			t.Error("a proof holds without its rejection")
+		}
+	})
+}
+
+func TestAPrivateTopicStaysPrivateInAnArchive(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		p := newPrivateRig(t)
+		reader, as := p.cluster.Client(0), func(m int) tallylog.ArchiveOption { return tallylog.WithProfile(p.cluster.Profile(m)) }
+		p.change(listArchives)
+		sendTransfers(t, p.writer, 1)
+		p.setReaders("bank-0", "bank-1", "bank-2")
+		sendTransfers(t, p.writer, 2)
+		for _, keeper := range []int{0, 3} { // which is no reader
+			r := newArchiveRig(t, reader)
+			r.catchUp(p.cluster.Client(keeper))
+			must(t, fs.WalkDir(os.DirFS(r.dir), ".", func(name string, _ fs.DirEntry, err error) error {
+				if b, _ := os.ReadFile(filepath.Join(r.dir, name)); bytes.Contains(b, []byte("acct-")) || bytes.Contains(b, []byte("payee-")) {
+					t.Errorf("%s shows an event", name)
+				}
+				return err
+			}))
+			for member := range 2 {
+				r.wantAsLive(reader, 8, tallylog.Span{Key: countedKey(3)}, as(member))
+				r.wantAsLive(reader, 20, toOnePayee, as(member))
+			}
+			if err := firstError(r.open().Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, Key: countedKey(3)})); !errors.Is(err, tallylog.ErrNoReadingKey) {
+				t.Errorf("a search with no key: %v", err)
+			}
+			absent, _ := collect(r.open(as(0)).ReadBatches(t.Context(), tallylog.Span{Topic: tallytest.Topic, Key: []byte("nobody")}))
+			if len(absent) == 0 != (keeper == 0) || r.verify(as(0)).Unchecked > 0 || r.verify().Unchecked > 0 != (keeper == 0) {
+				t.Errorf("member %d's index leaves %d runs to search, and gives %+v", keeper, len(absent), r.verify())
+			}
+			_, closed := r.prove(0, 41)
+			if _, opened := r.prove(0, 41, as(1)); closed.Err == nil || string(opened.Key) != "acct-1" || opened.DisclosedBy != "bank-1" {
+				t.Errorf("its proofs show %+v and %+v", closed, opened)
+			}
+		}
+	})
+}
+
+func TestAnArchiveGoesOnFromWhatARecoveryKept(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		r := newArchiveRig(t, cluster.Client(0))
+		applyChanges(t, cluster, listArchives, tallylog.AddDictionary(tallytest.Topic, somePayments(1, 200)))
+		sendTransfers(t, cluster.Client(0), 2)
+		r.catchUp(cluster.Client(0))
+		backup := recoverytest.BackUp(t, cluster)
+		for i := range uint64(2) { // the second history has other events and another dictionary, under the same numbers
+			applyChanges(t, cluster, tallylog.AddDictionary(tallytest.Topic, somePayments(3+i, 200)))
+			sendTransfers(t, cluster.Client(0), 5+i)
+			if r.catchUp(cluster.Client(0)); i == 0 {
+				backup.Recover()
+				r.file = exportFile(t, cluster)
+				if _, err := r.open().Verify(t.Context(), time.Time{}, nil); !errors.Is(err, archive.ErrOutOfDate) {
+					t.Errorf("a head of blocks that were given up: %v", err)
+				}
+			}
+		}
+		all := r.wantAsLive(cluster.Client(0), 80, tallylog.Span{})
+		for _, offset := range []uint64{0, 79} {
+			if _, e := r.prove(0, offset); !bytes.Equal(e.Value, all[offset].Value) {
+				t.Errorf("it proves %+v", e)
+			}
+		}
+		stored, _ := filepath.Glob(r.dir + "/*/steps/*/*")
+		if heads, _ := filepath.Glob(r.dir + "/*/head*"); len(heads) != 2 || uint64(len(stored)) <= r.verify().Steps {
+			t.Errorf("it has %v and %v", heads, stored)
+		}
+	})
+}
+
+func TestHistoryFromBeforeTheFifthRulesIsArchivedButNotProved(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c := foundedWith(t, identity.FourthRules)
+		r := newArchiveRig(t, c)
+		sendTransfers(t, c, 1)
+		time.Sleep(70 * time.Second)
+		sendTransfers(t, c, 2)
+		upgrade(t, c)
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", listArchives)))
+		r.catchUp(c)
+		r.wantAsLive(c, 80, tallylog.Span{})
+		sendTransfers(t, c, 3)
+		r.catchUp(c)
+		events := r.wantAsLive(c, 12, tallylog.Span{Key: countedKey(1)})
+		r.prove(events[11].Lane, events[11].Offset)
+		if _, err := r.open().Prove(t.Context(), tallytest.Topic, 0, 0); r.verify().Events != 120 || err == nil || !strings.Contains(err.Error(), "before version 5") {
+			t.Errorf("it has %+v, and a proof of an early event gives %v", r.verify(), err)
+		}
+		lists, _ := filepath.Glob(r.dir + "/*/tiles/early-*")
+		must(t, os.Truncate(lists[0], 100))
+		if _, err := r.open().Verify(t.Context(), time.Time{}, nil); !errors.Is(err, archive.ErrChanged) {
+			t.Errorf("a damaged list of early seals: %v", err)
+		}
+	})
+}

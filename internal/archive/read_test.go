@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+)
+
+func (c *cluster) wantProof(t *Topic, key string, offset uint64, value string) *wire.EventProof {
+	c.Helper()
+	p, err := t.Prove(c.Context(), c.keyed(key, "").Lane.Number, offset)
+	must(c, err)
+	e, err := dispute.VerifyEvent(c.Keys.Cluster, p)
+	must(c, err)
+	if k, v := e.Plain.KeyValue(); string(k) != key || string(v) != value || e.Offset != offset {
+		c.Fatalf("offset %d is proved to have %s=%s", e.Offset, k, v)
+	}
+	return p
+}
+
+func TestAReadHasExactlyItsOffsetsOrTimes(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(12)
+		t := c.open(c.archive(newMemory()))
+		for from := range uint64(30) {
+			want := slices.DeleteFunc(slices.Concat(c.sent...), func(e string) bool {
+				return e[5:13] < fmt.Sprintf("%08d", from) || e[5:13] >= fmt.Sprintf("%08d", from+3)
+			})
+			if got, err := c.read(t, c.everyLane(Range{From: &from, To: from + 3})); err != nil || !slices.Equal(got, want) {
+				c.Fatalf("from offset %d come %v: %v", from, got, err)
+			}
+		}
+		for n := range c.steps {
+			at := c.steps[n].table().At(0).Time
+			ends, err := t.EndsAt(c.Context(), at)
+			must(c, err)
+			hot := c.keyed("hot", "").Lane.Number
+			first, _ := c.steps[n].rows(hot)
+			if got, err := c.read(t, c.everyLane(Range{Since: at, To: math.MaxUint64})); err != nil || !slices.Equal(got, slices.Concat(c.sent[n:]...)) || ends[hot] != first {
+				c.Fatalf("since step %d, at %v, come %v: %v", n, ends, got, err)
+			}
+		}
+	})
+}
+
+// Every step has events in the rare key's lane. Time is made up, so it counts the requests that wait for each other.
+func TestRequestsFollowTheHitsAndNotTheSize(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		b, rare := newMemory(), c.keyed("rare", "pay")
+		other := rare
+		other.Key = []byte("other")
+		for _, steps := range []int{120, 1200} {
+			for n := len(c.steps); n < steps; n++ {
+				if c.Append(other); n%25 == 0 && n < 120 {
+					c.Append(rare)
+				}
+				c.checkpoint()
+			}
+			b.delay = 0
+			c.archive(b)
+			b.gets, b.delay = 0, 30*time.Millisecond
+			events, err := c.read(c.open(b), c.ofKey("rare"))
+			hits, indexes := strings.Count(strings.Join(events, ""), "rare"), steps/256+steps%256/16+steps%16
+			if c.Logf("%d steps: a key's %d events take %d requests", steps, hits, b.gets); err != nil || hits != 5 || b.gets > 2+indexes+2*hits {
+				c.Errorf("that is too many for %d indexes, or %v", indexes, err)
+			}
+			began := time.Now()
+			c.wantProof(c.open(b), "rare", 27, "pay")
+			if c.Logf("a proof takes %v", time.Since(began)); time.Since(began) > 20*b.delay {
+				c.Error("that is too long")
+			}
+		}
+	})
+}
+
+func TestAReaderWithAnOldHeadFindsTheIndexesThatWereMergedSince(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(5)
+		b := c.archive(newMemory())
+		old := c.open(b)
+		want, err := c.read(old, c.ofKey("hot"))
+		must(c, err)
+		c.grow(20)
+		c.archive(b)
+		if got, err := c.read(old, c.ofKey("hot")); err != nil || len(got) < 10 || !slices.Equal(got, want) {
+			c.Errorf("it gets %v: %v", got, err)
+		}
+	})
+}
+
+func TestEveryStepIsProvedWhereverTheArchiveBegins(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		for n := range 530 {
+			c.Append(c.keyed("hot", fmt.Sprint(n)))
+			c.checkpoint()
+		}
+		for _, first := range []int{0, 255, 256, 300, 529} {
+			c.trimmed, c.listed = first, c.seal(first-1).GetHeight()
+			t := c.open(c.archive(newMemory()))
+			for n := first; n < len(c.steps); n += 1 + n%7 {
+				c.wantProof(t, "hot", uint64(n), fmt.Sprint(n))
+			}
+		}
+	})
+}
+
+func TestNoChangeToAProofShowsAnythingElse(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(5)
+		p := c.wantProof(c.open(c.archive(newMemory())), "hot", 0, "0")
+		sound, _ := dispute.VerifyEvent(c.Keys.Cluster, p)
+		file := wire.Encode(p)
+		for bit := range 8 * len(file) {
+			changed, p := slices.Clone(file), &wire.EventProof{}
+			if changed[bit/8] ^= 1 << (bit % 8); wire.Decode(changed, p) != nil {
+				continue
+			}
+			if e, err := dispute.VerifyEvent(c.Keys.Cluster, p); err == nil && (e.Lane != sound.Lane || e.Offset != sound.Offset || !proto.Equal(e.Facts, sound.Facts)) {
+				c.Fatalf("with a change to byte %d it shows %+v", bit/8, e)
+			}
+		}
+	})
+}

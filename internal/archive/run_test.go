@@ -1,0 +1,190 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+)
+
+func (m *memory) count(kind string) int {
+	return len(slices.DeleteFunc(m.names(), func(name string) bool { return !strings.HasPrefix(name, topic+"/"+kind) }))
+}
+
+func wantError(t testing.TB, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("want an error with %q, got %v", text, err)
+	}
+}
+
+// The archive begins just below the end of a tile, and has merges to make. Retention takes all that is claimed.
+func TestAnArchiverMayBeKilledAtAnyWrite(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(270)
+		c.listed = c.seal(249).Height
+		for writes, killed := 0, true; killed; writes++ {
+			b, left := newMemory(), writes
+			ctx, kill := context.WithCancel(c.Context())
+			b.write = func() error {
+				if left--; left < 0 {
+					kill()
+				}
+				return ctx.Err()
+			}
+			c.trimmed, c.claimed = 250, 0
+			killed = c.archiver(b, 0).Run(ctx) != nil
+			if kill(); c.claimed > 0 {
+				must(c, c.verify(b))
+				c.trimmed = int(c.claimed) - 1
+			}
+			b.write = nil
+			if c.wantWhole(c.archive(b), 250); b.count("index") != 5 {
+				c.Fatalf("a kill after %d writes leaves %v", writes, b.names())
+			}
+		}
+	})
+}
+
+func TestPartsShareTheStepsAndTakeOverFromOneThatIsDead(t *testing.T) {
+	for name, test := range map[string]struct {
+		running     []uint64
+		parts       uint64
+		mostFetched int
+	}{
+		"all run":        {[]uint64{0, 1, 2}, 3, 300},
+		"one is dead":    {[]uint64{0, 2}, 3, 300},
+		"one runs twice": {[]uint64{0, 0}, 1, 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMadeUpTime(t, func(c *cluster) {
+				c.grow(300)
+				b := newMemory()
+				b.delay = 30 * time.Millisecond
+				var running sync.WaitGroup
+				for _, part := range test.running {
+					a := c.archiver(b, 0)
+					a.Part, a.Parts = part, test.parts
+					running.Go(func() {
+						if err := a.Run(c.Context()); err != nil {
+							c.Error(err)
+						}
+					})
+					time.Sleep(70 * time.Millisecond)
+				}
+				running.Wait()
+				if c.wantWhole(b, 0); c.extracted > test.mostFetched || len(c.open(b).head.Indexes) != 1+2+12 || b.count("index") != 15 || b.count("notes") > 0 {
+					c.Errorf("%d steps were fetched, and %d indexes and %d notes are left", c.extracted, b.count("index"), b.count("notes"))
+				}
+			})
+		})
+	}
+}
+
+func TestAFullBucketIsReportedAndTriedAgain(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		b, mended := newMemory(), time.Now().Add(100*time.Second)
+		b.write = func() error {
+			if time.Now().Before(mended) {
+				return bucket.ErrFull
+			}
+			return nil
+		}
+		if err := c.archiver(b, 0).Run(c.Context()); !errors.Is(err, bucket.ErrFull) || c.claimed > 0 {
+			c.Fatalf("it claims %d steps: %v", c.claimed, err)
+		}
+		c.wantWhole(c.archive(b), 0)
+	})
+}
+
+func TestAnArchiveThatLacksStepsClaimsNothingUntilItHasCopiedThem(t *testing.T) {
+	for name, has := range map[string]int{"it fell behind": 3, "it began late": 0} {
+		t.Run(name, func(t *testing.T) {
+			inMadeUpTime(t, func(c *cluster) {
+				own, other := newMemory(), newMemory()
+				if c.grow(has); has > 0 {
+					c.archive(own)
+				}
+				c.grow(20)
+				must(c, c.archiver(other, 1).Run(c.Context()))
+				c.grow(2)
+				c.trimmed, c.claimed = 10, 0
+				if wantError(c, c.archiver(own, 0).Run(c.Context()), "archive copy"); c.claimed > 0 || (c.verify(own) == nil) != (has > 0) {
+					c.Fatalf("it claims %d steps, and its faults are %v", c.claimed, c.verify(own))
+				}
+				_, faults := Copy(c.Context(), other, own, c.chain(), nil)
+				must(c, errors.Join(faults...))
+				c.wantWhole(c.archive(own), 0)
+			})
+		})
+	}
+}
+
+func TestAHeadIsMadeAgainFromTheStepsButNeverOverAnother(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(150)
+		b := c.archive(newMemory())
+		c.trimmed, c.claimed, b.objects[topic+"/head"] = 149, 0, []byte("something else")
+		wantError(c, c.archiver(b, 0).Run(c.Context()), "delete that object")
+		delete(b.objects, topic+"/head")
+		c.wantWhole(c.archive(b), 0)
+	})
+}
+
+func TestALostIndexIsMadeAgainWhenItIsMerged(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(10)
+		b := c.archive(newMemory())
+		delete(b.objects, topic+"/"+indexObject(c.open(b).head.Indexes[3], 0))
+		c.grow(10)
+		c.wantWhole(c.archive(b), 0)
+	})
+}
+
+func TestStepsGoAtTheirAgeAndNotBefore(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(40)
+		b := c.archive(newMemory())
+		c.config.ArchiveAge = c.seal(39).Time - c.seal(19).Time
+		if c.wantWhole(c.archive(b), 20); b.count("steps") != 20 || b.count("index") != 9 {
+			c.Errorf("it has %v", b.names())
+		}
+		for _, r := range []Range{{From: new(uint64), To: 1}, {Since: c.seal(19).Time, To: 1}} {
+			if _, err := c.read(c.open(b), c.everyLane(r)); !errors.Is(err, client.ErrTrimmed) {
+				c.Errorf("a read of expired events: %v", err)
+			}
+		}
+	})
+}
+
+func TestOnlyAnArchivesFirstStepMayBeCut(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		cut := &wire.Cut{}
+		for number := range c.config.Lanes {
+			first, _ := c.steps[1].rows(number)
+			cut.Starts = append(cut.Starts, first)
+		}
+		cut.Starts[c.keyed("hot", "").Lane.Number]++
+		summary, body, err := chapter.CutExtract(c.steps[1].Summary, c.steps[1].body, cut)
+		must(c, err)
+		c.steps[1] = whole{summary, body}
+		if wantError(c, c.archiver(newMemory(), 0).Run(c.Context()), "part of the step"); c.claimed != 1 {
+			c.Fatalf("it claims %d steps", c.claimed)
+		}
+		gone := slices.IndexFunc(c.sent[1], func(e string) bool { return strings.Contains(e, "hot") })
+		c.trimmed, c.listed, c.sent[1] = 1, c.seal(0).Height, slices.Delete(c.sent[1], gone, gone+1)
+		b := c.archive(newMemory())
+		c.wantWhole(b, 1)
+		c.wantProof(c.open(b), "hot", cut.Starts[c.keyed("hot", "").Lane.Number], "1")
+	})
+}
