@@ -27,6 +27,17 @@ func (f *Feed) watchersOf(id lane.ID) *watchers {
 	return w
 }
 
+// forgetUnwatched saves each block a visit to the lanes that are of no concern here, which at a home are most.
+func (f *Feed) forgetUnwatched() {
+	for _, lanes := range f.watchers {
+		for i, w := range lanes {
+			if w != nil && w.all.Len()+len(w.runs)+len(w.coming) == 0 {
+				lanes[i] = nil
+			}
+		}
+	}
+}
+
 // wakeBelow wakes those that wait for an event below end, after showing each to visit.
 func (w *watchers) wakeBelow(end uint64, visit func(*subscription)) {
 	for w.waiting.anyBelow(end) {

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -33,7 +34,10 @@ func pauseFor(lateness time.Duration) time.Duration {
 func (f *Fetcher) noteLateness(late time.Duration) {
 	// One long stop of the process must not pass for a shortage.
 	f.lateness.Add(min(late, delivery.MaxTick/2), 4)
-	if pause := pauseFor(f.lateness.Mean); pause != f.pause {
+	// A pause delays every event, so it takes two late timers among the last three.
+	usual := quorum.Median([]time.Duration{late, f.lastLate[0], f.lastLate[1]})
+	f.lastLate = [2]time.Duration{f.lastLate[1], late}
+	if pause := min(pauseFor(f.lateness.Mean), max(f.pause, pauseFor(usual))); pause != f.pause {
 		f.pause = pause
 		for _, s := range f.active {
 			s.send(&wire.FeedUp{Pause: new(int64(pause))})

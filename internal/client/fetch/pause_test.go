@@ -15,6 +15,15 @@ func TestThePauseFollowsHowLateTimersRun(t *testing.T) {
 	}
 }
 
+func TestOneLateTimerAsksForNoPause(t *testing.T) {
+	_, c := stopped(t)
+	for i, late := range []time.Duration{0, 40 * ms, 0, 0, 40 * ms, 0, 40 * ms, 0, 0} {
+		if c.noteLateness(late); (c.pause > 0) != (i >= 6) {
+			t.Fatalf("after timer %d, the pause is %v", i, c.pause)
+		}
+	}
+}
+
 func TestAConsumerThatIsShortOfProcessorsGetsFewerFramesUntilItIsNot(t *testing.T) {
 	r := newRig(t, setup{})
 	flow := func(d time.Duration) {

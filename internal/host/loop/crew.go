@@ -3,7 +3,7 @@ package loop
 import "sync"
 
 // maxIdle is how many goroutines a crew keeps.
-const maxIdle = 4
+const maxIdle = 16
 
 // crew is the go statement with goroutines that are used again, since a new one must grow its stack.
 type crew struct {

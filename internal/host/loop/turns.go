@@ -138,6 +138,22 @@ func (g *Guest) Drive() {
 	g.due = 0
 }
 
+// Visit is Post for a goroutine that holds no lock and has nothing more to do. It drives the loop if that is idle.
+func Visit(l Loop, f func()) {
+	g := NewGuest(l)
+	g.Post(f)
+	g.Drive()
+}
+
+// Aside is the go statement on a stack that has grown already. Unlike the work of Loop.Go, f need never return.
+func Aside(l Loop, f func()) {
+	if s, ok := l.(*System); ok {
+		s.crew.run(f)
+	} else {
+		go f()
+	}
+}
+
 // Chore runs f off the loop, soon after the loop's current function, and even if the loop has stopped.
 // f must be quick and never wait. Chore is safe from any goroutine.
 func Chore(l Loop, f func()) {

@@ -27,7 +27,7 @@ func fill(m protoreflect.Message) {
 	}
 }
 
-func FuzzDecodeAgreesWithTheLibrary(f *testing.F) {
+func FuzzFramesAreReadAndWrittenAsByTheLibrary(f *testing.F) {
 	part := &wire.FeedPart{}
 	fill(part.ProtoReflect())
 	full := wire.Encode(&wire.FeedDown{Height: 7, Root: &wire.Signed{Body: []byte("root")}, Parts: []*wire.FeedPart{part, part}, Notices: []*wire.FeedNotice{{Lane: 3}}})
@@ -46,6 +46,8 @@ func FuzzDecodeAgreesWithTheLibrary(f *testing.F) {
 		switch err := cmp.Or(Decode(full, got), Decode(head, got)); {
 		case err == nil && (!sound || !proto.Equal(got, want)), err != nil && sound && len(head) < downFields:
 			t.Fatalf("got %v, %v, and the library %v, %v", got, err, want, sound)
+		case err == nil && (wire.Decode(Encode(got), want) != nil || !proto.Equal(got, want)):
+			t.Fatalf("%v was written as %v", got, want)
 		}
 	})
 }
