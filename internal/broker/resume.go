@@ -2,8 +2,10 @@ package broker
 
 import (
 	"github.com/tallyway/tallylog/internal/broker/voter/resume"
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -17,6 +19,12 @@ func (b *Broker) serveRecovery(l loop.Loop) {
 
 // bundles is an order.Bundles. The intake is started after agreement.
 type bundles struct{ *Broker }
+
+func (b bundles) Await(l loop.Loop, block *control.Block, lacks agree.Bits, leader wire.Seat, held func(agree.Bits)) {
+	b.intake.Await(l, block, lacks, leader, held)
+}
+
+func (b bundles) Backlogged(member wire.MemberID) bool { return b.intake.Backlogged(member) }
 
 func (b bundles) Survey(l loop.Loop, others []batch.Ref, done func(uint64, bool, bool, *batch.Ref)) {
 	b.intake.Survey(l, others, done)

@@ -36,7 +36,7 @@ func (c *Core) ProposeAhead(block *Block) {
 // StepAhead takes a proposal for the next height. The caller gives it to Step too, at that height.
 func (c *Core) StepAhead(m *Message) {
 	parent, block := c.Parent(), m.Block
-	if parent == nil || block == nil || m.Vote == nil || m.Vote.Voter() != c.Leader() || m.Vote.Claim != c.claimAhead(block) {
+	if parent == nil || block == nil || m.Vote == nil || m.Vote.Voter() != c.Leader() || m.Vote.Lacks != 0 || m.Vote.Claim != c.claimAhead(block) {
 		return
 	}
 	if block.Height == c.height+1 && block.Term == c.term && c.cfg.ValidAfter(parent, block) {
@@ -53,21 +53,20 @@ func (c *Core) claimAhead(block *Block) Claim {
 }
 
 func (c *Core) writeAhead(record *Message) {
-	record.Vote, record.Ahead = Sign(c.cfg.Notary, c.claimAhead(record.Block)), true
-	c.ahead = record
+	record.Vote, record.Ahead = c.sign(c.claimAhead(record.Block), record.Block), true
+	c.ahead = &round{proposal: record, cast: []*Message{c.sentPart(record)}}
 	c.out.Records = append(c.out.Records, record)
 	c.broadcast(c.sentPart(record))
 }
 
 // adoptAhead makes a WRITE that was cast ahead the first vote of its height, if its parent was decided.
 func (c *Core) adoptAhead() {
-	record := c.ahead
-	if record == nil || record.Vote.Height > c.height {
+	r := c.ahead
+	if r == nil || r.proposal.Vote.Height > c.height {
 		return
 	}
 	c.ahead = nil
-	if record.Vote.Height == c.height && record.Vote.Term == c.base {
-		c.proposal = record
-		c.remember(record)
+	if v := r.proposal.Vote; v.Height == c.height && v.Term == c.base {
+		c.proposal, c.cast = r.proposal, r.cast
 	}
 }

@@ -39,7 +39,7 @@ func (c *Core) takeWrite(m *Message) {
 	if c.proposal != nil && c.proposal.Vote.Term == v.Term {
 		return
 	}
-	if m.Block.Hash == v.Block && m.Block.Height == c.height && c.justified(m) && c.valid(m) {
+	if v.Lacks == 0 && m.Block.Hash == v.Block && m.Block.Height == c.height && c.justified(m) && c.valid(m) {
 		c.proposal, c.term = m, v.Term
 	}
 }
@@ -93,7 +93,7 @@ func (c *Core) exposeLeader() {
 			c.show(leader, m.Vote.Voter())
 			continue
 		}
-		cited := &wire.Signed{Broker: uint32(c.Leader()), Body: m.Vote.Signed.Body, Signature: m.LeaderSignature}
+		cited := &wire.Signed{Broker: uint32(c.Leader()), Body: wire.Encode(m.Vote.wire(0)), Signature: m.LeaderSignature}
 		c.writes[m.Vote.Voter()] = &Message{Vote: m.Vote} // check it only once
 		if second, err := OpenVote(c.cfg.Cluster(), cited); err == nil {
 			c.caught(leader.Vote, second)

@@ -37,6 +37,7 @@ type node struct {
 	disk, unsynced []*Message
 	waiting        []Send
 	cover          Cover
+	lacks          Bits // of every block
 }
 
 type packet struct {
@@ -107,6 +108,7 @@ func (w *world) restart(n *node) {
 		Cluster:    func() *identity.Cluster { return w.keys.Cluster },
 		Valid:      w.valid,
 		ValidAfter: validAfter,
+		Lacks:      func(*Block) Bits { return n.lacks },
 	}, last.Height, last.Term)
 	for _, r := range records {
 		n.core.Restore(r)

@@ -50,13 +50,14 @@ func TestABundleIsOrderedOnlyByFiveDistinctBrokersAndOneHash(t *testing.T) {
 }
 
 func TestOnlyABlockOfItsParentsTermIsAheadAndOnlyUnderTheThirdRules(t *testing.T) {
+	markAhead := func(b *wire.Block) { b.Ahead = true }
 	for rules, allowed := range map[identity.Rules]bool{identity.SecondRules: false, identity.ThirdRules: true} {
 		c := newChain(func(c *wire.Cluster) { c.Rules = uint32(rules) })
 		first := c.State.NewBlock(c.State.Term()+1, c.Reports(), nil)
-		if c.State.Check(first) != nil || c.State.Check(first.MarkedAhead()) == nil {
+		if c.State.Check(first) != nil || c.State.Check(edited(c.State, first, markAhead)) == nil {
 			t.Errorf("rules %d: a term's first block must pass, and only unmarked", rules)
 		}
-		if err := c.State.Check(c.Block(c.Reports()).MarkedAhead()); (err == nil) != allowed {
+		if err := c.State.Check(edited(c.State, c.Block(c.Reports()), markAhead)); (err == nil) != allowed {
 			t.Errorf("rules %d: got %v", rules, err)
 		}
 	}

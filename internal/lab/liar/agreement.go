@@ -153,7 +153,7 @@ func censor(l *liar, told func()) {
 	l.tapVotes(func(b ballot) {
 		if l.editBlock(b, func(block *wire.Block) {
 			block.Requests = slices.DeleteFunc(block.Requests, func(r *wire.SignedRequest) bool { return r.Member == uint32(victim) })
-			block.Reports = l.censorReports(block.Reports, cluster.Quorum())
+			block.Reports, block.Eager = l.censorReports(block.Reports, cluster.Quorum()), nil
 		}) {
 			told()
 		}

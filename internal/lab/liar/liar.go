@@ -31,6 +31,9 @@ var lies = map[string]func(l *liar, told func()){
 	"call-silent":       callSilent,
 	"mislead-workers":   misleadWorkers,
 	"send-to-few":       sendToFew,
+	"send-to-one":       sendToOne,
+	"propose-unheld":    proposeUnheld,
+	"deny-eager":        denyEager,
 	"send-gaps":         sendGaps,
 	"skip-batches":      skipBatches,
 	"forge-results":     forgeResults,
@@ -65,7 +68,7 @@ var lies = map[string]func(l *liar, told func()){
 // OfARelay returns those of the named lies that a standalone relay can tell.
 func OfARelay(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return !slices.Contains([]string{"send-to-few", "send-gaps", "replay-batches", "skip-batches", "forge-results"}, name)
+		return !slices.Contains([]string{"send-to-few", "send-to-one", "send-gaps", "replay-batches", "skip-batches", "forge-results"}, name)
 	})
 }
 

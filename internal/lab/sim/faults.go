@@ -37,6 +37,7 @@ var faults = []fault{
 	{"disaster", disaster},
 	{"restock", restock},
 	{"cut-store", cutStore},
+	{"two-faced-relay", twoFacedRelay},
 	{"lose-stores", onBroker(loseStores)},
 
 	{"power-loss-mid-write", onServer(func(s *server, _ time.Duration) { s.Disk.PowerLossAt(1 + s.run.rand.IntN(12)) })},

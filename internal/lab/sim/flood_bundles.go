@@ -24,6 +24,7 @@ const (
 type floodStream struct {
 	packer         batch.Packer
 	next, executed uint64
+	twoFaced       bool // every second broker gets an empty bundle instead
 }
 
 // openStream sends the batches that fill returns, if any, whenever a bundle has been executed.
@@ -62,10 +63,15 @@ func (s *floodStream) send(to []transport.Conn, batches []*batch.Batch) {
 		return
 	}
 	parts, _ := s.packer.Pack(s.next, batches) // the cheap scheme cannot fail
-	s.next++
-	for _, c := range to {
-		c.Send(nil, parts...)
+	for i, c := range to {
+		if s.twoFaced && i%2 == 1 {
+			other, _ := s.packer.Pack(s.next, nil)
+			c.Send(nil, other...)
+		} else {
+			c.Send(nil, parts...)
+		}
 	}
+	s.next++
 }
 
 func (f *flooder) packer(id wire.StreamID) batch.Packer {

@@ -24,7 +24,9 @@ const strandOneIn = 8
 // reported and never ordered. The member's voter loses power, and then its store loses its disk.
 // Every honest member is whole by now, so that is no more than they can bear.
 func (r *run) strand() {
-	fit := slices.DeleteFunc(r.soundBrokers(), func(b *brokerNode) bool { return len(b.keptStores()) == 0 })
+	fit := slices.DeleteFunc(r.soundBrokers(), func(b *brokerNode) bool {
+		return len(b.keptStores()) == 0 || b == r.leader() && r.result.Fired["block-eager"] > 0 // it would have the bundle ordered
+	})
 	if r.failed() || !r.plan.strand || len(fit) == 0 {
 		return
 	}

@@ -127,11 +127,15 @@ func (p *puller) need(ref batch.Ref) {
 
 // offer asks each of the peers that report an unordered bundle once.
 func (p *puller) offer(member wire.MemberID, ref batch.Ref, from []wire.Seat) {
-	if p.pulls[ref] == nil && *p.gaps.Of(member) < maxGapPulls {
+	if p.mayOffer(member, ref) {
 		untried := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return !slices.Contains(from, h.id) })
 		*p.gaps.Of(member)++
 		p.start(&search{ref: ref, member: member, untried: untried})
 	}
+}
+
+func (p *puller) mayOffer(member wire.MemberID, ref batch.Ref) bool {
+	return p.pulls[ref] == nil && *p.gaps.Of(member) < maxGapPulls
 }
 
 func (p *puller) start(s *search) {

@@ -33,6 +33,7 @@ type share struct {
 	small     *rate.Limiter // bundles
 	wasted    *rate.Limiter
 	abandoned *rate.Limiter
+	overdraft *rate.Limiter          // pulls of eager bundles
 	early     *rate.Limiter          // bytes past both a gap and the window
 	batches   map[wire.SessionID]int // since the last count
 	commits   int                    // the checks of commits in batches, likewise
@@ -113,6 +114,7 @@ func (ss *shares) of(member wire.MemberID) *share {
 			small:     rate.NewLimiter(rate.Inf, control.Window*ss.streams()),
 			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
 			abandoned: rate.NewLimiter(abandonRate, maxUnordered),
+			overdraft: rate.NewLimiter(overdraftRate, backlogBundles),
 			early:     rate.NewLimiter(wasteRate/2, credit.MinWindow),
 			batches:   map[wire.SessionID]int{},
 		}

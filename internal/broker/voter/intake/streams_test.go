@@ -53,7 +53,7 @@ func TestAMemberPaysOnlyForBundlesThatItAbandoned(t *testing.T) {
 		ss := newStreams(cfg, newWriter(cfg, newStores(cfg), func(*held) {}), shares)
 		ss.order(batch.Ref{Stream: id})
 		b := &batch.Bundle{Ref: batch.Ref{Stream: id, Number: 2}, Key: relay.Peer.Key, Bytes: make([]byte, size)}
-		if !ss.admit(&held{ref: b.Ref, bundle: b, member: member}) {
+		if !ss.admit(&held{ref: b.Ref, bundle: b, member: member}, false) {
 			t.Fatal("the bundle was not taken")
 		}
 		world.RunFor(c.sinceOrdered)

@@ -44,6 +44,10 @@ func (b *broker) Limit(l loop.Loop, height uint64, done func(uint64)) {
 
 func (b *broker) Rewind(height uint64, _ control.Streams) { b.height, b.lacks = height, 0 }
 
+func (b *broker) Await(loop.Loop, *control.Block, agree.Bits, wire.Seat, func(agree.Bits)) {}
+
+func (b *broker) Backlogged(wire.MemberID) bool { return false }
+
 func (b *broker) Written(l loop.Loop, done func()) { l.Post(done) }
 
 // recover plans from the accounts of some brokers, and has them take the plan.

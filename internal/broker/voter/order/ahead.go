@@ -68,7 +68,7 @@ func (o *Order) overlap() bool {
 		return false
 	}
 	state := o.after(parent)
-	return state != nil && o.propose(state, func(b *control.Block) { o.core.ProposeAhead(agreeBlock(b.MarkedAhead())) })
+	return state != nil && o.propose(state, func(b *control.Block) { o.core.ProposeAhead(agreeBlock(b)) })
 }
 
 // followAhead judges at most one proposal a height, which stays among the early messages.

@@ -26,5 +26,5 @@ func (o *Order) ProposedAt() time.Time {
 	if !o.sawProposal(o.state.Height()) {
 		return time.Time{}
 	}
-	return o.proposals[o.state.Height()%2].at
+	return o.proposalAt(o.state.Height()).at
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -18,8 +19,12 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
-// Bundles is the broker's payloads, as a recovery needs them. Each callback runs on the loop that is given.
+// Bundles is the broker's payloads, as eager blocks and a recovery need them. Each callback runs on the loop that is given.
 type Bundles interface {
+	// Await tells held as some of a block's eager bundles are synced, which binds the broker as a report does. It pulls late ones from the leader.
+	Await(l loop.Loop, block *control.Block, lacks agree.Bits, leader wire.Seat, held func(agree.Bits))
+	// Backlogged reports whether a member's unordered bundles are too many, or too old, to be proposed without reports.
+	Backlogged(wire.MemberID) bool
 	// Survey gives the last decided block up to which every bundle is here, and whether some others are too, which
 	// it goes on to seek and keep. Settled says that what it lacks has long been sought at all its stores and peers.
 	// Missing is the first bundle that it lacks of either kind, or nil.

@@ -1,0 +1,78 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Across sites, the leader proposes a bundle as soon as it has synced it. One that is then slow to reach a quorum holds
+// up every block, so each member has an allowance of such time. This affects only speed. See journal/decisions/eager-bundles.md.
+const (
+	// farApart is a quorum's round trip from which that gains more than late bundles cost.
+	farApart = 8 * time.Millisecond
+	// A member may hold blocks up for holdUpBurst, and then for one part in restPerHoldUp of the time.
+	holdUpBurst, restPerHoldUp, maxRest = 100 * time.Millisecond, 100, 10 * time.Minute
+	// eagerAfter is the age of a term from which it has eager bundles, so that every term decides something.
+	eagerAfter = time.Second
+)
+
+// eagerHoldings returns what the leader may propose with no quorum's reports.
+func (o *Order) eagerHoldings() []*wire.Holding {
+	now := o.clock.now()
+	// A block is dated by its reports, so old ones would date its events before they were sent.
+	fit := quorum.Count(o.voters, func(p *peer) bool {
+		return p.id == o.self || o.isVoting(p) && !p.full && now-p.reportedAt < beatPeriod+2*tickPeriod
+	})
+	if o.distance() <= farApart || fit < o.state.Cluster().Quorum() || now-o.succession.since < eagerAfter {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(o.reporter.holdings), func(h *wire.Holding) bool {
+		stream, open := o.state.Streams().Get(wire.StreamID(h.GetStream()))
+		return !open || o.rests.Get(stream.Member) > now+holdUpBurst*restPerHoldUp || o.cfg.Bundles.Backlogged(stream.Member)
+	})
+}
+
+// lacks returns the eager bundles of a block that are not synced here, and has the core told when they are.
+func (o *Order) lacks(b *agree.Block) agree.Bits {
+	holdings := o.reporter.holdings
+	if news := o.reporter.news.Load(); news != nil {
+		holdings = *news
+	}
+	lacks := controlBlock(b).Lacking(holdings)
+	if lacks != 0 {
+		o.cfg.Bundles.Await(o.cfg.Loop, controlBlock(b), lacks, o.core.Leader(), func(held agree.Bits) {
+			o.core.Held(b, held)
+			o.settle()
+		})
+	}
+	return lacks
+}
+
+// chargeHoldUps shares the time for which a block waits for bundles among their members, after half a round
+// trip. Followers keep the account too, or a member could use its whole allowance on each leader in turn.
+func (o *Order) chargeHoldUps() {
+	for block, short := range o.core.HeldUp() {
+		p, now := o.proposalAt(block.Height), o.clock.now()
+		if p.charged == 0 {
+			p.charged = now + o.distance()/2
+		}
+		if now <= p.charged {
+			continue
+		}
+		var members []wire.MemberID
+		for i, ref := range controlBlock(block).Eager {
+			if stream, open := o.state.Streams().Get(ref.Stream); open && short.Has(i) && !slices.Contains(members, stream.Member) {
+				members = append(members, stream.Member)
+			}
+		}
+		for _, member := range members {
+			rest := o.rests.Of(member)
+			*rest = min(max(*rest, now)+(now-p.charged)*restPerHoldUp/time.Duration(len(members)), now+maxRest)
+		}
+		p.charged = now
+	}
+}
