@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // checkStarts refuses a configuration with a new group whose start a lane does not hold now.
@@ -33,6 +34,9 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 			if lanes = o.Lanes.GetTopic(); o.Topic.Id != topic.Id || o.Topic.Lanes%topic.Lanes != 0 {
 				return fmt.Errorf("%w: %w: topic %s, as group %s was to have it", ErrRefused, ErrHistoryLost, topic.Name, g.Name)
 			}
+			if err := a.client.lowerStarts(ctx, o, g.Start); err != nil {
+				return client.Unasked(err)
+			}
 		}
 		for number := range max(len(g.Start), len(lanes.Ends)) {
 			if start, first, end := lane.At(g.Start, number), lane.At(lanes.Starts, number), lane.At(lanes.Ends, number); start < first {
@@ -43,4 +47,25 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 		}
 	}
 	return nil
+}
+
+// lowerStarts moves an outline's starts toward some offsets, as far as brokers' archives go.
+func (c *Client) lowerStarts(ctx context.Context, o blocking.Outline, wanted []uint64) error {
+	q, starts := &wire.OffsetsQuery{Topic: o.Topic.Id, Archived: true}, o.Lanes.GetTopic().GetStarts()
+	for number, start := range starts {
+		if from := lane.At(wanted, number); from < start && o.Archived() {
+			q.Lanes = append(q.Lanes, &wire.LaneRange{Lane: uint32(number), From: from, To: start})
+		}
+	}
+	if q.Lanes == nil {
+		return nil
+	}
+	found, err := c.conn.Ask(ctx, &wire.Query{Height: o.Lanes.Height, Question: &wire.Query_Offsets{Offsets: q}})
+	for i, offset := range found.GetAnswer().GetOffsets() {
+		starts[q.Lanes[i].Lane] = offset
+	}
+	if errors.Is(err, ErrTrimmed) {
+		return nil
+	}
+	return err
 }

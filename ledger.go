@@ -143,10 +143,13 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 
 // scanRecords visits the matching records until visit returns false.
 func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
-	for {
+	for tryArchives := true; ; {
 		var begun bool
 		var lost error
 		s, basis, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (search, error) { return c.newSearch(ctx, filter, kind) })
+		if s.archived != nil && tryArchives {
+			s.query, s.gap, tryArchives = s.archived, nil, false
+		}
 		if err == nil && (s.gap == nil || s.oneEvent) {
 			basis.Height = s.query.Height
 			err = c.scanPages(ctx, s.query, func(page *wire.Attested) bool {

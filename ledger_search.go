@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -17,6 +19,8 @@ type search struct {
 	// if the filter names one event, unless that event's record is found.
 	gap      error
 	oneEvent bool
+	// archived, if set, is the query that would close the gap, if brokers' archives go back so far.
+	archived *wire.Query
 }
 
 // newSearch asks for the filter's kept records, up to the present or to the end of their group.
@@ -54,6 +58,10 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	reachesFloor := max(filter.FromHeight, id+1) <= floor && q.From.Height == floor+1
 	if allGone := g.deleted && g.described.Height <= floor; reachesFloor && filter.wantsRemoved(kept, allGone) {
 		s.gap = fmt.Errorf("the history of group %q up to height %d is %w", filter.Group, floor, ErrTrimmed)
+		if c.conn.Cluster().Archived(g.topic) && id != 0 {
+			s.archived = proto.CloneOf(s.query)
+			s.archived.GetRecords().From.Height = max(filter.FromHeight, id+1)
+		}
 	}
 	return s, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/packed"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -127,6 +128,10 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 			continue // it never began, or is no longer present
 		} else if err != nil {
 			return nil, err
+		}
+		// The search for a commit that there cannot be would go through all of an archive.
+		if lanes := described.GetGroup().GetInfo().GetLanes(); o.Archived() && laneNumber < len(lanes) && (offset < lane.At(group.Start, laneNumber) || offset >= lanes[laneNumber].Committed) {
+			continue
 		}
 		if err := c.proveRecords(ctx, p, group.Name, described); err != nil {
 			return nil, err

@@ -30,6 +30,8 @@ type Status struct {
 	HeldBy []string `json:"held_by"`
 	// Late lists the groups with lanes past their stall age, by the word of f+1 brokers.
 	Late []LateGroup `json:"late"`
+	// Archives has each that a topic lists, by the word of f+1 brokers.
+	Archives []ArchiveStatus `json:"archives,omitempty"`
 	// Problems is empty for a healthy cluster.
 	Problems []Problem `json:"problems"`
 	// Brokers is in order of their members' ids, which are never used again.
@@ -46,6 +48,16 @@ type LateGroup struct {
 	Owned int `json:"owned"`
 }
 
+// ArchiveStatus is how far behind one member's archive of a topic is, by that member's own claims.
+type ArchiveStatus struct {
+	Topic  string `json:"topic"`
+	Member string `json:"member"`
+	// Behind is the age of the oldest step that it lacks.
+	Behind Duration `json:"behind"`
+	// Holds is set if expired events stay on the brokers' disks for it.
+	Holds bool `json:"holds_retention"`
+}
+
 // ProblemKind is a stable name for scripts.
 type ProblemKind string
 
@@ -55,6 +67,7 @@ const (
 	ProblemRecovery      ProblemKind = health.ProblemRecovery
 	ProblemLeader        ProblemKind = health.ProblemLeader
 	ProblemRetention     ProblemKind = health.ProblemRetention
+	ProblemArchive       ProblemKind = health.ProblemArchive
 	ProblemLost          ProblemKind = health.ProblemLost
 	ProblemRules         ProblemKind = health.ProblemRules
 	ProblemReadingKey    ProblemKind = health.ProblemReadingKey
@@ -98,6 +111,9 @@ func newStatus(r *health.Report) Status {
 	s := Status{Faulty: r.Faulty, Change: r.Change, Rules: r.Rules, Quorum: r.Quorum, Spare: r.Spare, HeldBy: r.HeldBy, Late: []LateGroup{}, Problems: []Problem{}, report: r}
 	for _, g := range r.Late {
 		s.Late = append(s.Late, LateGroup(g))
+	}
+	for _, a := range r.Archives {
+		s.Archives = append(s.Archives, ArchiveStatus(a))
 	}
 	for _, p := range r.Problems {
 		s.Problems = append(s.Problems, Problem{ProblemKind(p.Kind), p.Member, p.Text})

@@ -131,6 +131,19 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} keeps expired events on every disk"
           runbook: docs/monitoring.md#tallyloggroupholdsretention
+      - alert: TallylogArchiveBehind
+        expr: tallylog_archives_behind > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} listed archives are behind"
+          runbook: docs/monitoring.md#tallylogarchivebehind
+      - alert: TallylogArchiveUnreadable
+        expr: increase(tallylog_archive_read_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its archive"
+          runbook: docs/monitoring.md#tallylogarchiveunreadable
       - alert: TallylogRelaySlow
         expr: tallylog_relay_trip_seconds > 1 and tallylog_relay_outstanding_bytes > 0
         for: 5m

@@ -52,7 +52,8 @@ func (o *outlook) fullIn(usage datadir.Usage, settings *wire.Settings) time.Dura
 		}
 		growth := float64(topic.Bytes) / span.Seconds()
 		rate, byAge = rate+growth, byAge+growth*time.Duration(topic.Age).Seconds()
-		if slices.ContainsFunc(topic.Groups, stopsRetention) {
+		holds := func(a *wire.ArchiveStanding) bool { return a.Holds && int(a.Topic) == i+1 }
+		if slices.ContainsFunc(topic.Groups, stopsRetention) || slices.ContainsFunc(o.latest.Archives, holds) {
 			heldRate += growth
 		}
 	}

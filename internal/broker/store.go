@@ -30,12 +30,12 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	var h *home.Home
 	s := store.Start(store.Config{
 		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Member,
-		Address: address, Disk: folder, SendBytes: cfg.sendBytes(), Log: cfg.Log, Fatal: fatal,
+		Address: address, Disk: folder, Archive: cfg.Archive, SendBytes: cfg.sendBytes(), Log: cfg.Log, Fatal: fatal,
 		Serving: func(serving bool) { h.SetServing(serving) },
 	})
 	h = home.Start(home.Config{
 		Loop: loop.Named(cfg.Loop.Fork(), "feed"), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, Log: cfg.Log,
-		Live: s.Live(), Bulk: s.Bulk(), Delayed: s.Delayed, Delay: s.Delay, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
+		Live: s.Live(), Bulk: s.Bulk(), Archive: cfg.Archive, Delayed: s.Delayed, Delay: s.Delay, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
 	})
 	scrubbing := loop.Named(cfg.Loop.Fork(), "repair")
 	repair.KeepScrubbing(scrubbing, folder, s.Delayed, fatal)

@@ -6,7 +6,9 @@ import (
 	"crypto/ecdh"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -16,6 +18,8 @@ import (
 const (
 	defaultCache = 512 << 20
 	minCache     = 16 << 20
+
+	defaultArchiveReads, minArchiveReads = 256 << 20, 1 << 20
 )
 
 // ProfileFile is a client's settings.
@@ -90,6 +94,10 @@ type BrokerFile struct {
 	CacheBytes Size   `toml:"cache_bytes,omitempty"`
 	SendBytes  Size   `toml:"send_bytes,omitempty"`
 	Metrics    string `toml:"metrics,omitempty"`
+
+	Archive          string `toml:"archive,omitempty"`
+	S3               string `toml:"s3,omitempty"`
+	ArchiveReadBytes Size   `toml:"archive_read_bytes,omitempty"`
 }
 
 // Broker is a loaded BrokerFile, with its defaults.
@@ -102,6 +110,10 @@ type Broker struct {
 	CacheBytes        int
 	SendBytes         int64 // 0 for the default
 	Metrics           Metrics
+	// Archive is a bucket's URL, a folder's whole path, or empty.
+	Archive          string
+	S3               S3
+	ArchiveReadBytes int64
 }
 
 // LoadBroker reads a broker's settings and all that they name, but for its data.
@@ -141,10 +153,23 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	advertise = cmp.Or(advertise, member.Address)
 	listen := cmp.Or(file.Listen, advertise)
 	metrics, err := MetricsAt(file.Metrics, listen)
-	return &Broker{
+	b := &Broker{
 		Identity: id, Data: Beside(path, file.Data), State: file.stateFolder(path), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: advertise, Metrics: metrics,
-	}, in(path, cmp.Or(required("data", file.Data), err))
+	}
+	return b, in(path, cmp.Or(required("data", file.Data), err, file.loadArchive(path, b)))
+}
+
+func (file BrokerFile) loadArchive(path string, b *Broker) (err error) {
+	if b.Archive, b.ArchiveReadBytes = file.Archive, int64(cmp.Or(file.ArchiveReadBytes, defaultArchiveReads)); b.ArchiveReadBytes < minArchiveReads {
+		return fmt.Errorf("archive_read_bytes must be at least %s", Size(minArchiveReads))
+	}
+	if file.Archive != "" && !strings.Contains(file.Archive, "://") {
+		b.Archive, err = filepath.Abs(Beside(path, file.Archive)) // since stores are told of it
+	} else if file.S3 != "" {
+		b.S3, err = LoadS3(Beside(path, file.S3))
+	}
+	return err
 }
 
 // InUse reports whether a data folder has anything in it that the file system did not put there.

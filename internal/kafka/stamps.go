@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -75,6 +76,9 @@ func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
 func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
 	for {
 		ranges, err := t.ranges.since(ctx, time.Now())
+		if at := time.UnixMilli(millis); err == nil && t.archived(client) && at.Before(time.Now()) {
+			ranges, err = t.backTo(ctx, client, ranges, at)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -84,6 +88,23 @@ func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes
 			return found, err
 		}
 	}
+}
+
+func (t *topic) archived(client *tallylog.Client) bool {
+	return len(blocking.Of(client).Cluster().TopicNamed(t.name).GetArchives()) > 0
+}
+
+// backTo extends the kept ranges by the archived events that were appended since a time.
+func (t *topic) backTo(ctx context.Context, client *tallylog.Client, kept []tallylog.LaneRange, at time.Time) ([]tallylog.LaneRange, error) {
+	offsets, err := client.OffsetsAt(ctx, t.name, at)
+	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
+		return nil, err
+	}
+	ranges := slices.Clone(kept)
+	for i := range min(len(ranges), len(offsets)) {
+		ranges[i].Start = min(ranges[i].Start, offsets[i])
+	}
+	return ranges, nil
 }
 
 func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []tallylog.LaneRange, lanes []int, millis int64) (map[int]stamped, error) {

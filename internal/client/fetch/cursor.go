@@ -112,16 +112,24 @@ func (c *cursor) fail(err error) {
 	}
 }
 
-// checkTrimmed acts on a start of the lane that f+1 sources bear out.
+// checkTrimmed acts on a start of the lane that f+1 sources bear out. With archives that takes n-f, since any f+1 may have one.
 func (c *cursor) checkTrimmed() {
 	var start uint64
 	for _, t := range c.tracks {
-		if quorum.Count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo }) >= c.fetcher.witnesses() {
+		if quorum.Count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo && !other.unarchived }) >= c.fetcher.witnesses() ||
+			quorum.Count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo }) >= c.fetcher.cluster().Quorum() {
 			start = max(start, t.trimmedTo)
 		}
 	}
 	if start > c.end() {
 		c.fail(fmt.Errorf("lane %d, offset %d: %w", c.number, c.end(), client.ErrTrimmed))
+		return
+	}
+	if c.fetcher.cfg.Group == "" && slices.ContainsFunc(c.tracks, func(t *track) bool { return t.unreadable }) &&
+		quorum.Count(c.tracks, func(t *track) bool {
+			return t.denies() && t.unreadable && t.Known() == c.end() || t.trimmedTo > c.end()
+		}) >= c.fetcher.cluster().Quorum() {
+		c.fail(fmt.Errorf("lane %d, offset %d is only in archives, and too few brokers can read theirs: their logs say why", c.number, c.end()))
 		return
 	}
 	// Retention passes no group that can go on, so a commit went through whose result was lost.

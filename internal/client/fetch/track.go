@@ -32,6 +32,8 @@ type track struct {
 	retired   bool   // it is kept only for its receipt
 	trimmedTo uint64 // where its source says that the lane now starts
 	skipTo    uint64 // as in wire.FeedSubscription
+	// Its source has no archive that reaches the next event, or cannot read the one that it has.
+	unarchived, unreadable bool
 	window
 
 	progress progress
@@ -93,6 +95,8 @@ func (t *track) notice(n *wire.FeedNotice) error {
 		return nil
 	case *wire.FeedNotice_Trimmed:
 		t.trimmedTo = reason.Trimmed
+	case *wire.FeedNotice_Unarchived:
+		t.trimmedTo, t.unarchived = reason.Unarchived, true
 	case *wire.FeedNotice_Lost:
 		t.SaysLost(reason.Lost)
 	case *wire.FeedNotice_Skipped:
@@ -104,6 +108,7 @@ func (t *track) notice(n *wire.FeedNotice) error {
 		c.fetcher.reviewSoon()
 		return nil
 	}
+	t.unreadable = n.GetUnreadable()
 	t.fallBehind(denied, c.fetcher.loop.Now())
 	c.checkTrimmed()
 	c.passLost()

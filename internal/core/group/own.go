@@ -14,7 +14,7 @@ func (g *group) overtaken(env Env) *wire.Refusal {
 		return nil
 	}
 	for number, l := range g.Lanes {
-		if start := env.Lanes.Start(g.laneID(number)); l.Committed < start && !finished(l) {
+		if start := env.earliest(g.laneID(number)); l.Committed < start && !finished(l) {
 			return wire.Refuse(wire.Refusal_TRIMMED,
 				"retention overtook group %q, which is at offset %d of lane %d, where events are kept from %d: delete it, and create it again", g.Name, l.Committed, number, start)
 		}

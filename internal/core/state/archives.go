@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
+
+// MaxArchiveLag is how far behind an archive may be before operators are told.
+const MaxArchiveLag = 5 * time.Minute
 
 // archives says how far each of a topic's listed archives has come, by rising member. It is never changed in place.
 type archives []*wire.ArchiveStanding

@@ -117,6 +117,9 @@ func (t *topicHistory) expiry(env group.Env, id wire.TopicID, size uint64) wire.
 
 // free reports whether no group or archive holds the events before the oldest mark, which is past a limit.
 func (t *topicHistory) free(env group.Env, groups *group.Groups, id wire.TopicID, limit wire.RetentionLimit) bool {
+	if len(t.archives) > 0 && reach(t.above[0]) <= t.archives.claimedBy(env.Cluster.Witnesses()) {
+		groups = groups.WithinKept(env, id) // a replay of years would otherwise fill the disks
+	}
 	return t.archived(env, limit) && committedPast(groups, id, t.above[0].GetEnds())
 }
 

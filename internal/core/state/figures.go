@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Figures sums up the state for operators. No root covers it. It is immutable.
@@ -16,7 +17,8 @@ type Figures struct {
 	Events map[string]uint64
 	Groups []group.Figures
 	// Topics has topic 1 first. It is empty under the first rules, which keep all as one.
-	Topics []TopicFigures
+	Topics   []TopicFigures
+	Archives []*wire.ArchiveStanding
 }
 
 // TopicFigures is one topic's part of Figures.
@@ -39,6 +41,9 @@ func (m *Machine) figures(env group.Env) *Figures {
 	f.Groups = m.groups.Figures(env, func(id lane.ID) uint64 { return lane.At(expired[id.Topic-1], id.Number) })
 	for i := range m.retention.topics {
 		f.Topics = append(f.Topics, TopicFigures{Bytes: m.retention.topics[i].disk, Age: env.Cluster.RetentionAge(topicID(i))})
+		for _, s := range m.retention.standings(env, topicID(i)) {
+			f.Archives = append(f.Archives, &wire.ArchiveStanding{Topic: uint32(topicID(i)), Member: s.Member, Behind: s.Behind, Holds: s.Holds})
+		}
 	}
 	for _, g := range f.Groups {
 		if i := int(env.Cluster.Group(g.Name).GetTopic()) - 1; i >= 0 && i < len(f.Topics) {

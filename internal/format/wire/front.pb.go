@@ -488,6 +488,7 @@ type BrokerStatus struct {
 	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`      // that its build has
 	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                     // that it knows to be in force
 	Late               []*LateGroup           `protobuf:"bytes,80,rep,name=late,proto3" json:"late,omitempty"`
+	Archives           []*ArchiveStanding     `protobuf:"bytes,140,rep,name=archives,proto3" json:"archives,omitempty"` // without their claims
 	Stores             []*StoreCondition      `protobuf:"bytes,100,rep,name=stores,proto3" json:"stores,omitempty"`
 	FormerCa           bool                   `protobuf:"varint,101,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"` // its certificate is from its member's former CA
 	Sealed             bool                   `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`                     // it will never vote in its era again
@@ -768,6 +769,13 @@ func (x *BrokerStatus) GetRules() uint32 {
 func (x *BrokerStatus) GetLate() []*LateGroup {
 	if x != nil {
 		return x.Late
+	}
+	return nil
+}
+
+func (x *BrokerStatus) GetArchives() []*ArchiveStanding {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -1116,7 +1124,7 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\vchain.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xf7\x01\n" +
+	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\vchain.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xf7\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
 	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
@@ -1143,7 +1151,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x9a\v\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xd2\v\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1185,7 +1193,8 @@ const file_front_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\tR\aversion\x12!\n" +
 	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05rules\x18H \x01(\rR\x05rules\x12'\n" +
-	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x120\n" +
+	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x126\n" +
+	"\barchives\x18\x8c\x01 \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x120\n" +
 	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1b\n" +
 	"\tformer_ca\x18e \x01(\bR\bformerCa\x12\x16\n" +
 	"\x06sealed\x18n \x01(\bR\x06sealed\x12\x18\n" +
@@ -1270,6 +1279,7 @@ var file_front_proto_goTypes = []any{
 	(*RelayNews)(nil),         // 14: tallylog.RelayNews
 	(*Recovery)(nil),          // 15: tallylog.Recovery
 	(*Link)(nil),              // 16: tallylog.Link
+	(*ArchiveStanding)(nil),   // 17: tallylog.ArchiveStanding
 }
 var file_front_proto_depIdxs = []int32{
 	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
@@ -1284,13 +1294,14 @@ var file_front_proto_depIdxs = []int32{
 	0,  // 9: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
 	8,  // 10: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
 	7,  // 11: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
-	6,  // 12: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
-	1,  // 13: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 12: tallylog.BrokerStatus.archives:type_name -> tallylog.ArchiveStanding
+	6,  // 13: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
+	1,  // 14: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -1303,6 +1314,7 @@ func file_front_proto_init() {
 	file_evidence_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()
+	file_retention_proto_init()
 	file_signed_proto_init()
 	file_front_proto_msgTypes[0].OneofWrappers = []any{
 		(*FrontCall_Submit)(nil),

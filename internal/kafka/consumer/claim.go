@@ -50,6 +50,18 @@ func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
 	return claim
 }
 
+// Earliest lowers a lane's start to where an owner's group is, which may be in an archive. Some clients would otherwise call that out of range.
+func (all Alike) Earliest(lane int32, start uint64) uint64 {
+	for _, c := range all {
+		c.mu.Lock()
+		if l := c.held[int(lane)]; l != nil {
+			start = min(start, l.Committed())
+		}
+		c.mu.Unlock()
+	}
+	return start
+}
+
 // add takes the stream that is nearest below the offset, so that consumers of two groups each keep to one.
 func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 	claim.owners, claim.Epochs = append(claim.owners, c), claim.Epochs+l.Epoch

@@ -60,7 +60,7 @@ type plan struct {
 	relays, producers, workers int
 	topics                     *topicsPlan // nil for most
 	vandal, secrets, strand    bool
-	splits                     bool
+	splits, archives           bool
 	contest                    *contest // nil for most
 	ordeal                     *ordeal  // likewise
 	resultEvery                uint64   // so many events, or 0 if workers emit nothing
@@ -188,7 +188,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.floodSettings)
+	}, identitytest.Stores(stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.addGrowingTopic, p.addResultsTopic, p.addArchivedTopic, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -210,6 +210,9 @@ func (p *plan) String() string {
 	}
 	if p.splits {
 		names = append(names, "splits")
+	}
+	if p.archives {
+		names = append(names, archivedName)
 	}
 	if p.resultEvery > 0 {
 		names = append(names, resultsName)

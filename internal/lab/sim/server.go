@@ -41,7 +41,7 @@ func (r *run) newServer(of *brokerNode, address string, credential *identity.Cre
 func (s *server) config(p *simhost.Process, trust *identity.Trust) broker.Config {
 	return broker.Config{
 		Loop: p.Loop, Network: p.Network, Disk: p.Disk, Log: p.Log,
-		Genesis: s.run.keys.Cluster, Trust: trust, Credential: s.credential, Notary: s.of.notary,
+		Genesis: s.run.keys.Cluster, Trust: trust, Credential: s.credential, Notary: s.of.notary, Archive: bucket{&s.run.archives, s.credential.Member},
 		CacheBytes: s.run.plan.cacheBytes, Fatal: func(err error) { s.stopped(p, err) },
 	}
 }

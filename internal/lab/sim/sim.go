@@ -96,6 +96,7 @@ type run struct {
 	topics    *topics
 	secrets   *secrets
 	splits    *splits
+	archives  archives
 	results   results
 	observer  *observer
 	registers *registers
@@ -153,6 +154,7 @@ func (r *run) drawSeed() (script func()) {
 	r.plan.drawStores(r.rand)
 	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
 	r.planSeating()
+	r.planArchives()
 	r.result.Plan = r.plan.String()
 	return r.weatherStorm
 }
@@ -166,6 +168,7 @@ func (r *run) weatherStorm() {
 	r.topics.settle()
 	r.secrets.settle()
 	r.splits.settle()
+	r.archives.settle()
 	r.judge()
 	r.strand()
 	r.contest()
@@ -201,6 +204,7 @@ func (r *run) build() {
 	r.addTopics()
 	r.addSecrets()
 	r.addSplits()
+	r.addArchives()
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()

@@ -18,6 +18,11 @@ type Outline struct {
 	Basis client.Basis
 }
 
+// Archived reports whether brokers may have events below the lanes' starts.
+func (o Outline) Archived() bool {
+	return len(o.Topic.GetArchives())+len(o.Lanes.GetTopic().GetRetention().GetArchives()) > 0
+}
+
 // CurrentOutline is ordered, and so covers all that was acknowledged before the call.
 func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error) {
 	o, basis, err := InOneHistory(ctx, c, func(ctx context.Context) (o Outline, err error) {

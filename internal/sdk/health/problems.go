@@ -26,6 +26,7 @@ const (
 	ProblemRecovery      = "recovery"
 	ProblemLeader        = "leader"
 	ProblemRetention     = "retention"
+	ProblemArchive       = "archive"
 	ProblemLost          = "lost"
 	ProblemRules         = "rules"
 	ProblemReadingKey    = "reading_key"
@@ -81,6 +82,11 @@ func (s *Report) clusterProblems(cluster *identity.Cluster) []Problem {
 	for _, group := range s.HeldBy {
 		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))
 		add(ProblemRetention, "group %s keeps expired events of topic %s on the disks: run its workers, or delete it", group, topic.GetName())
+	}
+	for _, a := range s.Archives {
+		if advice := a.advice(); advice != "" {
+			add(ProblemArchive, "%s", advice)
+		}
 	}
 	if advice := s.lostAdvice(cluster); advice != "" {
 		add(ProblemLost, "%s", advice)

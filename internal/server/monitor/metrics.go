@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -28,7 +29,11 @@ type scrape struct {
 	labels prometheus.Labels
 }
 
-func (s scrape) of(label, value string) scrape { return scrape{s.to, prometheus.Labels{label: value}} }
+func (s scrape) of(label, value string) scrape {
+	labels := prometheus.Labels{label: value}
+	maps.Copy(labels, s.labels)
+	return scrape{s.to, labels}
+}
 
 // add makes a counter of a name that ends in _total, and a gauge of any other.
 func (s scrape) add(name string, value float64, help string) {
@@ -60,6 +65,9 @@ func (m *Monitor) collect(s scrape) {
 	if r := m.relay.Load(); r != nil {
 		s.relay(r.Figures())
 	}
+	if a := m.archive.Load(); a != nil {
+		s.add("archive_read_failures_total", float64(a.Failures()), "Reads of this server's archive that have failed.")
+	}
 	if store := m.store.Load(); store != nil {
 		s.store(store)
 	}
@@ -70,7 +78,7 @@ func (m *Monitor) collect(s scrape) {
 		s.stores(status.Stores)
 		s.peers(status, m.cluster())
 		if figures := b.Figures(); figures != nil {
-			s.state(figures)
+			s.state(figures, m.cluster())
 		}
 	}
 }
@@ -141,11 +149,18 @@ func (s scrape) peers(b *wire.BrokerStatus, cluster *identity.Cluster) {
 	s.add("voters_with_room", withRoom, "Those of them that have room for new events.")
 }
 
-func (s scrape) state(f *state.Figures) {
+func (s scrape) state(f *state.Figures, cluster *identity.Cluster) {
 	s.add("ordered_bytes_total", float64(f.Bytes), "Bytes of bundles and requests that the cluster has ever ordered.")
 	for topic, events := range f.Events {
 		s.of("topic", topic).add("topic_events_total", float64(events), "Events ever appended.")
 	}
+	var behind float64
+	for _, a := range f.Archives {
+		behind += measure.Flag(a.Holds || a.Behind > int64(state.MaxArchiveLag))
+		s.of("topic", cluster.Topic(wire.TopicID(a.Topic)).GetName()).of("member", cluster.Member(wire.MemberID(a.Member)).GetName()).
+			add("archive_behind_seconds", seconds(a.Behind), "The age of the oldest step that the member has not claimed.")
+	}
+	s.add("archives_behind", behind, "Listed archives that hold retention, or are over five minutes behind.")
 	for _, g := range f.Groups {
 		group := s.of("group", g.Name)
 		group.add("group_lag_events", float64(g.Lag), "Events not yet committed.")

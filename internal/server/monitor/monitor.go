@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tallyway/tallylog/internal/archive/replay"
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -29,6 +30,7 @@ type Monitor struct {
 	id       config.Identity
 	broker   atomic.Pointer[broker.Broker]
 	store    atomic.Pointer[broker.Store]
+	archive  atomic.Pointer[replay.Archive]
 	relay    atomic.Pointer[relay.Relay]
 	measures atomic.Pointer[measure.Set]
 	trust    atomic.Pointer[identity.Trust]
@@ -40,6 +42,9 @@ func New(id config.Identity) *Monitor {
 	m.handler = newHandler(m.readiness, collector(m.collect))
 	return m
 }
+
+// WatchArchive adds the metrics of a server's archive.
+func (m *Monitor) WatchArchive(a *replay.Archive) { m.archive.Store(a) }
 
 // WatchTrust has the monitor follow the configuration past the cluster file's.
 func (m *Monitor) WatchTrust(t *identity.Trust) { m.trust.Store(t) }

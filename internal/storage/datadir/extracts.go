@@ -100,7 +100,7 @@ func (x *extracts) noneBetween(topic wire.TopicID, above, upTo uint64) bool {
 }
 
 // find is History.find, for a goal that is met before the oldest chapter here, whose laneSpan it is given.
-func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p laneSpan, err error) {
+func (x *extracts) find(id lane.ID, met Goal, oldest laneSpan, floor uint64) (p laneSpan, err error) {
 	kept := x.kept(id.Topic)
 	var found *filed
 	if len(kept) > 0 {
@@ -119,7 +119,7 @@ func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p 
 	}
 	topicFloor, _ := x.floor(id.Topic)
 	switch p.Extent, p.rowsAt = found.Lane(id); {
-	case met.holds(p.Extent):
+	case met.Holds(p.Extent):
 		p.payloadIndex, err = found.catalog.open(keyOf(found.Summary))
 		return p, err
 	case p.After <= topicFloor:

@@ -211,15 +211,15 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 // HeightBefore returns a height at or below which every block is older than a time, or 0 if
 // none is known. It is the start of a chapter or extract, so some older blocks may follow it.
 func (h *History) HeightBefore(topic wire.TopicID, time int64) (uint64, error) {
-	return h.heightShortOf(lane.ID{Topic: topic}, reaching(h.Since(time)))
+	return h.heightShortOf(lane.ID{Topic: topic}, Reaching(h.Since(time)))
 }
 
 // HeightBeforeEvent is HeightBefore for the block that appended an event.
 func (h *History) HeightBeforeEvent(id lane.ID, offset uint64) (uint64, error) {
-	return h.heightShortOf(id, pastOffset(offset))
+	return h.heightShortOf(id, PastOffset(offset))
 }
 
-func (h *History) heightShortOf(id lane.ID, met goal) (uint64, error) {
+func (h *History) heightShortOf(id lane.ID, met Goal) (uint64, error) {
 	p, err := h.find(id, met)
 	if errors.Is(err, ErrTrimmed) {
 		return 0, nil

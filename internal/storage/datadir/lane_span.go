@@ -16,17 +16,17 @@ type laneSpan struct {
 	rowsAt int64
 }
 
-// goal says whether a point in a lane's history is at or past what is sought.
-type goal func(head lane.Head, height uint64, time int64) bool
+// Goal says whether a point in a lane's history is at or past what is sought.
+type Goal func(head lane.Head, height uint64, time int64) bool
 
-// holds reports whether the goal is first met within the extent, if at all by its end.
-func (g goal) holds(e chapter.Extent) bool {
+// Holds reports whether the goal is first met within the extent, if at all by its end.
+func (g Goal) Holds(e chapter.Extent) bool {
 	return e.After == 0 && e.Start.End == 0 || !g(e.Start, e.After, e.Since)
 }
 
 // find returns the laneSpan in which a goal is first met, or the latest if it never is.
 // With ErrTrimmed comes the extent of the oldest laneSpan that is kept.
-func (h *History) find(id lane.ID, met goal) (p laneSpan, err error) {
+func (h *History) find(id lane.ID, met Goal) (p laneSpan, err error) {
 	h.inMemory(func(d *chapter.Draft) bool {
 		extent, _ := d.Lane(id)
 		return met(extent.End, extent.Height, extent.Time)
@@ -34,7 +34,7 @@ func (h *History) find(id lane.ID, met goal) (p laneSpan, err error) {
 		p.payloadIndex = &payloadIndex{table: d.Table}
 		p.Extent, p.draft = d.Lane(id)
 	})
-	if met.holds(p.Extent) {
+	if met.Holds(p.Extent) {
 		return p, nil
 	}
 
@@ -47,7 +47,7 @@ func (h *History) find(id lane.ID, met goal) (p laneSpan, err error) {
 	if found != nil {
 		p.Extent, p.rowsAt = found.Lane(id)
 	}
-	if met.holds(p.Extent) {
+	if met.Holds(p.Extent) {
 		p.payloadIndex, err = h.catalog.open(keyOf(found.Summary))
 		return p, err
 	}
@@ -56,7 +56,7 @@ func (h *History) find(id lane.ID, met goal) (p laneSpan, err error) {
 
 // search returns the first of some chapters by whose end a goal is met, or nil.
 // It passes over damaged ones, which leaves a gap that the caller sees.
-func (s *catalog) search(among keys, id lane.ID, met goal) (found *filed, err error) {
+func (s *catalog) search(among keys, id lane.ID, met Goal) (found *filed, err error) {
 	for len(among) > 0 {
 		middle := len(among) / 2
 		f, err := s.summary(among[middle])
@@ -69,7 +69,7 @@ func (s *catalog) search(among keys, id lane.ID, met goal) (found *filed, err er
 		switch extent, _ := f.Lane(id); {
 		case !met(extent.End, extent.Height, extent.Time):
 			among = among[middle+1:]
-		case met.holds(extent):
+		case met.Holds(extent):
 			return f, nil
 		default:
 			found, among = f, among[:middle]

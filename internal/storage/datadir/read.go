@@ -20,11 +20,13 @@ const (
 	maxSpans = 8
 )
 
-func pastOffset(offset uint64) goal {
+// PastOffset is met by the event at an offset.
+func PastOffset(offset uint64) Goal {
 	return func(head lane.Head, _ uint64, _ int64) bool { return head.End > offset }
 }
 
-func reaching(since func(height uint64, time int64) bool) goal {
+// Reaching is met by the first block that passes a test.
+func Reaching(since func(height uint64, time int64) bool) Goal {
 	return func(_ lane.Head, height uint64, time int64) bool { return since(height, time) }
 }
 
@@ -78,7 +80,7 @@ func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes int, first b
 }
 
 func (h *History) locate(id lane.ID, from uint64, maxBytes int, first bool) (lane.Head, []payloads.Row, error) {
-	p, err := h.find(id, pastOffset(from))
+	p, err := h.find(id, PastOffset(from))
 	switch {
 	case err != nil:
 		return lane.Head{}, nil, err
@@ -156,7 +158,7 @@ func (h *History) diagnose(p *laneSpan, offset uint64) error {
 
 // spanOf returns the laneSpan that has an event.
 func (h *History) spanOf(id lane.ID, offset uint64) (laneSpan, error) {
-	p, err := h.find(id, pastOffset(offset))
+	p, err := h.find(id, PastOffset(offset))
 	if err == nil && offset >= p.End.End {
 		err = ErrMissing
 	}
@@ -186,7 +188,7 @@ func (h *History) EndAt(id lane.ID, height uint64) (uint64, error) {
 
 // HeadAt is Locate without the events.
 func (h *History) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
-	p, err := h.find(id, pastOffset(offset))
+	p, err := h.find(id, PastOffset(offset))
 	switch {
 	case err != nil || offset == p.End.End:
 		return p.End, err
@@ -199,7 +201,7 @@ func (h *History) HeadAt(id lane.ID, offset uint64) (lane.Head, error) {
 
 // firstOffset returns the first offset of the blocks that pass a test, or the lane's start with ErrTrimmed.
 func (h *History) firstOffset(id lane.ID, since func(height uint64, time int64) bool) (uint64, error) {
-	p, err := h.find(id, reaching(since))
+	p, err := h.find(id, Reaching(since))
 	if err != nil {
 		return p.Start.End, err
 	}

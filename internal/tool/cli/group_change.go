@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
@@ -95,7 +96,7 @@ func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic stri
 			offsets[i] = offset
 			unused--
 		}
-		if offsets[i] < l.Start || offsets[i] > l.End {
+		if offsets[i] < l.Start && !operator.Archived(c, topic) || offsets[i] > l.End {
 			return nil, badInputf("lane %d can start at offsets %d to %d, not %d", l.Lane, l.Start, l.End, offsets[i])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 func (a *app) proposal() *cobra.Command {
@@ -38,9 +39,19 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOfFewArchives(c, p)
 		return a.printProposal(p)
 	})
 	return cmd
+}
+
+func warnOfFewArchives(c *tallylog.Client, p *tallylog.Proposal) {
+	safe := 2*blocking.Of(c).Cluster().Faulty() + 1
+	for _, d := range p.Changes {
+		if listed := len(strings.Fields(strings.ReplaceAll(d.New, ",", " "))); d.Setting == "archives" && 0 < listed && listed < safe {
+			fmt.Fprintf(os.Stderr, "With fewer than %d archives, hostile members could let %s lose events that no honest archive has.\n", safe, d.Subject)
+		}
+	}
 }
 
 func noteFlag(cmd *cobra.Command, note *string) {

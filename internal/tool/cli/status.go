@@ -34,6 +34,7 @@ signed evidence. A broker's word never counts against another by itself.`,
 			err = a.print(status, func(t *table) {
 				printBrokers(t, status)
 				printStores(t, status)
+				printArchives(t, status.Archives)
 				printHealth(t, status)
 			})
 			if check {
@@ -82,6 +83,15 @@ func printStores(t *table, status tallylog.Status) {
 				t.row(b.Member, s.Address, s.State, humanize.IBytes(uint64(s.Stored)), humanize.IBytes(uint64(s.DiskFree)), s.Version)
 			}
 		}
+	}
+}
+
+func printArchives(t *table, archives []tallylog.ArchiveStatus) {
+	if len(archives) > 0 {
+		t.section("ARCHIVE OF", "MEMBER", "BEHIND")
+	}
+	for _, a := range archives {
+		t.row(a.Topic, a.Member, a.Behind, when(a.Holds, "holds retention"))
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -74,6 +75,10 @@ func (a *app) topicDescribe() *cobra.Command {
 				printTopics(t, v.TopicConfig)
 				if v.OnlyFrom != "" {
 					t.section("only from", "the workers of group "+v.OnlyFrom)
+				}
+				if v.Archives != nil {
+					t.section("archives", v.Archives)
+					t.row("archive age", cmp.Or(when(v.ArchiveAge.Duration == 0, "for ever"), v.ArchiveAge.String()))
 				}
 				if v.Retention != nil {
 					v.printRetention(t)

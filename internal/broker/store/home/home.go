@@ -18,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
@@ -30,6 +31,7 @@ type Config struct {
 	Live    payloads.Live
 	Bulk    payloads.Reader
 	// The rest is as in feed.Config.
+	Archive               datadir.Archive
 	Delayed               func() bool
 	Delay                 func() time.Duration
 	CacheBytes, SendBytes int64
@@ -52,7 +54,7 @@ func Start(cfg Config) *Home {
 	h.old = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.recent = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.feed = feed.New(feed.Config{
-		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent,
+		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Archive: cfg.Archive, Recent: h.recent,
 		Want: h.want, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Delay: cfg.Delay, Log: cfg.Log,
 	})
 	h.old.cached, h.recent.cached = h.feed.Cached, h.feed.Cached

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -45,10 +46,10 @@ func (s *Server) ends(peer identity.Peer, height uint64, q *wire.OffsetsQuery) (
 	if denial := s.deny(peer, wire.TopicID(q.GetTopic()), historyRoles); denial != nil {
 		return denial, nil
 	}
-	return s.offsets(q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
+	return s.offsets(s.cfg.History, q, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, height) })
 }
 
-func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {
+func (s *Server) offsets(h History, q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {
 	topic := wire.TopicID(q.Topic)
 	lanes := s.cfg.Trust.Cluster().Topic(topic).GetLanes()
 	answer := &wire.QueryAnswer{}
@@ -63,7 +64,7 @@ func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, err
 		}
 		offset = min(max(offset, r.From), r.To)
 		if answer.Offsets = append(answer.Offsets, offset); q.Chains {
-			head, err := s.cfg.History.HeadAt(id, offset)
+			head, err := h.HeadAt(id, offset)
 			if err != nil {
 				return nil, err
 			}
@@ -73,7 +74,7 @@ func (s *Server) offsets(q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, err
 	return answer, nil
 }
 
-func (s *Server) event(peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*wire.QueryAnswer, error) {
+func (s *Server) event(h History, peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*wire.QueryAnswer, error) {
 	id := lane.ID{Topic: wire.TopicID(q.Topic), Number: q.Lane}
 	if denial := s.deny(peer, id.Topic, identity.Reader); denial != nil {
 		return denial, nil
@@ -81,30 +82,33 @@ func (s *Server) event(peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*
 	if _, gone := s.cfg.Trust.Cluster().Lost().At(id, q.Offset); gone {
 		return nil, datadir.ErrLost
 	}
-	source, err := s.cfg.History.SourceOf(id, q.Offset)
-	if errors.Is(err, datadir.ErrElsewhere) && bundle.found == nil {
-		bundle.wanted = []payloads.Part{source.Elsewhere}
-	} else if errors.Is(err, datadir.ErrElsewhere) {
-		source, err = source.In(bundle.found[0])
-	}
+	facts, err := factsOf(h, id, q.Offset, bundle)
 	if err != nil {
 		return nil, err
 	}
-	b := source.Batch
-	facts := &wire.EventFacts{
-		Event: b.Events[source.Index].Event, Member: uint32(source.Origin.Member), Height: source.Height, Time: source.Origin.Time,
-		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(), Readership: b.Readership,
-		Trailer: b.Trailer.Append(nil), TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
-	}
+	facts.TopicName = s.cfg.Trust.Cluster().Topic(id.Topic).GetName()
 	if number, _ := lane.Event(facts.Event).Packing(); number > 0 {
 		if facts.Dictionary, err = s.dictionary(&wire.Dictionary{Number: uint32(number)}); err != nil {
 			return nil, err
 		}
 	}
-	for i := range b.Events {
-		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)
-	}
 	return &wire.QueryAnswer{Event: facts}, nil
+}
+
+func factsOf(h History, id lane.ID, offset uint64, bundle *fetch) (*wire.EventFacts, error) {
+	source, err := h.SourceOf(id, offset)
+	switch a, ok := h.(archived); {
+	case errors.Is(err, datadir.ErrTrimmed) && ok:
+		return a.facts(id, offset)
+	case errors.Is(err, datadir.ErrElsewhere) && bundle.found == nil:
+		bundle.wanted = []payloads.Part{source.Elsewhere}
+	case errors.Is(err, datadir.ErrElsewhere):
+		source, err = source.In(bundle.found[0])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return extract.Appended{Batch: source.Batch, Member: source.Origin.Member, Block: extract.Block{Height: source.Height, Time: source.Origin.Time}}.Facts(source.Index), nil
 }
 
 // dictionary finds one by its number, or else by its hash. They are public.
@@ -118,7 +122,7 @@ func (s *Server) dictionary(asked *wire.Dictionary) (*wire.Dictionary, error) {
 	return nil, datadir.ErrMissing
 }
 
-func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
+func (s *Server) records(h History, peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
 	topic := wire.TopicID(q.Topic)
 	if denial := s.deny(peer, topic, historyRoles); denial != nil {
 		return denial, nil
@@ -126,7 +130,7 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 	if denial := peer.HistoryDenial(q.Group); denial != nil {
 		return &wire.QueryAnswer{Refusal: denial}, nil
 	}
-	above, err := s.heightBefore(q)
+	above, err := heightBefore(h, q)
 	if err != nil {
 		return nil, err
 	}
@@ -135,18 +139,20 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 	mayGetUnnamed := cluster.Group(q.Group).GetTopic() == q.Topic || !slices.ContainsFunc(cluster.Config.Topics, func(t *wire.Topic) bool {
 		return s.deny(peer, wire.TopicID(t.Id), historyRoles) != nil
 	})
-	p, since := page{query: q, answer: &wire.QueryAnswer{}}, s.cfg.History.Since(q.Since)
+	p, since := page{query: q, answer: &wire.QueryAnswer{}}, h.Since(q.Since)
 	for reads := 0; above < height; reads++ {
 		if reads == pageReads {
 			p.answer.Next = &wire.RecordsPlace{Height: above + 1}
 			break
 		}
-		records, through, err := s.cfg.History.Records(topic, above)
+		records, through, err := h.Records(topic, above)
 		if err != nil {
 			return nil, err
 		}
 		for _, r := range records {
-			switch {
+			switch _, old := h.(archived); {
+			case old && r.Height <= height && passes(q, r):
+				return p.answer, nil
 			case r.Height > height || !since(r.Height, r.Time) || !matches(q, r):
 			case r.Topic == 0 && !mayGetUnnamed:
 				return refuse(wire.Refusal_DENIED, "a deleted group's records from the first rules are only for those who may read every topic"), nil
@@ -160,14 +166,14 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 }
 
 // heightBefore returns a height at or below which no record matches a query.
-func (s *Server) heightBefore(q *wire.RecordsQuery) (uint64, error) {
+func heightBefore(h History, q *wire.RecordsQuery) (uint64, error) {
 	var byTime, byEvent uint64
 	var timeErr, eventErr error
 	if q.Since > 0 {
-		byTime, timeErr = s.cfg.History.HeightBefore(wire.TopicID(q.Topic), q.Since)
+		byTime, timeErr = h.HeightBefore(wire.TopicID(q.Topic), q.Since)
 	}
 	if q.Lane != nil && q.Offset != nil {
-		byEvent, eventErr = s.cfg.History.HeightBeforeEvent(lane.ID{Topic: wire.TopicID(q.Topic), Number: *q.Lane}, *q.Offset)
+		byEvent, eventErr = h.HeightBeforeEvent(lane.ID{Topic: wire.TopicID(q.Topic), Number: *q.Lane}, *q.Offset)
 	}
 	return max(max(q.From.GetHeight(), 1)-1, byTime, byEvent), errors.Join(timeErr, eventErr)
 }

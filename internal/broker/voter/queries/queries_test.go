@@ -206,7 +206,7 @@ func TestRecordsOfNoKnownTopicAreOnlyForThoseWhoMayReadAll(t *testing.T) {
 	r.servers[0].cfg.Trust = identity.NewTrust(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) {
 		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "closed", Lanes: 1, Readers: []uint32{1}})
 	}))
-	if answer, err := r.servers[0].answer(r.keys.Credential(0, identity.Reader).Peer, q, &fetch{}); answer.GetRefusal().GetCode() != wire.Refusal_DENIED {
+	if answer, err := r.servers[0].answer(nil, r.keys.Credential(0, identity.Reader).Peer, q, &fetch{}); answer.GetRefusal().GetCode() != wire.Refusal_DENIED {
 		t.Errorf("a reader of one topic got %v, %v", answer, err)
 	}
 }
@@ -245,7 +245,7 @@ func TestQueriesNeedARoleAndTheTopicsAccessList(t *testing.T) {
 		if !errors.Is(outsider, client.ErrDenied) || !errors.Is(producer, client.ErrDenied) {
 			t.Errorf("%v: got %v and %v", q, outsider, producer)
 		}
-		limited, _ := r.servers[0].answer(r.keys.Limited(0, identity.Reader, "topic:other").Peer, q, &fetch{})
+		limited, _ := r.servers[0].answer(r.servers[0].cfg.History, r.keys.Limited(0, identity.Reader, "topic:other").Peer, q, &fetch{})
 		if limited.GetRefusal().GetCode() != wire.Refusal_DENIED {
 			t.Errorf("%v: a reader of another topic got %v", q, limited)
 		}
@@ -266,8 +266,8 @@ func FuzzQueries(f *testing.F) {
 		if wire.Decode(data, q) != nil {
 			return
 		}
-		first, _ := r.servers[0].answer(peer, q, &fetch{})
-		if second, _ := r.servers[1].answer(peer, q, &fetch{}); !proto.Equal(first, second) {
+		first, _ := r.servers[0].answer(r.servers[0].cfg.History, peer, q, &fetch{})
+		if second, _ := r.servers[1].answer(r.servers[1].cfg.History, peer, q, &fetch{}); !proto.Equal(first, second) {
 			t.Fatalf("honest brokers answered %v and %v", first, second)
 		}
 	})

@@ -3,6 +3,7 @@
 package queries
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	maxRunning = 2
+	maxRunning, maxArchived = 2, 8
 	// Every query counts as at least queryCharge bytes, of maxWaiting for each member.
 	queryCharge = 16 << 10
 	maxWaiting  = 8 << 20
@@ -53,6 +54,7 @@ type Config struct {
 	Trust    *identity.Trust
 	Notary   *identity.Notary
 	History  History
+	Archive  datadir.Archive // if set
 	Stores   payloads.Reader
 	Evidence *evidence.Keeper
 	// Credential signs the requests that Submit offers for ordering.
@@ -67,13 +69,19 @@ type Server struct {
 	cfg      Config
 	executed atomic.Uint64
 	last     atomic.Pointer[lastBlock]
-	queue    *fair.Queue[job]
-	running  int
-	renewals renewals
-	meterOf  func(wire.MemberID) fair.Meter
+	// A slow bucket must not hold up queries of what is kept.
+	kept, archived line
+	renewals       renewals
+	meterOf        func(wire.MemberID) fair.Meter
+}
+
+type line struct {
+	queue *fair.Queue[job]
+	room  int // for more to run
 }
 
 type job struct {
+	line   *line
 	conn   transport.Conn
 	call   *wire.QueryCall
 	charge int
@@ -91,7 +99,7 @@ type fetch struct {
 
 // New answers the query channel.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, queue: fair.NewQueue[job]()}
+	s := &Server{cfg: cfg, kept: line{fair.NewQueue[job](), maxRunning}, archived: line{fair.NewQueue[job](), maxArchived}}
 	s.meterOf = fair.Meters(cfg.Loop, cfg.Trust, bytesPerSecond, bytesPerSecond/4)
 	cfg.Network.Serve(cfg.Loop, channel.Query, s.accept)
 	return s
@@ -109,7 +117,7 @@ func (s *Server) accept(conn transport.Conn) transport.Handler {
 		if err == nil && call.Query != nil && wire.Dropped(f.Head, call) {
 			call.Query.Question = nil // so that it is refused as unknown
 		}
-		j := job{conn: conn, call: call, charge: chargeFor(1+len(call.GetQuery().GetRenew().GetAttestations()), size)}
+		j := job{line: &s.kept, conn: conn, call: call, charge: chargeFor(1+len(call.GetQuery().GetRenew().GetAttestations()), size)}
 		if call.GetQuery().GetRenew() != nil {
 			return func() { s.awaitPing(j) }, err
 		}
@@ -121,27 +129,28 @@ func chargeFor(queries, bytes int) int { return max(queries*queryCharge, bytes*d
 
 func (s *Server) enqueue(j job) {
 	member := j.conn.Peer().Member
-	if s.executed.Load() < j.call.Query.GetHeight() || s.queue.Bytes(member) >= maxWaiting {
+	if s.executed.Load() < j.call.Query.GetHeight() || j.line.queue.Bytes(member) >= maxWaiting {
 		j.putOff()
 		return
 	}
-	s.queue.PushDiluted(member, j, j.charge, s.cfg.Trust.Cluster().Dilution(member))
-	s.start()
+	j.line.queue.PushDiluted(member, j, j.charge, s.cfg.Trust.Cluster().Dilution(member))
+	s.start(j.line)
 }
 
-func (s *Server) start() {
-	for s.running < maxRunning && s.queue.Len() > 0 {
-		j := s.queue.Take(1, 0)[0]
-		s.running++
+func (s *Server) start(l *line) {
+	for l.room > 0 && l.queue.Len() > 0 {
+		j := l.queue.Take(1, 0)[0]
+		l.room--
 		s.run(&j)
 	}
 }
 
 func (s *Server) run(j *job) {
 	var head []byte
+	var answered bool
 	s.cfg.Loop.Go(func() {
-		if reply := s.reply(j); j.bundle.wanted == nil {
-			head = wire.Encode(reply)
+		if reply := s.reply(j); j.bundle.wanted == nil && reply != nil {
+			head, answered = wire.Encode(reply), true
 			j.conn.Send(head)
 		}
 	}, func() {
@@ -153,8 +162,11 @@ func (s *Server) run(j *job) {
 			return
 		}
 		s.meterOf(j.conn.Peer().Member).Charge(len(head) + transport.BodySize(j.bundle.found))
-		s.running--
-		s.start()
+		j.line.room++
+		if s.start(j.line); !answered {
+			j.line = &s.archived
+			s.enqueue(*j)
+		}
 	})
 }
 
@@ -169,7 +181,7 @@ func (s *Server) era() *identity.Era {
 	return nil
 }
 
-// reply runs off the loop.
+// reply runs off the loop. It is nil if the job must run again, with the archive.
 func (s *Server) reply(j *job) *wire.QueryReply {
 	q, era := j.call.Query, s.era()
 	if old := q.GetRenew(); old != nil {
@@ -177,10 +189,17 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 			return &wire.QueryReply{Id: j.call.Id, Answer: &wire.QueryAnswer{}, Era: era.Serial, Attestation: renewed}
 		}
 	}
-	answer, err := s.answer(j.conn.Peer(), q, &j.bundle)
+	h := s.cfg.History
+	if j.line == &s.archived {
+		h = archived{h, s.cfg.Archive, j.conn.Peer().Member}
+	}
+	answer, err := s.answer(h, j.conn.Peer(), q, &j.bundle)
 	switch {
 	case errors.Is(err, datadir.ErrTrimmed):
-		answer = &wire.QueryAnswer{Trimmed: true}
+		topic := wire.TopicID(cmp.Or(q.GetOffsets().GetTopic(), q.GetRecords().GetTopic(), q.GetEvent().GetTopic()))
+		if answer = (&wire.QueryAnswer{Trimmed: true, Unarchived: s.cfg.Trust.Cluster().Archived(topic)}); answer.Unarchived && s.cfg.Archive != nil && j.line == &s.kept {
+			return nil
+		}
 	case errors.Is(err, datadir.ErrLost):
 		answer = refuse(wire.Refusal_NOT_FOUND, "that part of the history is lost, as the members have voted")
 	case err != nil:
@@ -204,19 +223,26 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	return reply
 }
 
-func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*wire.QueryAnswer, error) {
+func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle *fetch) (*wire.QueryAnswer, error) {
 	switch q := query.GetQuestion().(type) {
 	case *wire.Query_Offsets:
 		if denial := s.deny(peer, wire.TopicID(q.Offsets.GetTopic()), historyRoles); denial != nil {
 			return denial, nil
 		}
-		return s.offsets(q.Offsets, func(id lane.ID) (uint64, error) { return s.cfg.History.OffsetAt(id, q.Offsets.Time) })
+		return s.offsets(h, q.Offsets, func(id lane.ID) (uint64, error) {
+			if a, ok := h.(archived); ok && q.Offsets.Archived {
+				return a.offsetAt(id, q.Offsets.Time)
+			} else if q.Offsets.Archived {
+				return 0, datadir.ErrTrimmed
+			}
+			return h.OffsetAt(id, q.Offsets.Time)
+		})
 	case *wire.Query_Ends:
 		return s.ends(peer, query.Height, q.Ends)
 	case *wire.Query_Records:
-		return s.records(peer, query.Height, q.Records)
+		return s.records(h, peer, query.Height, q.Records)
 	case *wire.Query_Event:
-		return s.event(peer, q.Event, bundle)
+		return s.event(h, peer, q.Event, bundle)
 	case *wire.Query_Outline:
 		return s.outline(peer, q.Outline)
 	case *wire.Query_SealOf:

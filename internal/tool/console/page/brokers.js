@@ -29,15 +29,26 @@ function stores(b) {
     html("span", { class: "quiet" }, isDown(b) ? "stores unknown" : `${listed.filter((s) => s.state === "serving").length} of ${plural(listed.length, "store")} serving`));
 }
 
-function card(b, leader) {
+const archivesOf = (status, b) => (status.archives ?? []).filter((a) => a.member === b.member);
+const lagOf = (a) => `${a.behind === "0s" ? "up to date" : `${a.behind} behind`}${a.holds_retention ? ", holds retention" : ""}`;
+
+function archives(all) {
+  const behind = all.filter((a) => a.behind !== "0s");
+  return html("p", { class: "quiet brief" }, behind.length > 1 ? `${plural(behind.length, "archive")} behind` : `archive ${lagOf(behind[0] ?? all[0])}`);
+}
+
+const archiveList = (all) => all.length > 0 && { Archives: [table({ Topic: "wide", State: "" }, all.map((a) => [a.topic, lagOf(a)]))] };
+
+function card(b, leader, archived) {
   return html("article", { class: `${levelOf(b)} ${b.state}` },
     html("h2", {}, link({ broker: b.member }, b.member), b.lied && html("mark", { class: "bad" }, "lied"), b.id === leader && html("mark", {}, "leader"), b.leaving && html("mark", {}, "leaving")),
     html("p", { class: "state" }, stateOf(b), html("span", { class: "quiet" }, ` · broker ${b.id}`)),
     html("p", { class: "quiet brief" }, b.problem ? chosen(b.problem) : `block ${count(b.height)} · ${bytes(b.disk_free_bytes)} free`),
-    b.stores.length > 0 && stores(b));
+    b.stores.length > 0 && stores(b),
+    archived.length > 0 && archives(archived));
 }
 
-export const showBrokers = (status) => show($("brokers"), ...(status?.brokers ?? []).map((b) => card(b, status.leader)));
+export const showBrokers = (status) => show($("brokers"), ...(status?.brokers ?? []).map((b) => card(b, status.leader, archivesOf(status, b))));
 
 // A broker and a store give the same account of a disk.
 const disk = (s) => !isDown(s) && {
@@ -61,7 +72,7 @@ export function brokerDetails(status, b) {
       State: stateOf(b), Address: b.address, ...disk(b),
       ...(!isDown(b) && { Block: count(b.height), Behind: b.behind, "Up for": b.uptime.replace(/\.\d+/, ""), "Certificate ends": moment(b.certificate_expires) }),
     }),
-    lists: storeList(b),
+    lists: { ...storeList(b), ...archiveList(archivesOf(status, b)) },
   };
 }
 

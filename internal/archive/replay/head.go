@@ -1,0 +1,171 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+)
+
+// reopenAfter is how long a head stands even though reads under it fail.
+const reopenAfter = time.Second
+
+var errBehind = errors.New("the archive has not yet come so far")
+
+type topic struct {
+	opening sync.Mutex
+	head    *head
+	lost    atomic.Pointer[lost.Set]
+}
+
+// head is one try at opening a topic.
+type head struct {
+	*archive.Topic // nil if it failed
+	err            error
+	archive        *Archive
+	under          *identity.Cluster
+	opened         time.Time
+	doubted        atomic.Bool
+	// near has, for each lane, one more than the step in which it was last found, and ahead the first that has not been read early.
+	near, ahead [identity.MaxLanes]atomic.Uint64
+}
+
+// head returns one that holds under the present configuration.
+func (a *Archive) head(ctx context.Context, b *blocks, id wire.TopicID) (*head, error) {
+	t := &a.topics[id]
+	t.opening.Lock()
+	defer t.opening.Unlock()
+	c := a.cfg.Trust.Cluster()
+	if h := t.head; h != nil && h.under == c && (!h.doubted.Load() || time.Since(h.opened) < reopenAfter) {
+		return h, h.err
+	}
+	h := &head{archive: a, under: c}
+	if h.Topic, h.err = archive.Open(ctx, b, a.cfg.Trust.Chain(), c.Topic(id).GetName()); h.err == nil {
+		h.err = h.HoldsUnder(c) // a store's chain stands still
+	}
+	if h.opened, t.head = time.Now(), h; h.err == nil {
+		t.lost.Store(new(lost.Union(a.Lost(id), h.Lost())))
+	}
+	return h, h.err
+}
+
+type (
+	stepKey struct {
+		head *head
+		n    uint64
+	}
+	runKey struct {
+		seal   proof.Hash
+		number uint32
+		start  lane.Head // a step may be cut in one archive, and whole in the next
+	}
+)
+
+type step struct {
+	*archive.Step
+	seal      proof.Hash
+	eventSize int64 // in memory, on average
+}
+
+func (h *head) step(ctx context.Context, n uint64) (step, error) {
+	const laneBytes, entryBytes = 256, 128
+	return load(h.archive.stored, stepKey{h, n}, func() (step, int64, error) {
+		s, err := h.Step(ctx, n)
+		if err != nil {
+			return step{}, 0, err
+		}
+		return step{s, extract.Last(s.Seal).Hash, entryBytes + int64(s.Seal.Disk)/max(s.Events(), 1)}, 16<<10 + laneBytes*int64(s.Seal.Lanes), nil
+	})
+}
+
+// bytesOf estimates a lane's run.
+func (s step) bytesOf(number uint32) int64 {
+	e := s.Extent(number)
+	return max(int64(e.End.End-e.Start.End), 1) * s.eventSize
+}
+
+func (s step) facts(ctx context.Context, number uint32, offset uint64) (*wire.EventFacts, error) {
+	facts, err := s.Facts(ctx, number, offset)
+	if errors.Is(err, archive.ErrLost) {
+		err = datadir.ErrLost
+	}
+	return facts, err
+}
+
+// find returns the first step by whose end a goal is met. It looks outward from the lane's last, where its reader mostly goes on.
+func (h *head) find(ctx context.Context, id lane.ID, met datadir.Goal) (n uint64, found step, _ error) {
+	from, to, near := h.First, h.End, h.near[id.Number].Load()
+	for stride := uint64(1); from < to; stride *= 2 {
+		probe := from + (to-from)/2
+		if next := near - 2 + stride; near > 0 && from <= next && next < to {
+			probe = next
+		} else {
+			near = 0
+		}
+		s, err := h.step(ctx, probe)
+		if err != nil {
+			return 0, step{}, err
+		}
+		switch e := s.Extent(id.Number); {
+		case !met(e.End, e.Height, e.Time):
+			from = probe + 1
+		case met(e.Start, e.After, e.Since):
+			to, found = probe, s
+		default:
+			from, to, found = probe, probe, s
+		}
+	}
+	switch {
+	case h.First == h.End:
+		return 0, step{}, errors.Join(datadir.ErrTrimmed, errBehind)
+	case found.Step == nil:
+		return 0, step{}, fmt.Errorf("%s: %w", h.Config.Name, errBehind)
+	}
+	h.near[id.Number].Store(to + 1)
+	return to, found, nil
+}
+
+// readAhead starts on a lane's runs in some steps. Whoever needs one reports any error.
+func (h *head) readAhead(ctx context.Context, number uint32, from, to uint64) {
+	if begun := h.ahead[number].Swap(to); from <= begun && begun <= to+stepsAhead {
+		from = begun
+	}
+	for n := from; n < to; n++ {
+		go func() {
+			if s, err := h.step(ctx, n); err == nil {
+				_, _ = h.archive.run(ctx, s, number)
+			}
+		}()
+	}
+}
+
+// run returns all that a step has of a lane.
+func (a *Archive) run(ctx context.Context, s step, number uint32) (lane.Run, error) {
+	return load(a.plain, runKey{s.seal, number, s.Extent(number).Start}, func() (run lane.Run, bytes int64, _ error) {
+		weight := min(s.bytesOf(number), a.cfg.CacheBytes/2)
+		if err := a.unpacking.Acquire(ctx, weight); err != nil {
+			return run, 0, err
+		}
+		defer a.unpacking.Release(weight)
+		runs, err := s.Runs(ctx, number, number+1)
+		if err != nil || len(runs) == 0 {
+			return lane.Run{Before: s.Extent(number).Start}, 0, err
+		}
+		for _, e := range runs[0].Entries {
+			bytes += int64(len(e.Event)) + int64(unsafe.Sizeof(e))
+		}
+		return runs[0], bytes, nil
+	})
+}

@@ -1,0 +1,118 @@
+package queries
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+)
+
+// archived is the history with the archive below it, for one member.
+type archived struct {
+	History
+	archive datadir.Archive
+	member  wire.MemberID
+}
+
+func (a archived) HeightBefore(topic wire.TopicID, time int64) (uint64, error) {
+	height, err := a.History.HeightBefore(topic, time)
+	return a.heightShortOf(height, err, lane.ID{Topic: topic}, datadir.Reaching(a.Since(time)))
+}
+
+func (a archived) HeightBeforeEvent(id lane.ID, offset uint64) (uint64, error) {
+	height, err := a.History.HeightBeforeEvent(id, offset)
+	return a.heightShortOf(height, err, id, datadir.PastOffset(offset))
+}
+
+// heightShortOf takes what the folder gave, which is 0 if that does not reach back so far.
+func (a archived) heightShortOf(height uint64, err error, id lane.ID, met datadir.Goal) (uint64, error) {
+	if height == 0 && err == nil {
+		err = a.archive.Find(a.member, id, met, func(s datadir.ArchivedStep) error {
+			height = s.After
+			return within(s, met)
+		})
+	}
+	return height, err
+}
+
+// within gives ErrTrimmed if a goal was met before the archive's first step.
+func within(s datadir.ArchivedStep, met datadir.Goal) error {
+	if !met.Holds(s.Extent) {
+		return datadir.ErrTrimmed
+	}
+	return nil
+}
+
+func (a archived) Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error) {
+	if records, through, err = a.History.Records(topic, above); !errors.Is(err, datadir.ErrTrimmed) {
+		return records, through, err
+	}
+	err = a.archive.Find(a.member, lane.ID{Topic: topic}, func(_ lane.Head, height uint64, _ int64) bool { return height > above }, func(s datadir.ArchivedStep) error {
+		if through = s.Height; s.After > above {
+			return datadir.ErrTrimmed
+		}
+		encoded, err := s.Records()
+		if err == nil {
+			records, err = encoded.Decode()
+		}
+		return err
+	})
+	return slices.DeleteFunc(records, func(r *wire.GroupRecord) bool { return r.Height <= above }), through, err
+}
+
+func (a archived) HeadAt(id lane.ID, offset uint64) (head lane.Head, err error) {
+	if head, err = a.History.HeadAt(id, offset); !errors.Is(err, datadir.ErrTrimmed) {
+		return head, err
+	}
+	err = a.archive.Find(a.member, id, datadir.PastOffset(offset), func(s datadir.ArchivedStep) error {
+		run, err := s.Run()
+		if err = cmp.Or(within(s, datadir.PastOffset(offset)), err); err == nil {
+			head = run.Head(int(offset - s.Start.End))
+		}
+		return err
+	})
+	return head, err
+}
+
+// offsetAt is OffsetAt for a time that retention has passed. A time of 0 finds where the archive begins.
+func (a archived) offsetAt(id lane.ID, time int64) (offset uint64, err error) {
+	since := a.Since(time)
+	err = a.archive.Find(a.member, id, datadir.Reaching(since), func(s datadir.ArchivedStep) error {
+		offset = s.Start.End
+		begun := time == 0 || since(s.After, s.Since)
+		if !begun {
+			run, err := s.Run()
+			if err != nil {
+				return err
+			}
+			for i, e := range run.Entries {
+				if e.Event != nil && !since(cmp.Or(e.Origin.Height, s.Height), e.Origin.Time) {
+					offset = s.Start.End + uint64(i) + 1
+				}
+			}
+		}
+		if time != 0 && offset > 0 && offset == s.Start.End && (begun || s.Cut) {
+			return datadir.ErrTrimmed
+		}
+		return nil
+	})
+	return offset, err
+}
+
+func (a archived) facts(id lane.ID, offset uint64) (facts *wire.EventFacts, err error) {
+	err = a.archive.Find(a.member, id, datadir.PastOffset(offset), func(s datadir.ArchivedStep) (err error) {
+		if err = within(s, datadir.PastOffset(offset)); err == nil {
+			facts, err = s.Facts(offset)
+		}
+		return err
+	})
+	return facts, err
+}
+
+// passes reports whether a commit is beyond the one event that is asked about, so that years of later steps need no search.
+func passes(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
+	return q.Lane != nil && q.Offset != nil && r.Kind == wire.GroupRecord_COMMIT && r.Group == q.Group && r.Lane == *q.Lane && r.From > *q.Offset
+}
