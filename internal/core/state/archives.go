@@ -94,7 +94,7 @@ func (r *retention) claim(env group.Env, peer identity.Peer, encoded []byte) *wi
 		return wire.Refuse(wire.Refusal_CONFLICT, "the claim names a step that the topic does not have in this era")
 	}
 	if i := t.archives.index(peer.Member); i >= 0 && claim.Height > t.archives[i].Claim.GetHeight() {
-		s := &wire.ArchiveStanding{Member: uint32(peer.Member), Claim: claim}
+		s := &wire.ArchiveStanding{Member: uint32(peer.Member), From: t.archives[i].From, Claim: claim}
 		if !newest {
 			s.LacksSince = max(t.archives[i].LacksSince, min(claim.Time, t.open.Since))
 		}

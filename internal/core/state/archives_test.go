@@ -118,3 +118,27 @@ func TestEarlierRulesKnowNoArchiverAndNoClaim(t *testing.T) {
 		t.Errorf("a claim gets %v, and an unknown operation %v", got, unknown)
 	}
 }
+
+func TestAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave(t *testing.T) {
+	var group *wire.Group
+	l := newLog(func(c *wire.Cluster) { group = c.Groups[0] }, noGroups, retain(4*time.Second, 64*megabyte, 1000))
+	appendLarge(l, 2)
+	wantStart(t, l, "with no archive", 2)
+	floor := describeTopic(l, 1).Floor
+	l.Execute(nil, l.Change(func(c *wire.Cluster) {
+		archivedBy(0, 1)(c)
+		group.Start = make([]uint64, c.Topics[0].Lanes)
+		c.Groups = []*wire.Group{group}
+	})...)
+	appendLarge(l, 3)
+	claim(l, newestStep(l), 0, 1)
+	wantStart(t, l, "with f claims", 2)
+	l.Execute(nil, l.Change(archivedBy(0, 1, 2))...)
+	claim(l, newestStep(l), 2)
+	wantStart(t, l, "with f+1", 5)
+	for _, s := range describeTopic(l, 1).GetTopic().GetRetention().GetArchives() {
+		if s.From != floor {
+			t.Errorf("an archive was listed at the floor %d, and stands at %v", floor, s)
+		}
+	}
+}

@@ -81,8 +81,9 @@ func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive
 }
 
 func (r *consumption) endAt(cut tallylog.Cut) error {
+	mayStartEarlier := r.client != nil && operator.Archived(r.client, cut.Topic) && (r.group != "" || !r.since.IsZero() || r.offset.text != "")
 	for i, l := range r.ranges {
-		if r.ranges[i].End = lane.At(cut.Ends, i); r.ranges[i].End < l.Start && (!operator.Archived(r.client, name) || r.group == "" && r.since.IsZero() && r.offset.text == "") {
+		if r.ranges[i].End = lane.At(cut.Ends, i); r.ranges[i].End < l.Start && !mayStartEarlier {
 			return fmt.Errorf("the events of lane %d before the cut are %w", i, tallylog.ErrTrimmed)
 		}
 	}

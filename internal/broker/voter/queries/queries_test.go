@@ -206,7 +206,7 @@ func TestRecordsOfNoKnownTopicAreOnlyForThoseWhoMayReadAll(t *testing.T) {
 	r.servers[0].cfg.Trust = identity.NewTrust(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) {
 		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "closed", Lanes: 1, Readers: []uint32{1}})
 	}))
-	if answer, err := r.servers[0].answer(nil, r.keys.Credential(0, identity.Reader).Peer, q, &fetch{}); answer.GetRefusal().GetCode() != wire.Refusal_DENIED {
+	if answer, err := r.servers[0].answer(r.servers[0].cfg.History, r.keys.Credential(0, identity.Reader).Peer, q, &fetch{}); answer.GetRefusal().GetCode() != wire.Refusal_DENIED {
 		t.Errorf("a reader of one topic got %v, %v", answer, err)
 	}
 }
