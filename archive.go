@@ -24,14 +24,15 @@ type Archive struct {
 	bucket  bucket.Bucket
 	chain   *identity.Chain
 	profile *config.Profile // may be nil
+	member  string
 }
 
 // ArchiveOption changes how OpenArchive sets one up.
 type ArchiveOption func(*archiveOptions)
 
 type archiveOptions struct {
-	profile string
-	s3      S3
+	profile, member string
+	s3              S3
 }
 
 // S3 says how to reach a service that speaks S3. The endpoint is a URL.
@@ -43,6 +44,10 @@ func WithS3(s S3) ArchiveOption { return func(o *archiveOptions) { o.s3 = s } }
 // WithProfile has private topics' events opened with the reading keys of the profile at a path.
 func WithProfile(path string) ArchiveOption { return func(o *archiveOptions) { o.profile = path } }
 
+// ArchivedBy refuses an archive that another member has signed for. That a search by an index misses nothing
+// rests on the signer's word, so without this a hostile member and the bucket could together hide events from one.
+func ArchivedBy(member string) ArchiveOption { return func(o *archiveOptions) { o.member = member } }
+
 // OpenArchive takes s3://BUCKET/PREFIX or the path of a folder, and the path of a cluster file, which may be empty for a profile's own.
 // It does not yet touch the archive.
 func OpenArchive(url, clusterFile string, options ...ArchiveOption) (_ *Archive, err error) {
@@ -53,7 +58,7 @@ func OpenArchive(url, clusterFile string, options ...ArchiveOption) (_ *Archive,
 	if a.chain, a.profile, err = config.LoadOffline(clusterFile, o.profile); err == nil {
 		a.bucket, err = bucket.Open(url, bucket.Access(o.s3))
 	}
-	if err != nil {
+	if a.member = o.member; err != nil {
 		return nil, badFile{err}
 	}
 	return a, nil
@@ -73,8 +78,17 @@ func (a *Archive) topic(ctx context.Context, name string) (*archive.Topic, error
 	t, err := archive.Open(ctx, a.bucket, a.chain, name)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil, fmt.Errorf("topic %q %w in the archive: %w", name, ErrNotFound, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return t, err
+	return t, a.checkSigner(name, t.Cluster.Member(t.Member).GetName())
+}
+
+func (a *Archive) checkSigner(topic, signer string) error {
+	if a.member != "" && signer != a.member {
+		return fmt.Errorf("%s/head is signed for %s, and not for %s", topic, signer, a.member)
+	}
+	return nil
 }
 
 // DescribeTopic returns the range of each lane that the archive has.
@@ -227,7 +241,7 @@ type ArchivedTopic struct {
 func (a *Archive) Verify(ctx context.Context, through time.Time, progress func(done, total uint64)) (topics []ArchivedTopic, _ error) {
 	reports, faults := archive.Verify(ctx, a.bucket, a.chain, archive.Check{Through: wire.Time(through), Keys: a.keys(), Progress: progress})
 	for _, r := range reports {
-		topics = append(topics, ArchivedTopic(r))
+		topics, faults = append(topics, ArchivedTopic(r)), append(faults, a.checkSigner(r.Topic, r.Member))
 	}
 	return topics, errors.Join(faults...)
 }

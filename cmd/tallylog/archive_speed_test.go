@@ -7,10 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
@@ -34,7 +34,7 @@ func BenchmarkArchive(b *testing.B) {
 	sendPayments(b, cluster, bytes)
 	dir := b.TempDir()
 	together(b, 0, "tallylog topic update payments --archives bank-0 && tallylog consume payments --group settlement --until-end && "+
-		"tallylog cluster update --checkpoint-bytes 256KiB && printf %0300000d 0 | tallylog produce payments && tallylog archive run --until-end --to "+dir)
+		"tallylog cluster update --checkpoint-bytes 256KiB && printf '%0300000d\\n' 0 | tallylog produce payments && tallylog archive run --until-end --to "+dir)
 	for _, parts := range []int{1, 2, 4, 8} {
 		b.Run(fmt.Sprint("archivers=", parts), func(b *testing.B) {
 			var commands []string
@@ -97,15 +97,22 @@ func together(b *testing.B, bytes int64, scripts ...string) {
 		succeed(b, cmd.Start())
 	}
 	var used time.Duration
-	var peak int64
+	// The kernel's own figure would start from this process's size.
+	var peak uint64
+	for first, err := procfs.NewProc(started[0].Process.Pid); err == nil; time.Sleep(10 * time.Millisecond) {
+		status, _ := first.NewStatus()
+		if status.VmHWM == 0 {
+			break
+		}
+		peak = status.VmHWM
+	}
 	for _, cmd := range started {
 		succeed(b, cmd.Wait())
 		used += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-		peak = max(peak, cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)
 	}
 	b.SetBytes(bytes)
 	b.ReportMetric(float64(bytes)/1e6/used.Seconds(), "MB/core-s")
-	b.ReportMetric(float64(peak>>10), "peak-MiB")
+	b.ReportMetric(float64(peak>>20), "peak-MiB")
 }
 
 // farBucket takes 30 ms more for each read.

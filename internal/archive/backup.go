@@ -102,7 +102,7 @@ func Restore(ctx context.Context, b bucket.Bucket, chain *identity.Chain, member
 	if err != nil {
 		return err
 	} else if signer != member {
-		return fmt.Errorf("the backup was stored by %s: give that as --member if you trust it", chain.Cluster().Member(signer).GetName())
+		return fmt.Errorf("the backup was stored by %s: give that as --archived-by if you trust it", chain.Cluster().Member(signer).GetName())
 	}
 	temp, err := os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".partial-")
 	for i := 0; i < len(list.Files) && err == nil; i++ {

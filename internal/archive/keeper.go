@@ -70,7 +70,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		k.target = new(now.GetCheckpoint() + min(now.GetNext().GetDisk(), 1))
 	}
 	if k.rests() && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
-		return waiting, nil
+		return waiting, sleep(ctx, time.Since(k.published)/4) // each look is an ordered request
 	}
 	if err := k.adopt(ctx, c); err != nil {
 		return waiting, err
@@ -123,10 +123,11 @@ func (k *keeper) adopt(ctx context.Context, c *identity.Cluster) error {
 	}
 	stored, signed, err := readHead(ctx, k.folder, k.chain)
 	switch {
-	case k.draft != nil && errors.Is(err, bucket.ErrNotFound):
-		k.dirty = true
 	case errors.Is(err, bucket.ErrNotFound):
-		k.begin(k.empty())
+		// A bucket that has lost its head may have lost its steps too, which must not then be claimed.
+		if k.draft == nil || k.draft.stored != nil {
+			k.begin(k.empty())
+		}
 	case errors.Is(err, ErrChanged), errors.Is(err, errForeign):
 		return fmt.Errorf("%w: if this is the right archive, delete that object, and it is made again from the steps", err)
 	case err != nil:
@@ -168,6 +169,7 @@ func (k *keeper) takeIn(ctx context.Context, t *Topic, own bool) error {
 	switch h = t.head; {
 	case k.draft == nil || earlier:
 		k.begin(t)
+		t.dropLostIndexes(ctx)
 	case idOf(h.Origin) != idOf(mine.Origin):
 		k.dirty, k.draft.stored = true, t.stored
 	default:

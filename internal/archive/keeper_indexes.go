@@ -42,6 +42,21 @@ func (t *Topic) cover(indexes []*wire.ArchiveIndex) {
 	}
 }
 
+// dropLostIndexes has those whose roots are missing or changed made again.
+func (t *Topic) dropLostIndexes(ctx context.Context) {
+	var sound []*wire.ArchiveIndex
+	if all(flat(inOrder(ctx, each(t.head.Indexes), lightest, func(ctx context.Context, x *wire.ArchiveIndex) ([]*wire.ArchiveIndex, error) {
+		if x.Root != nil {
+			if _, err := t.page(ctx, x, x.Root); isFault(err) {
+				return nil, nil
+			}
+		}
+		return []*wire.ArchiveIndex{x}, nil
+	})), func(x *wire.ArchiveIndex) { sound = append(sound, x) }) == nil {
+		t.head.Indexes = sound
+	}
+}
+
 // indexed counts the steps that have an index, or have expired.
 func (t *Topic) indexed() uint64 {
 	count := t.head.First

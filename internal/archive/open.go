@@ -29,7 +29,7 @@ type Opener struct {
 func (t *Topic) Opener(keys Keys) *Opener {
 	o, held := &Opener{topic: t, dictionaries: map[lane.DictionaryNumber]*packed.Dictionary{0: nil}}, slices.Clone(keys.Held)
 	for _, aid := range t.head.Aids {
-		if number, r := aidOf(aid.Query).dictionary, aid.Answer.GetReadership(); number > 0 {
+		if number, r := lane.DictionaryNumber(aid.Answer.GetDictionary().GetNumber()), aid.Answer.GetReadership(); number > 0 {
 			o.dictionaries[number] = packed.Load(number, aid.Answer.GetDictionary().GetBytes())
 		} else if int(keys.Member) < len(r.GetGenerations()) {
 			// The reader would take the topic's name from the cluster file, which may be older than the topic.
@@ -46,8 +46,15 @@ func (t *Topic) Opener(keys Keys) *Opener {
 }
 
 func (t *Topic) aid(id aidID) *wire.Attested {
-	if i := slices.IndexFunc(t.head.Aids, func(aid *wire.Attested) bool { return aidOf(aid.Query) == id }); i >= 0 && id != (aidID{}) {
-		return t.head.Aids[i]
+	for _, aid := range t.head.Aids {
+		// Brokers also attest refusals, and answers about other topics.
+		answered := aidID{dictionary: lane.DictionaryNumber(aid.Answer.GetDictionary().GetNumber())}
+		if aid.Query.GetReadership().GetEvent().GetTopic() == t.Config.Id {
+			answered.version = aid.Answer.GetReadership().GetLatestVersion()
+		}
+		if answered == id && id != (aidID{}) {
+			return aid
+		}
 	}
 	return nil
 }
@@ -66,6 +73,9 @@ func (o *Opener) Open(e lane.Event, origin lane.Origin) (plain lane.Event, key p
 		return nil, key, fmt.Errorf("%w: the event is encrypted, so give the profile of one of its readers", private.ErrNoReadingKey)
 	}
 	return o.reader.OpenAsked(o.topic.Cluster, e, origin, func(_ wire.TopicID, version uint64) (*wire.Readership, error) {
-		return o.topic.aid(aidID{version: version}).GetAnswer().GetReadership(), nil
+		if aid := o.topic.aid(aidID{version: version}); aid != nil {
+			return aid.Answer.Readership, nil
+		}
+		return nil, fmt.Errorf("%w: the archive does not know the readers that it names, but %w", private.ErrUnreadable, private.ErrForOthers)
 	})
 }

@@ -129,7 +129,6 @@ func moment(t int64) string { return utc(t).Format(time.RFC3339) }
 type terms func(*wire.ArchiveScheme) []entry
 
 func (s Selection) terms(t *Topic) terms {
-	encrypted := slices.ContainsFunc(t.head.Aids, func(aid *wire.Attested) bool { return aidOf(aid.Query).version > 0 })
 	return func(scheme *wire.ArchiveScheme) []entry {
 		if !hasField(scheme, s.Field) {
 			return nil
@@ -138,7 +137,7 @@ func (s Selection) terms(t *Topic) terms {
 		if t.lost.Len() > 0 {
 			terms = append(terms, lostTerm)
 		}
-		if !encrypted {
+		if !t.Config.Private && !slices.ContainsFunc(t.head.Aids, func(aid *wire.Attested) bool { return aidOf(aid.Query).version > 0 }) {
 			return terms
 		} else if secret := secretOf(scheme, t.name, s.Keys.Held); secret != nil {
 			return append(terms, term(secret, s.Field, s.Value), unopenedTerm)

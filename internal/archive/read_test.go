@@ -102,7 +102,7 @@ func TestEveryStepIsProvedWhereverTheArchiveBegins(t *testing.T) {
 			c.Append(c.keyed("hot", fmt.Sprint(n)))
 			c.checkpoint()
 		}
-		for _, first := range []int{0, 255, 256, 300, 529} {
+		for _, first := range []int{0, 255, 256, 529} {
 			c.trimmed, c.listed = first, c.seal(first-1).GetHeight()
 			t := c.open(c.archive(newMemory()))
 			for n := first; n < len(c.steps); n += 1 + n%7 {

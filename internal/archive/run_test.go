@@ -140,13 +140,30 @@ func TestAHeadIsMadeAgainFromTheStepsButNeverOverAnother(t *testing.T) {
 	})
 }
 
-func TestALostIndexIsMadeAgainWhenItIsMerged(t *testing.T) {
+func TestALostIndexIsMadeAgainAtAStartOrAMerge(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(10)
 		b := c.archive(newMemory())
-		delete(b.objects, topic+"/"+indexObject(c.open(b).head.Indexes[3], 0))
-		c.grow(10)
+		name := topic + "/" + indexObject(c.open(b).head.Indexes[3], 0)
+		delete(b.objects, name)
 		c.wantWhole(c.archive(b), 0)
+		c.grow(10)
+		b.write = sync.OnceValue(func() error {
+			delete(b.objects, name)
+			return nil
+		})
+		c.wantWhole(c.archive(b), 0)
+	})
+}
+
+func TestABucketThatIsEmptiedUnderARunningArchiverIsFilledAgain(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(stepsAhead + 1)
+		b := newMemory()
+		a, empty := c.archiver(b, 0), sync.OnceValue(func() error { return b.change(func() { clear(b.objects) }) })
+		a.Progress = func(Progress) { _ = empty() }
+		must(c, a.Run(c.Context()))
+		c.wantWhole(b, 0)
 	})
 }
 

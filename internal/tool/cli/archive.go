@@ -27,7 +27,7 @@ func (a *app) archive() *cobra.Command {
 }
 
 // archiveFlags say where an archive is, and whose signatures to believe.
-type archiveFlags struct{ url, cluster, s3 string }
+type archiveFlags struct{ url, cluster, s3, member string }
 
 func (f *archiveFlags) addS3(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.s3, "s3", "", "the `FILE` with the endpoint and keys of the S3 service (default $"+s3Variable+")")
@@ -38,16 +38,21 @@ func (f *archiveFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.cluster, "cluster", "", "the cluster `FILE` that the archive is checked against (default the profile's)")
 }
 
+func (f *archiveFlags) addWithMember(cmd *cobra.Command) {
+	f.add(cmd)
+	cmd.Flags().StringVar(&f.member, "archived-by", "", "refuse the archive unless this `MEMBER` has signed for it")
+}
+
 // instead has a command use an archive in place of the cluster, if it is given one.
 func (f *archiveFlags) instead(a *app, cmd *cobra.Command, do func(context.Context, *tallylog.Archive, []string) error) {
-	f.add(cmd)
+	f.addWithMember(cmd)
 	cmd.Flags().StringVar(&f.url, "archive", "", "use no cluster, but the archive at this `URL`: a folder or s3://BUCKET/PREFIX")
 	online := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *f == (archiveFlags{}) {
 			return online(cmd, args)
 		} else if f.url == "" {
-			return errors.New("--cluster and --s3 need --archive")
+			return errors.New("--cluster, --s3 and --archived-by need --archive")
 		}
 		return a.run(func(ctx context.Context, args []string) error {
 			opened, err := f.open(a)
@@ -68,7 +73,7 @@ func (f *archiveFlags) open(a *app) (*tallylog.Archive, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	return tallylog.OpenArchive(f.url, f.cluster, tallylog.WithS3(tallylog.S3(access)), tallylog.WithProfile(a.profilePath()))
+	return tallylog.OpenArchive(f.url, f.cluster, tallylog.WithS3(tallylog.S3(access)), tallylog.WithProfile(a.profilePath()), tallylog.ArchivedBy(f.member))
 }
 
 func (f *archiveFlags) bucket(url string) (bucket.Bucket, error) {
@@ -109,7 +114,7 @@ A bucket can show an old copy of a whole archive. So give --through, or look at 
 			return cmp.Or(a.print(report, report.print), exitWith(exitFailed, faults))
 		}),
 	}
-	flags.add(cmd)
+	flags.addWithMember(cmd)
 	cmd.Flags().Var(&through, "through", "fail unless the archive reaches this "+timeUsage)
 	return cmd
 }
@@ -169,11 +174,10 @@ If the target has its own head and keeps it, its archiver then takes the new ste
 
 func (a *app) archiveRestore() *cobra.Command {
 	var flags archiveFlags
-	var name string
 	cmd := &cobra.Command{
-		Use:     "restore URL FOLDER --member NAME",
+		Use:     "restore URL FOLDER --archived-by MEMBER",
 		Short:   "Fetch into a new folder the backup that archive run --backup keeps in S3",
-		Example: "  tallylog archive restore s3://bank-0/log /backups/tally --cluster cluster.toml --member bank-0",
+		Example: "  tallylog archive restore s3://bank-0/log /backups/tally --cluster cluster.toml --archived-by bank-0",
 		Args:    arguments(2),
 		RunE: a.run(func(ctx context.Context, args []string) error {
 			chain, _, err := config.LoadOffline(flags.cluster, a.profilePath())
@@ -185,7 +189,7 @@ func (a *app) archiveRestore() *cobra.Command {
 			} else if _, err := os.Lstat(args[1]); err == nil {
 				return badInputf("%s exists already", args[1])
 			}
-			member, err := blocking.MemberNamed(chain.Cluster(), name)
+			member, err := blocking.MemberNamed(chain.Cluster(), flags.member)
 			if err != nil {
 				return err
 			}
@@ -194,8 +198,8 @@ func (a *app) archiveRestore() *cobra.Command {
 			return archive.Restore(ctx, from, chain, member, filepath.Clean(args[1]), show)
 		}),
 	}
-	flags.add(cmd)
-	requiredFlag(cmd, &name, "member", "the `NAME` of the member whose archiver stored it")
+	flags.addWithMember(cmd)
+	require(cmd, "archived-by")
 	return cmd
 }
 
