@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -17,20 +18,28 @@ const (
 	block   = sha256.BlockSize
 	// slotSize has room for the padding, which also keeps the slots out of one set of the processor's cache.
 	slotSize = MaxRoom + block
-	// wideCost is how many blocks of one message take as long as one block of each slot.
-	wideCost = 5
+	// wideCost is how many blocks in pairs take as long as one block of each slot.
+	wideCost = 7
 )
 
-// Many hashes messages that do not depend on each other. With AVX-512 that takes a quarter of the time
-// that they would one by one. A sum is written at some time up to the next Flush.
+// Many hashes messages that do not depend on each other. That takes a third of the time that they would one by one
+// with AVX-512, and about half with the SHA extensions. A sum is written at some time up to the next Flush.
 type Many struct {
 	sums        [Width]*Hash
 	slots       [Width * slotSize]byte
 	state       [8][Width]uint32
-	at, end     [Width]uint32 // in slots, of what is left of each padded message
+	at, end     [Width]uint32 // in slots, of what is left of each padded message; an idle slot reads from 0
 	size        [Width]uint32
 	busy, fresh uint16
 }
+
+var (
+	initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
+	initialHash  = func() (h Hash) {
+		_, _ = binary.Encode(h[:], binary.BigEndian, initialState)
+		return h
+	}()
+)
 
 var spare = sync.Pool{New: func() any { return new(Many) }}
 
@@ -63,7 +72,7 @@ func (m *Many) Sum(sum *Hash, kind Kind, parts ...[]byte) {
 
 // Digest is Sum for a message that has no kind.
 func (m *Many) Digest(sum *Hash, message []byte) {
-	if len(message) > MaxRoom || !wide {
+	if len(message) > MaxRoom || !wide && !paired {
 		*sum = sha256.Sum256(message)
 	} else {
 		copy(m.Room(sum, len(message)), message)
@@ -72,10 +81,10 @@ func (m *Many) Digest(sum *Hash, message []byte) {
 
 // Room returns the place for a message of up to MaxRoom bytes. Fill all of it before the next call.
 func (m *Many) Room(sum *Hash, size int) []byte {
-	if !wide {
-		m.Flush()
-	} else if m.busy == math.MaxUint16 {
+	if m.busy == math.MaxUint16 && wide {
 		m.advance()
+	} else if m.busy == math.MaxUint16 {
+		m.Flush()
 	}
 	i := bits.TrailingZeros16(^m.busy) % Width
 	padded := m.slots[i*slotSize:][:slotSize:slotSize][:(size+8+block)&^(block-1)]
@@ -96,13 +105,45 @@ func (m *Many) Flush() {
 	for m.busy != 0 && wide && m.worthAdvancing() {
 		m.advance()
 	}
+	if paired && m.busy != 0 {
+		m.finishInPairs()
+	}
 	for ; m.busy != 0; m.busy &= m.busy - 1 {
 		i := bits.TrailingZeros16(m.busy)
 		*m.sums[i] = sha256.Sum256(m.slots[i*slotSize:][:m.size[i]])
 	}
+	clear(m.at[:])
 }
 
-// worthAdvancing reports whether finishing the messages together is quicker than starting each again alone.
+// finishInPairs starts each message again, and keeps two going.
+func (m *Many) finishInPairs() {
+	var states [2]Hash
+	var sums [2]*Hash
+	var at, left [2]uint32
+	for {
+		for k := range 2 {
+			if left[k] == 0 && m.busy != 0 {
+				i := uint32(bits.TrailingZeros16(m.busy)) % Width
+				states[k], sums[k], at[k], left[k] = initialHash, m.sums[i], i*slotSize, m.end[i]-i*slotSize
+				m.busy &= m.busy - 1
+			}
+		}
+		step := cmp.Or(min(left[0], left[1]), max(left[0], left[1]))
+		if step == 0 {
+			return
+		}
+		compressPair(&states, &m.slots[at[0]], &m.slots[at[1]], int(step/block))
+		for k := range 2 {
+			if left[k] > step {
+				at[k], left[k] = at[k]+step, left[k]-step
+			} else if left[k] > 0 {
+				*sums[k], at[k], left[k] = states[k], 0, 0
+			}
+		}
+	}
+}
+
+// worthAdvancing reports whether finishing the messages together is quicker than starting each again.
 func (m *Many) worthAdvancing() bool {
 	if m.busy == math.MaxUint16 {
 		return true
@@ -132,7 +173,7 @@ func (m *Many) advance() {
 			binary.BigEndian.PutUint64(sum[8:], uint64(s[2][i])<<32|uint64(s[3][i]))
 			binary.BigEndian.PutUint64(sum[16:], uint64(s[4][i])<<32|uint64(s[5][i]))
 			binary.BigEndian.PutUint64(sum[24:], uint64(s[6][i])<<32|uint64(s[7][i]))
-			m.at[i], m.busy = 0, m.busy&^(1<<i) // an idle slot reads the first, which is long enough for any step
+			m.at[i], m.busy = 0, m.busy&^(1<<i)
 		}
 	}
 }

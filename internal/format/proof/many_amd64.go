@@ -2,14 +2,14 @@
 
 package proof
 
-import "golang.org/x/sys/cpu"
+import "github.com/klauspost/cpuid/v2"
 
-var wide = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+// These say whether the processor can run compress, and compressPair.
+var wide, paired = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW), cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX)
 
-//nolint:unused // compress reads them
+//nolint:unused // the assembly reads them
 var (
 	bigEndian      = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12}
-	initialState   = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
 	roundConstants = [64]uint32{
 		0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
 		0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
@@ -27,3 +27,8 @@ var (
 //
 //go:noescape
 func compress(state *[8][Width]uint32, fresh uint16, base *byte, at *[Width]uint32, blocks int)
+
+// compressPair moves two states past one or more blocks each.
+//
+//go:noescape
+func compressPair(states *[2]Hash, first, second *byte, blocks int)

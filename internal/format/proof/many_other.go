@@ -2,8 +2,8 @@
 
 package proof
 
-var wide = false
+var wide, paired bool
 
-func compress(*[8][Width]uint32, uint16, *byte, *[Width]uint32, int) {
-	panic("proof: this processor hashes one message at a time")
-}
+func compress(*[8][Width]uint32, uint16, *byte, *[Width]uint32, int) { panic("proof: not wide") }
+
+func compressPair(*[2]Hash, *byte, *byte, int) { panic("proof: not paired") }

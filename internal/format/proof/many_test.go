@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -34,8 +35,10 @@ func checkMany(t *testing.T, sizes []int) {
 }
 
 func TestManyGivesTheSumsOfTheStandardLibrary(t *testing.T) {
-	defer func(was bool) { wide = was }(wide)
-	for _, wide = range []bool{wide, false} {
+	canWide, canPair := wide, paired
+	defer func() { wide, paired = canWide, canPair }()
+	for way := range 4 {
+		wide, paired = canWide && way&1 == 0, canPair && way&2 == 0
 		random := rand.New(rand.NewPCG(1, 1))
 		checkMany(t, random.Perm(MaxRoom+2*block))
 		for range 500 {
@@ -67,12 +70,14 @@ func BenchmarkMany(b *testing.B) {
 				*sum = sha256.Sum256(message)
 			}
 		})
-		b.Run(fmt.Sprint("together/", size), func(b *testing.B) {
-			m := NewMany()
-			defer m.Close()
-			for b.Loop() {
-				m.Digest(sum, message)
-			}
-		})
+		for _, wide = range slices.Compact([]bool{false, wide}) {
+			b.Run(fmt.Sprintf("wide=%v/%d", wide, size), func(b *testing.B) {
+				m := NewMany()
+				defer m.Close()
+				for b.Loop() {
+					m.Digest(sum, message)
+				}
+			})
+		}
 	}
 }
