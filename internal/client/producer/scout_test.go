@@ -90,3 +90,20 @@ func TestAGuestLeavesAHostileRelayThoughNoOtherIsWell(t *testing.T) {
 	last := s.send(nil)
 	c.Await("it has a quick result", 100*time.Millisecond, func() bool { return final(last) })
 }
+
+// Each step of a dial waits for a processor, so on a starved machine it takes far longer than the brokers' answer.
+func TestAStarvedProducerAllowsForItsOwnLateness(t *testing.T) {
+	c := start(t)
+	relay := c.Relay(1)
+	s := open(t, c, 1, "")
+	load(c, 100*time.Millisecond, s)
+	c.Cut(relay.Machine, s.machine)
+	starved := []*simhost.Process{s.process}
+	if stutter(c, 1500*time.Millisecond, 290*time.Millisecond, 10*time.Millisecond, starved, s); s.dials != 1 {
+		t.Errorf("it dialled %d relays in five turns", s.dials)
+	}
+	if stutter(c, 1500*time.Millisecond, 290*time.Millisecond, 10*time.Millisecond, starved, s); s.dials == 1 {
+		t.Error("it never left")
+	}
+	s.expectAllOnceInOrder()
+}

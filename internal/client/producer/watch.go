@@ -15,6 +15,8 @@ const (
 	// The worst wait fades over worstFades, however many results come meanwhile, and over at least 64 of them.
 	worstFades         = time.Second
 	minGrace, maxGrace = 50 * time.Millisecond, time.Second
+	// A dial and its first result wait for a processor about so often. Leaving would only add a handshake to that queue.
+	starvedTurns = 8
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -30,6 +32,7 @@ type watch struct {
 	worst   time.Duration                  // of those times, of late
 	heard   time.Time                      // when the relay last answered, or was dialled
 	came    time.Time                      // to this relay, which answers for no earlier wait
+	starved time.Duration                  // how late its own alarm has rung, of late
 	allowed time.Duration                  // the silence that the relay has asked for
 
 	// longest bounds the patience. It doubles once f+1 relays have been left for silence, since f may be liars.
@@ -52,7 +55,10 @@ type watch struct {
 
 func newWatch(r *route) *watch {
 	w := &watch{p: r.p, route: r, longest: maxPatience}
-	w.alarm = loop.NewAlarm(r.p.loop, w.check)
+	w.alarm = loop.NewAlarm(r.p.loop, func() {
+		w.starved = max(r.p.loop.Now().Sub(w.alarm.Due()), w.starved/2)
+		w.check()
+	})
 	return w
 }
 
@@ -96,7 +102,7 @@ func (w *watch) unexplained(sent time.Time) time.Duration {
 }
 
 func (w *watch) patience() time.Duration {
-	return min(max(2*w.typical.Mean, w.allowed, minPatience), w.longest)
+	return min(max(2*w.typical.Mean, w.allowed, minPatience, starvedTurns*w.starved), w.longest)
 }
 
 // noteSending takes it for an answer that more of the oldest batch has reached the relay. Another
