@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -18,14 +19,21 @@ const MaxEventBytes = MaxBytes - headerSize - MaxCursor
 // MaxEvents, MaxEventBytes and MaxCursor.
 type Builder struct {
 	bytes      []byte
+	draft      *[]byte // holds them until they are sealed
 	events     int
 	encrypted  bool // some event claims to be
 	dictionary lane.DictionaryNumber
 }
 
+// A batch's size is not known until it is sealed, so it grows in memory that is used again, up to maxDraft.
+const maxDraft = 256 << 10
+
+var drafts = sync.Pool{New: func() any { return new([]byte) }}
+
 // NewBuilder starts a batch with room for about size bytes of events.
 func NewBuilder(size int) *Builder {
-	return &Builder{bytes: make([]byte, headerSize, headerSize+size+MaxCursor)}
+	draft := drafts.Get().(*[]byte)
+	return &Builder{bytes: slices.Grow((*draft)[:0], headerSize+size+MaxCursor)[:headerSize], draft: draft}
 }
 
 // Add appends one event.
@@ -58,6 +66,11 @@ func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (
 	}
 	b.bytes = append(terms.Trailer.Append(b.bytes), terms.Cursor...)
 	terms.append(le.AppendUint32(b.bytes[:signatureSize], uint32(len(b.bytes))), b.events)
+	if cap(b.bytes) <= maxDraft {
+		*b.draft, b.bytes = b.bytes, slices.Clone(b.bytes)
+	}
+	drafts.Put(b.draft)
+	b.draft = nil
 	sealed, err := Parse(b.bytes)
 	if err != nil {
 		return nil, err
