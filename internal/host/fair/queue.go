@@ -10,9 +10,10 @@ import (
 // Queue keeps each member's items in order, and serves next the member that has
 // been served the fewest bytes, so a flood from one delays the others by one item.
 type Queue[T any] struct {
-	lines wire.PerMember[line[T]]
-	busy  []*line[T] // those with items, in the order of members
-	level int64      // bytes served to the member that went last, before it went
+	lines        wire.PerMember[line[T]]
+	busy         []*line[T] // those with items, in the order of members
+	items, bytes int        // of all, paused or not
+	level        int64      // bytes served to the member that went last, before it went
 }
 
 type line[T any] struct {
@@ -49,7 +50,7 @@ func (q *Queue[T]) PushDiluted(member wire.MemberID, item T, bytes, dilution int
 	// Idle time earns no credit.
 	l.served = max(l.served, q.level)
 	l.items = append(l.items, sized[T]{item, bytes})
-	l.bytes += bytes
+	l.bytes, q.bytes, q.items = l.bytes+bytes, q.bytes+bytes, q.items+1
 }
 
 // Pause keeps a member's items from being taken, for as long as paused is true.
@@ -74,6 +75,9 @@ func (q *Queue[T]) Len() (n int) {
 	return n
 }
 
+// Total counts all that waits, paused or not.
+func (q *Queue[T]) Total() (items, bytes int) { return q.items, q.bytes }
+
 // Members ranges over those that have items, with their bytes.
 func (q *Queue[T]) Members(yield func(wire.MemberID, int) bool) {
 	for _, l := range q.busy {
@@ -96,7 +100,7 @@ func (q *Queue[T]) Take(count, bytes int) []T {
 		}
 		l.items[0] = sized[T]{}
 		l.items = l.items[1:]
-		l.bytes -= first.bytes
+		l.bytes, q.bytes, q.items = l.bytes-first.bytes, q.bytes-first.bytes, q.items-1
 		q.level = l.served
 		l.served += int64(first.bytes) * l.dilution
 		taken = append(taken, first.item)
