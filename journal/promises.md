@@ -209,10 +209,10 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P125 | A paused lane has no owner and no commit, and skips nothing, but as P133 allows. No f members can pause a group that has another | guarantees.md, A paused lane | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
 | P126 | What a handler emits is appended if and only if its commit is accepted: once, in its lane's order, whichever members own the lane. A result's proof names its worker and inputs | guarantees.md, A result is appended exactly once; `Batch.Emit` | A committed event whose result is missing, doubled or out of order; a proof that names no commit of the ledger | `results-come-once` |
 | P127 | A topic with `only_from` takes only that group's results. Results that are too large get a smaller batch, or `ErrLimit` | guarantees.md, same; go-client.md, Emitting results | An event there with no inputs; a lane that stops though each event's results fit | Part, `results-come-once`: every event there is a result. Nobody tries to add another |
-| P131 | A cut divides every lane between the same two blocks, and is the same for every member. A later split only adds zeros | guarantees.md, A cut; `Client.Cut` | Two cuts for one time; an event on the wrong side | none |
-| P132 | `group wait` succeeds only once the group has committed all before the cut. A read or group with `--until` gets all those events and no later one, and such a group holds no later one back from retention | guarantees.md, same; operations.md, The end of the day | Success with an event uncommitted; an event missing, or from after the cut | none |
-| P133 | `group reject` needs a quorum, and passes only its event, even in a paused lane. No later owner is given it, and the ledger lists it with the approvers, unless the owner at the vote commits it first | guarantees.md, A vote passes only its event; `RejectEvent` | A neighbour skipped, or its result missing; the event in a later epoch's call; no entry | none |
-| P134 | With a dictionary, every reader, Kafka client, proof and export has the value that was sent, through splits, restarts and recoveries. A damaged value is unreadable for all, and listed as rejected | guarantees.md, Compression; go-client.md, Compression | Another value; a sound one called damaged; readers that differ | none |
+| P131 | A cut divides every lane between the same two blocks, and is the same for every member. A later split only adds zeros | guarantees.md, A cut; `Client.Cut` | Two cuts for one time; an event on the wrong side | Part, `own-groups-stop`: no split |
+| P132 | `group wait` succeeds only once the group has committed all before the cut. A read or group with `--until` gets all those events and no later one, and such a group holds no later one back from retention | guarantees.md, same; operations.md, The end of the day | Success with an event uncommitted; an event missing, or from after the cut | Part, `own-groups-stop`: a group with `--until` |
+| P133 | `group reject` needs a quorum, and passes only its event, even in a paused lane. No later owner is given it, and the ledger lists it with the approvers, unless the owner at the vote commits it first | guarantees.md, A vote passes only its event; `RejectEvent` | A neighbour skipped, or its result missing; the event in a later epoch's call; no entry | Part, `only-the-barred-is-passed`: no pause |
+| P134 | With a dictionary, every reader, Kafka client, proof and export has the value that was sent, through splits, restarts and recoveries. A damaged value is unreadable for all, and listed as rejected | guarantees.md, Compression; go-client.md, Compression | Another value; a sound one called damaged; readers that differ | Part, `participants-are-named`: readers, workers and a proof |
 | P135 | No value is compressed while its topic is private, and none unpacks to over 16 times its size or 1 MiB | The same | A private event whose length shows packing; a larger value | none |
 | P140 | Across a change of voters or of f, every other promise holds, no append fails, and no client of a remaining member restarts or needs a file | guarantees.md, Changes of voters | Any broken check in a run with `voters` | Part: every ordinary check, but no founder leaves |
 | P141 | With no other fault, such a change moves no remaining member's lane, and holds up acknowledgements for less than a second | guarantees.md, same | A move or a longer wait at a boundary | none |
@@ -225,7 +225,7 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 
 | # | Promise | Source | A record that breaks it | Audit |
 |---|---|---|---|---|
-| P150 | A worker that is behind sheds its busiest lanes within about 2 s, until it is two thirds full. Nobody is blamed, and no call is cut off. Lanes begin to return after 20 s to 5 minutes. A holder sheds none | go-client.md, Slow workers | A later move; a penalty or cancelled call for load; a recovered worker that stays idle | none |
+| P150 | A worker that is behind sheds its busiest lanes within about 2 s, until it is two thirds full. Nobody is blamed, and no call is cut off. Lanes begin to return after 20 s to 5 minutes. A holder sheds none | go-client.md, Slow workers | A later move; a penalty or cancelled call for load; a recovered worker that stays idle | Part, `slow-workers-shed`: within 15 s |
 | P151 | Producers leave a slow relay for one that is well, and stay if all are slow. A voter moves streams off a store that is much slower than a sibling | protocol.md, Streams, Between a voter and its stores | Acknowledgements that stay late for one such machine; producers that keep moving | none |
 | P152 | A leader makes way after a minute if a quorum find f+1 others at least 5 ms nearer. An heir must have voted for a minute, and twice as long for each term that it has lost | protocol.md, Changing the leader; sizing.md | A far leader that stays; a resignation on f brokers' word; a lead that keeps changing hands | none |
 | P153 | A client follows any number of changes of voters from its first file, given one honest broker at a known address, and at most f hostile among the voters that it knows | guarantees.md, Changes of voters | A stranded or misled client | none |
@@ -233,14 +233,15 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | P155 | A leaver's broker serves the others until they have all that it helped to order, and then stops by itself | members.md, Leaving | An event that only the leaver had; a broker that never stops | none |
 | P156 | An expulsion takes force at once, whatever else is pending. The member's votes, copies, sends and commits then count for nothing. Empty seats, banned voters and brokers that await keys number at most f | members.md, Expelling | An expulsion that waits; a threshold that counts that member; f+1 such seats | Part, `leavers-are-shut-out` |
 | P157 | Every numbered guarantee holds with any number of hostile participants beside f voters. None counts toward a threshold, approves anything, opens a stream or takes a backup | guarantees.md, Participants; members.md | Any breach that they cause; any such act | none |
-| P158 | A participant produces, reads and works as any member does, and its events and proofs name it. Admission and removal take force at once. A cluster admits 2,048 members in its life | members.md, Participants | A wrong name; an effect after removal; a refusal below that limit | none. The lab has `participants.toml`, with honest producers only |
+| P158 | A participant produces, reads and works as any member does, and its events and proofs name it. Admission and removal take force at once. A cluster admits 2,048 members in its life | members.md, Participants | A wrong name; an effect after removal; a refusal below that limit | Part, `participants-are-named`, `leavers-are-shut-out`: one participant |
 | P159 | Participants take nothing from a voter's share of a block or from anyone's sessions, and together get a bounded part of each relay and server. Each is sure of its turn, even under a hostile leader | guarantees.md, Participants; protocol.md, Blocks | A flood by participants that starves a voter's clients or another participant | none |
 | P160 | A participant that is over a rate waits, and one that is over a count is refused. Unless `may_stall` is set, participants' lateness is excused only if no member keeps up | members.md, Participants | Use past an allowance; participants that excuse each other's stalls | none |
-| P161 | A proof with a quorum's signatures outlasts f replacements or departures, and `verify` warns once it has fewer to spare. One that still holds can be renewed, even after retention. No false or lapsed one can | disputes.md; `Client.RenewProof` | A renewal that fails, alters the finding, or makes a bad proof good | none |
+| P161 | A proof with a quorum's signatures outlasts f replacements or departures, and `verify` warns once it has fewer to spare. One that still holds can be renewed, even after retention. No false or lapsed one can | disputes.md; `Client.RenewProof` | A renewal that fails, alters the finding, or makes a bad proof good | Part, `proofs-hold`, `participants-are-named`: renewals |
 | P162 | The scrub ends a pass within any retention of over a minute, but slows to 20 MiB/s while new events are held up | storage.md | Damage that outlasts a pass; history that expires unread while events are on time | none |
 | P163 | A broker serves while it refills, and `status` gives the time left. Refills and backups get at most half of a server's `send_bytes`, and less while new events are held up | operations.md; monitoring.md; settings.md | A refill that never ends, or makes new events late | Part, `acknowledged-is-stored`: not its pace |
 | P164 | An owner that is behind gets at least twice what is appended. Other reading starts at 8 MiB/s a server, and rises only while new events take under a quarter longer than usual | protocol.md, Delivery | A backlog that sources keep from shrinking; a replay that makes a group late | none |
-| P165 | Only a quorum deletes a topic, and only one that has no group. Its events go within a few minutes, and no other topic's do. Its name is never used again | commands.md, Proposing; `DeleteTopic` | A deletion under a group; an append after it; disks that stay held; another topic's loss | none |
+| P165 | Only a quorum deletes a topic, and only one that has no group. Its events go within a few minutes, and no other topic's do. Its name is never used again | commands.md, Proposing; `DeleteTopic` | A deletion under a group; an append after it; disks that stay held; another topic's loss | Part, `participants-are-named`: no append after it |
+| P166 | A member's own group needs no vote, voids no proposal and holds back no retention. No other member works in it or changes it. If retention overtakes it, it stops, and never skips | guarantees.md; operations.md, A member's own groups | A topic that it holds; a commit past a removed event; another member's join | Part, `own-groups-stop`: retention |
 
 ## Where the docs promise less than the brief, or than their own headline
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -17,11 +18,7 @@ func (j *judge) acknowledgedIsStored() {
 		for _, e := range stored.Events {
 			held[e.position()] = e.Sum
 		}
-		for _, a := range j.of[Answered] {
-			if a.Outcome == Done {
-				j.require(j.placed(a, held), "brokers %v lack send %d of %s at %v", stored.Brokers, a.Number, a.Session, a.Events)
-			}
-		}
+		j.allPlaced(held, math.MaxInt64, stored.Brokers)
 	}
 }
 
@@ -118,15 +115,11 @@ func (j *judge) exactCursor() {
 // onlyWhatWasSent: each event delivered has the member, key, value, headers and timestamp of one that was sent.
 func (j *judge) onlyWhatWasSent() {
 	sent := map[uint64]bool{}
-	for _, s := range j.of[Sent] {
-		for _, e := range s.Events {
-			sent[e.Sum] = true
-		}
+	for _, e := range eventsOf(j.of[Sent]) {
+		sent[e.Sum] = true
 	}
-	for _, d := range j.deliveries() {
-		for _, e := range d.Events {
-			j.require(sent[e.Sum], "%s got an event at %v that nobody sent", d.Who, e.position())
-		}
+	for d, e := range eventsOf(j.deliveries()) {
+		j.require(sent[e.Sum], "%s got an event at %v that nobody sent", d.Who, e.position())
 	}
 }
 
@@ -157,6 +150,15 @@ func (j *judge) refusedIsFinal() {
 	for _, a := range j.of[Answered] {
 		if a.Outcome == Refused || a.Outcome == Failed {
 			j.require(a.Outcome == Refused && !j.anyStored(j.sends[send{a.Session, a.Number}]), "send %d of %s: wrong answer %q", a.Number, a.Session, a.Note)
+		}
+	}
+}
+
+// laneByKey: an event is in the lane that Kafka's murmur2 gives for its key.
+func (j *judge) laneByKey() {
+	for _, e := range eventsOf(j.of[Sent]) {
+		for _, at := range j.places[e.Sum] {
+			j.require(at.lane == e.Lane, "an event whose key is of lane %d is at %v", e.Lane, at)
 		}
 	}
 }

@@ -62,12 +62,8 @@ func (r *run) keepBackups(ctx context.Context) error {
 // export returns the events of the backup that a profile opens, with the number of those that it does not.
 // The outcome is Done if the command exited with 0.
 func (r *run) export(topic, profile string) (Entry, error) {
-	encoded, err := json.Marshal(part{Role: piped, Args: []string{"recover", "export", topic, r.backupDir(), "--cluster", clusterDir(r.Dir).Cluster(), "--profile", profile}})
-	if err != nil {
-		return Entry{}, err
-	}
-	e := Entry{Outcome: Done}
-	printed, err := r.Command(string(encoded)).Output()
+	e, args := Entry{Outcome: Done}, []string{"recover", "export", topic, r.backupDir(), "--cluster", clusterDir(r.Dir).Cluster(), "--profile", profile}
+	printed, err := r.Command(part{Role: piped, Args: args}.encoded()).Output()
 	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
 		e.Outcome, e.Complaint = Failed, string(exit.Stderr)
 	} else if err != nil {
@@ -126,10 +122,6 @@ func (j *judge) backupsAreWhole() {
 			j.require(e.Offset == ends[e.Lane] && j.log[e.position()] == e.Sum, "%s has another event at %v than the brokers, or a gap before it", b.Note, e.position())
 			held[e.position()], ends[e.Lane] = e.Sum, e.Offset+1
 		}
-		for _, a := range j.of[Answered] {
-			if a.Outcome == Done && a.At < b.Began {
-				j.require(j.placed(a, held), "%s lacks send %d of %s", b.Note, a.Number, a.Session)
-			}
-		}
+		j.allPlaced(held, b.Began, b.Note)
 	}
 }

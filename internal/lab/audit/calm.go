@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -21,10 +22,7 @@ const (
 // inCalm does an operation while no other fault is in force but the liars, once the group is at rest.
 func inCalm(do func(*run, context.Context) error) func(*run, context.Context) error {
 	return func(r *run, ctx context.Context) error {
-		for _, role := range []role{admin, broker, store, relay, producer, worker, reader} {
-			r.turns[role].Lock()
-			defer r.turns[role].Unlock()
-		}
+		defer r.takeTurns(admin, broker, store, relay, producer, worker, reader)()
 		if err := inTurn(ctx, r.awaitWhole, r.awaitFlow, r.awaitRest); err != nil {
 			return err
 		}
@@ -111,17 +109,111 @@ func (j *judge) lanesKeepFlowing() {
 		}
 	}
 	for _, f := range j.of[Flowed] {
-		for _, s := range j.of[Sent] {
-			for _, e := range s.Events {
-				if f.Began < s.At && s.At < f.At && slices.Contains(f.Lanes, e.Lane) {
-					at, ever := handled[e.Sum]
-					if !ever { // its session was given up, or will be
-						at = max(s.At, j.answers[send{s.Session, s.Number}].At)
-					}
-					took := time.Duration(at - s.At)
-					j.require(took <= flowBound, "an event of lane %d took %v while %s", e.Lane, took.Round(time.Millisecond), f.Note)
+		for s, e := range eventsOf(j.of[Sent]) {
+			if f.Began < s.At && s.At < f.At && slices.Contains(f.Lanes, e.Lane) {
+				at, ever := handled[e.Sum]
+				if !ever { // its session was given up, or will be
+					at = max(s.At, j.answers[send{s.Session, s.Number}].At)
 				}
+				took := time.Duration(at - s.At)
+				j.require(took <= flowBound, "an event of lane %d took %v while %s", e.Lane, took.Round(time.Millisecond), f.Note)
 			}
+		}
+	}
+}
+
+// weatherOutages freezes f+1 honest voters for a long while, and then freezes and kills every voter and store. The workers are left alone.
+func (r *run) weatherOutages(ctx context.Context) error {
+	for _, o := range []struct {
+		what     string
+		nodes    []*node
+		do, undo func(*node) error
+		lasts    time.Duration
+	}{
+		{"frozen voters", r.honest[:faulty+1], (*node).freeze, (*node).thaw, longPause},
+		{"frozen servers", r.all(broker, store), (*node).freeze, (*node).thaw, longestFault},
+		{"dead servers", r.all(broker, store), (*node).kill, (*node).start, longestFault},
+	} {
+		weathered := Entry{Kind: Weathered, Height: r.height(ctx), Note: o.what}
+		if err := each(o.nodes, o.do); err != nil {
+			return err
+		}
+		began := now()
+		pause(ctx, o.lasts)
+		r.note(Entry{Kind: Outage, Began: began, Note: o.what})
+		if err := inTurn(ctx, toEach(o.nodes, o.undo), r.awaitFlow, r.awaitWhole); err != nil {
+			return err
+		}
+		pause(ctx, longestFault) // the stall age
+		if err := r.awaitRest(ctx); err != nil {
+			return err
+		}
+		weathered.Number = r.height(ctx)
+		r.note(weathered)
+	}
+	return nil
+}
+
+// height is the greatest that an honest broker has decided.
+func (r *run) height(ctx context.Context) (height uint64) {
+	for _, b := range r.honestStatus(ctx) {
+		height = max(height, b.Height)
+	}
+	return height
+}
+
+// outagesCostNoLane: no lane is taken from a live worker during or after an outage.
+func (j *judge) outagesCostNoLane() {
+	for _, w := range j.of[Weathered] {
+		j.require(0 < w.Height && w.Height < w.Number, "the outage by %s lies between the heights %d and %d", w.Note, w.Height, w.Number)
+		for _, m := range j.history.Moves {
+			if w.Height < m.Height && m.Height <= w.Number {
+				j.require(m.Cause == tallylog.CauseBalance, "an outage by %s cost worker %d lane %d, for %s", w.Note, m.Previous, m.Lane, m.Cause)
+			}
+		}
+	}
+}
+
+// pauseClients freezes every client but one producer and one worker for longer than a request lives.
+// Agreement is held up for a moment first, so that they have requests out, and the answers wait in their sockets.
+func (r *run) pauseClients(ctx context.Context) error {
+	paused := slices.Concat(r.nodes[producer][1:producers], r.nodes[worker][1:], r.nodes[reader])
+	voters := r.honest[:faulty+1]
+	before, err := r.awaitDescription(ctx)
+	if err := errors.Join(err, each(voters, (*node).freeze)); err != nil {
+		return err
+	}
+	pause(ctx, retryPause)
+	if err := errors.Join(each(paused, (*node).freeze), each(voters, (*node).thaw), r.awaitFlow(ctx)); err != nil {
+		return err
+	}
+	flowed := Entry{Kind: Flowed, Began: now(), Note: "the other workers' lanes moved"}
+	pause(ctx, longPause)
+	after, err := r.awaitDescription(ctx)
+	if err != nil {
+		return errors.Join(err, each(paused, (*node).thaw))
+	}
+	for i, l := range after.Lanes {
+		if l.Epoch == before.Lanes[i].Epoch {
+			flowed.Lanes = append(flowed.Lanes, l.Lane)
+		}
+	}
+	r.note(flowed)
+	r.note(Entry{Kind: Paused, Group: after, Note: r.nodes[worker][0].who()})
+	if err := each(paused, (*node).thaw); err != nil {
+		return err
+	}
+	isThief := func(n *node) bool { return n.Profile != "" }
+	return r.awaitWork(ctx, slices.DeleteFunc(paused, isThief), "its pause")
+}
+
+// silentOwnersLoseLanes: after a long pause, the one worker that was spared has the only session, and every lane.
+func (j *judge) silentOwnersLoseLanes() {
+	for _, e := range j.of[Paused] {
+		j.require(len(e.Group.Workers) == 1, "after all but one were silent for %v, the workers were %+v", longPause, e.Group.Workers)
+		for _, l := range e.Group.Lanes {
+			j.require(slices.ContainsFunc(e.Group.Workers, func(w tallylog.GroupWorker) bool { return w.ID == l.Owner && w.Name == e.Note }),
+				"%+v is not with the only worker that was heard for %v", l, longPause)
 		}
 	}
 }

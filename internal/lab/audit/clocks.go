@@ -65,9 +65,7 @@ func (r *run) stepClocks(ctx context.Context) error {
 	if err := errors.Join(step(farAhead, r.nodes[broker]), r.awaitDate(ctx, farAhead), r.awaitFlow(ctx), step(0, nil), r.awaitDate(ctx, 0)); err != nil {
 		return err
 	}
-	topic, err := obtain(ctx, "the topic to be described", func(ctx context.Context) ([]tallylog.LaneRange, error) {
-		return r.client.DescribeTopic(ctx, devnet.Topic)
-	})
+	topic, err := describe(ctx, r.client.DescribeTopic, devnet.Topic)
 	for _, l := range topic {
 		e.Number += l.Start
 	}

@@ -61,11 +61,7 @@ func (e *errand) pipe(ctx context.Context, cmd *exec.Cmd) (pipeline, error) {
 func (e *errand) logPath() string { return part{Dir: e.Dir, Role: role(e.topic)}.flag(".log") }
 
 func (e *errand) pipeTallylog(ctx context.Context, member int, args ...string) (pipeline, error) {
-	encoded, err := json.Marshal(part{Role: piped, Args: append(args, "--profile", clusterDir(e.Dir).MemberProfile(member))})
-	if err != nil {
-		return pipeline{}, err
-	}
-	return e.pipe(ctx, e.Command(string(encoded)))
+	return e.pipe(ctx, e.Command(part{Role: piped, Args: append(args, "--profile", clusterDir(e.Dir).MemberProfile(member))}.encoded()))
 }
 
 // succeeded waits for the command's end, and reports whether its exit code was 0.
@@ -173,15 +169,11 @@ func (j *judge) commandsKeepLinesWhole() {
 		j.require(uint64(len(j.log)) == e.Number, "%s exited with 0 at %d lines of %d", e.Note, len(j.log), e.Number)
 	}
 	taken := map[uint64]bool{}
-	for _, f := range j.of[Fetched] {
-		for _, e := range f.Events {
-			taken[e.Sum] = taken[e.Sum] || f.Note == "--group"
-			j.require(len(j.places[e.Sum]) > 0, "consume %s passed on a line that is no event", f.Note)
-		}
+	for f, e := range eventsOf(j.of[Fetched]) {
+		taken[e.Sum] = taken[e.Sum] || f.Note == "--group"
+		j.require(len(j.places[e.Sum]) > 0, "consume %s passed on a line that is no event", f.Note)
 	}
-	for _, c := range j.history.Ledger {
-		for offset := c.From; offset < c.To; offset++ {
-			j.require(taken[j.log[position{c.Lane, offset}]], "consume committed offset %d, which nobody took", offset)
-		}
-	}
+	j.eachCredit(j.history.Ledger, func(_ tallylog.LedgerEntry, at position) {
+		j.require(taken[j.log[at]], "consume committed %v, which nobody took", at)
+	})
 }

@@ -41,16 +41,21 @@ func (e *errand) setUp(ctx context.Context, lanes int) error {
 	return errors.Join(e.createTopic(ctx, e.topic, "--lanes", strconv.Itoa(lanes)), e.createGroup(ctx, e.topic, e.topic))
 }
 
-// hire gives a name to a new client of a member.
-func (e *errand) hire(ctx context.Context, name string, member int, options ...tallylog.Option) (user, error) {
-	client, err := tallylog.Dial(ctx, clusterDir(e.Dir).MemberProfile(member), append(options, tallylog.OnLie(e.run.accuse))...)
+// dial returns a client that lasts as long as the errand. That reads only files, and without its own the audit cannot run.
+func (e *errand) dial(profile string, options ...tallylog.Option) *tallylog.Client {
+	client, err := tallylog.Dial(context.Background(), profile, append(options, tallylog.OnLie(e.run.accuse))...)
 	if err != nil {
-		return user{}, err
+		panic(err)
 	}
 	e.clients = append(e.clients, client)
-	u := user{part: part{Role: role(name), Seed: e.Seed}, diary: e.diary, client: client, member: devnet.MemberName(member)}
-	u.who = name
-	return u, nil
+	return client
+}
+
+// hire gives a name to a new client of a member.
+func (e *errand) hire(name string, member int, options ...tallylog.Option) user {
+	u := user{part: part{Role: role(name), Seed: e.Seed}, diary: e.diary, member: devnet.MemberName(member)}
+	u.who, u.client = name, e.dial(clusterDir(e.Dir).MemberProfile(member), options...)
+	return u
 }
 
 // begin runs a user's work or read until it ends or the errand does.
@@ -64,12 +69,13 @@ type outbox struct {
 	producer *tallylog.Producer
 	session  string
 	number   uint64
+	last     []tallylog.Position // of the last row
 }
 
 func (u user) openOutbox(ctx context.Context) (*outbox, error) {
 	return obtain(ctx, u.who+" to open", func(ctx context.Context) (*outbox, error) {
 		p, opened, err := u.open(ctx)
-		return &outbox{u, p, opened.Session, opened.Number}, err
+		return &outbox{user: u, producer: p, session: opened.Session, number: opened.Number}, err
 	})
 }
 
@@ -92,9 +98,8 @@ func (o *outbox) send(ctx context.Context, rows, padding int) (err error) {
 		queue = append(queue, awaited{o.number, pending})
 	}
 	for _, a := range queue {
-		var positions []tallylog.Position
-		positions, err = a.pending.Wait(ctx)
-		o.answer(o.session, a.number, positions, err)
+		o.last, err = a.pending.Wait(ctx)
+		o.answer(o.session, a.number, o.last, err)
 	}
 	return err
 }
@@ -103,7 +108,7 @@ func (o *outbox) send(ctx context.Context, rows, padding int) (err error) {
 func (r *run) awaitCommitted(ctx context.Context, client *tallylog.Client, group string) error {
 	return await(ctx, group+" to commit every event", func(ctx context.Context) bool {
 		info, err := client.DescribeGroup(ctx, group)
-		return err == nil && !slices.ContainsFunc(info.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End })
+		return err == nil && reached(info, info)
 	})
 }
 
@@ -111,9 +116,7 @@ func (r *run) awaitCommitted(ctx context.Context, client *tallylog.Client, group
 func (e *errand) noteLog(ctx context.Context, client *tallylog.Client, sums func([]tallylog.Record) []Event, topics ...string) error {
 	stored := Entry{Kind: Stored, Brokers: indexes(e.nodes[broker])}
 	for _, topic := range topics {
-		records, err := obtain(ctx, topic+" to be read", func(ctx context.Context) ([]tallylog.Record, error) {
-			return collect(client.Read(ctx, tallylog.Span{Topic: topic, UntilEnd: true}))
-		})
+		records, err := gather(ctx, client.Read, tallylog.Span{Topic: topic, UntilEnd: true})
 		if err != nil {
 			return err
 		}

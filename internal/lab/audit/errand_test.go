@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // newErrandStory is the ordinary story as an errand's, with the entries that only errands have.
@@ -59,6 +60,17 @@ func newErrandStory(o Operation) *story {
 		s.add("results", Entry{Kind: Emitted, Events: []Event{{0, 0, 12}, {0, 1, 11}, {0, 2, 13}}})
 		c := s.entries["history"].Ledger[1]
 		s.add("trace", Entry{Kind: Traced, Events: []Event{{0, 1, 11}}, Inputs: &tallylog.ProvenInputs{Worker: c.Worker, Lane: c.Lane, From: c.From, To: c.To}})
+	case Closing:
+		s.add("late send", Entry{Kind: Overstepped, Outcome: Refused})
+		s.add("size", Entry{Kind: Retained, Retention: &operator.TopicRetention{KeptBytes: 12 << 10}})
+		s.add("proof", Entry{Kind: Proved, Events: []Event{{0, 0, 11}}})
+		s.add("cut", Entry{Kind: Divided, Ends: []uint64{1, 1}})
+		s.add("day", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {1, 0, 12}}})
+		s.add("idle", Entry{Kind: Trimmed, Outcome: Refused})
+		s.add("vote", Entry{Kind: Barred, Events: []Event{{}}})
+		s.entries["reject a0"].Outcome, s.entries["history"].Rejections[0].Approvers = Failed, "a,b,c,d,e"
+	case Slow:
+		s.addCalm()
 	case Narrow:
 		delete(s.entries, "answer 3")
 	}
@@ -134,6 +146,25 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 			"a proof names no inputs":      func(r record) { r["trace"].Inputs = nil },
 			"a proof names another lane":   func(r record) { r["trace"].Events[0].Sum = 12 },
 			"a proof names another worker": func(r record) { r["trace"].Inputs.Worker++ },
+		},
+		"participants-are-named": {
+			"an event names another member": func(r record) { r["read"].Events[0].Sum = 99 },
+			"nothing is compressed":         func(r record) { r["size"].Retention.KeptBytes = 3 * plainBytes },
+			"a deleted topic takes a send":  func(r record) { r["late send"].Outcome = Done },
+			"a renewed proof does not hold": func(r record) { r["proof"].Events = nil },
+		},
+		"only-the-barred-is-passed": {
+			"another event is passed": func(r record) { r["vote"].Events[0].Offset = 1 },
+			"too few voted":           func(r record) { r["history"].Rejections[0].Approvers = "a,b,c,d" },
+			"it is not listed":        func(r record) { r["history"].Rejections = r["history"].Rejections[1:] },
+		},
+		"own-groups-stop": {
+			"one passes its cut":    func(r record) { r["cut"].Ends[1] = 0 },
+			"one stops short of it": func(r record) { r["cut"].Ends[0] = 2 },
+			"an idle one goes on":   func(r record) { r["idle"].Outcome = "" },
+		},
+		"slow-workers-shed": {
+			"a lane stays late": func(r record) { r["flow"].Lanes, r["call a1"].Began = []int{1}, int64(time.Minute) },
 		},
 		"narrow-links-pass": {
 			"a send never ends":      func(r record) { r["answer 2"].Outcome = Unknown },

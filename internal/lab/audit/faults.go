@@ -69,7 +69,9 @@ func (s saboteur) repeat(ctx context.Context, faults []fault, over *atomic.Bool)
 			if over.Load() || !pause(ctx, s.while()/2) {
 				return ctx.Err()
 			}
-			if err := s.inTurnOf(s.role, func() error { return fault(s, ctx) }); err != nil {
+			release := s.takeTurns(s.role)
+			err := fault(s, ctx)
+			if release(); err != nil {
 				return err
 			}
 		}
@@ -206,10 +208,7 @@ func (r *run) catchUp(ctx context.Context) error {
 		behind.Number += l.End - l.Committed
 	}
 	defer r.note(behind)
-	return errors.Join(each(r.nodes[worker], (*node).start), await(ctx, "the group to catch up", func(ctx context.Context) bool {
-		group := r.describe(ctx)
-		return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < before.Lanes[l.Lane].End })
-	}))
+	return errors.Join(each(r.nodes[worker], (*node).start), await(ctx, "the group to catch up", func(ctx context.Context) bool { return reached(r.describe(ctx), before) }))
 }
 
 // damage flips a bit every 64 KiB in about a third of a folder's files, other than votes.

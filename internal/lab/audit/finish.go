@@ -40,18 +40,15 @@ func (r *run) fenceProducers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		u := user{part: n.part, diary: r.diary, client: client}
-		return errors.Join(await(ctx, n.name()+" to reopen", func(ctx context.Context) bool {
-			_, _, err := u.open(ctx)
-			return err == nil
-		}), client.Close())
+		_, err = user{part: n.part, diary: r.diary, client: client}.openOutbox(ctx)
+		return errors.Join(err, client.Close())
 	})
 }
 
 func (r *run) awaitDrained(ctx context.Context) error {
 	return await(ctx, "the group to commit every event", func(ctx context.Context) bool {
 		group := r.describe(ctx)
-		return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End })
+		return reached(group, group)
 	})
 }
 

@@ -123,8 +123,4 @@ func (f forger) try(ctx context.Context, t trick) Outcome {
 }
 
 // forgeriesFail: the cluster accepts no trick. The other checks show that none reached the ledger.
-func (j *judge) forgeriesFail() {
-	for _, e := range j.of[Forged] {
-		j.require(e.Outcome == Refused, "%s was accepted", e.Note)
-	}
-}
+func (j *judge) forgeriesFail() { j.allRefused(Forged) }

@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -87,39 +88,50 @@ func (j *judge) oneOwner() {
 }
 
 // commitWasHandled: the ledger credits each offset once, to an epoch in which the handler
-// settled or rejected it. It lists each such rejection, and each commit that a worker was told of.
+// settled or rejected it, or a quorum voted to. It lists each such rejection, and each commit that a worker was told of.
 func (j *judge) commitWasHandled() {
 	type delivery struct {
 		position
 		epoch uint64
 	}
 	outcomes := map[delivery]Outcome{}
-	for _, h := range j.of[Handled] {
-		for _, e := range h.Events {
-			if h.Outcome == Done || h.Outcome == Rejected && e.Offset == h.Number {
-				outcomes[delivery{e.position(), h.Fence.Epoch}] = h.Outcome
-			}
+	for h, e := range eventsOf(j.of[Handled]) {
+		if h.Outcome == Done || h.Outcome == Rejected && e.Offset == h.Number {
+			outcomes[delivery{e.position(), h.Fence.Epoch}] = h.Outcome
 		}
 	}
 	listed := map[delivery]bool{}
 	for _, r := range j.history.Rejections {
-		listed[delivery{position{r.Lane, r.Offset}, r.Epoch}] = true
-	}
-	committed, credits := map[int]uint64{}, map[tallylog.Commit]bool{}
-	for _, c := range j.history.Ledger {
-		j.require(c.From == committed[c.Lane] && c.To > c.From, "lane %d was committed from %d to %d after %d", c.Lane, c.From, c.To, committed[c.Lane])
-		committed[c.Lane] = c.To
-		credits[tallylog.Commit{Worker: c.Worker, Lane: c.Lane, Epoch: c.Epoch, From: c.From, To: c.To}] = true
-		for offset := c.From; offset < c.To; offset++ {
-			d := delivery{position{c.Lane, offset}, c.Epoch}
-			j.require(outcomes[d] != "" && (outcomes[d] == Rejected) == listed[d], "%+v is committed: handled %q, listed as rejected %t", d, outcomes[d], listed[d])
+		d := delivery{position{r.Lane, r.Offset}, r.Epoch}
+		barred := slices.ContainsFunc(j.of[Barred], func(e Entry) bool { return e.Events[0].position() == d.position })
+		if listed[d] = true; barred && len(strings.Split(r.Approvers, ",")) >= members-faulty {
+			outcomes[d] = Rejected
 		}
 	}
+	credits := map[tallylog.Commit]bool{}
+	committed := j.eachCredit(j.history.Ledger, func(c tallylog.LedgerEntry, at position) {
+		credits[tallylog.Commit{Worker: c.Worker, Lane: c.Lane, Epoch: c.Epoch, From: c.From, To: c.To}] = true
+		d := delivery{at, c.Epoch}
+		j.require(outcomes[d] != "" && (outcomes[d] == Rejected) == listed[d], "%+v is committed: handled %q, listed as rejected %t", d, outcomes[d], listed[d])
+	})
 	j.require(maps.Equal(committed, j.ends), "the ledger ends at %v, and the lanes at %v", committed, j.ends)
 	for _, e := range j.of[Committed] {
 		told := tallylog.Commit{Worker: e.Worker, Lane: e.Fence.Lane, Epoch: e.Fence.Epoch, From: e.Fence.Offset, To: e.Number}
 		j.require(credits[told], "%s was told of %+v, which the ledger lacks", e.Who, told)
 	}
+}
+
+// eachCredit requires that a ledger credit each offset once, from 0 on. It returns where it ends in each lane.
+func (j *judge) eachCredit(ledger []tallylog.LedgerEntry, visit func(tallylog.LedgerEntry, position)) map[int]uint64 {
+	committed := map[int]uint64{}
+	for _, c := range ledger {
+		j.require(c.From == committed[c.Lane] && c.To > c.From, "%+v is a commit from %d to %d, after %d", c.HistoryEntry, c.From, c.To, committed[c.Lane])
+		committed[c.Lane] = c.To
+		for offset := c.From; offset < c.To; offset++ {
+			visit(c, position{c.Lane, offset})
+		}
+	}
+	return committed
 }
 
 // resumeAtCommit: an owner starts where earlier epochs' commits ended, and passes over only what it has rejected.
@@ -304,4 +316,25 @@ func restingCounts(g *tallylog.GroupInfo) map[uint64]int {
 		counts[l.Owner]++
 	}
 	return counts
+}
+
+// oneMap: a version of the group has one set of workers, owners, epochs and moves, and versions never fall.
+func (j *judge) oneMap() {
+	var last Entry
+	for _, d := range j.of[Described] {
+		if last.Group != nil && last.At < d.Began {
+			j.require(d.Group.Version >= last.Group.Version, "version %d was described after %d", d.Group.Version, last.Group.Version)
+		}
+		if last.Group != nil && d.Group.Version == last.Group.Version {
+			j.require(sameMap(last.Group, d.Group), "version %d was described as %+v and as %+v", d.Group.Version, last.Group, d.Group)
+		}
+		last = d
+	}
+}
+
+func sameMap(a, b *tallylog.GroupInfo) bool {
+	return slices.EqualFunc(a.Workers, b.Workers, func(a, b tallylog.GroupWorker) bool { return a.ID == b.ID }) &&
+		slices.EqualFunc(a.Lanes, b.Lanes, func(a, b tallylog.GroupLane) bool {
+			return a.Owner == b.Owner && a.Epoch == b.Epoch && a.Moving == b.Moving
+		})
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/tallyway/tallylog"
@@ -18,49 +19,21 @@ type Verdict struct {
 	Violations []string
 }
 
-// runs are the kinds of run that a check can judge. Retention takes the history that most need.
-type runs int
+// These stand for every run, and for every one whose disks were not filled.
+const anyRun, ordinary Kind = "any", "ordinary"
 
-const (
-	ordinary runs = 1 << iota
-	fullDisks
-	upgraded
-	recovered
-	retained
-	revoked
-	remade
-	forged
-	clocksStepped
-	closed
-	rekeyed
-	bridged
-	stripped
-	paused
-	awaitedWork
-	flowed
-	weathered
-	backedUp
-	leftBy
-)
-
-// signs are the entries that show an operation to have been done.
-var signs = map[Kind]runs{
-	Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade,
-	Forged: forged, Stepped: clocksStepped, Closed: closed, Rekeyed: rekeyed, Bridged: bridged,
-	Stripped: stripped, Paused: paused, Awaited: awaitedWork, Flowed: flowed, Weathered: weathered, BackedUp: backedUp, Left: leftBy,
-}
-
+// checks each judge the runs that have an entry of some kind. Retention on full disks takes the history that most need.
 var checks = []struct {
 	name string
 	run  func(*judge)
-	runs runs
+	sign Kind
 }{
-	{"progress", (*judge).progress, ordinary | fullDisks},
+	{"progress", (*judge).progress, anyRun},
 	{"acknowledged-is-stored", (*judge).acknowledgedIsStored, ordinary},
-	{"one-order", (*judge).oneOrder, ordinary | fullDisks},
-	{"stored-once-in-order", (*judge).storedOnceInOrder, ordinary | fullDisks},
-	{"exact-cursor", (*judge).exactCursor, ordinary | fullDisks},
-	{"only-what-was-sent", (*judge).onlyWhatWasSent, ordinary | fullDisks},
+	{"one-order", (*judge).oneOrder, anyRun},
+	{"stored-once-in-order", (*judge).storedOnceInOrder, anyRun},
+	{"exact-cursor", (*judge).exactCursor, anyRun},
+	{"only-what-was-sent", (*judge).onlyWhatWasSent, anyRun},
 	{"enough-copies", (*judge).enoughCopies, ordinary},
 	{"one-owner", (*judge).oneOwner, ordinary},
 	{"commit-was-handled", (*judge).commitWasHandled, ordinary},
@@ -68,32 +41,32 @@ var checks = []struct {
 	{"fewest-moves", (*judge).fewestMoves, ordinary},
 	{"clean-handoff", (*judge).cleanHandoff, ordinary},
 	{"no-quorum-no-write", (*judge).noQuorumNoWrite, ordinary},
-	{"refused-is-final", (*judge).refusedIsFinal, ordinary | fullDisks},
-	{"never-stale", (*judge).neverStale, ordinary | fullDisks},
+	{"refused-is-final", (*judge).refusedIsFinal, anyRun},
+	{"never-stale", (*judge).neverStale, anyRun},
 	{"catch-up-first", (*judge).catchUpFirst, ordinary},
 	{"proofs-hold", (*judge).proofsHold, ordinary},
-	{"only-liars-accused", (*judge).onlyLiarsAccused, ordinary | fullDisks},
-	{"full-disks-drain", (*judge).fullDisksDrain, fullDisks},
-	{"upgrade-carries-over", (*judge).upgradeCarriesOver, upgraded},
-	{"recovery-is-called-for", (*judge).recoveryIsCalledFor, recovered},
-	{"topics-kept-apart", (*judge).topicsKeptApart, retained},
-	{"revoked-is-shut-out", (*judge).revokedIsShutOut, revoked},
-	{"remade-group-is-another", (*judge).remadeGroupIsAnother, remade},
-	{"forgeries-fail", (*judge).forgeriesFail, forged},
-	{"clocks-remove-nothing", (*judge).clocksRemoveNothing, clocksStepped},
-	{"only-readers-read", (*judge).onlyReadersRead, closed},
-	{"old-keys-are-shut-out", (*judge).oldKeysAreShutOut, rekeyed},
-	{"leavers-are-shut-out", (*judge).leaversAreShutOut, leftBy},
-	{"kafka-gets-the-log", (*judge).kafkaGetsTheLog, bridged},
-	{"clients-go-on", (*judge).clientsGoOn, ordinary | fullDisks},
-	{"lane-by-key", (*judge).laneByKey, ordinary | fullDisks},
-	{"one-map", (*judge).oneMap, ordinary | fullDisks},
-	{"rejections-stay-proved", (*judge).rejectionsStayProved, stripped},
-	{"silent-owners-lose-lanes", (*judge).silentOwnersLoseLanes, paused},
-	{"clients-come-back", (*judge).clientsComeBack, awaitedWork},
-	{"lanes-keep-flowing", (*judge).lanesKeepFlowing, flowed},
-	{"outages-cost-no-lane", (*judge).outagesCostNoLane, weathered},
-	{"backups-are-whole", (*judge).backupsAreWhole, backedUp},
+	{"only-liars-accused", (*judge).onlyLiarsAccused, anyRun},
+	{"full-disks-drain", (*judge).fullDisksDrain, Filled},
+	{"upgrade-carries-over", (*judge).upgradeCarriesOver, Upgraded},
+	{"recovery-is-called-for", (*judge).recoveryIsCalledFor, Recovered},
+	{"topics-kept-apart", (*judge).topicsKeptApart, Retained},
+	{"revoked-is-shut-out", (*judge).revokedIsShutOut, Revoked},
+	{"remade-group-is-another", (*judge).remadeGroupIsAnother, Made},
+	{"forgeries-fail", (*judge).forgeriesFail, Forged},
+	{"clocks-remove-nothing", (*judge).clocksRemoveNothing, Stepped},
+	{"only-readers-read", (*judge).onlyReadersRead, Closed},
+	{"old-keys-are-shut-out", (*judge).oldKeysAreShutOut, Rekeyed},
+	{"leavers-are-shut-out", (*judge).leaversAreShutOut, Left},
+	{"kafka-gets-the-log", (*judge).kafkaGetsTheLog, Bridged},
+	{"clients-go-on", (*judge).clientsGoOn, anyRun},
+	{"lane-by-key", (*judge).laneByKey, anyRun},
+	{"one-map", (*judge).oneMap, anyRun},
+	{"rejections-stay-proved", (*judge).rejectionsStayProved, Stripped},
+	{"silent-owners-lose-lanes", (*judge).silentOwnersLoseLanes, Paused},
+	{"clients-come-back", (*judge).clientsComeBack, Awaited},
+	{"lanes-keep-flowing", (*judge).lanesKeepFlowing, Flowed},
+	{"outages-cost-no-lane", (*judge).outagesCostNoLane, Weathered},
+	{"backups-are-whole", (*judge).backupsAreWhole, BackedUp},
 }
 
 // errandChecks need only the entries of their errand.
@@ -114,6 +87,10 @@ var errandChecks = []struct {
 	{"paused-lanes-stand", (*judge).pausedLanesStand, Split},
 	{"keys-open-no-more", (*judge).keysOpenNoMore, Holders},
 	{"results-come-once", (*judge).resultsComeOnce, Results},
+	{"participants-are-named", (*judge).participantsAreNamed, Closing},
+	{"only-the-barred-is-passed", (*judge).commitWasHandled, Closing},
+	{"own-groups-stop", (*judge).ownGroupsStop, Closing},
+	{"slow-workers-shed", (*judge).slowWorkersShed, Slow},
 }
 
 type position struct {
@@ -151,18 +128,9 @@ func Judge(record []Entry) []Verdict {
 		parts[e.Errand] = append(parts[e.Errand], e)
 	}
 	j := index(parts[""])
-	kind := ordinary
-	if len(j.of[Filled]) > 0 {
-		kind = fullDisks
-	}
-	for sign, operation := range signs {
-		if len(j.of[sign]) > 0 {
-			kind |= operation
-		}
-	}
 	var verdicts []Verdict
 	for _, check := range checks {
-		if check.runs&kind == 0 {
+		if !j.shows(check.sign) {
 			continue
 		}
 		j.verdict = &Verdict{Check: check.name}
@@ -184,6 +152,10 @@ func Judge(record []Entry) []Verdict {
 		verdicts = append(verdicts, *j.verdict)
 	}
 	return verdicts
+}
+
+func (j *judge) shows(sign Kind) bool {
+	return sign == anyRun || sign == ordinary && len(j.of[Filled]) == 0 || len(j.of[sign]) > 0
 }
 
 func index(record []Entry) *judge {
@@ -229,6 +201,33 @@ func (j *judge) require(holds bool, format string, args ...any) {
 	j.verdict.Judged++
 	if !holds && len(j.verdict.Violations) < maxViolations {
 		j.verdict.Violations = append(j.verdict.Violations, fmt.Sprintf(format, args...))
+	}
+}
+
+// allRefused is for entries that tell of something which must not be allowed.
+func (j *judge) allRefused(kind Kind) {
+	for _, e := range j.of[kind] {
+		j.require(e.Outcome == Refused, "%s %s %v: a call that is not allowed ended as %s", kind, e.Note, e.Brokers, e.Outcome)
+	}
+}
+
+// eventsOf yields each event of some entries, with its entry.
+func eventsOf(entries []Entry) iter.Seq2[*Entry, Event] {
+	return func(yield func(*Entry, Event) bool) {
+		for i := range entries {
+			if slices.ContainsFunc(entries[i].Events, func(e Event) bool { return !yield(&entries[i], e) }) {
+				return
+			}
+		}
+	}
+}
+
+// allPlaced requires that a log have each send that was acknowledged before a time, where its answer said.
+func (j *judge) allPlaced(log map[position]uint64, before int64, holder any) {
+	for _, a := range j.of[Answered] {
+		if a.Outcome == Done && a.At < before {
+			j.require(j.placed(a, log), "send %d of %s is not at %v in %v", a.Number, a.Session, a.Events, holder)
+		}
 	}
 }
 

@@ -338,9 +338,9 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 		}
 		for name, doctor := range doctorings[check.name] {
 			s := newStory()
-			if check.runs == fullDisks {
+			if check.sign == Filled {
 				s = newFullStory()
-			} else if check.runs&ordinary == 0 {
+			} else if check.sign != ordinary && check.sign != anyRun {
 				s = newOperatedStory()
 			}
 			doctor(s.entries)

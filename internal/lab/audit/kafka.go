@@ -1,9 +1,12 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -59,13 +62,11 @@ func (r *run) useKafka(ctx context.Context) (err error) {
 		if first == nil {
 			first = group
 		}
-		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < first.Lanes[l.Lane].End })
+		return err == nil && reached(group, first)
 	}); err != nil {
 		return err
 	}
-	ledger, err := obtain(ctx, "the Kafka group's ledger", func(ctx context.Context) ([]tallylog.LedgerEntry, error) {
-		return collect(r.client.Ledger(ctx, tallylog.HistoryFilter{Group: kafkaName}))
-	})
+	ledger, err := gather(ctx, r.client.Ledger, tallylog.HistoryFilter{Group: kafkaName})
 	r.note(Entry{Kind: Bridged, Ledger: ledger})
 	return err
 }
@@ -111,20 +112,69 @@ func (r *run) fetchWith(client *kgo.Client) func(context.Context) {
 // kafkaGetsTheLog: Kafka consumers get the log's events, and their group commits each offset once, after one of them got it.
 func (j *judge) kafkaGetsTheLog() {
 	fetched := map[position]bool{}
-	for _, f := range j.of[Fetched] {
-		for _, e := range f.Events {
-			fetched[e.position()] = true
-			j.require(j.log[e.position()] == e.Sum, "a Kafka consumer got another event at %v than the brokers hold", e.position())
-		}
+	for _, e := range eventsOf(j.of[Fetched]) {
+		fetched[e.position()] = true
+		j.require(j.log[e.position()] == e.Sum, "a Kafka consumer got another event at %v than the brokers hold", e.position())
 	}
 	for _, bridged := range j.of[Bridged] {
-		committed := map[int]uint64{}
-		for _, c := range bridged.Ledger {
-			j.require(c.From == committed[c.Lane], "Kafka consumers committed lane %d from %d after %d", c.Lane, c.From, committed[c.Lane])
-			committed[c.Lane] = c.To
-			for offset := c.From; offset < c.To; offset++ {
-				j.require(fetched[position{c.Lane, offset}], "no Kafka consumer got %v, which is committed", position{c.Lane, offset})
+		j.eachCredit(bridged.Ledger, func(_ tallylog.LedgerEntry, at position) {
+			j.require(fetched[at], "no Kafka consumer got %v, which is committed", at)
+		})
+	}
+}
+
+// outlastKcat has an idempotent librdkafka producer send through a kill of the gateway, and an outage that outlasts its records' life.
+func (e *errand) outlastKcat(ctx context.Context) (err error) {
+	gateway, frozen := e.newGateway(), e.honest[:faulty+1]
+	if err := errors.Join(e.setUp(ctx, 4), gateway.start()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, gateway.kill()) }()
+	// With -E, it goes on while no broker answers.
+	p, err := e.pipe(ctx, exec.Command("kcat", "-P", "-E", "-b", e.gateway, "-t", e.topic, "-K", ":",
+		"-X", "partitioner=murmur2_random", "-X", "enable.idempotence=true", "-X", fmt.Sprint("message.timeout.ms=", 2*longestFault.Milliseconds())))
+	if err != nil {
+		return err
+	}
+	var number uint64
+	sendFor := func(d time.Duration) step {
+		return func(ctx context.Context) error {
+			for end := time.Now().Add(d); time.Now().Before(end) && pause(ctx, 2*kafkaPause); {
+				number++
+				value := fmt.Appendf(nil, "%0200d", number) // long enough for kcat not to sit on many
+				e.note(Entry{Kind: Sent, Producer: e.topic, Number: number, Events: []Event{{Sum: lineSum(value)}}})
+				if _, err := fmt.Fprintf(p.in, "account-%d:%s\n", number%20, value); err != nil {
+					return fmt.Errorf("kcat has ended: %w", err)
+				}
 			}
+			return nil
 		}
+	}
+	err = inTurn(ctx, sendFor(sendPatience), func(context.Context) error { return errors.Join(gateway.kill(), gateway.start()) }, sendFor(longestFault),
+		toEach(frozen, (*node).freeze), sendFor(longPause))
+	err = errors.Join(err, each(frozen, (*node).thaw), e.awaitFlow(ctx), sendFor(longestFault)(ctx), p.in.Close())
+	_ = p.Wait() // it fails if any record did
+	said, unread := os.ReadFile(e.logPath())
+	e.note(Entry{Kind: Exited, Number: uint64(bytes.Count(said, []byte("Delivery failed")))})
+	return errors.Join(err, unread, e.noteLog(ctx, e.client, receivedLines, e.topic))
+}
+
+// kafkaStoresOnce: no record is stored twice or behind a later one, and no more are missing than the producer said had failed.
+func (j *judge) kafkaStoresOnce() {
+	j.onlyWhatWasSent()
+	var missing uint64
+	ends := map[int]uint64{}
+	for _, s := range j.of[Sent] {
+		places := j.places[s.Events[0].Sum]
+		j.require(len(places) <= 1, "record %d is stored at %v", s.Number, places)
+		if len(places) == 0 {
+			missing++
+			continue
+		}
+		j.require(places[0].offset >= ends[places[0].lane], "record %d at %v overtook an earlier one", s.Number, places[0])
+		ends[places[0].lane] = places[0].offset + 1
+	}
+	for _, e := range j.of[Exited] {
+		j.require(missing <= e.Number && len(j.log) > 0, "%d records are missing, and %d were said to have failed", missing, e.Number)
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
@@ -20,8 +23,7 @@ const busyMember = 1
 // changeKeys gives one member a new reading key and CA while its programs run, and replaces all the keys of another.
 // Each has a certificate that is left behind.
 func (r *run) changeKeys(ctx context.Context) error {
-	r.turns[admin].Lock()
-	defer r.turns[admin].Unlock()
+	defer r.takeTurns(admin)()
 	for i, m := range []int{busyMember, r.outsider().Member} {
 		change := []step{r.changeCA, r.replaceKeys}[i]
 		e, folder := Entry{Kind: Rekeyed, Began: now(), Brokers: []int{m}}, clusterDir(r.Dir).Member(m)
@@ -35,18 +37,12 @@ func (r *run) changeKeys(ctx context.Context) error {
 		); err != nil {
 			return err
 		}
-		topic, err := obtain(ctx, "the height", func(ctx context.Context) (blocking.Outline, error) {
-			return blocking.Of(r.client).CurrentOutline(ctx, devnet.Topic)
-		})
+		topic, err := describe(ctx, blocking.Of(r.client).CurrentOutline, devnet.Topic)
 		if err != nil {
 			return err
 		}
 		e.Height = topic.Lanes.Height
-		e.Outcome, err = r.denied(ctx, filepath.Join(left, "left.toml"), func(ctx context.Context, c *tallylog.Client) error {
-			_, err := c.OpenProducer(ctx, "left")
-			return err
-		})
-		if err != nil {
+		if e.Outcome, err = denied(ctx, filepath.Join(left, "left.toml"), ""); err != nil {
 			return err
 		}
 		r.note(e)
@@ -54,20 +50,33 @@ func (r *run) changeKeys(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) command(args ...string) step {
-	return func(context.Context) error { return r.tallylog(args...) }
+// makeKeys makes a participant's if the node has no address.
+func (r *run) makeKeys(n *node, folder string) step {
+	kind := "--address=" + n.address
+	if n.address == "" {
+		kind = "--no-broker"
+	}
+	return r.command("setup", "init", "--fingerprint", blocking.Of(r.client).Cluster().ID.String(), "--dir", folder, "--name", devnet.MemberName(n.Member), kind)
+}
+
+func (r *run) issueClient(folder string) step {
+	return r.command("cert", "issue", "client", "--dir", folder, "--roles", "producer,worker,reader,admin")
+}
+
+func (r *run) changeReadingKey(m int) step {
+	return func(ctx context.Context) error {
+		folder := clusterDir(r.Dir).Member(m)
+		card := filepath.Join(folder, member.CardFile)
+		var own config.Card
+		return errors.Join(r.tallylog("setup", "reading-key", "--dir", folder), config.Read(card, &own),
+			r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return bytes.Equal(c.Members[m].ReadingKey, own.ReadingKey) }, "member", "reading-keys", card))
+	}
 }
 
 // changeCA follows docs/private-topics.md and docs/keys.md.
 func (r *run) changeCA(ctx context.Context) error {
 	folder := clusterDir(r.Dir).Member(busyMember)
 	card := filepath.Join(folder, member.CardFile)
-	propose := func(wanted func(tallylog.MemberInfo, config.Card) bool, args ...string) step {
-		return func(ctx context.Context) error {
-			var own config.Card
-			return errors.Join(config.Read(card, &own), r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return wanted(c.Members[busyMember], own) }, args...))
-		}
-	}
 	renew := func(context.Context) error {
 		certificates, err := filepath.Glob(filepath.Join(folder, "*.crt"))
 		for _, path := range certificates {
@@ -75,21 +84,16 @@ func (r *run) changeCA(ctx context.Context) error {
 		}
 		return errors.Join(err, r.handToStores(busyMember, "broker.crt"))
 	}
-	return inTurn(ctx, r.command("setup", "reading-key", "--dir", folder),
-		propose(func(m tallylog.MemberInfo, own config.Card) bool { return bytes.Equal(m.ReadingKey, own.ReadingKey) }, "member", "reading-keys", card),
-		r.command("setup", "new-ca", "--dir", folder),
-		propose(func(m tallylog.MemberInfo, _ config.Card) bool { return m.FormerCA != nil }, "member", "change-ca", card),
+	return inTurn(ctx, r.changeReadingKey(busyMember), r.command("setup", "new-ca", "--dir", folder),
+		r.proposal(func(c *tallylog.ClusterInfo) bool { return c.Members[busyMember].FormerCA != nil }, "member", "change-ca", card),
 		r.exportWith(busyMember, card, nil), renew,
-		propose(func(m tallylog.MemberInfo, _ config.Card) bool { return m.FormerCA == nil }, "member", "retire-ca", devnet.MemberName(busyMember)),
+		r.proposal(func(c *tallylog.ClusterInfo) bool { return c.Members[busyMember].FormerCA == nil }, "member", "retire-ca", devnet.MemberName(busyMember)),
 	)
 }
 
 // replaceKeys follows docs/setup.md, and keeps the data folders. The liars may stop the cluster until the broker is back.
 func (r *run) replaceKeys(ctx context.Context) error {
-	r.turns[broker].Lock()
-	defer r.turns[broker].Unlock()
-	r.turns[store].Lock()
-	defer r.turns[store].Unlock()
+	defer r.takeTurns(broker, store)()
 	n, fresh := r.outsider(), filepath.Join(r.Dir, "new-keys")
 	servers, card := append(r.storesOf(n), n), filepath.Join(fresh, member.CardFile)
 	install := func(context.Context) (err error) {
@@ -98,14 +102,7 @@ func (r *run) replaceKeys(ctx context.Context) error {
 		}
 		return errors.Join(err, r.handToStores(n.Member, "broker.key"), r.handToStores(n.Member, "broker.crt"))
 	}
-	known, err := config.LoadCluster(clusterDir(r.Dir).Cluster())
-	if err != nil {
-		return err
-	}
-	return inTurn(ctx, r.awaitWhole,
-		r.command("setup", "init", "--fingerprint", known.Cluster.ID.String(), "--dir", fresh, "--name", devnet.MemberName(n.Member), "--address", n.address),
-		r.command("cert", "issue", "client", "--dir", fresh, "--roles", "producer,worker,reader,admin"),
-		r.exportWith(n.Member, card, []string{"member", "replace", card}),
+	return inTurn(ctx, r.awaitWhole, r.makeKeys(n, fresh), r.issueClient(fresh), r.exportWith(n.Member, card, []string{"member", "replace", card}),
 		toEach(servers, (*node).kill), install, toEach(servers, (*node).start), r.awaitWhole,
 	)
 }
@@ -156,8 +153,59 @@ func copyFile(path, folder string) error {
 }
 
 // oldKeysAreShutOut: a certificate of a CA that was retired or replaced opens nothing. The other checks show that all else went on.
-func (j *judge) oldKeysAreShutOut() {
-	for _, e := range j.of[Rekeyed] {
-		j.require(e.Outcome == Refused, "member %v's old CA still counts", e.Brokers)
+func (j *judge) oldKeysAreShutOut() { j.allRefused(Rekeyed) }
+
+const stolenName = "stolen"
+
+// castThieves adds a producer and a worker that share a certificate of an honest member.
+func (r *run) castThieves() error {
+	m := r.honest[0].Member
+	folder := clusterDir(r.Dir).Member(m)
+	for _, role := range []role{producer, worker} {
+		thief := *r.nodes[role][0]
+		thief.Index, thief.Member, thief.Profile = len(r.nodes[role]), m, filepath.Join(folder, stolenName+".toml")
+		r.nodes[role] = append(r.nodes[role], &thief)
+	}
+	return r.tallylog("cert", "issue", stolenName, "--dir", folder, "--roles", "producer,worker")
+}
+
+// revoke ends the thieves' key once they have used it, and then gives them a renewed certificate. They never stop trying.
+func (r *run) revoke(ctx context.Context) error {
+	thief := r.nodes[producer][producers]
+	folder := clusterDir(r.Dir).Member(thief.Member)
+	certificate := filepath.Join(folder, stolenName+".crt")
+	if err := await(ctx, "the stolen key to be used", func(ctx context.Context) bool {
+		list, _ := r.client.Producers(ctx, devnet.MemberName(thief.Member))
+		return slices.ContainsFunc(list, func(p tallylog.ProducerInfo) bool { return p.Name == thief.name() && len(p.Cursor) > 0 })
+	}); err != nil {
+		return err
+	}
+	if err := persist(r.tallylog, "cert", "revoke", certificate, "--profile", clusterDir(r.Dir).MemberProfile(thief.Member))(ctx); err != nil {
+		return err
+	}
+	r.note(Entry{Kind: Revoked})
+	return r.tallylog("cert", "renew", certificate, "--dir", folder)
+}
+
+func byThief(e Entry) bool {
+	return strings.HasPrefix(e.Who, fmt.Sprint(producer, "-", producers, ".")) || strings.HasPrefix(e.Who, fmt.Sprint(worker, "-", workers, "."))
+}
+
+// revokedIsShutOut: once a revocation is acknowledged, nothing that is begun under the key is opened, appended or committed.
+func (j *judge) revokedIsShutOut() {
+	for _, revocation := range j.of[Revoked] {
+		for _, e := range slices.Concat(j.of[Opened], j.of[Sent], j.of[Handled]) {
+			switch {
+			case !byThief(e):
+			case e.Kind == Opened:
+				j.require(e.Began < revocation.At, "%s opened a session with a revoked key", e.Who)
+			case e.Kind == Sent:
+				j.require(e.At < revocation.At || !j.anyStored(e), "send %d of %s was made with a revoked key, and is stored", e.Number, e.Session)
+			default:
+				j.require(e.Began < revocation.At || !slices.ContainsFunc(j.history.Ledger, func(c tallylog.LedgerEntry) bool {
+					return tenure{c.Lane, c.Epoch} == tenureOf(e.Fence) && c.To > e.Fence.Offset
+				}), "%s committed %+v with a revoked key", e.Who, e.Fence)
+			}
+		}
 	}
 }

@@ -61,6 +61,11 @@ func (p part) name() string {
 	return fmt.Sprint(p.Role, "-", p.Index)
 }
 
+func (p part) encoded() string {
+	text, _ := json.Marshal(p) // it has only plain values
+	return string(text)
+}
+
 // flag is the path of a file whose presence does something to the process.
 func (p part) flag(suffix string) string { return filepath.Join(p.Dir, p.name()+suffix) }
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -43,6 +44,8 @@ const (
 	Split      Operation = "split"
 	Results    Operation = "results"
 	Voters     Operation = "voters"
+	Closing    Operation = "closing"
+	Slow       Operation = "slow"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -55,11 +58,13 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Split: asErrand(Split, (*errand).splitTopic),
 	Kcat:  inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 	Results: asErrand(Results, (*errand).emitResults), Voters: (*run).changeVoters,
+	Closing: asErrand(Closing, (*errand).closeDay), Slow: inCalm(asErrand(Slow, (*errand).slowWorker)),
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
 var apartFrom = map[Operation][]Operation{
 	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers}, Results: {Loss, Restore},
+	Closing: {Voters, Privacy},
 }
 
 // Operations lists them all.
@@ -116,6 +121,17 @@ func runCommand(args []string) {
 	os.Exit(cli.Main())
 }
 
+func (r *run) command(args ...string) step {
+	return func(context.Context) error { return r.tallylog(args...) }
+}
+
+// persist repeats a command until it succeeds.
+func persist(run func(...string) error, args ...string) step {
+	return func(ctx context.Context) error {
+		return await(ctx, fmt.Sprint(args, " to succeed"), func(context.Context) bool { return run(args...) == nil })
+	}
+}
+
 // govern runs a command with the approvals of every member.
 func (r *run) govern(args ...string) error {
 	return r.tallylog(append(args, "--profile", clusterDir(r.Dir).Profile(), "--timeout", (2 * longestFault).String())...)
@@ -153,6 +169,11 @@ func (r *run) configure(ctx context.Context, wanted func(*tallylog.ClusterInfo) 
 	})
 }
 
+func (r *run) proposal(wanted func(*tallylog.ClusterInfo) bool, args ...string) step {
+	return func(ctx context.Context) error { return r.configure(ctx, wanted, args...) }
+}
+
+// createTopic makes one lane, open to all, unless the flags say otherwise.
 func (r *run) createTopic(ctx context.Context, name string, flags ...string) error {
 	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return topicOf(c, name) != nil }, append([]string{"topic", "create", name, "--lanes", "1", "--writers", "*", "--readers", "*"}, flags...)...)
 }
@@ -183,4 +204,23 @@ func obtain[T any](ctx context.Context, what string, ask func(context.Context) (
 		return answer, fmt.Errorf("%w: %w", err, unanswered)
 	}
 	return answer, nil
+}
+
+// gather is obtain for a list.
+func gather[Q, T any](ctx context.Context, list func(context.Context, Q) iter.Seq2[T, error], question Q) ([]T, error) {
+	return obtain(ctx, fmt.Sprintf("the answer to %+v", question), func(ctx context.Context) ([]T, error) { return collect(list(ctx, question)) })
+}
+
+// describe is obtain for a topic or a group.
+func describe[T any](ctx context.Context, ask func(context.Context, string) (T, error), name string) (T, error) {
+	return obtain(ctx, name+" to be described", func(ctx context.Context) (T, error) { return ask(ctx, name) })
+}
+
+func prove(ctx context.Context, client *tallylog.Client, topic string, lane int, offset uint64) ([]byte, error) {
+	return obtain(ctx, "a proof from "+topic, func(ctx context.Context) ([]byte, error) { return client.Prove(ctx, topic, lane, offset) })
+}
+
+// reached reports whether a group, which may be nil, has committed all that its topic had at some description.
+func reached(group, then *tallylog.GroupInfo) bool {
+	return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < then.Lanes[l.Lane].End })
 }

@@ -2,12 +2,10 @@ package audit
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -27,11 +25,7 @@ type node struct {
 }
 
 func (n *node) start() error {
-	encoded, err := json.Marshal(n.part)
-	if err != nil {
-		return err
-	}
-	process, err := devnet.Start(n.command(string(encoded)), filepath.Join(n.Dir, n.name()+".log"))
+	process, err := devnet.Start(n.command(n.encoded()), n.flag(".log"))
 	if err == nil {
 		n.process = process
 	}
@@ -40,38 +34,31 @@ func (n *node) start() error {
 
 // kill fails if the process had ended by itself, or by another's signal.
 func (n *node) kill() error {
-	process := n.process
-	if process == nil {
-		return nil
-	}
-	n.process = nil
-	_ = process.Signal(os.Kill) // Wait tells
-	return n.endedBy(process.Wait(), os.Kill)
+	return n.end(func(p *devnet.Process) { _ = p.Signal(os.Kill) }, os.Kill) // Wait tells
 }
 
-func (n *node) endedBy(err error, signals ...os.Signal) error {
-	var exit *exec.ExitError
-	if errors.As(err, &exit) && (slices.Contains(signals, os.Signal(exit.Sys().(syscall.WaitStatus).Signal())) || n.misled() && exit.ExitCode() == 1) {
+// stop ends the process in good order, and fails if it crashed, then or before. One that is still starting dies of the signal.
+func (n *node) stop() error {
+	return n.end(func(p *devnet.Process) { devnet.Stop(p) }, nil, syscall.SIGTERM, os.Kill)
+}
+
+// end is given the signals that the process may die of, and nil if it may exit with 0.
+func (n *node) end(how func(*devnet.Process), signals ...os.Signal) error {
+	process := n.process
+	if n.process = nil; process == nil {
+		return nil
+	}
+	how(process)
+	err := process.Wait()
+	exit, failed := errors.AsType[*exec.ExitError](err)
+	if err == nil && slices.Contains(signals, nil) ||
+		failed && (slices.Contains(signals, os.Signal(exit.Sys().(syscall.WaitStatus).Signal())) || n.misled() && exit.ExitCode() == 1) {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
 }
 
 func (n *node) misled() bool { return n.Role == broker && slices.Contains(n.Lies, fatalLie) }
-
-// stop ends the process in good order, and fails if it crashed, then or before. One that is still starting dies of the signal.
-func (n *node) stop() error {
-	process := n.process
-	if process == nil {
-		return nil
-	}
-	n.process = nil
-	devnet.Stop(process)
-	if err := process.Wait(); err != nil {
-		return n.endedBy(err, syscall.SIGTERM, os.Kill)
-	}
-	return nil
-}
 
 func each(nodes []*node, do func(*node) error) error {
 	failures := make([]error, len(nodes))
@@ -93,6 +80,10 @@ func inTurn(ctx context.Context, steps ...step) error {
 		}
 	}
 	return nil
+}
+
+func steps(all ...step) step {
+	return func(ctx context.Context) error { return inTurn(ctx, all...) }
 }
 
 func toEach(nodes []*node, do func(*node) error) step {

@@ -10,10 +10,12 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
-// proveAny asks for a proof of some event or, one time in four, of a rejected one.
+// proveAny asks for a proof of some event or, one time in four, of a rejected one. It renews the run's first proof each time.
 func (r *run) proveAny(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, longestFault)
 	defer cancel()
@@ -34,6 +36,11 @@ func (r *run) proveAny(ctx context.Context) {
 		return // as in an outage
 	}
 	r.noteProof(proof, l.Lane, offset, l.Committed)
+	if r.saved == nil {
+		r.saved, r.savedAt = proof, position{l.Lane, offset}
+	} else if renewed, err := r.client.RenewProof(ctx, r.saved); err == nil || final(err) {
+		r.noteProof(renewed, r.savedAt.lane, r.savedAt.offset, 0)
+	}
 }
 
 func (r *run) noteProof(proof []byte, lane int, offset, committed uint64) {
@@ -121,10 +128,8 @@ func (r *run) proveLies(ctx context.Context) error {
 // its send and now, and its commit and rejection as the ledger has them.
 func (j *judge) proofsHold() {
 	sentAt := map[uint64]int64{}
-	for _, s := range j.of[Sent] {
-		for _, e := range s.Events {
-			sentAt[e.Sum] = s.At
-		}
+	for s, e := range eventsOf(j.of[Sent]) {
+		sentAt[e.Sum] = s.At
 	}
 	for _, p := range j.of[Proved] {
 		at := position{p.Fence.Lane, p.Fence.Offset}
@@ -159,5 +164,41 @@ func (j *judge) onlyLiarsAccused() {
 		for _, a := range j.of[Accused] {
 			j.require(slices.Contains(cast.Brokers, a.Brokers[0]) && a.Outcome == Done, "%s accused broker %d, and the liars are %v. %s", a.Who, a.Brokers[0], cast.Brokers, a.Note)
 		}
+	}
+}
+
+const provedRejections = 3
+
+// proveRejections proves some rejected events. As anyone could, it then cuts out of each proof all that tells of the rejection.
+func (r *run) proveRejections(ctx context.Context) error {
+	rejections, err := gather(ctx, r.client.Rejected, tallylog.HistoryFilter{Group: devnet.Group})
+	for _, rejected := range rejections[max(0, len(rejections)-provedRejections):] {
+		file, err := prove(ctx, r.client, devnet.Topic, rejected.Lane, rejected.Offset)
+		if err != nil {
+			return err
+		}
+		r.noteProof(file, rejected.Lane, rejected.Offset, rejected.Offset+1)
+		proof, _, err := dispute.Decode(file)
+		if err != nil {
+			return err
+		}
+		proof.Requests = nil
+		proof.Records = slices.DeleteFunc(proof.Records, func(page *wire.Attested) bool { return page.Query.GetRecords().GetKind() == wire.GroupRecord_REJECTION })
+		cut := Entry{Kind: Stripped, Fence: tallylog.Fence{Lane: rejected.Lane, Offset: rejected.Offset}}
+		if finding, err := tallylog.Verify(clusterDir(r.Dir).Cluster(), dispute.EncodeEvent(proof)); err == nil {
+			cut.Rejections = finding.Event.Rejections
+			for _, c := range finding.Event.Commits {
+				cut.Ledger = append(cut.Ledger, c.LedgerEntry)
+			}
+		}
+		r.note(cut)
+	}
+	return err
+}
+
+// rejectionsStayProved: no proof of a rejected event can be cut down to show its commit alone.
+func (j *judge) rejectionsStayProved() {
+	for _, e := range j.of[Stripped] {
+		j.require(len(e.Rejections) > 0 || len(e.Ledger) == 0, "the rejected event at %+v verifies as plainly committed", e.Fence)
 	}
 }

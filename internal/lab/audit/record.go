@@ -63,7 +63,7 @@ const (
 	Found       Kind = "found"       // a value of the session that Began to open then can be read in the file in Note
 	Rekeyed     Kind = "rekeyed"     // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
 	Left        Kind = "left"        // Brokers have left the cluster, and Outcome is that of a call by a client of theirs
-	Fetched     Kind = "fetched"     // Events, from a Kafka consumer
+	Fetched     Kind = "fetched"     // Events, from a Kafka consumer, a command or a second group
 	Bridged     Kind = "bridged"     // Ledger of the Kafka consumers' group
 	Added       Kind = "added"       // the store in Note was listed
 	Drained     Kind = "drained"     // the store in Note was unlisted after Began, and was safe to stop by At
@@ -84,6 +84,8 @@ const (
 	BackedUp    Kind = "backed up"   // Events that the backup in Note exported, whose last whole run Began then; Outcome, and any Complaint
 	Emitted     Kind = "emitted"     // Events: all that a topic of results held at the end
 	Traced      Kind = "traced"      // Inputs that the proof of the result in Events names
+	Barred      Kind = "barred"      // the members were to vote that the group pass Events
+	Divided     Kind = "divided"     // Ends of the lanes at one time
 	Examined    Kind = "examined"    // Status, after a wait in vain
 	Hung        Kind = "hung"        // Note says what never happened
 )
@@ -130,6 +132,7 @@ type Entry struct {
 	Retention  *operator.TopicRetention `json:",omitzero"`
 	Brokers    []int                    `json:",omitzero"`
 	Lanes      []int                    `json:",omitzero"`
+	Ends       []uint64                 `json:",omitzero"`
 	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`
 	Ledger     []tallylog.LedgerEntry   `json:",omitzero"`

@@ -25,10 +25,7 @@ func (e *errand) emitResults(ctx context.Context) error {
 	if err := cmp.Or(e.setUp(ctx, 2*emitters), e.createTopic(ctx, nettedTopic, "--lanes", "5", "--readers", "bank-0,bank-1", "--only-from", e.topic)); err != nil {
 		return err
 	}
-	u, err := e.hire(ctx, "paying", 0)
-	if err != nil {
-		return err
-	}
+	u := e.hire("paying", 0)
 	u.Rate, u.rows = 200, func(random *rand.Rand, id string) []tallylog.Event {
 		return []tallylog.Event{stamped(e.topic, fmt.Append(nil, "account-", random.IntN(50)), []byte(id))}
 	}
@@ -75,14 +72,10 @@ func (p pipeline) upset(ctx context.Context, signal os.Signal) {
 }
 
 func (e *errand) noteResults(ctx context.Context, client *tallylog.Client) error {
-	results, err := obtain(ctx, "the results to be read", func(ctx context.Context) ([]tallylog.Record, error) {
-		return collect(client.Read(ctx, tallylog.Span{Topic: nettedTopic, UntilEnd: true}))
-	})
+	results, err := gather(ctx, client.Read, tallylog.Span{Topic: nettedTopic, UntilEnd: true})
 	e.note(Entry{Kind: Emitted, Events: receivedLines(results)})
 	for some := range slices.Chunk(results, len(results)/resultsProved+1) {
-		file, unproved := obtain(ctx, "a result's proof", func(ctx context.Context) ([]byte, error) {
-			return client.Prove(ctx, nettedTopic, some[0].Lane, some[0].Offset)
-		})
+		file, unproved := prove(ctx, client, nettedTopic, some[0].Lane, some[0].Offset)
 		traced := Entry{Kind: Traced, Events: receivedLines(some[:1])}
 		if finding, unsound := client.Verify(file); unsound == nil {
 			traced.Inputs = finding.Event.Inputs
@@ -97,14 +90,12 @@ func (e *errand) noteResults(ctx context.Context, client *tallylog.Client) error
 // a result's proof names the commit that the ledger has for its event.
 func (j *judge) resultsComeOnce() {
 	results, next := map[uint64]int{}, map[[2]int]uint64{}
-	for _, emitted := range j.of[Emitted] {
-		for _, result := range emitted.Events {
-			if j.require(len(j.places[result.Sum]) == 1, "the result at %v is of no one event", result.position()); len(j.places[result.Sum]) == 1 {
-				input := j.places[result.Sum][0]
-				way := [2]int{input.lane, result.Lane}
-				j.require(input.offset >= next[way], "the result of %v comes after that of offset %d", input, next[way]-1)
-				results[result.Sum], next[way] = results[result.Sum]+1, input.offset+1
-			}
+	for _, result := range eventsOf(j.of[Emitted]) {
+		if j.require(len(j.places[result.Sum]) == 1, "the result at %v is of no one event", result.position()); len(j.places[result.Sum]) == 1 {
+			input := j.places[result.Sum][0]
+			way := [2]int{input.lane, result.Lane}
+			j.require(input.offset >= next[way], "the result of %v comes after that of offset %d", input, next[way]-1)
+			results[result.Sum], next[way] = results[result.Sum]+1, input.offset+1
 		}
 	}
 	for at, sum := range j.log {

@@ -73,12 +73,21 @@ type run struct {
 	turns map[role]*sync.Mutex
 	// losing is held while a disk is lost, so that only one member's is at a time. It is taken last.
 	losing sync.Mutex
+	// saved is the first proof that proveAny got.
+	saved   []byte
+	savedAt position
 }
 
-func (r *run) inTurnOf(role role, do func() error) error {
-	r.turns[role].Lock()
-	defer r.turns[role].Unlock()
-	return do()
+// takeTurns returns a function that gives them back.
+func (r *run) takeTurns(roles ...role) func() {
+	for _, role := range roles {
+		r.turns[role].Lock()
+	}
+	return func() {
+		for _, role := range roles {
+			r.turns[role].Unlock()
+		}
+	}
 }
 
 func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "cluster")) }

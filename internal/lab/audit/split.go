@@ -18,15 +18,10 @@ func (e *errand) splitTopic(ctx context.Context) error {
 	if err := e.setUp(ctx, unsplitLanes); err != nil {
 		return err
 	}
-	var u user
-	for member, do := range []func(user, context.Context) error{user.work, user.work, user.read, nil} {
-		var err error
-		if u, err = e.hire(ctx, "splitting-"+strconv.Itoa(member), member); err != nil {
-			return err
-		} else if do != nil {
-			e.begin(ctx, u, do)
-		}
+	for member, do := range []func(user, context.Context) error{user.work, user.work, user.read} {
+		e.begin(ctx, e.hire("splitting-"+strconv.Itoa(member), member), do)
 	}
+	u := e.hire("splitting-3", 3)
 	o, err := u.openOutbox(ctx)
 	if err != nil {
 		return err
@@ -35,20 +30,16 @@ func (e *errand) splitTopic(ctx context.Context) error {
 	split := func(to int) step {
 		return e.proposal(func(c *tallylog.ClusterInfo) bool { return int(topicOf(c, e.topic).Lanes) == to }, "topic", "split", e.topic, "--lanes", strconv.Itoa(to))
 	}
-	ask := func(args ...string) step {
-		return func(ctx context.Context) error {
-			return await(ctx, "a group to "+args[0], func(context.Context) bool { return e.govern(append([]string{"group"}, args...)...) == nil })
-		}
-	}
 	look := func(paused ...int) step {
 		return func(ctx context.Context) error {
-			group, err := obtain(ctx, "the group", func(ctx context.Context) (*tallylog.GroupInfo, error) { return u.client.DescribeGroup(ctx, e.topic) })
+			group, err := describe(ctx, u.client.DescribeGroup, e.topic)
 			e.note(Entry{Kind: Halted, Group: group, Lanes: paused})
 			pause(ctx, 2*time.Second)
 			return err
 		}
 	}
-	err = inTurn(ctx, look(), ask("pause", e.topic, "--lanes", "1"), look(1), split(4), look(1, 3), split(lanes), look(1, 3, 15), ask("resume", e.topic), look())
+	err = inTurn(ctx, look(), persist(e.govern, "group", "pause", e.topic, "--lanes", "1"), look(1), split(4), look(1, 3), split(lanes), look(1, 3, 15),
+		persist(e.govern, "group", "resume", e.topic), look())
 	stopSending()
 	if err := errors.Join(err, o.send(ctx, 100, 0), e.awaitCommitted(ctx, u.client, e.topic)); err != nil {
 		return err
@@ -66,33 +57,27 @@ func (j *judge) keysKeepOrder() {
 	j.oneOwner()
 	j.resumeAtCommit()
 	done, epochs := map[uint64]int64{}, map[uint64]uint64{}
-	for _, call := range j.of[Handled] {
-		for _, e := range call.Events {
-			if epochs[e.Sum] = max(epochs[e.Sum], call.Fence.Epoch); call.Outcome == Done && done[e.Sum] == 0 {
-				done[e.Sum] = call.At
-			}
+	for call, e := range eventsOf(j.of[Handled]) {
+		if epochs[e.Sum] = max(epochs[e.Sum], call.Fence.Epoch); call.Outcome == Done && done[e.Sum] == 0 {
+			done[e.Sum] = call.At
 		}
 	}
 	before, last := map[uint64]Event{}, map[int]Event{}
-	for _, s := range j.of[Sent] {
-		for _, e := range s.Events {
-			for _, at := range j.places[e.Sum] {
-				j.require(slices.Contains([]int{e.Lane % unsplitLanes, e.Lane % 4, e.Lane}, at.lane) && at.lane >= last[e.Lane].Lane, "a key of lane %d is at %v, after %v", e.Lane, at, last[e.Lane])
-				before[e.Sum], last[e.Lane] = last[e.Lane], Event{at.lane, at.offset, e.Sum}
-			}
+	for _, e := range eventsOf(j.of[Sent]) {
+		for _, at := range j.places[e.Sum] {
+			j.require(slices.Contains([]int{e.Lane % unsplitLanes, e.Lane % 4, e.Lane}, at.lane) && at.lane >= last[e.Lane].Lane, "a key of lane %d is at %v, after %v", e.Lane, at, last[e.Lane])
+			before[e.Sum], last[e.Lane] = last[e.Lane], Event{at.lane, at.offset, e.Sum}
 		}
 	}
 	got := map[send]bool{}
-	for _, d := range j.deliveries() {
-		for _, e := range d.Events {
-			b := before[e.Sum]
-			switch got[send{d.Who, e.Sum}] = true; {
-			case b.Sum == 0 || b.Lane == e.Lane:
-			case d.Kind == Handled:
-				j.require(done[b.Sum] != 0 && done[b.Sum] < d.Began && epochs[b.Sum] < d.Fence.Epoch, "%v is handled at %+v, before %v is done in epoch %d", e, d.Fence, b, epochs[b.Sum])
-			default:
-				j.require(got[send{d.Who, b.Sum}], "%s reads %v before %v", d.Who, e, b)
-			}
+	for d, e := range eventsOf(j.deliveries()) {
+		b := before[e.Sum]
+		switch got[send{d.Who, e.Sum}] = true; {
+		case b.Sum == 0 || b.Lane == e.Lane:
+		case d.Kind == Handled:
+			j.require(done[b.Sum] != 0 && done[b.Sum] < d.Began && epochs[b.Sum] < d.Fence.Epoch, "%v is handled at %+v, before %v is done in epoch %d", e, d.Fence, b, epochs[b.Sum])
+		default:
+			j.require(got[send{d.Who, b.Sum}], "%s reads %v before %v", d.Who, e, b)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -54,10 +55,10 @@ func (r *run) add(ctx context.Context, n *node) error {
 	if err := r.tallylog("setup", "store", "--config", clusterDir(r.Dir).Broker(n.Member), "--address", n.address, "--out", filepath.Dir(n.settings())); err != nil {
 		return err
 	}
-	if err := r.inTurnOf(store, func() error {
-		n.vacant = false
-		return n.start()
-	}); err != nil {
+	release := r.takeTurns(store)
+	n.vacant = false
+	err := n.start()
+	if release(); err != nil {
 		return err
 	}
 	began := now()
@@ -84,10 +85,9 @@ func (s saboteur) drainStore(ctx context.Context) error {
 		return err
 	}
 	s.note(Entry{Kind: Drained, Began: began, Note: n.name()})
-	return s.inTurnOf(store, func() error {
-		n.vacant = true
-		return errors.Join(n.kill(), os.RemoveAll(filepath.Dir(n.settings())))
-	})
+	defer s.takeTurns(store)()
+	n.vacant = true
+	return errors.Join(n.kill(), os.RemoveAll(filepath.Dir(n.settings())))
 }
 
 // list makes stores a member's whole list.
@@ -118,15 +118,15 @@ func (s saboteur) strand(ctx context.Context) error {
 
 // blackout kills every voter and every store.
 func (s saboteur) blackout(ctx context.Context) error {
-	return s.inTurnOf(store, func() error { return s.killMany(ctx, s.all(broker, store)) })
+	defer s.takeTurns(store)()
+	return s.killMany(ctx, s.all(broker, store))
 }
 
 // wipeMember loses an honest voter's disk together with all its stores'.
 func (s saboteur) wipeMember(ctx context.Context) error {
 	n := shuffled(s.random, s.honest)[0]
-	return s.inTurnOf(store, func() error {
-		return s.replaceDisks(ctx, fmt.Sprint("wipe all of member ", n.Index, ","), append([]*node{n}, s.storesOf(n)...), removeData)
-	})
+	defer s.takeTurns(store)()
+	return s.replaceDisks(ctx, fmt.Sprint("wipe all of member ", n.Index, ","), append([]*node{n}, s.storesOf(n)...), removeData)
 }
 
 func (r *run) storeCounts() string {
@@ -135,4 +135,42 @@ func (r *run) storeCounts() string {
 		counts = append(counts, len(r.storesOf(n)))
 	}
 	return fmt.Sprint(counts)
+}
+
+// partSiblings is for members that all have two stores and no standalone relay. It kills both liars, so that one's producer must
+// be another member's guest and every honest member is needed. It then cuts each member's stores off from each other,
+// in turn, and last every member's at once.
+func (r *run) partSiblings(ctx context.Context) error {
+	dead := slices.Concat(r.liars, r.storesOf(r.liars...))
+	if err := errors.Join(each(dead, (*node).kill), r.awaitWork(ctx, r.nodes[producer][:producers], "the death of f members, with no standalone relay")); err != nil {
+		return err
+	}
+	for _, n := range r.honest[:faulty+1] {
+		if err := inTurn(ctx, r.awaitWhole, r.awaitRest, r.cutApart(r.storesOf(n), longestFault)); err != nil {
+			return err
+		}
+	}
+	// The rest at the end keeps the start of the dead from delaying the cut's last events.
+	if err := inTurn(ctx, r.awaitWhole, r.awaitRest, r.cutApart(r.storesOf(r.honest...), 2*longestFault), r.awaitRest); err != nil {
+		return err
+	}
+	return each(dead, (*node).start)
+}
+
+func (r *run) cutApart(stores []*node, span time.Duration) step {
+	return func(ctx context.Context) error {
+		flowed := Entry{Kind: Flowed, Began: now(), Note: fmt.Sprintf("%d stores from %s on were cut off from their siblings", len(stores), stores[0].name())}
+		for lane := range lanes {
+			flowed.Lanes = append(flowed.Lanes, lane)
+		}
+		for _, n := range stores {
+			sibling := slices.IndexFunc(stores, func(other *node) bool { return other != n && other.Member == n.Member })
+			if err := os.WriteFile(n.flag(apart), []byte(stores[sibling].address), 0o600); err != nil {
+				return err
+			}
+		}
+		pause(ctx, span)
+		r.note(flowed)
+		return each(stores, func(n *node) error { return os.Remove(n.flag(apart)) })
+	}
 }

@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 const (
@@ -22,17 +27,11 @@ func (e *errand) spanTopics(ctx context.Context) error {
 	if err := errors.Join(e.createTopic(ctx, quietTopic, "--retention-bytes", fmt.Sprint(quietBytes)), e.createTopic(ctx, e.topic, "--lanes", "3")); err != nil {
 		return err
 	}
-	u, err := e.hire(ctx, "spanning", 0)
-	if err != nil {
-		return err
-	}
+	u := e.hire("spanning", 0)
 	u.Rate = 15 * eachRow
 	u.rows = func(random *rand.Rand, id string) (events []tallylog.Event) {
 		for i := range eachRow {
-			event := stamped(e.topic, nil, fmt.Append(nil, id, "/", i))
-			event.Lane = new(int)
-			*event.Lane = 1 + random.IntN(2)
-			events = append(events, event)
+			events = append(events, inLane(e.topic, 1+random.IntN(2), fmt.Append(nil, id, "/", i)))
 		}
 		quiet := &events[random.IntN(eachRow)]
 		quiet.Topic, *quiet.Lane = quietTopic, 0
@@ -59,14 +58,8 @@ func (e *errand) spanTopics(ctx context.Context) error {
 
 // tryLimits makes a send past each limit, and then the largest event that is allowed.
 func (e *errand) tryLimits(ctx context.Context, o *outbox) error {
-	lane := 1
-	sized := func(count, size int) (events []tallylog.Event) {
-		for range count {
-			event := stamped(e.topic, nil, make([]byte, size))
-			event.Lane = &lane
-			events = append(events, event)
-		}
-		return events
+	sized := func(count, size int) []tallylog.Event {
+		return slices.Repeat([]tallylog.Event{inLane(e.topic, 1, make([]byte, size))}, count)
 	}
 	dated := sized(1, 1)
 	dated[0].Timestamp = time.Date(2263, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -80,23 +73,96 @@ func (e *errand) tryLimits(ctx context.Context, o *outbox) error {
 		_, err := o.producer.Send(ctx, s.cursor, s.events...)
 		e.note(Entry{Kind: Overstepped, Note: what, Outcome: outcomeOf(err)})
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	o.number++
-	pending, err := o.sendRow(ctx, o.producer, o.session, o.number, sized(1, 1<<20-o.client.Overhead(e.topic)))
-	if err == nil {
-		var positions []tallylog.Position
-		positions, err = pending.Wait(ctx)
-		o.answer(o.session, o.number, positions, err)
-	}
-	return err
+	o.rows = func(*rand.Rand, string) []tallylog.Event { return sized(1, 1<<20-o.client.Overhead(e.topic)) }
+	return o.send(ctx, 1, 0)
 }
 
 // sendsSpanTopics: a send to two topics is stored whole and once, and neither pays for the other's events.
 // A send past a limit is refused, and does the session no harm.
 func (j *judge) sendsSpanTopics() {
 	j.appendsHold()
-	for _, e := range j.of[Overstepped] {
-		j.require(e.Outcome == Refused, "%s ended as %s", e.Note, e.Outcome)
+	j.allRefused(Overstepped)
+}
+
+const (
+	busyTopic, heldTopic = "quotes", "notices"
+
+	// The busy topic gets twice what brokers let expire on their disks, so they must copy the others' events out.
+	sharedRetention = 1 << 30
+	busyRetention   = 8 << 20
+	busyBytes       = sharedRetention / 8
+)
+
+// overflow sends far more to a new topic than it may keep. Beside it are the audit's own
+// topic, and one whose only event has expired and is held by a group with no worker.
+func (r *run) overflow(ctx context.Context) error {
+	if err := errors.Join(
+		r.createTopic(ctx, heldTopic, "--retention-age", "1s"), r.createGroup(ctx, "idle", heldTopic),
+		r.createTopic(ctx, busyTopic, "--retention-bytes", fmt.Sprint(busyRetention)),
+		r.fill(ctx, heldTopic, 1, 1), r.fill(ctx, busyTopic, busyBytes/(tallylog.MaxEventSize/2), tallylog.MaxEventSize/2),
+	); err != nil {
+		return err
+	}
+	return await(ctx, "retention to remove events", func(ctx context.Context) bool {
+		kept, err := operator.Retention(ctx, r.client, busyTopic)
+		return err == nil && kept != nil && kept.RemovedBy != ""
+	})
+}
+
+// fill appends at least so many events of one size.
+func (r *run) fill(ctx context.Context, topic string, events, size int) error {
+	p, err := obtain(ctx, "a producer to open", func(ctx context.Context) (*tallylog.Producer, error) { return r.client.OpenProducer(ctx, topic) })
+	if err != nil {
+		return err
+	}
+	for sent := 0; sent < events && err == nil; sent++ {
+		patient, cancel := context.WithTimeout(ctx, patience)
+		var pending tallylog.Pending
+		if pending, err = p.Send(patient, nil, tallylog.Event{Topic: topic, Value: make([]byte, size)}); err == nil {
+			_, err = pending.Wait(patient)
+		}
+		cancel()
+	}
+	closing, cancel := context.WithTimeout(ctx, longestFault)
+	defer cancel()
+	_ = p.Close(closing) // every send has its outcome
+	return err
+}
+
+// noteRetention reads what each topic has left.
+func (r *run) noteRetention(ctx context.Context) error {
+	if !r.with(Retention) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return r.honest[0].withConfig(func(cfg *config.Broker) error {
+		extracts, err := filepath.Glob(filepath.Join(cfg.Data, "extract-*"))
+		for _, topic := range []string{devnet.Topic, heldTopic, busyTopic} {
+			kept, unanswered := operator.Retention(ctx, r.client, topic)
+			first, unread := collect(r.client.Read(ctx, tallylog.Span{Topic: topic, Lanes: []int{0}, From: map[int]uint64{0: 0}, To: map[int]uint64{0: 1}}))
+			if !errors.Is(unread, tallylog.ErrTrimmed) {
+				err = errors.Join(err, unread)
+			}
+			if err = errors.Join(err, unanswered); err != nil {
+				return err
+			}
+			r.note(Entry{Kind: Retained, Note: topic, Retention: kept, Events: received(first), Number: uint64(len(extracts))})
+		}
+		return err
+	})
+}
+
+// topicsKeptApart: the busy topic is cut to its size and no further, though another is held, and the others lose nothing.
+func (j *judge) topicsKeptApart() {
+	for _, e := range j.of[Retained] {
+		kept := *e.Retention
+		if e.Note != busyTopic {
+			j.require(kept.RemovedBy == "" && slices.ContainsFunc(e.Events, func(e Event) bool { return e.Offset == 0 }), "%s lost its first event: %+v", e.Note, kept)
+			j.require(kept.HeldLane != nil == (e.Note == heldTopic), "%s is wrong about being held: %+v", e.Note, kept)
+			continue
+		}
+		j.require(kept.RemovedBy == operator.RetentionBytes && len(e.Events) == 0, "%s still has its first event: %+v", e.Note, kept)
+		j.require(busyRetention <= kept.KeptBytes && kept.KeptBytes <= 2*busyRetention, "%s keeps %d bytes, and its size is %d", e.Note, kept.KeptBytes, busyRetention)
 	}
 }

@@ -34,6 +34,8 @@ type user struct {
 	member string
 	// rows, if set, makes the events of each send in place of row.
 	rows func(random *rand.Rand, id string) []tallylog.Event
+	// perEvent, if set, is how long its handler takes, which then has one call at a time.
+	perEvent time.Duration
 }
 
 type awaited struct {
@@ -122,6 +124,10 @@ func stamped(topic string, key, value []byte) tallylog.Event {
 	return tallylog.Event{Topic: topic, Key: key, Value: value, Timestamp: time.Now()}
 }
 
+func inLane(topic string, lane int, value []byte) tallylog.Event {
+	return tallylog.Event{Topic: topic, Lane: &lane, Value: value, Timestamp: time.Now()}
+}
+
 // row makes events that no other send has.
 func (u user) row(random *rand.Rand, id string) (events []tallylog.Event) {
 	for i := range 1 + random.IntN(maxSend) {
@@ -179,7 +185,7 @@ func outcomeOf(err error) Outcome {
 
 func (u user) work(ctx context.Context) error {
 	w, err := u.client.NewWorker(tallylog.WorkerConfig{
-		Group: cmp.Or(u.topic, devnet.Group), Name: u.who,
+		Group: cmp.Or(u.topic, devnet.Group), Name: u.who, MaxCalls: int(min(u.perEvent, 1)),
 		OnJoin:  func(id uint64) { u.note(Entry{Kind: Joined, Worker: id}) },
 		OnGrant: func(f tallylog.Fence) { u.note(Entry{Kind: Granted, Fence: f}) },
 		OnLoss:  func(l tallylog.Loss) { u.note(Entry{Kind: Lost, Fence: l.Fence, Note: string(l.Cause)}) },
@@ -197,10 +203,15 @@ func (u user) work(ctx context.Context) error {
 func (u user) handle(_ context.Context, b tallylog.Batch) error {
 	e := Entry{Kind: Handled, Began: now(), Fence: b.Fence, Events: received(b.Events), Outcome: Done}
 	defer func() { u.note(e) }()
+	time.Sleep(u.perEvent * time.Duration(len(b.Events)))
 	for _, r := range b.Events {
-		if string(r.Key) == poisonKey {
+		switch string(r.Key) {
+		case poisonKey:
 			e.Outcome, e.Number = Rejected, r.Offset
 			return tallylog.Reject(r.Offset, poisonKey)
+		case stuckKey:
+			e.Outcome = Failed
+			return errors.New(stuckKey)
 		}
 	}
 	switch rand.IntN(200) {

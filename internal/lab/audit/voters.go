@@ -1,13 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
 	"slices"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
@@ -33,52 +33,36 @@ func (r *run) changeVoters(ctx context.Context) error {
 }
 
 func (r *run) admit(n *node, flags ...string) step {
-	return func(ctx context.Context) error {
-		folder := clusterDir(r.Dir).Member(n.Member)
-		exported := filepath.Join(folder, "export.toml")
-		known, err := config.LoadCluster(clusterDir(r.Dir).Cluster())
-		if err != nil {
-			return err
-		}
-		vote := func(ctx context.Context) error {
-			listed := func(c *tallylog.ClusterInfo) bool { return len(c.Members) > n.Member }
-			return r.configure(ctx, listed, append([]string{"member", "admit", filepath.Join(folder, member.CardFile)}, flags...)...)
-		}
-		join := func(ctx context.Context) error {
-			return await(ctx, "an export to have "+n.name(), func(context.Context) bool {
-				return r.govern("cluster", "export", "--out", exported) == nil && r.tallylog("setup", "join", exported, "--dir", folder) == nil
-			})
-		}
-		return inTurn(ctx,
-			r.command("setup", "init", "--fingerprint", known.Cluster.ID.String(), "--dir", folder, "--name", devnet.MemberName(n.Member), "--address", n.address),
-			vote, join, r.command("cert", "issue", "client", "--dir", folder, "--roles", "producer,worker,reader,admin"),
-			toEach([]*node{n}, (*node).start), r.awaitVoters(n, true), r.awaitFlow,
-		)
+	return steps(r.enrol(n, flags...), toEach([]*node{n}, (*node).start), r.awaitVoters(n, true), r.awaitFlow)
+}
+
+// enrol has the node's member admitted, and gives it its files.
+func (r *run) enrol(n *node, flags ...string) step {
+	folder := clusterDir(r.Dir).Member(n.Member)
+	exported := filepath.Join(folder, "export.toml")
+	listed := func(c *tallylog.ClusterInfo) bool { return len(c.Members) > n.Member }
+	join := func(args ...string) error {
+		return cmp.Or(r.govern("cluster", "export", "--out", exported), r.tallylog(args...))
 	}
+	return steps(r.makeKeys(n, folder), r.proposal(listed, append([]string{"member", "admit", filepath.Join(folder, member.CardFile)}, flags...)...),
+		persist(join, "setup", "join", exported, "--dir", folder), r.issueClient(folder))
 }
 
 func (r *run) dismiss(n *node, how string, flags ...string) step {
-	return func(ctx context.Context) error {
-		vote := func(ctx context.Context) error {
-			going := func(c *tallylog.ClusterInfo) bool { return c.Members[n.Member].Standing != "voter" }
-			return r.configure(ctx, going, append([]string{"member", how, devnet.MemberName(n.Member)}, flags...)...)
-		}
-		return inTurn(ctx, vote, r.seeOff(n))
+	going := func(c *tallylog.ClusterInfo) bool {
+		return !slices.Contains([]string{"voter", "participant"}, string(c.Members[n.Member].Standing))
 	}
+	return steps(r.proposal(going, append([]string{"member", how, devnet.MemberName(n.Member)}, flags...)...), r.seeOff(n))
 }
 
 // seeOff waits for a leaver's seat to drain, and then tries its member's certificate.
 func (r *run) seeOff(n *node) step {
-	return func(ctx context.Context) (err error) {
+	return func(ctx context.Context) error {
 		if err := inTurn(ctx, r.awaitVoters(n, false), toEach([]*node{n}, (*node).stop), r.awaitFlow); err != nil {
 			return err
 		}
-		e := Entry{Kind: Left, Brokers: []int{n.Member}}
-		e.Outcome, err = r.denied(ctx, clusterDir(r.Dir).MemberProfile(n.Member), func(ctx context.Context, c *tallylog.Client) error {
-			_, err := c.OpenProducer(ctx, "left")
-			return err
-		})
-		r.note(e)
+		outcome, err := denied(ctx, clusterDir(r.Dir).MemberProfile(n.Member), "")
+		r.note(Entry{Kind: Left, Brokers: []int{n.Member}, Outcome: outcome})
 		return err
 	}
 }
@@ -94,8 +78,4 @@ func (r *run) awaitVoters(n *node, with bool) step {
 }
 
 // leaversAreShutOut: a certificate of a member that has left opens nothing. The other checks show that all else went on.
-func (j *judge) leaversAreShutOut() {
-	for _, e := range j.of[Left] {
-		j.require(e.Outcome == Refused, "member %v has left, and its certificate still counts", e.Brokers)
-	}
-}
+func (j *judge) leaversAreShutOut() { j.allRefused(Left) }

@@ -1,8 +1,12 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -53,14 +57,8 @@ func (e *errand) useNarrowLinks(ctx context.Context) error {
 	if err := e.setUp(ctx, 512); err != nil {
 		return err
 	}
-	sender, err := e.hire(ctx, "sender", 0, overLinkOf(megabit))
-	if err != nil {
-		return err
-	}
-	receiver, err := e.hire(ctx, "receiver", 1, overLinkOf(10*megabit))
-	if err != nil {
-		return err
-	}
+	sender := e.hire("sender", 0, overLinkOf(megabit))
+	receiver := e.hire("receiver", 1, overLinkOf(10*megabit))
 	o, err := sender.openOutbox(ctx)
 	if err != nil {
 		return err
@@ -78,4 +76,40 @@ func (j *judge) narrowLinksPass() {
 	}
 	j.appendsHold()
 	j.commitWasHandled()
+}
+
+// slowWorker gives one of three workers a handler that does a third of its share. All are one member's, so that the stall rules cannot stand in.
+func (e *errand) slowWorker(ctx context.Context) error {
+	const colleagues, rate = 3, 180
+	if err := e.setUp(ctx, lanes); err != nil {
+		return err
+	}
+	for i := range colleagues {
+		u := e.hire(fmt.Sprint("colleague-", i), e.honest[0].Member)
+		if i == 0 {
+			u.perEvent = 3 * colleagues * time.Second / rate
+		}
+		e.begin(ctx, u, user.work)
+	}
+	o, err := e.hire("steady", e.honest[0].Member).openOutbox(ctx)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, int(time.Since(began)*rate/time.Second)-int(o.number), 0) }) // the record tells
+	pause(ctx, longPause)
+	flowed := Entry{Kind: Flowed, Began: now(), Lanes: rand.Perm(lanes), Note: "one worker had long been slow"}
+	pause(ctx, longestFault)
+	e.note(flowed)
+	stopSending()
+	return cmp.Or(e.awaitCommitted(ctx, e.client, e.topic), e.noteAll(ctx, e.client, received))
+}
+
+// slowWorkersShed: a slow worker hands over, in good order, the lanes that it cannot keep up with.
+func (j *judge) slowWorkersShed() {
+	j.lanesKeepFlowing()
+	j.oneOwner()
+	j.commitWasHandled()
+	j.resumeAtCommit()
+	j.cleanHandoff()
 }
