@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/check"
 )
 
 const (
@@ -49,8 +50,7 @@ func (r *run) newArena(lanes int) *arena {
 	n := len(r.plan.characters)
 	a := &arena{run: r, hostile: wire.Seat(r.rand.IntN(n)), rates: make([]int, lanes)}
 	for member := range wire.Seat(n) {
-		c, _ := r.steadyProcess(fmt.Sprint("arena-", member), r.keys.Cluster, r.keys.Credential(r.plan.member(int(member)), identity.Clients))
-		a.members = append(a.members, c)
+		a.members = append(a.members, r.steadyClient(fmt.Sprint("arena-", member), r.keys.Credential(r.plan.member(int(member)), identity.Clients)))
 	}
 	r.addAdmins() // who follow the configuration
 	a.topic = wire.TopicID(len(r.exported.Cluster().Config.Topics) + 1)
@@ -76,29 +76,7 @@ func (*arena) addGroup(c *wire.Cluster, topic wire.TopicID) {
 
 // change proposes an edit until the group exists, or does not.
 func (a *arena) change(exists bool, edit func(*wire.Cluster)) {
-	changed := func() bool { return a.exported.Cluster().Group(arenaName) != nil == exists }
-	var last error
-	for start := a.Elapsed(); !changed() && !a.failed(); a.runUntil(2*time.Second, changed) {
-		if a.Elapsed()-start > calmLimit {
-			a.violate(Progress, "a group cannot be made or deleted: %v", last)
-		}
-		next := a.nextConfig()
-		edit(next)
-		a.vote(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, a.rand.Perm(len(a.members))[:a.keys.Cluster.Quorum()], &last)
-	}
-}
-
-// vote has the first of some members propose, and the rest approve in turn. Any may be the
-// proposer, since the storm can leave one with all the open proposals that it may have.
-func (a *arena) vote(request *wire.Request, voters []int, failure *error) {
-	c := a.members[voters[0]]
-	c.Loop.Post(func() {
-		c.Submit(request, requestDeadline, func(result *wire.Result, err error) {
-			if *failure = err; err == nil && len(voters) > 1 {
-				a.vote(&wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: result.GetProposal().GetId()}}}, voters[1:], failure)
-			}
-		})
-	})
+	a.carry(a.members, func(c *identity.Cluster) bool { return c.Group(arenaName) != nil == exists }, edit)
 }
 
 // await runs a call on a client's loop, and waits for it to end well.
@@ -153,10 +131,15 @@ func (a *arena) rest() {
 		return len(a.info.GetWorkers()) == staying && !slices.ContainsFunc(a.sessions, func(s *modelled) bool { return s.id == 0 }) &&
 			!slices.ContainsFunc(a.info.GetLanes(), func(l *wire.GroupLaneInfo) bool { return l.Moving != wire.Cause_CAUSE_NONE })
 	}
-	start := a.Elapsed()
-	for a.step(); !resting() && !a.failed(); a.step() {
+	a.step()
+	a.playUntil(Progress, "the group never comes to rest", resting)
+}
+
+// playUntil breaks a promise if the calm's time is not enough.
+func (a *arena) playUntil(promise check.Promise, otherwise string, done func() bool) {
+	for start := a.Elapsed(); !a.failed() && !done(); a.step() {
 		if a.Elapsed()-start > calmLimit {
-			a.violate(Progress, "the group never comes to rest: %v", a.info)
+			a.violate(promise, "%s: %v", otherwise, a.info)
 		}
 	}
 }
@@ -191,7 +174,7 @@ func (a *arena) step() {
 			done(nil)
 		})
 	})
-	a.runUntil(max(0, start+arenaStep-a.Elapsed()), func() bool { return false })
+	a.wait(max(0, start+arenaStep-a.Elapsed()))
 }
 
 func (a *arena) act(s *modelled) {

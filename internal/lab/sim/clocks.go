@@ -72,7 +72,7 @@ func (r *run) judgeTime() {
 		off = time.Duration(r.brokers[slices.IndexFunc(r.brokers, func(b *brokerNode) bool { return b.character == sound && !b.gone })].broker.Status().ExecutedTime - r.Now().UnixNano())
 		return off.Abs() < nearlyRight
 	}
-	for began := r.Elapsed(); !r.failed() && !right(); r.runUntil(time.Second, func() bool { return false }) {
+	for began := r.Elapsed(); !r.failed() && !right(); r.wait(time.Second) {
 		if r.Elapsed()-began > calmLimit {
 			r.violate(TrueTime, "the clocks are right, and block time is %v off", off)
 		}

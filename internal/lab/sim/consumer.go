@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -104,19 +105,71 @@ func (r *run) addReader() {
 	r.reader = r.addClient("reader", identity.Reader, func(_ *node, c *client.Client) {
 		number := r.rand.Uint32N(r.plan.lanes)
 		tenure := r.history.Tenure(check.Owner{Lane: number, Worker: "the reader"})
-		var fetcher *fetch.Fetcher
-		fetcher = fetch.New(fetch.Config{
-			Client: c, Topic: identitytest.TopicID, Copies: r.plan.copies,
-			Ready: func(uint32) {
-				first, events := fetcher.Take(number)
-				r.deliver(tenure, first, events)
-			},
-			Failed: func(_ uint32, err error) {
-				if !errors.Is(err, client.ErrTrimmed) || r.plan.retention == ampleRetention {
-					r.violate(Progress, "the reader failed: %v", err)
-				}
-			},
-		})
-		fetcher.Open(number, 0, r.rand.Uint64N(uint64(len(r.delivered[number]))+1))
+		r.follow(c, identitytest.TopicID, func(_ uint32, first uint64, events []fetch.Event) { r.deliver(tenure, first, events) }, func(err error) {
+			if !errors.Is(err, client.ErrTrimmed) || r.plan.retention == ampleRetention {
+				r.violate(Progress, "the reader failed: %v", err)
+			}
+		}).Open(number, 0, r.rand.Uint64N(uint64(len(r.delivered[number]))+1))
 	})
+}
+
+// follow returns a fetcher that hands on events as soon as it has them.
+func (r *run) follow(c *client.Client, topic wire.TopicID, take func(number uint32, first uint64, events []fetch.Event), failed func(error)) (f *fetch.Fetcher) {
+	return fetch.New(fetch.Config{Client: c, Topic: topic, Copies: r.plan.copies, Failed: func(_ uint32, err error) { failed(err) }, Ready: func(number uint32) {
+		first, events := f.Take(number)
+		take(number, first, events)
+	}})
+}
+
+// cheatLater may have a lane's owner send, behind its own back, a commit that must fail.
+func (w *groupWorker) cheatLater(l *worker.Lane) {
+	if r := w.run; r.rand.IntN(2) == 0 {
+		w.client.Loop.After(between(r.rand, 50*time.Millisecond, 3*time.Second), func() { w.cheat(l) })
+	}
+}
+
+func (w *groupWorker) cheat(l *worker.Lane) {
+	r := w.run
+	if r.calm {
+		return
+	}
+	c := &wire.LaneCommit{Lane: l.Number, Epoch: l.Epoch, Offset: l.Committed()}
+	commit := &wire.Commit{Worker: uint64(l.Worker), Lanes: []*wire.LaneCommit{c}}
+	promise, trick := check.SafeCommits, "backward"
+	gained := func(v *wire.LaneVerdict) bool { return v.To < v.From }
+	switch r.rand.IntN(3) {
+	case 0:
+		c.Offset -= min(c.Offset, 1)
+	case 1:
+		// Epochs rise by one a move, so this one is far in the future.
+		c.Epoch += 1 << 32
+		promise, trick, gained = check.OneOwner, "with the wrong epoch", func(*wire.LaneVerdict) bool { return true }
+	case 2:
+		c.Offset++
+		commit.Vouchers = w.forgeVouchers(l, c.Offset)
+		trick, gained = "on the word of f brokers", func(v *wire.LaneVerdict) bool { return v.To > v.From }
+	}
+	r.result.Fired["commit "+trick]++
+	request := &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}}}
+	w.client.Submit(request, requestDeadline, func(result *wire.Result, _ error) {
+		for _, v := range result.GetGroup().GetLanes() {
+			if v.Code == wire.LaneVerdict_ACCEPTED && gained(v) {
+				r.violate(promise, "lane %d: a commit %s was accepted", l.Number, trick)
+			}
+		}
+	})
+}
+
+// forgeVouchers has f brokers vouch, each twice, for what they never sent.
+func (w *groupWorker) forgeVouchers(l *worker.Lane, to uint64) (vouchers []*wire.Signed) {
+	voucher := &wire.Voucher{
+		Group: identitytest.Group, Worker: uint64(l.Worker), WorkerKey: w.client.Credential.Peer.Key[:],
+		Ranges: []*wire.VouchedRange{{Lane: l.Number, Epoch: l.Epoch, To: to}},
+		Topic:  w.client.Trust.Cluster().VouchedTopic(identitytest.Group),
+	}
+	for broker := range wire.Seat(w.run.keys.Cluster.Faulty()) {
+		signed := w.run.keys.Notary(broker).Sign(group.DomainVoucher, voucher)
+		vouchers = append(vouchers, signed, signed)
+	}
+	return vouchers
 }

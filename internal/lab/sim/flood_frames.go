@@ -127,3 +127,47 @@ func padResults(f *flooder) func() {
 	})
 	return f.bytesAtMost(channel.Stream, 16*mib)
 }
+
+// A relay may miss a broker's results until it has reached it, after the run's start or a restart.
+const linkedAfter, relinkedAfter = 2 * time.Second, 600 * time.Millisecond
+
+// skipResults has the member's broker leave out every other bundle's results, while a producer
+// keeps the victim's relay busy. A producer that is dropped sends all that is in flight again.
+func skipResults(f *flooder) func() {
+	drops := 0
+	unlinked := func(b *brokerNode) bool {
+		return b.id != f.seat && (!b.alive() || f.run.Elapsed() <= max(linkedAfter, b.restarted+relinkedAfter))
+	}
+	f.run.brokers[f.seat].wrapCallers(channel.Stream, sending(skipEveryOther))
+	f.victim.wrapCallers(channel.Produce, func(c transport.Conn) transport.Conn {
+		return &droppedConn{c, func() {
+			if !slices.ContainsFunc(f.run.brokers, unlinked) {
+				drops++
+			}
+		}}
+	})
+	conn, small := f.keep(channel.Produce, f.victim.id), f.batch(0, 1)
+	loop.Every(f.Loop, 10*pumpEvery, func() {
+		if c := conn(); c != nil {
+			c.Send(nil, small.Bytes)
+		}
+	})
+	return func() { f.mustCostAtMost(0, 0, drops, "connections of producers") }
+}
+
+func skipEveryOther(c transport.Conn, head []byte, body [][]byte) {
+	m := new(wire.ToRelay)
+	_ = wire.Decode(head, m) // a real broker encoded it
+	m.Bundles = slices.DeleteFunc(m.Bundles, func(b *wire.BundleOutcome) bool { return b.Number%2 == 0 })
+	transport.Send(c, m, body...)
+}
+
+type droppedConn struct {
+	transport.Conn
+	dropped func()
+}
+
+func (c *droppedConn) Close() {
+	c.dropped()
+	c.Conn.Close()
+}

@@ -53,7 +53,24 @@ func (r *run) addAdmins() {
 
 func (r *run) propose(next *wire.Cluster) {
 	r.addAdmins()
-	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, approvedBy(r.admins[1:]))
+	proposeAmong(r.admins[0], r.admins[1:], &wire.Propose{Next: next})
+}
+
+func proposeAmong(proposer *client.Client, approvers []*client.Client, op *wire.Propose) {
+	proposer.Submit(&wire.Request{Op: &wire.Request_Propose{Propose: op}}, requestDeadline, approvedBy(approvers))
+}
+
+// carry proposes an edit until it is in force. Any of the admins may be the proposer, since the storm can leave one with all the open proposals that it may have.
+func (r *run) carry(admins []*client.Client, carried func(*identity.Cluster) bool, edit func(*wire.Cluster)) {
+	r.retry(2*time.Second, unless("a proposal is not carried", func() bool { return carried(r.exported.Cluster()) }), func() {
+		next := r.nextConfig()
+		edit(next)
+		proposeAmong(pick(r.rand, admins), admins, &wire.Propose{Next: next})
+	})
+}
+
+func describeTopic(id wire.TopicID) *wire.Request {
+	return &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: uint32(id)}}}
 }
 
 // nextConfig returns a proposal that changes nothing yet.

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -156,69 +155,45 @@ func (r *run) damageHistory() {
 // exposeToJumps puts a sound server's network and disk within reach of these faults and checks.
 func (s *server) exposeToJumps(config *broker.Config) {
 	if b := s.of; s.run.plan.jumps && b.character == sound {
-		config.Network, config.Disk = failingNetwork{config.Network, b}, watchedDisk{config.Disk, b.renamed}
+		config.Network, config.Disk = tapped{config.Network, b.failAccepted, b.failDialled}, watchedDisk{config.Disk, b.renamed}
 	}
 }
 
-type failingNetwork struct {
-	transport.Network
-	broker *brokerNode
-}
-
-func (n failingNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	if ch.Name == channel.Stream.Name {
-		open = n.failing(open, &n.broker.jumps.deafUntil)
+func (b *brokerNode) failAccepted(name string, c transport.Conn, open transport.Opener) transport.Handler {
+	if name == channel.Stream.Name {
+		return b.failing(open(c), &b.jumps.deafUntil)
 	}
-	n.Network.Serve(l, ch, open)
+	return open(c)
 }
 
-func (n failingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	wrapped := open
-	switch ch.Name {
+func (b *brokerNode) failDialled(name string, c transport.Conn, open transport.Opener) transport.Handler {
+	noBundles := wire.Encode(&wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES})
+	switch name {
 	case pull.Channel.Name:
-		wrapped = n.failing(open, &n.broker.jumps.pullsFailUntil)
-	case pull.HistoryChannel.Name:
-		wrapped = func(c transport.Conn) transport.Handler { return open(&refillingConn{c, n.broker}) }
-	case repair.Channel.Name:
-		wrapped = func(c transport.Conn) transport.Handler { return open(&askingConn{c, n.broker}) }
+		return b.failing(open(c), &b.jumps.pullsFailUntil)
+	case pull.HistoryChannel.Name, repair.Channel.Name:
+		c = &sendingConn{c, func(c transport.Conn, head []byte, body [][]byte) {
+			switch {
+			case name == repair.Channel.Name && b.asked(head):
+				c.Send(noBundles, body...)
+			case name != repair.Channel.Name && b.asked(noBundles): // a pull of history has the fate of that ask
+				c.Close()
+			default:
+				c.Send(head, body...)
+			}
+		}}
 	}
-	n.Network.Dial(l, ch, to, wrapped, failed)
+	return open(c)
 }
 
 // failing breaks a connection at the first frame that it receives before a time.
-func (n failingNetwork) failing(open transport.Opener, until *time.Duration) transport.Opener {
-	return func(c transport.Conn) transport.Handler {
-		handler := open(c)
-		receive := handler.Receive
-		handler.Receive = func(f transport.Frame) (func(), error) {
-			if n.broker.during(*until) {
-				return nil, errInjected
-			}
-			return receive(f)
+func (b *brokerNode) failing(handler transport.Handler, until *time.Duration) transport.Handler {
+	receive := handler.Receive
+	handler.Receive = func(f transport.Frame) (func(), error) {
+		if b.during(*until) {
+			return nil, errInjected
 		}
-		return handler
+		return receive(f)
 	}
-}
-
-// refillingConn gives a pull of history the fate of an ask for bundles.
-type refillingConn askingConn
-
-func (c *refillingConn) Send(head []byte, body ...[]byte) {
-	if c.broker.asked(wire.Encode(&wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES})) {
-		c.Close()
-		return
-	}
-	c.Conn.Send(head, body...)
-}
-
-type askingConn struct {
-	transport.Conn
-	broker *brokerNode
-}
-
-func (c *askingConn) Send(head []byte, body ...[]byte) {
-	if c.broker.asked(head) {
-		head = wire.Encode(&wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES}) // its answer is empty
-	}
-	c.Conn.Send(head, body...)
+	return handler
 }

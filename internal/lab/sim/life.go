@@ -62,7 +62,7 @@ func (l *life) live() {
 	l.build()
 	l.clerk = l.steadyClient("clerk", l.keys.Credential(0, identity.Reader))
 	l.clerk.Connect()
-	l.runUntil(3*time.Second, func() bool { return false })
+	l.wait(3 * time.Second)
 	l.begun = true
 	for n := 5; n <= 10; n++ {
 		if n%3 == 1 {
@@ -101,7 +101,7 @@ func (l *life) admit(c character, leaver *brokerNode, f int) {
 		}
 		return identity.Admit(config, card)
 	})
-	l.retry("an export has the newcomer", func() bool { return l.exported.Cluster().Members() > id }, func() {
+	l.await("an export has the newcomer", func() bool { return l.exported.Cluster().Members() > id }, func() {
 		l.clerk.Export(l.exported.Chain(), requestDeadline, func(chain *identity.Chain, _ error) { _ = l.exported.Follow(chain.Links()...) })
 	})
 	if !l.failed() {
@@ -132,8 +132,8 @@ func (l *life) vote(f int, edit func(*wire.Cluster) error) {
 		admins = append(admins, admin)
 	}
 	l.strike(pick(l.rand, l.brokers))
-	l.retry("a change of voters is carried", func() bool { return !identity.SameRoster(now, l.clerk.Trust.Cluster()) }, func() {
-		admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, approvedBy(admins[1:]))
+	l.await("a change of voters is carried", func() bool { return !identity.SameRoster(now, l.clerk.Trust.Cluster()) }, func() {
+		proposeAmong(admins[0], admins[1:], &wire.Propose{Next: next})
 		admins = append(admins[1:], admins[0])
 	})
 	for _, admin := range admins {
@@ -141,13 +141,8 @@ func (l *life) vote(f int, edit func(*wire.Cluster) error) {
 	}
 }
 
-func (l *life) retry(what string, done func() bool, try func()) {
-	for end := l.Elapsed() + calmLimit; !l.failed() && !done(); l.runUntil(requestDeadline, done) {
-		if l.Elapsed() > end {
-			l.violate(Progress, "%v passed before %s", calmLimit, what)
-		}
-		try()
-	}
+func (l *life) await(what string, done func() bool, try func()) {
+	l.retry(requestDeadline, unless("still waiting until "+what, done), try)
 }
 
 // finish waits for each step of a change, and for the leaver to stop. Either broker may be nil.
@@ -157,9 +152,9 @@ func (l *life) finish(newcomer, leaver *brokerNode) {
 		number := roster().Number()
 		l.log.Info("the roster is changing", "number", number)
 		l.strike(newcomer, leaver, pick(l.rand, l.brokers))
-		l.retry(fmt.Sprint("the step after roster ", number), func() bool { return roster().Number() > number }, func() {})
+		l.await(fmt.Sprint("the step after roster ", number), func() bool { return roster().Number() > number }, func() {})
 	}
-	l.retry("the leaver stops", func() bool { return leaver == nil || leaver.gone || leaver.character == lying }, func() {})
+	l.await("the leaver stops", func() bool { return leaver == nil || leaver.gone || leaver.character == lying }, func() {})
 	l.result.Fired["change-of-voters"]++
 }
 
@@ -190,8 +185,7 @@ func (b *brokerNode) retire() {
 		b.run.violate(StaysUp, "%s stopped, and its member has not left", b.Address)
 	}
 	for _, s := range b.servers() {
-		s.gone = true
-		s.kill()
+		s.dismiss()
 	}
 }
 

@@ -245,7 +245,7 @@ func (l *load) behind() (events int) {
 
 func (l *load) pass(d time.Duration) {
 	l.events = 0 // they bound a run that spins, and a long case has more
-	l.runUntil(d, func() bool { return false })
+	l.wait(d)
 }
 
 // phase is what the cluster and its first group did over some time. Rates are for a second.

@@ -68,6 +68,12 @@ func (n *node) kill() {
 	}
 }
 
+// dismiss ends it for good.
+func (n *node) dismiss() {
+	n.gone = true
+	n.kill()
+}
+
 func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 
 // addClient adds a node of a random member, whose program needs a client.

@@ -49,8 +49,7 @@ func (o *observer) look() {
 			r.witness.ordered(stream)
 		}
 	})
-	topic := &wire.DescribeTopic{Topic: uint32(identitytest.TopicID)}
-	o.client.Submit(&wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: topic}}, requestDeadline, func(result *wire.Result, _ error) {
+	o.client.Submit(describeTopic(identitytest.TopicID), requestDeadline, func(result *wire.Result, _ error) {
 		copy(o.starts, result.GetTopic().GetStarts())
 	})
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
@@ -75,6 +74,23 @@ func (o *observer) look() {
 			o.lookAgain()
 		})
 	})
+}
+
+func (r *run) wait(d time.Duration) { r.runUntil(d, func() bool { return false }) }
+
+// retry tries something again and again, until nothing is left or the calm's time is up.
+func (r *run) retry(every time.Duration, left func() error, try func()) {
+	for end := r.Elapsed() + calmLimit; !r.failed() && left() != nil; r.runUntil(every, func() bool { return left() == nil }) {
+		if r.Elapsed() >= end {
+			r.violate(Progress, "after %v, %v", calmLimit, left())
+		}
+		try()
+	}
+}
+
+func unless(left string, done func() bool) func() error {
+	outcomes := map[bool]error{false: errors.New(left)}
+	return func() error { return outcomes[done()] }
 }
 
 func (o *observer) lookAgain() {

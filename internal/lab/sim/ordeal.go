@@ -39,9 +39,9 @@ func (r *run) pauseWithRequestOut() {
 	r.awaitRequest(c, requestDeadline, "a new client")
 	c.Submit(pingRequest(), requestDeadline, func(*wire.Result, error) {})
 	process.Freeze()
-	r.runUntil(between(r.rand, 12*time.Second, 20*time.Second), func() bool { return false })
+	r.wait(between(r.rand, 12*time.Second, 20*time.Second))
 	process.Thaw()
-	r.runUntil(time.Second, func() bool { return false })
+	r.wait(time.Second)
 	r.awaitRequest(c, requestDeadline, "a client that was paused")
 }
 
@@ -60,7 +60,7 @@ func (r *run) slowQuorum() {
 	}
 	extra := between(r.rand, 300*time.Millisecond, time.Second)
 	voters[0].SyncTime += extra
-	r.runUntil(time.Second, func() bool { return false })
+	r.wait(time.Second)
 	r.awaitRequest(c, 6*requestDeadline, "a client beside a slow disk and brokers that do not vote")
 	voters[0].SyncTime -= extra
 	w.abstaining = 0

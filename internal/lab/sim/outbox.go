@@ -101,15 +101,22 @@ func (o *outbox) open(n *node, c *client.Client) {
 		}
 		c.Loop.After(retryPause, func() { o.open(n, c) })
 	}
-	producer.Open(producer.Config{Client: c, Name: o.name(), Resolved: s.resolved}, requestDeadline, func(p *producer.Producer, err error) {
+	openProducer(producer.Config{Client: c, Name: o.name(), Resolved: s.resolved}, again, func(p *producer.Producer, cursor int) {
+		s.producer, s.next = p, cursor
+		o.sessions, o.stored = append(o.sessions, s), max(o.stored, s.next)
+		s.poll(again)
+	})
+}
+
+// openProducer is for one whose cursor, if it has any, is a count of rows.
+func openProducer(config producer.Config, failed func(), opened func(p *producer.Producer, cursor int)) {
+	producer.Open(config, requestDeadline, func(p *producer.Producer, err error) {
 		if err != nil {
-			again()
+			failed()
 			return
 		}
 		cursor, _ := binary.Uvarint(p.Cursor())
-		s.producer, s.next = p, int(cursor)
-		o.sessions, o.stored = append(o.sessions, s), max(o.stored, s.next)
-		s.poll(again)
+		opened(p, int(cursor))
 	})
 }
 

@@ -68,13 +68,13 @@ func (r *run) outliveLoss() {
 	consumers[0].kill()
 	joined, stored := len(o.workers), r.outboxes[0].stored
 	o.await("blocks to lose", func() bool { return len(o.workers) > joined && r.outboxes[0].stored > stored })
-	r.runUntil(between(r.rand, 3*time.Second, 6*time.Second), func() bool { return false })
+	r.wait(between(r.rand, 3*time.Second, 6*time.Second))
 
 	r.witness.retired = true
 	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin))}).watch()
 	o.lose(backups, consumers)
 	// The same backups again, which know nothing of the first recovery or of what it gave out.
-	r.runUntil(3*time.Second, func() bool { return false })
+	r.wait(3 * time.Second)
 	o.lose(backups, consumers)
 }
 
@@ -149,17 +149,9 @@ func (o *outliving) work(n *node, c *client.Client) {
 }
 
 func (o *outliving) read(n *node, c *client.Client) {
-	var fetcher *fetch.Fetcher
 	process := n.process
-	fetcher = fetch.New(fetch.Config{
-		Client: c, Topic: identitytest.TopicID, Copies: o.plan.copies,
-		Ready: func(number uint32) {
-			_, events := fetcher.Take(number)
-			o.given(process, events)
-		},
-		Failed: func(_ uint32, err error) { o.stopped(process, err) },
-	})
-	fetcher.Open(o.rand.Uint32N(o.plan.lanes), 0, 0)
+	take := func(_ uint32, _ uint64, events []fetch.Event) { o.given(process, events) }
+	o.follow(c, identitytest.TopicID, take, func(err error) { o.stopped(process, err) }).Open(o.rand.Uint32N(o.plan.lanes), 0, 0)
 }
 
 func (o *outliving) given(process *simhost.Process, events []fetch.Event) (rows []rowID) {

@@ -105,24 +105,17 @@ func (w *groupWorker) emitAgainLater(l *worker.Lane) {
 // readResults returns all that the topic of results has, with each lane's in order.
 func (r *run) readResults() (all []attempt) {
 	c := r.observer.client
-	topic, ends := r.keys.Cluster.TopicNamed(resultsName).Id, []uint64(nil)
-	describe := &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic}}}
-	c.Submit(describe, calmLimit, func(result *wire.Result, _ error) { ends = result.GetTopic().GetEnds() })
+	topic, ends := wire.TopicID(r.keys.Cluster.TopicNamed(resultsName).Id), []uint64(nil)
+	c.Submit(describeTopic(topic), calmLimit, func(result *wire.Result, _ error) { ends = result.GetTopic().GetEnds() })
 	read := make([]uint64, r.plan.lanes)
-	var fetcher *fetch.Fetcher
-	fetcher = fetch.New(fetch.Config{
-		Client: c, Topic: wire.TopicID(topic),
-		Ready: func(number uint32) {
-			_, events := fetcher.Take(number)
-			for _, e := range events {
-				h := attempt{lane: uint32(e.Event.Timestamp())}
-				_, value := e.Event.KeyValue()
-				_, _ = fmt.Sscanf(string(value), resultFormat, &h.offset, &h.epoch) // anything else was never emitted
-				all, read[number] = append(all, h), read[number]+1
-			}
-		},
-		Failed: func(_ uint32, err error) { r.violate(Progress, "reading the results: %v", client.Cause(err)) },
-	})
+	fetcher := r.follow(c, topic, func(number uint32, _ uint64, events []fetch.Event) {
+		for _, e := range events {
+			h := attempt{lane: uint32(e.Event.Timestamp())}
+			_, value := e.Event.KeyValue()
+			_, _ = fmt.Sscanf(string(value), resultFormat, &h.offset, &h.epoch) // anything else was never emitted
+			all, read[number] = append(all, h), read[number]+1
+		}
+	}, func(err error) { r.violate(Progress, "reading the results: %v", client.Cause(err)) })
 	defer fetcher.Close()
 	for number := range r.plan.lanes {
 		fetcher.Open(number, 0, 0)

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
@@ -32,31 +34,73 @@ func (s *server) rotEvents(time.Duration) {
 }
 
 // watchFeed compares what the server sends with what consumers have taken from f+1 brokers.
-func (s *server) watchFeed() {
-	s.wrapCallers(delivery.Channel, func(c transport.Conn) transport.Conn { return &feedingConn{c, s} })
-}
+func (s *server) watchFeed() { s.wrapCallers(delivery.Channel, sending(s.feed)) }
 
-type feedingConn struct {
-	transport.Conn
-	server *server
-}
-
-func (c *feedingConn) Send(head []byte, body ...[]byte) {
+func (s *server) feed(c transport.Conn, head []byte, body [][]byte) {
 	var down wire.FeedDown
 	_ = wire.Decode(head, &down) // a real server encoded it
-	r, rest := c.server.run, slices.Concat(body...)
+	r, rest := s.run, slices.Concat(body...)
 	for _, part := range down.Parts {
 		for offset := part.End - uint64(len(part.Origins)/delivery.OriginSize); offset < part.End; offset++ {
 			var event lane.Event
 			var err error
 			if event, rest, err = lane.CutEvent(rest); err != nil {
-				r.violate(SendsNoDamage, "%s sent a malformed event", c.server.Address)
+				r.violate(SendsNoDamage, "%s sent a malformed event", s.Address)
 			} else if id := event.Lane(); id.Topic == identitytest.TopicID {
 				if taken, ok := r.delivered[part.Lane][offset]; ok && !bytes.Equal(event, taken) {
-					r.violate(SendsNoDamage, "%s sent another event at offset %d of lane %d", c.server.Address, offset, part.Lane)
+					r.violate(SendsNoDamage, "%s sent another event at offset %d of lane %d", s.Address, offset, part.Lane)
 				}
 			}
 		}
 	}
-	c.Conn.Send(head, body...)
+	c.Send(head, body...)
+}
+
+// rotOldVotes damages, on every sound broker, a vote that a checkpoint and a later decision
+// have made needless, and then cuts all power. The cluster must go on by itself.
+func rotOldVotes(r *run, lasts time.Duration) string {
+	var strikes []func()
+	for _, b := range r.soundBrokers() {
+		// Whatever else is in the vote's frame was synced by now, and so is at or below top.
+		vote, top, _ := b.syncedVotes()
+		// A later certificate may repeat the signature, in a frame that is still needed.
+		own := b.find("votes-", vote)
+		strikes = append(strikes, func() {
+			_, _, decided := b.syncedVotes()
+			if vote != nil && b.alive() && min(decided, b.broker.Status().Checkpoint) > top && b.find("votes-", vote) == own {
+				b.flipIn("votes-", vote, 0)
+			}
+		})
+	}
+	r.After(1500*time.Millisecond, func() {
+		if !r.calm {
+			for _, strike := range strikes {
+				strike()
+			}
+			blackout(r, min(lasts, 300*time.Millisecond))
+		}
+	})
+	return "every sound broker"
+}
+
+// syncedVotes returns the signature of the last vote in the synced log, the highest height
+// there, and the highest that is decided.
+func (b *brokerNode) syncedVotes() (signature []byte, top, decided uint64) {
+	s, err := b.openCopy((*simhost.Disk).Synced)
+	if err != nil {
+		return nil, 0, 0
+	}
+	for record, err := range s.Votes.Scan(0) {
+		var m wire.Agreement
+		if err != nil || wire.Decode(record.Data, &m) != nil {
+			return nil, 0, 0
+		}
+		top = max(top, record.Height)
+		if claim, err := agree.Peek(&m); m.Vote != nil {
+			signature = m.Vote.Signature
+		} else if err == nil && claim.Kind == agree.Accept {
+			decided = max(decided, record.Height)
+		}
+	}
+	return signature, top, decided
 }

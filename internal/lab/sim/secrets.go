@@ -123,8 +123,7 @@ func (s *secrets) govern() {
 		next.Topics[secretsTopic-1].Readers = append([]uint32{0}, others[:min(len(others), len(next.Members)-2)]...)
 	}
 	// The first admin's open proposals are left to the faults.
-	proposer, others := r.admins[len(r.admins)-1], r.admins[:len(r.admins)-1]
-	proposer.Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, approvedBy(others))
+	proposeAmong(r.admins[len(r.admins)-1], r.admins[:len(r.admins)-1], &wire.Propose{Next: next})
 }
 
 func (s *secrets) drawKey(next *wire.Cluster, m int) {
@@ -155,11 +154,7 @@ func (s *secrets) write(c *client.Client, hostile bool) {
 			}
 		}
 	}
-	producer.Open(producer.Config{Client: c, Resolved: resolved}, requestDeadline, func(p *producer.Producer, err error) {
-		if err != nil {
-			again()
-			return
-		}
+	openProducer(producer.Config{Client: c, Resolved: resolved}, again, func(p *producer.Producer, _ int) {
 		random := rand.NewChaCha8([32]byte(loop.Random(c.Loop, 32)))
 		newWriter := func() *private.Writer {
 			return &private.Writer{Member: c.Credential.Member, Session: p.Session(), Rand: random}
@@ -297,8 +292,7 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 			reach(next)
 		}
 	}
-	describe := &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: uint32(secretsTopic)}}}
-	c.Submit(describe, requestDeadline, func(result *wire.Result, err error) {
+	c.Submit(describeTopic(secretsTopic), requestDeadline, func(result *wire.Result, err error) {
 		if err != nil {
 			process.Kill()
 			return

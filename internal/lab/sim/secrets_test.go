@@ -25,7 +25,7 @@ func afterPrivateReads(t *testing.T, script func(r *run, reader *node)) {
 			t.Fatal("too little was written")
 		}
 		r.endFaults()
-		r.runUntil(time.Second, func() bool { return false })
+		r.wait(time.Second)
 		r.secrets.settle()
 		script(r, r.clients[slices.IndexFunc(r.clients, func(n *node) bool { return strings.HasPrefix(n.Address, "secrets-reader-") })])
 	})
@@ -41,7 +41,7 @@ func TestZombieDoesNotSetBackItsSuccessorsReading(t *testing.T) {
 		old := reader.process
 		old.Freeze()
 		reader.start()
-		r.runUntil(time.Second, func() bool { return false })
+		r.wait(time.Second)
 		r.secrets.settle()
 		old.Thaw()
 		if r.runUntil(time.Second, func() bool { return !r.secrets.allRead() }) {

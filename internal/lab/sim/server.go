@@ -50,7 +50,7 @@ func (s *server) config(p *simhost.Process, trust *identity.Trust) broker.Config
 func (s *server) corrupt(config *broker.Config) {
 	if r := s.run; s.of.character == lying {
 		config.Network, config.Disk = liar.Wrap(liar.Config{
-			Loop: config.Loop, Network: liarsNetwork{config.Network, s.of}, Disk: config.Disk,
+			Loop: config.Loop, Network: s.of.liarsNetwork(config.Network), Disk: config.Disk,
 			Trust: config.Trust, Credential: s.credential, Notary: config.Notary,
 			Lies: r.plan.lies, Gang: r.gang(), Tally: &r.lies,
 			Active: func() bool {

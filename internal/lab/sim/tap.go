@@ -1,45 +1,65 @@
 package sim
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/voter/order"
-	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
-// watchedNetwork sends on the order channel only the frames that pass.
-type watchedNetwork struct {
+// tap stands between a connection and whoever opens it.
+type tap func(channel string, c transport.Conn, open transport.Opener) transport.Handler
+
+// tapped has a tap on the connections that it accepts, and one on those that it dials. Either may be nil.
+type tapped struct {
 	transport.Network
-	passes func(to wire.MemberID, head []byte) bool
-	opened func(transport.Conn)
-	edit   func(to wire.MemberID, head []byte) []byte
+	accepted, dialled tap
 }
 
-func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, n.wrap(ch, open))
+func (n tapped) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, n.accepted.before(ch, open))
 }
 
-func (n watchedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	n.Network.Dial(l, ch, to, n.wrap(ch, open), failed)
+func (n tapped) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	n.Network.Dial(l, ch, to, n.dialled.before(ch, open), failed)
 }
 
-func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transport.Opener {
-	if ch.Name != order.Channel.Name {
+func (t tap) before(ch transport.Channel, open transport.Opener) transport.Opener {
+	if t == nil {
 		return open
 	}
-	return func(c transport.Conn) transport.Handler {
-		n.opened(c)
-		return open(&watchedConn{c, n})
+	return func(c transport.Conn) transport.Handler { return t(ch.Name, c, open) }
+}
+
+type wrapper func(transport.Conn) transport.Conn
+
+// on returns a tap that wraps the connections of one channel.
+func (wrap wrapper) on(ch transport.Channel) tap {
+	return func(name string, c transport.Conn, open transport.Opener) transport.Handler {
+		if name == ch.Name {
+			c = wrap(c)
+		}
+		return open(c)
 	}
 }
 
-type watchedConn struct {
-	transport.Conn
-	network watchedNetwork
+// sending has a function send in a connection's place.
+func sending(send func(c transport.Conn, head []byte, body [][]byte)) wrapper {
+	return func(c transport.Conn) transport.Conn { return &sendingConn{c, send} }
 }
 
-func (c *watchedConn) Send(head []byte, body ...[]byte) {
-	if to := c.Peer().Member; c.network.passes(to, head) {
-		c.Conn.Send(c.network.edit(to, head), body...)
+type sendingConn struct {
+	transport.Conn
+	send func(transport.Conn, []byte, [][]byte)
+}
+
+func (c *sendingConn) Send(head []byte, body ...[]byte) { c.send(c.Conn, head, body) }
+
+// wrapCallers puts a wrapper around each connection that the node accepts on a channel.
+func (n *node) wrapCallers(ch transport.Channel, wrap wrapper) {
+	program := n.program
+	n.program = func(p *simhost.Process, trust *identity.Trust) {
+		p.Network = tapped{p.Network, wrap.on(ch), nil}
+		program(p, trust)
 	}
 }

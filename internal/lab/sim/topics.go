@@ -94,10 +94,7 @@ func (r *run) addTopics() {
 	if r.plan.topics == nil {
 		return
 	}
-	laneOf := func(name string) lane.ID {
-		all := r.keys.Cluster.Config.Topics
-		return lane.ID{Topic: wire.TopicID(all[slices.IndexFunc(all, func(t *wire.Topic) bool { return t.Name == name })].Id)}
-	}
+	laneOf := func(name string) lane.ID { return lane.ID{Topic: wire.TopicID(r.keys.Cluster.TopicNamed(name).Id)} }
 	t := &topics{topicsPlan: r.plan.topics, run: r, busy: laneOf("busy"), quiet: laneOf("quiet"), held: laneOf("held")}
 	t.stored = -t.early
 	// A producer trusts its own member's relay, which could set its pace.
@@ -107,18 +104,24 @@ func (r *run) addTopics() {
 	for _, s := range r.servers() {
 		s.Disk.SetCapacity(smallDisk)
 	}
+	if r.plan.rules >= identity.FifthRules { // it has no worker, and must hold nothing back
+		makeOwn(t.client, r.keys.Cluster.Member(member).Name+"/idle", t.busy.Topic, nil)
+	}
 	t.open()
 	loop.Every(t.client.Loop, observeEvery, t.look)
 }
 
 func (t *topics) open() {
-	producer.Open(producer.Config{Client: t.client, Name: "topics"}, requestDeadline, func(p *producer.Producer, err error) {
-		if err != nil {
-			t.client.Loop.After(retryPause, t.open)
-			return
+	var p *producer.Producer
+	resolved := func(b *producer.Batch) {
+		next := t.open
+		if _, _, err := (producer.Ticket{Batch: b}).Outcome(); err == nil {
+			t.stored, next = t.stored+1, func() { t.send(p) }
 		}
-		cursor, _ := binary.Uvarint(p.Cursor())
-		t.stored = int(cursor) - t.early
+		t.client.Loop.Post(next)
+	}
+	openProducer(producer.Config{Client: t.client, Name: "topics", Resolved: resolved}, func() { t.client.Loop.After(retryPause, t.open) }, func(opened *producer.Producer, cursor int) {
+		p, t.stored = opened, cursor-t.early
 		t.send(p)
 	})
 }
@@ -139,24 +142,9 @@ func (t *topics) send(p *producer.Producer) {
 	if t.stored == 0 {
 		events, t.begun = append(events, lane.Fields{Lane: t.quiet, Value: keptValue(0)}), t.run.Elapsed()
 	}
-	ticket, _, err := p.Add(binary.AppendUvarint(nil, uint64(t.early+t.stored+1)), events)
-	var poll loop.Timer
-	poll = loop.Every(t.client.Loop, pollEvery, func() {
-		if err == nil {
-			select {
-			case <-ticket.Done():
-				_, _, err = ticket.Outcome()
-			default:
-				return
-			}
-		}
-		if poll.Stop(); err != nil {
-			t.open()
-			return
-		}
-		t.stored++
-		t.send(p)
-	})
+	if _, _, err := p.Add(binary.AppendUvarint(nil, uint64(t.early+t.stored+1)), events); err != nil {
+		t.client.Loop.After(pollEvery, t.open)
+	}
 }
 
 func keptValue(offset int) []byte { return fmt.Append(nil, "kept ", offset) }
@@ -165,8 +153,7 @@ func keptValue(offset int) []byte { return fmt.Append(nil, "kept ", offset) }
 func (t *topics) look() {
 	r := t.run
 	ifGone := func(id lane.ID, judge func(start, end uint64)) {
-		describe := &wire.DescribeTopic{Topic: uint32(id.Topic)}
-		t.client.Submit(&wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: describe}}, requestDeadline, func(result *wire.Result, _ error) {
+		t.client.Submit(describeTopic(id.Topic), requestDeadline, func(result *wire.Result, _ error) {
 			if info := result.GetTopic(); info != nil && info.Starts[0] > 0 {
 				judge(info.Starts[0], info.Ends[0])
 			}
@@ -193,7 +180,7 @@ func (t *topics) settle() {
 		return
 	}
 	r := t.run
-	for deadline := r.Elapsed() + calmLimit; !r.failed(); r.runUntil(observeEvery, func() bool { return false }) {
+	for deadline := r.Elapsed() + calmLimit; !r.failed(); r.wait(observeEvery) {
 		promise, err := t.unsettled()
 		if err == nil {
 			return

@@ -1,16 +1,20 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 )
 
@@ -77,4 +81,37 @@ func (v *vandal) act() {
 		q.Height = v.height
 		v.queries.Ask(q, time.Second, func(*wire.Attested, error) {})
 	}
+}
+
+// WithinLimits says that a limited certificate gets nothing that it does not name.
+const WithinLimits check.Promise = "within-limits"
+
+// limited returns a certificate that has these limits if the plan has any.
+func (r *run) limited(member wire.MemberID, roles identity.Roles, units ...string) *identity.Credential {
+	if !r.plan.secrets || roles&^(identity.Producer|identity.Worker|identity.Reader) != 0 {
+		return r.keys.Credential(member, roles)
+	}
+	return r.keys.Limited(member, roles, identity.Limits(strings.Join(units, " ")))
+}
+
+// addTrespasser adds a client that is limited to the sandbox, and tries all that its member may do elsewhere.
+func (r *run) addTrespasser() {
+	credential := r.limited(0, identity.Producer|identity.Worker|identity.Reader, "group:"+sandbox, "topic:"+sandbox)
+	r.addClientAs("trespasser", credential, func(_ *node, c *client.Client) {
+		r.result.Fired["trespass"]++
+		got := func(what string) { r.violate(WithinLimits, "a certificate for the sandbox could %s", what) }
+		openProducer(producer.Config{Client: c, Name: "outbox-0"}, func() {}, func(*producer.Producer, int) { got("open a producer's name") })
+		var ticket producer.Ticket
+		resolved := func(*producer.Batch) {
+			if _, _, err := ticket.Outcome(); err == nil {
+				got("append")
+			}
+		}
+		openProducer(producer.Config{Client: c, Resolved: resolved}, func() {}, func(p *producer.Producer, _ int) {
+			ticket, _, _ = p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: sandboxTopic}}, {Lane: lane.ID{Topic: identitytest.TopicID}}})
+		})
+		observer := worker.Observer{Granted: func(*worker.Lane) { got("own a lane") }}
+		worker.Run(worker.Config{Client: c, Group: identitytest.Group, Name: "trespasser", Observer: observer}, 1, func(worker.Call, func(error)) func(wire.Cause) { return nil })
+		fetch.New(fetch.Config{Client: c, Topic: identitytest.TopicID, Ready: func(uint32) { got("read") }, Failed: func(uint32, error) {}}).Open(0, 0, 0)
+	})
 }

@@ -3,8 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/check"
 )
 
@@ -28,5 +30,24 @@ func (s *storeNode) watchFiling(config *broker.Config) {
 		}) {
 			s.run.violate(FiledAfterCheckpoint, "%s filed the chapter at height %d, which its voter has not synced", s.Address, height)
 		}
+	}}
+}
+
+// OwnKeyOnly says that what passes between a voter and its stores is closed to other members.
+const OwnKeyOnly check.Promise = "own-key-only"
+
+var innerChannels = []string{"tallylog/store-", "tallylog/pass/", "tallylog/home/", "tallylog/rows/"}
+
+// liarsNetwork fails the run if another member answers a liar on an inner channel.
+func (b *brokerNode) liarsNetwork(network transport.Network) transport.Network {
+	return tapped{network, nil, func(name string, c transport.Conn, open transport.Opener) transport.Handler {
+		handler := open(c)
+		if c.Peer().Member != b.member && slices.ContainsFunc(innerChannels, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			handler.Receive = func(transport.Frame) (func(), error) {
+				b.run.violate(OwnKeyOnly, "member %d has answered member %d on %s", c.Peer().Member, b.member, name)
+				return nil, errInjected
+			}
+		}
+		return handler
 	}}
 }
