@@ -50,7 +50,7 @@ func (r *run) enrol(n *node, flags ...string) step {
 
 func (r *run) dismiss(n *node, how string, flags ...string) step {
 	going := func(c *tallylog.ClusterInfo) bool {
-		return !slices.Contains([]string{"voter", "participant"}, string(c.Members[n.Member].Standing))
+		return !slices.Contains([]string{"voter", "participant"}, c.Members[n.Member].Standing)
 	}
 	return steps(r.proposal(going, append([]string{"member", how, devnet.MemberName(n.Member)}, flags...)...), r.seeOff(n))
 }
