@@ -85,6 +85,7 @@ func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 		Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis,
 		Name: h.config.Name, Observer: observer,
 	}, (*holderUser)(h))
+	h.core.StateSpeed()
 	return func() { h.core.Stop(ErrClosed) }
 }
 

@@ -54,6 +54,14 @@ func (f *Fetcher) Handling(number uint32, end uint64) {
 	}
 }
 
+// Verified returns the end of the lane's events that are ready or were taken, or 0 if it is not open.
+func (f *Fetcher) Verified(number uint32) uint64 {
+	if c := f.cursor(number); c != nil {
+		return c.end()
+	}
+	return 0
+}
+
 // starved reports whether a source waits for this consumer to give it credit.
 func (f *Fetcher) starved() bool {
 	return slices.ContainsFunc(f.cursors, func(c *cursor) bool {

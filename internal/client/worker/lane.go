@@ -38,6 +38,7 @@ type Lane struct {
 	releasing   bool // a commit that releases it is on its way, or was accepted
 	releaseSent bool // one has been submitted, so the group may have acted on it
 
+	pulled pulled
 	laneResults
 }
 

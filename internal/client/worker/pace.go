@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -12,18 +13,10 @@ import (
 // restatePeriods is how often a worker that has been behind states its pace though it has nothing to commit.
 const restatePeriods = 20
 
-// keepPace measures the worker once a period. Each commit states the result, and news goes at once.
-func (r *Runner) keepPace() {
-	if r.stopped {
-		return
-	}
-	g, s, now, cluster := &r.gauge, r.session, r.loop.Now(), r.Client.Trust.Cluster()
-	g.period = group.PacePeriod(cluster.Group(r.Group))
-	r.loop.After(g.period, r.keepPace)
-	if s == nil {
-		return
-	}
-	held := s.held()
+func (r *Runner) keepPace() { r.Holder.keepPace(&r.gauge, r.measure) }
+
+func (r *Runner) measure(now time.Time, held []*Lane) []*laneGauge {
+	g, s := &r.gauge, r.session
 	lanes := make([]*laneGauge, len(held))
 	for i, l := range held {
 		lanes[i] = &r.runs[l.Number].laneGauge
@@ -37,6 +30,22 @@ func (r *Runner) keepPace() {
 		g.intake.measure(now, g.period, s.fetcher, s.pulse.leased())
 	}
 	g.measure(now, lanes, len(r.calls.line) > 0)
+	return lanes
+}
+
+// keepPace measures the worker once a period. Each commit states the result, and news goes at once.
+func (h *Holder) keepPace(g *gauge, measure func(time.Time, []*Lane) []*laneGauge) {
+	if h.stopped {
+		return
+	}
+	s, cluster := h.session, h.Client.Trust.Cluster()
+	g.period = group.PacePeriod(cluster.Group(h.Group))
+	h.Client.Loop.After(g.period, func() { h.keepPace(g, measure) })
+	if s == nil {
+		return
+	}
+	held := s.held()
+	lanes := measure(h.Client.Loop.Now(), held)
 	if cluster.Rules() < identity.FifthRules {
 		return
 	}

@@ -7,7 +7,10 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 func TestAWorkerOnAMachineThatGrowsEverSlowerKeepsItsLanes(t *testing.T) {
@@ -142,6 +145,61 @@ func TestAWorkerShedsOnlyTheLanesThatItsHandlerCannotKeepUpWith(t *testing.T) {
 				c.wantUndisturbed(other)
 			}
 			c.wantEachEventOnce()
+		})
+	}
+}
+
+// puller reads far ahead, as a Kafka client does, and finishes now and then what its program has got through.
+type puller struct {
+	held   [lanes]*worker.Lane
+	losses []wire.Cause
+}
+
+func (p *puller) Wake(l *worker.Lane) {
+	p.held[l.Number] = l
+	if _, events := l.Take(); len(events) > 0 {
+		p.Wake(l)
+	} else if l.Wanted() {
+		l.Release()
+	}
+}
+
+func (p *puller) Drop(l *worker.Lane, cause wire.Cause) {
+	p.held[l.Number], p.losses = nil, append(p.losses, cause)
+}
+
+// Each of its three lanes gets 50 events a second. Its colleague is of the same member, so no stall rule moves any.
+func TestAHolderShedsLanesOnlyIfItFinishesTooSlowly(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		speed         float64
+		every, stop   time.Duration
+		paused, sheds int
+	}{
+		"slow":                    {speed: 100, every: 200 * time.Millisecond, sheds: 2},
+		"slow, with rare commits": {speed: 100, every: 5 * time.Second, sheds: 2},
+		"rare commits":            {speed: 200, every: 5 * time.Second},
+		"a paused lane":           {speed: 200, every: time.Second, paused: 1},
+		"one stop":                {speed: 300, every: 200 * time.Millisecond, stop: 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, p := start(t, 4, 20*time.Millisecond), &puller{}
+			c.settle(1)
+			core, _ := c.Client(0, identity.Worker)
+			worker.Hold(worker.Config{Client: core, Group: identitytest.Group}, p).StateSpeed()
+			resume := c.Elapsed() + test.stop
+			loop.Every(core.Loop, test.every, func() {
+				held := slices.DeleteFunc(slices.Clone(p.held[:]), func(l *worker.Lane) bool { return l == nil })
+				for i, l := range held {
+					if i >= test.paused && c.Elapsed() > resume {
+						l.Finish(l.Next() + uint64(test.speed*test.every.Seconds())/uint64(len(held)))
+					}
+				}
+			})
+			c.RunFor(15 * time.Second)
+			if shed := quorum.Count(p.losses, func(cause wire.Cause) bool { return cause == wire.Cause_CAUSE_LOAD }); shed != test.sheds {
+				t.Errorf("it lost lanes by %v", p.losses)
+			}
 		})
 	}
 }
