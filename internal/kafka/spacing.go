@@ -20,8 +20,8 @@ type spacing struct {
 	inFlight, deepest atomic.Int32
 
 	// These belong to the answering goroutine.
-	trip measure.Average[time.Duration]
-	last time.Time
+	trip, over measure.Average[time.Duration] // the second is how far trips pass the first
+	last       time.Time
 }
 
 // begin notes a produce request.
@@ -30,10 +30,14 @@ func (s *spacing) begin() { s.deepest.Store(max(s.deepest.Load(), s.inFlight.Add
 // end waits for the turn of a request whose appends took so long.
 func (s *spacing) end(took time.Duration) {
 	defer s.inFlight.Add(-1)
-	s.trip.Add(min(took, clientWindow*maxSpacing), 4)
+	took = min(took, clientWindow*maxSpacing)
+	s.over.Add(min(max(took-s.trip.Mean, 0), s.trip.Mean), 16)
+	s.trip.Add(took, 8)
 	// Any other client is either not short of requests, or not limited in them.
 	if s.deepest.Load() == clientWindow {
-		time.Sleep(s.trip.Mean/clientWindow - time.Since(s.last))
+		// A window that lasted only the mean trip would run out at every other one.
+		lasts := s.trip.Mean + min(8*s.over.Mean, s.trip.Mean/2)
+		time.Sleep(lasts/clientWindow - time.Since(s.last))
 	}
 	s.last = time.Now()
 }

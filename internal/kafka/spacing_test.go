@@ -25,3 +25,18 @@ func TestOnlyAFullWindowIsSpacedOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAWindowOutlastsTheLongerOfUnevenTrips(t *testing.T) {
+	const short, long = 20 * time.Millisecond, 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		var s spacing
+		s.deepest.Store(clientWindow)
+		for i := range 100 {
+			last := time.Now()
+			s.begin()
+			if s.end([]time.Duration{short, long}[i%2]); i > 50 && clientWindow*time.Since(last) < long {
+				t.Fatalf("answer %d came %v after the last", i, time.Since(last))
+			}
+		}
+	})
+}

@@ -38,6 +38,7 @@ type Batch struct {
 	sealed  *batch.Batch
 	added   measure.Cohort
 	filled  time.Time // zero unless it has fullBytes
+	hurried bool      // it goes as if it were full
 	sentAt  time.Time
 
 	done    chan struct{}
@@ -203,6 +204,8 @@ func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer
 		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
 		choices: make([]lane.Choice, 0, max(events, bf.lastEvents*5/4)),
 		topic:   topic,
+		// A writer's request is answered as a whole, so the rest of it must not wait for the pace.
+		hurried: len(bf.batches) > 0 && b.size >= fullBytes && runs != nil,
 		done:    make(chan struct{}),
 	}
 	bf.batches, bf.newest = append(bf.batches, b), b
@@ -225,7 +228,7 @@ func (bf *buffer) take(due bool) *Batch {
 		return nil
 	}
 	b := bf.batches[0]
-	if !due && len(bf.batches) == 1 && b.size < fullBytes && bf.err == nil {
+	if !due && len(bf.batches) == 1 && b.size < fullBytes && !b.hurried && bf.err == nil {
 		return nil
 	}
 	bf.batches[0], bf.batches = nil, bf.batches[1:]

@@ -15,8 +15,9 @@ import (
 var ErrTurnedBack = fmt.Errorf("%w: the batch's runs were turned back", client.ErrRefused)
 
 // AddRuns is Add for events that a writer has numbered, which needs the fifth rules. The trailer has nothing but
-// up to batch.MaxRuns runs. It may share a batch with others of the same writer and epoch.
+// up to batch.MaxRuns runs. It may share a batch with others of the same writer and epoch. Call it on the loop.
 func (p *Producer) AddRuns(runs *batch.Trailer, events []lane.Fields) (Ticket, <-chan struct{}, error) {
+	p.route.beat.rested = true // the writer's own window has made them wait already
 	return p.buffer.add(nil, runs, events)
 }
 

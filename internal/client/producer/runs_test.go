@@ -79,3 +79,16 @@ func TestAProducerThatEncryptsSendsNoPrivateRunInTheClear(t *testing.T) {
 	s.wantOffset(s.addRun(1, 1, e), 1)
 	s.expectSecretOnNoDisk()
 }
+
+// A Kafka client has only five requests in flight, so each wait here makes its next records wait too.
+func TestTheRestOfALargeRequestDoesNotWaitForThePace(t *testing.T) {
+	c, r, senders := inStep(t)
+	c.RunFor(time.Second)
+	s, before := senders[0], r.Figures().Batches
+	s.addRun(1, 0, lane.Fields{Lane: lane.ID{Topic: 1, Number: 10}, Value: make([]byte, 130<<10)})
+	rest := s.addRun(1, 0, lane.Fields{Lane: lane.ID{Topic: 1, Number: 11}})
+	s.wantOffset(rest, 0)
+	if waited := rest.Batch.Waited(); waited > time.Millisecond/2 || r.Figures().Batches != before+2 {
+		t.Errorf("the last of %d batches waited %v", r.Figures().Batches-before, waited)
+	}
+}

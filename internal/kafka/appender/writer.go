@@ -5,7 +5,9 @@ import (
 	"crypto/pbkdf2"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"strconv"
+	"sync"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -29,14 +31,33 @@ func NewProducerID(random uint64) int64 { return int64(randomBit | random%random
 type Writer struct {
 	producer int64
 	id       batch.WriterID
-	key      []byte
+	macs     sync.Pool // under its key, since most runs are shorter than the making of one
 }
 
 // NewWriter gives the same in every gateway and every release, or retries would be stored again.
 func NewWriter(c *identity.Cluster, producer int64) *Writer {
 	salt := append([]byte("tallylog/writer/1"), c.ID[:]...)
 	secret, _ := pbkdf2.Key(sha256.New, strconv.FormatInt(producer, 10), salt, stretching, sha256.Size) // it fails only for odd sizes
-	return &Writer{producer, batch.WriterID(le.Uint64(secret)), secret[8:]}
+	w := &Writer{producer: producer, id: batch.WriterID(le.Uint64(secret))}
+	w.macs.New = func() any { return &mac{Hash: hmac.New(sha256.New, secret[8:])} }
+	return w
+}
+
+type mac struct {
+	hash.Hash
+	scratch []byte
+}
+
+// add takes bytes that were appended to scratch.
+func (m *mac) add(b []byte) {
+	m.Write(b)
+	m.scratch = b[:0]
+}
+
+func (w *Writer) sum(m *mac) half {
+	defer w.macs.Put(m)
+	defer m.Reset()
+	return half(m.Sum(m.scratch))
 }
 
 // half is half a note.
@@ -49,23 +70,21 @@ func (w *Writer) Claim(r *Run, private bool) {
 		return
 	}
 	// With the numbers in it, equal runs do not look alike.
-	digest, scratch := hmac.New(sha256.New, w.key), le.AppendUint32(le.AppendUint16([]byte{'d'}, uint16(r.ProducerEpoch)), uint32(r.Sequence))
-	scratch = le.AppendUint32(scratch, uint32(r.Partition))
+	m := w.macs.Get().(*mac)
+	m.add(le.AppendUint32(le.AppendUint32(le.AppendUint16(append(m.scratch, 'd'), uint16(r.ProducerEpoch)), uint32(r.Sequence)), uint32(r.Partition)))
 	for i := range r.Events {
 		e := &r.Events[i]
-		scratch = e.AppendContents(le.AppendUint32(scratch, uint32(e.Size())))
-		digest.Write(scratch)
-		scratch = scratch[:0]
+		m.add(e.AppendContents(le.AppendUint32(m.scratch, uint32(e.Size()))))
 	}
-	mark := w.mark(&r.Events[len(r.Events)-1])
-	r.note = batch.Note(append(digest.Sum(scratch)[:len(half{})], mark[:]...))
+	digest, mark := w.sum(m), w.mark(&r.Events[len(r.Events)-1])
+	copy(r.note[copy(r.note[:], digest[:]):], mark[:])
 }
 
 // mark tells one record from another, in any epoch.
 func (w *Writer) mark(e *lane.Fields) half {
-	mark := hmac.New(sha256.New, w.key)
-	mark.Write(e.Append([]byte{'m'}))
-	return half(mark.Sum(nil))
+	m := w.macs.Get().(*mac)
+	m.add(e.Append(append(m.scratch, 'm')))
+	return w.sum(m)
 }
 
 func markOf(note batch.Note) half { return half(note[len(half{}):]) }
