@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +72,45 @@ func (c *crowd) checkDelayBesideFloods(t *testing.T, hostile wire.MemberID, last
 	}
 	if t.Logf("the longest delay was %v", longest); longest > 2*time.Duration(c.config().StallAge)+2*time.Second {
 		t.Error("that is more than a stall age and a handoff")
+	}
+}
+
+func TestAFloodedLaneMovesOnWithoutItsMemberBeingHeldBack(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newFixture(t, 64), 8, 4)
+	c.setHabit(atMost(6 * usualRate))
+	c.rates[0] = 20 * usualRate
+	l := c.lanes()[0]
+	first, epoch := l.Member, l.Epoch
+	for range 100 * time.Second / blockPeriod {
+		if c.step(); len(c.groups.groups[0].penalties(c.env)) > 0 {
+			t.Fatalf("an honest member has %v", c.describe().Penalties)
+		}
+	}
+	if l.Member == first || l.Epoch != epoch+1 {
+		t.Errorf("after %d moves, the lane of member %d is at member %d", l.Epoch-epoch, first, l.Member)
+	}
+}
+
+// Its next owner goes in the very block in which the last one does, so that the lane is planned anew.
+func TestAFloodedLaneThatWasAskedBackNeverStaysWithItsMember(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newFixture(t, 64), 8, 4)
+	c.setHabit(func(_ uint32, committed, end uint64) (uint64, bool) { return min(end, committed+6*usualRate), false })
+	c.rates[0] = 20 * usualRate
+	l := c.lanes()[0]
+	first := l.Member
+	for i := 0; l.Moving != wire.Cause_CAUSE_STALL && i < int(100*time.Second/blockPeriod); i++ {
+		c.step()
+	}
+	c.add(wire.MemberID(first), honest)
+	going := []uint64{l.Owner, l.Target}
+	for _, a := range c.actors {
+		if slices.Contains(going, a.id) {
+			c.groups.groups[0].end(c.env, c.groups.sessions[wire.WorkerID(a.id)], wire.Cause_CAUSE_SILENCE)
+		}
+	}
+	if c.step(); l.Member == first {
+		t.Error("the lane went to a new worker of the same member")
 	}
 }
