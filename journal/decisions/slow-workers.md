@@ -70,11 +70,22 @@ Where no worker has room, a flood's neighbours cannot move. With 12 flooded lane
 |---|---|
 | The excuse for trouble that all share | An overloaded group made 1,607 moves in place of none, and all four members were held back |
 | The patience for a busy lane | The flood made 1,123 moves in place of 193 |
-| The pardon for lanes beside a flooded one | Nothing changed in two floods. But holders state no speed and still need it, and the fourth rules keep its code anyway |
+| The pardon for lanes beside a flooded one | Nothing changed in two floods. But holders do not take turns and still need it, and the fourth rules keep its code anyway |
+
+## Holders
+
+A holder shows no calls. Its caller may pause a lane, or commit only every few seconds as Kafka's consumers do, and either looks like slowness. Its fetches say little too, since librdkafka reads 64 MB ahead.
+
+So a holder is measured only when it finishes events, by the age of the oldest that it leaves in those lanes (`client/worker/pulled.go`). That is small for one that keeps up, however seldom it commits, and a paused lane gives no sample. It takes two late samples running, since one may follow a rebalance. One that keeps up states no speed, because what it finishes shows only what came. The group's rules did not change, so a hostile holder can say nothing that a hostile worker could not.
+
+## A flooded lane's member is not held back
+
+With 8 workers and 12 lanes flooded at twice a worker's speed, those lanes moved after 80 s, and each honest member that lost one was held back for 6 s. That penalty did two things. It kept the lane from coming straight back, which the lane now remembers by itself. And it slowed the supply of fresh lanes to an owner that stalls them blamelessly beside a flooded one, so it stays for those. A busy lane has had 8 or 16 stall ages, beside which 6 s slow nobody.
+
+Going by the lane's pending handoff would have needed no new state. But two members could then end both its owner and its next one in one block, and keep it for ever.
 
 ## What is left
 
-- A holder states no speed. Its caller may pause a lane, or commit only every few seconds as Kafka's consumers do, and either looks like slowness.
 - A worker with a full link cannot measure what it could carry, so it sheds too much, and finds its limit by trying. Each try that fails makes its lanes late for a few seconds, after rests of 20, 80 and 320 s.
 - Ceilings come first. Of two members with one worker each, the slow one keeps a third of the lanes until the stall rules act.
 

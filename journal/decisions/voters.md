@@ -34,7 +34,6 @@ Four brokers on one busy machine, at about 2,000 events a second, went through a
 
 - There is one candidate at a time.
 - A leaver that was down until fewer than f+1 of the voters that it knows remain must be stopped by hand.
-- A worker does not leave a leaver's feed in advance. A commit with its voucher is refused, and made again.
 - A client does not refuse a file that no broker has confirmed for long.
 - A candidate's word that it has the history is not checked. One that lies is one of the f.
 - A recovery that gives up an admission keeps the member as a voter and a reader of open topics. Its other lists and reading key must be voted again.

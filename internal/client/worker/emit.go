@@ -165,6 +165,7 @@ func (s *session) sendResults(c *commit, v fetch.Vouched) {
 
 func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wire.GroupResult, accepted bool) {
 	s.interval = cmp.Or(time.Duration(result.GetCommitInterval()), s.interval)
+	again := s.vouchersLapsed(result)
 	for i, l := range c.lanes {
 		if l.unsure = !accepted && (l.unsure || result == nil); accepted {
 			l.accepted(c.entries[i])
@@ -178,7 +179,7 @@ func (s *session) concludeResults(c *commit, emission *wire.Emission, result *wi
 		}
 		if code := verdict.GetCode(); code == wire.LaneVerdict_WRONG_START { // an earlier try was accepted unheard
 			l.accepted(&wire.LaneCommit{Offset: verdict.From, Trouble: l.troubleKnown})
-		} else if code != wire.LaneVerdict_ACCEPTED { // news of its loss is most likely on its way
+		} else if code != wire.LaneVerdict_ACCEPTED && !again { // news of its loss is most likely on its way
 			l.sitsOut = s.pulse.now().Add(s.interval)
 		}
 	}

@@ -24,3 +24,6 @@ func (h *Holder) VouchForOneEvent() bool {
 	s.sendResults(s.vouching[0], fetch.Vouched{Short: short})
 	return true
 }
+
+// Unvouched reports whether the last commit was refused for its vouchers.
+func (h *Holder) Unvouched() bool { return h.session != nil && h.session.unvouched }
