@@ -97,6 +97,17 @@ func TestSlowClientThatInsistsOnACommitGetsToFetch(t *testing.T) {
 	}
 }
 
+func TestAClientThatHangsUpToJoinAgainHasLongerThanOneThatIsKilled(t *testing.T) {
+	for generation, lasts := range map[int32]bool{1: false, 0: true} {
+		c := New(start, Timeouts{Session: time.Minute})
+		c.Heard(start, 1)
+		c.Heartbeat(start, generation)
+		if c.HungUp(start, 1); c.Deadline().Sub(start) > 6*time.Second != lasts {
+			t.Errorf("after a heartbeat of generation %d, it has %v", generation, c.Deadline().Sub(start))
+		}
+	}
+}
+
 func TestNothingIsSentForAWorkerWithNoLease(t *testing.T) {
 	c := holding(Held{Epoch: 1})
 	if got := []Standing{c.Standing(0, true), c.Standing(0, false), c.Standing(1, false)}; !slices.Equal(got, []Standing{Owner, Lapsed, Outside}) {

@@ -7,6 +7,9 @@ const (
 	usualBeat = 3 * time.Second
 	// redialGrace is how late a heartbeat may be after the connection closed.
 	redialGrace = time.Second
+	// rejoinGrace takes its place once the client has been told to change its lanes. kafka-go
+	// then hangs up, and dials again only when all its readers have stopped.
+	rejoinGrace = 5 * time.Second
 )
 
 // Timeouts are those that a client asks for.
@@ -60,7 +63,11 @@ func (l *life) Deadline() time.Time {
 			deadline = since.Add(allowed)
 		}
 	}
-	limit(l.hungUp, l.beat+redialGrace)
+	grace := redialGrace
+	if !l.behindSince.IsZero() {
+		grace = rejoinGrace
+	}
+	limit(l.hungUp, l.beat+grace)
 	limit(l.behindSince, max(l.Session, l.Rebalance))
 	return deadline
 }
