@@ -4,6 +4,8 @@ package gc
 // Floor is for a program's main function to call. A relay or client keeps a few
 // megabytes and allocates hundreds a second, so by default it would collect many times
 // a second. The reserve counts as kept, and takes no memory since it is never touched.
-func Floor() { reserve = make([]byte, 128<<20) }
+func Floor() { reserve = make([]byte, floor) }
+
+const floor = 128 << 20
 
 var reserve []byte //nolint:unused // keeping it is its use

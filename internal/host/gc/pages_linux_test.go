@@ -5,9 +5,11 @@ package gc
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 )
 
@@ -36,4 +38,33 @@ func TestLaterBuffersLieInMarkedMemoryOfWhichLittleWasTouched(t *testing.T) {
 		}
 	}
 	t.Error("the buffer's memory is not marked")
+}
+
+func TestAWarmHeapIsInMemoryAndIsNotMultipliedOnceItFills(t *testing.T) {
+	const size = 2 * floor
+	if usableMemory() < 8*size || os.Getenv("GOGC") != "" {
+		t.Skip("no heap is kept warm here")
+	}
+	resident := func() (pages int) {
+		text, _ := os.ReadFile("/proc/self/statm")
+		if _, err := fmt.Sscan(string(text), new(int), &pages); err != nil {
+			t.Fatal(err)
+		}
+		return pages * os.Getpagesize()
+	}
+	Floor()
+	runtime.GC()
+	before := metric(cycles)
+	go KeepWarm(t.Context(), size)
+	for metric(cycles) == before {
+		time.Sleep(time.Millisecond)
+	}
+	if warm := resident(); warm < size/2 {
+		t.Errorf("it has %d MiB in memory", warm>>20)
+	}
+	kept := make([]byte, size)
+	for runtime.GC(); metric("/gc/gogc:percent") != 100; {
+		time.Sleep(time.Millisecond)
+	}
+	runtime.KeepAlive(kept)
 }

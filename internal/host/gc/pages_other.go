@@ -4,3 +4,5 @@ package gc
 
 // HugePages does nothing on other systems, or under the race detector, which would touch a gigabyte.
 func HugePages() {}
+
+func usableMemory() uint64 { return 0 }

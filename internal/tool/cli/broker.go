@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -41,11 +42,19 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 	}
 	tie := addTiedFlag(cmd)
 	a.brokerCommand(cmd, func(ctx context.Context, cfg *config.Broker) error {
-		gc.HugePages()
+		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
 		return server.RunBroker(tie(ctx), cfg, a.logger())
 	})
 	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())
 	return cmd
+}
+
+// prepareHeap spares a server on loopback the memory, since it shares a developer's machine with all the others.
+func prepareHeap(ctx context.Context, advertised string, size uint64) {
+	gc.HugePages()
+	if host, _, _ := net.SplitHostPort(advertised); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		go gc.KeepWarm(ctx, size)
+	}
 }
 
 func (a *app) brokerMarkRestored() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -24,6 +25,7 @@ func (a *app) relay() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
+		prepareHeap(ctx, cfg.Advertise, gc.RelayHeap)
 		return server.RunRelay(tie(ctx), cfg, a.logger())
 	})
 	requiredFlag(cmd, &path, "config", "the relay's settings `FILE`")

@@ -31,7 +31,7 @@ votes. It gets no traffic until the cluster lists its address: see "tallylog mem
 		if err != nil {
 			return badInput(err)
 		}
-		gc.HugePages()
+		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
 		return server.RunStore(tie(ctx), cfg, a.logger())
 	})
 	return cmd
