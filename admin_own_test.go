@@ -3,6 +3,7 @@ package tallylog_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -116,6 +117,40 @@ func TestRetentionOvertakesAnOwnGroupWhichThenSkipsNothing(t *testing.T) {
 		if info, err := c.DescribeGroup(t.Context(), fraud); err != nil || !info.Overtaken || info.Lanes[0].Committed != 0 {
 			t.Errorf("the group is %+v: %v", info, err)
 		}
+	})
+}
+
+// Its member may not write. It replays the topic again and again, and rejects each event with the longest reason.
+func TestAnOwnGroupsLedgerCannotPushOutItsTopicsEvents(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const events = 1000
+		cluster := oneLane(t, slices.Repeat([]string{"a"}, events)...)
+		applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group),
+			tallylog.UpdateSettings(func(s *tallylog.Settings) { s.CheckpointBytes = 64 << 10 }),
+			tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Writers, c.RetentionBytes = []string{"bank-0"}, 2<<20 }))
+		c := cluster.Client(1)
+		for range 8 {
+			must(t, c.Admin().ApplyOwn(t.Context(), createOwn(fraud)))
+			ended := workOnFraud(t, c, func(_ context.Context, b tallylog.Batch) error {
+				return tallylog.Reject(b.Events[0].Offset, fmt.Sprintf("%256d", b.Events[0].Offset))
+			})
+			unfinished := awaitFraud(t, c, events)
+			must(t, c.Admin().ApplyOwn(t.Context(), tallylog.DeleteGroup(fraud)))
+			if err := <-ended; unfinished != nil || !errors.Is(err, tallylog.ErrNotFound) {
+				break
+			}
+		}
+		if lanes, err := c.DescribeTopic(t.Context(), tallytest.Topic); err != nil || lanes[0].Start > 0 {
+			t.Fatalf("the topic keeps %v: %v", lanes, err)
+		}
+
+		must(t, c.Admin().ApplyOwn(t.Context(), createOwn(fraud)))
+		if err := <-workOnFraud(t, c, acceptAll); !errors.Is(err, tallylog.ErrLimit) {
+			t.Errorf("a further worker ended with %v", err)
+		}
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionBytes *= 4 }))
+		workOnFraud(t, c, acceptAll)
+		must(t, awaitFraud(t, c, events))
 	})
 }
 

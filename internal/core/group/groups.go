@@ -36,6 +36,8 @@ type Env struct {
 	Splits func(wire.TopicID) lane.Splits
 	// Approvers returns those of the last change that made something true of the configuration.
 	Approvers func(holds func(*wire.Cluster) bool) []uint32
+	// OwnLedgersFull, if set, reports whether a topic has no room for more records of members' own groups.
+	OwnLedgersFull func(*identity.Cluster, wire.TopicID) bool
 	// Room is that of the block.
 	Room wire.Room
 	// Reserve is nil unless the disks are known to be down to it, under the fourth rules.

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -27,7 +29,14 @@ func (g *group) closed(env Env) *wire.Refusal {
 	if g.own() && env.Reserve != nil {
 		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, so members' own groups wait")
 	}
-	return g.overtaken(env)
+	return cmp.Or(g.overtaken(env), g.ledgerFull(env))
+}
+
+func (g *group) ledgerFull(env Env) *wire.Refusal {
+	if g.own() && env.OwnLedgersFull != nil && env.OwnLedgersFull(env.Cluster, wire.TopicID(g.Topic)) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the ledgers of members' own groups have their part of the topic's size, so group %q waits for new events or a larger size", g.Name)
+	}
+	return nil
 }
 
 // endAll ends every session.

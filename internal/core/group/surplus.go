@@ -33,8 +33,8 @@ const (
 // chargeSurplus refuses a commit that would add to history more than its events account
 // for, once its member's allowance for that is used up.
 func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) *wire.Refusal {
-	if env.firstRules() {
-		return nil
+	if refusal := g.ledgerFull(env); env.firstRules() || refusal != nil {
+		return refusal
 	}
 	surplus := g.surplus(env, s, request, verdicts)
 	if env.Room >= wire.Room_ROOM_RESERVE {

@@ -27,6 +27,7 @@ type topicHistory struct {
 	removedBy wire.RetentionLimit
 	inner     []*wire.RetentionMark // inside the open step; they have no time yet
 	records   uint64                // what that step's group records count for
+	ownPaidAt uint64                // the value of disk at which other history has matched all records of members' own groups
 	archives  archives
 }
 
@@ -47,7 +48,7 @@ func (t *topicHistory) after(mark *wire.RetentionMark, disk uint64) uint64 {
 func (t *topicHistory) snapshot() *wire.TopicHistory {
 	return &wire.TopicHistory{
 		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
-		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives,
+		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives, OwnPaidAt: t.ownPaidAt,
 	}
 }
 
@@ -84,6 +85,17 @@ func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
 		}
 	}
 	return limits
+}
+
+// ownLedgersFull reports whether members' own groups have added a quarter of a topic's size more than all else has.
+// Any reader can make those again and again, and could otherwise push out every event.
+func (r *retention) ownLedgersFull(c *identity.Cluster, id wire.TopicID) bool {
+	if int(id) > len(r.topics) {
+		return false
+	}
+	t := &r.topics[id-1]
+	ahead := min(max(t.ownPaidAt, t.disk)-t.disk, t.kept())
+	return ahead > minOverheadBytes && ahead > r.sizeLimits(c)[id-1]/4
 }
 
 func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {

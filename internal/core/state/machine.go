@@ -88,7 +88,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
 	env.Room, env.IDFloor, env.Checkpoints, env.Splits = d.Disks.Room(cluster), d.IDFloor, m.retention.checkpointsOf, m.lanes.Splits
-	env.Approvers = m.control.Approvers
+	env.Approvers, env.OwnLedgersFull = m.control.Approvers, m.retention.ownLedgersFull
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	if env.IDFloor != floor && (cluster.Rules() >= identity.FourthRules || block.Opens()) {
 		m.producers.suspend()

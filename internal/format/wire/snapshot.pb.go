@@ -1499,10 +1499,11 @@ type TopicHistory struct {
 	Marks         []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	Open          *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
 	RemovedBy     RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
-	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`    // bytes that other topics' events in its batches would add to its extracts
-	Inner         []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`       // inside the open step
-	Records       uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`  // what that step's group records count for, from the fourth rules
-	Archives      []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"` // from the fifth rules
+	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`                           // bytes that other topics' events in its batches would add to its extracts
+	Inner         []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`                              // inside the open step
+	Records       uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`                         // what that step's group records count for, from the fourth rules
+	Archives      []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"`                        // from the fifth rules
+	OwnPaidAt     uint64                 `protobuf:"varint,10,opt,name=own_paid_at,json=ownPaidAt,proto3" json:"own_paid_at,omitempty"` // the value of disk at which other history has matched all records of members' own groups
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1598,6 +1599,13 @@ func (x *TopicHistory) GetArchives() []*ArchiveStanding {
 		return x.Archives
 	}
 	return nil
+}
+
+func (x *TopicHistory) GetOwnPaidAt() uint64 {
+	if x != nil {
+		return x.OwnPaidAt
+	}
+	return 0
 }
 
 type TopicEnds struct {
@@ -1792,7 +1800,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06leaves\x18\n" +
 	" \x01(\x04R\x06leaves\x12!\n" +
 	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
-	"\x06inside\x18\f \x01(\x04R\x06inside\"\xfc\x02\n" +
+	"\x06inside\x18\f \x01(\x04R\x06inside\"\x9c\x03\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1803,7 +1811,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06leaves\x18\x06 \x01(\x04R\x06leaves\x12-\n" +
 	"\x05inner\x18\a \x03(\v2\x17.tallylog.RetentionMarkR\x05inner\x12\x18\n" +
 	"\arecords\x18\b \x01(\x04R\arecords\x125\n" +
-	"\barchives\x18\t \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\"\x1f\n" +
+	"\barchives\x18\t \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12\x1e\n" +
+	"\vown_paid_at\x18\n" +
+	" \x01(\x04R\townPaidAt\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
