@@ -17,7 +17,7 @@ type appender struct {
 }
 
 // pieceEvents take several times as long to hash as another processor takes to wake.
-const pieceEvents = 4096
+const pieceEvents = 2048
 
 type topicCounts struct {
 	any bool

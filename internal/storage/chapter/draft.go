@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -52,6 +53,8 @@ type Draft struct {
 	cut        bool // as in the summary of an extract
 	unsealed   bool
 	skipped    skipped
+	prepare    sync.Once
+	prepared   *layout
 }
 
 type draftRecords struct {
@@ -216,19 +219,38 @@ func (d *Draft) Encode(previous proof.Hash) (summary, body []byte) { return d.en
 
 // encode makes an extract if it is given a topic, and adds the rest of the body to its batches.
 func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summary, body []byte) {
-	summary, _, _, parts := d.layOut(previous, batches, topic)
-	return summary, append(batches, slices.Concat(parts[1:]...)...)
+	l := d.layOut(batches, topic)
+	return l.after(previous), append(batches, slices.Concat(l.body[1:]...)...)
 }
+
+// Prepare does most of the work of Finish, for a draft that takes no more blocks. It is safe for concurrent use.
+func (d *Draft) Prepare() { d.prepare.Do(func() { d.prepared = d.layOut(nil, 0) }) }
 
 // Finish is Encode and ParseSummary for a broker's own chapter. It leaves the body in parts, since that can be 60 MB.
 func (d *Draft) Finish(previous proof.Hash) (s *Summary, body [][]byte, err error) {
-	summary, lanes, rest, body := d.layOut(previous, nil, 0)
-	s, err = newSummary(summary, lanes, rest)
-	return s, body, err
+	d.Prepare()
+	l := d.prepared
+	s, err = newSummary(l.after(previous), l.lanes, append(wire.Encode(l.beforeLanes), l.afterLanes...))
+	return s, l.body, err
 }
 
-// layOut returns the summary, what cutLanes would make of that, and the body.
-func (d *Draft) layOut(previous proof.Hash, batches []byte, topic uint32) (summary []byte, lanes []laneSummary, rest []byte, body [][]byte) {
+// layout is an encoded chapter, but for the hash of the one before.
+type layout struct {
+	summary     []byte // which has the next three
+	beforeLanes *wire.ChapterSummary
+	lanes       []laneSummary
+	afterLanes  []byte
+	body        [][]byte
+}
+
+// after completes the summary.
+func (l *layout) after(previous proof.Hash) []byte {
+	copy(l.beforeLanes.Previous, previous[:])
+	copy(l.summary, wire.Encode(l.beforeLanes))
+	return l.summary
+}
+
+func (d *Draft) layOut(batches []byte, topic uint32) *layout {
 	m := &wire.ChapterSummary{After: d.After, Height: d.Height, Time: d.Time, Bundles: uint32(d.Table.Len())}
 	afterLanes := &wire.ChapterSummary{
 		Since: d.Since, Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic, Unfinished: d.Unfinished,
@@ -236,9 +258,9 @@ func (d *Draft) layOut(previous proof.Hash, batches []byte, topic uint32) (summa
 		Digests: uint32(len(d.digests) / digestSize), Unsealed: d.unsealed,
 	}
 	if d.After > 0 {
-		m.Previous = previous[:]
+		m.Previous = make([]byte, proof.Size)
 	}
-	body = [][]byte{batches, d.Table, d.digests}
+	body := [][]byte{batches, d.Table, d.digests}
 	for _, span := range d.records {
 		m.Records = append(m.Records, &wire.ChapterRecords{Through: span.through, Size: uint32(len(span.Records))})
 		body = append(body, span.Records)
@@ -247,7 +269,7 @@ func (d *Draft) layOut(previous proof.Hash, batches []byte, topic uint32) (summa
 	for _, topic := range d.lanes {
 		count += len(topic)
 	}
-	lanes, body = make([]laneSummary, 0, count), slices.Grow(body, count)
+	lanes, body := make([]laneSummary, 0, count), slices.Grow(body, count)
 	for _, topic := range slices.Sorted(maps.Keys(d.lanes)) {
 		for _, l := range d.lanes[topic] {
 			for _, full := range l.chunks {
@@ -258,11 +280,11 @@ func (d *Draft) layOut(previous proof.Hash, batches []byte, topic uint32) (summa
 	}
 	afterLanes.Pieces = hashPieces(body)
 	before, after := wire.Encode(m), wire.Encode(afterLanes)
-	summary = append(make([]byte, 0, len(before)+count*mostLaneSize+len(after)), before...)
+	summary := append(make([]byte, 0, len(before)+count*mostLaneSize+len(after)), before...)
 	for i := range lanes {
 		summary = lanes[i].appendTo(summary)
 	}
-	return append(summary, after...), lanes, append(before, after...), body
+	return &layout{append(summary, after...), m, lanes, after, body}
 }
 
 // hashPieces returns the pieceHash of each piece of a body, joined.

@@ -79,7 +79,7 @@ func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritte
 // take queues a checkpoint of the block just executed. It is made ready while those before it are written.
 func (cs *checkpoints) take() {
 	encoded, streams, cut := sync.OnceValue(cs.cfg.Machine.Snapshot().Encode), cs.cfg.Machine.Streams(), cs.cfg.Store.History.CutLater()
-	cs.cfg.Loop.Go(func() { cut(); encoded() }, func() {})
+	cs.cfg.Loop.Go(func() { cut().Prepare(); encoded() }, func() {})
 	var filing datadir.Filing
 	cs.add(&job{after: cs.cfg.Machine.Height(), write: func() error {
 		chapter := cut()
