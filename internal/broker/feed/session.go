@@ -39,14 +39,14 @@ func (c *consumer) followSession() {
 		}
 		c.wakeAll()
 	}
-	c.own(c.grantsHere())
+	if grants := c.grantsHere(); !slices.Equal(grants, c.owned) {
+		c.own(grants)
+		c.reviewWant()
+	}
 }
 
 // own has the subscriptions to those lanes earn, and no others.
 func (c *consumer) own(grants []*wire.Grant) {
-	if slices.Equal(grants, c.owned) {
-		return
-	}
 	for _, g := range c.owned {
 		if s := c.subscriptions[g.Lane]; s != nil && !s.ownedIn(grants) {
 			s.setOwner(false)

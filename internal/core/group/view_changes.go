@@ -9,26 +9,42 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+// Changed lists, in order, the sessions that have begun, changed or ended since an older view.
+// It touches no session, so it takes a small part of the time of a visit to each.
+func (ws Workers) Changed(old Workers) (ids []wire.WorkerID) {
+	if ws.Same(old) {
+		return nil
+	}
+	live, before := ws.sessions().live, old.sessions().live
+	for id, w := range live {
+		if w != before[id] {
+			ids = append(ids, id)
+		}
+	}
+	for id := range before {
+		if live[id] == nil {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // ChangesSince returns what With needs to make this view of an older one, or nil if they are the same.
 func (ws Workers) ChangesSince(old Workers) *wire.WorkerChanges {
 	if ws.Same(old) {
 		return nil
 	}
 	changes := &wire.WorkerChanges{}
-	live, before := ws.sessions().live, old.sessions().live
-	for _, id := range slices.Sorted(maps.Keys(live)) {
-		if w := live[id]; w != before[id] {
+	for _, id := range ws.Changed(old) {
+		if w, live := ws.Get(id); live {
 			changes.Changed = append(changes.Changed, &wire.LiveWorker{
 				Group: w.Group, Topic: uint32(w.Topic), Copies: w.Copies, Member: uint32(w.Member), Key: w.Key[:], Assignment: w.Assignment,
 			})
-		}
-	}
-	for id := range before {
-		if live[id] == nil {
+		} else {
 			changes.Ended = append(changes.Ended, uint64(id))
 		}
 	}
-	slices.Sort(changes.Ended)
 	return changes
 }
 

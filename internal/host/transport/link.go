@@ -212,17 +212,15 @@ func (k *Link) watch(c Conn, h Handler) Handler {
 		silent  atomic.Int32  // looks since the last frame
 		prompt  time.Duration // for which the first patience would have done
 		silence error
-		look    func()
-		next    loop.Timer
 	)
-	server, strained := k.choice.current, c.Strain().Until
-	look = func() {
+	server, strained, every := k.choice.current, c.Strain().Until, (Patience-k.channel.Haste)/silentLooks
+	look := func() {
 		if at := c.Strain().Until; at.After(strained) { // a frame is on its way
 			strained = at
 			silent.Store(0)
 		}
-		looks, every := silent.Add(1), (Patience-k.channel.Haste)/silentLooks
-		if time.Duration(looks)*every > k.patience-k.channel.Haste {
+		looks := silent.Add(1)
+		if silence == nil && time.Duration(looks)*every > k.patience-k.channel.Haste {
 			silence = k.losePatience(server)
 			c.Close()
 			return
@@ -232,9 +230,9 @@ func (k *Link) watch(c Conn, h Handler) Handler {
 		} else if looks == 1 && prompt > k.patience {
 			k.patience = Patience
 		}
-		next = k.loop.After(every, look)
 	}
 	look()
+	next := loop.Every(k.loop, every, look)
 	return Handler{
 		Receive: func(f Frame) (func(), error) {
 			if silent.Store(0); h.Receive == nil {

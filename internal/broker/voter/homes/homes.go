@@ -83,6 +83,7 @@ func (v *Homes) publish(e *state.Executed) {
 	previous := v.latest
 	v.latest = e
 	var changes []byte
+	var changed []wire.WorkerID
 	for _, h := range v.homes {
 		switch {
 		case h.conn.Queued() > deepQueue:
@@ -90,9 +91,9 @@ func (v *Homes) publish(e *state.Executed) {
 			v.sendComplete(h)
 		default:
 			if changes == nil {
-				changes = encodeChanges(e, nil, previous.Lanes, previous.Workers)
+				changes, changed = encodeChanges(e, nil, previous.Lanes, previous.Workers), e.Workers.Changed(previous.Workers)
 			}
-			h.stale = h.stale || !e.Workers.Same(previous.Workers)
+			h.stale = h.stale || slices.ContainsFunc(changed, func(id wire.WorkerID) bool { return h.wants[id] != nil })
 			v.send(h, v.blockFor(h), changes)
 		}
 	}

@@ -78,11 +78,11 @@ func (p *Presence) Executed(block *state.Executed) {
 	p.config.Loop.Post(func() {
 		p.silence.tick(p.config.Loop.Now(), steady, p.config.Delayed != nil && p.config.Delayed())
 		p.silence.storeless = p.config.Storeless != nil && p.config.Storeless()
-		changed := !workers.Same(p.workers)
+		same, changed := workers.Same(p.workers), workers.Changed(p.workers)
 		p.workers = workers
-		if changed {
-			p.silence.follow(cluster, workers)
-			p.refresh()
+		if !same {
+			p.silence.follow(cluster, workers, changed)
+			p.refresh(changed)
 		}
 		if !cluster.Votes(p.config.Credential.Member) {
 			p.silence.seatlessAt = p.silence.now
@@ -114,10 +114,11 @@ func (p *Presence) open(conn transport.Conn) transport.Handler {
 
 // refresh acts on a change of sessions. Nobody pays for that, so it pushes a worker's assignment
 // on one connection only, the newest that lacks it. Others get it with their next heartbeat.
-func (p *Presence) refresh() {
+func (p *Presence) refresh(changed []wire.WorkerID) {
 	pushed := map[wire.WorkerID]bool{}
 	for _, c := range slices.Backward(p.callers) {
-		if !pushed[c.worker] && p.update(c) > 0 {
+		// One that has been sent nothing may have a session that began and ended unseen.
+		if _, news := slices.BinarySearch(changed, c.worker); (news || c.sent == 0) && !pushed[c.worker] && p.update(c) > 0 {
 			pushed[c.worker] = true
 		}
 	}

@@ -2,7 +2,6 @@ package presence
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,6 +46,7 @@ type silence struct {
 	resumedAt, settledAt time.Time
 	watches              map[wire.WorkerID]*watch
 	storeless            bool
+	anyStranded          bool
 	away                 func(wire.MemberID) bool // as in Config
 }
 
@@ -95,13 +95,14 @@ func (s *silence) excuse(w *watch, gap time.Duration) {
 }
 
 // follow watches exactly the live sessions.
-func (s *silence) follow(cluster *identity.Cluster, workers group.Workers) {
+func (s *silence) follow(cluster *identity.Cluster, workers group.Workers, changed []wire.WorkerID) {
 	s.calmUntil = time.Time{}
-	maps.DeleteFunc(s.watches, func(id wire.WorkerID, _ *watch) bool {
-		_, live := workers.Get(id)
-		return !live
-	})
-	for w := range workers.All() {
+	for _, id := range changed {
+		w, live := workers.Get(id)
+		if !live {
+			delete(s.watches, id)
+			continue
+		}
 		if s.watches[w.ID] == nil {
 			timeout := time.Duration(cluster.Group(w.Group).GetSessionTimeout())
 			s.watches[w.ID] = &watch{timeout: timeout, heardAt: s.now, promisedUntil: s.now.Add(timeout), delayedFor: s.delayedFor}

@@ -29,7 +29,7 @@ func (s *silence) disregards(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
 	switch c.unanswered.Reach {
 	case wire.Heartbeat_STRANDED:
-		w.enoughAt, w.strandedAt, s.calmUntil = time.Time{}, now, time.Time{}
+		w.enoughAt, w.strandedAt, s.calmUntil, s.anyStranded = time.Time{}, now, time.Time{}, true
 	case wire.Heartbeat_ENOUGH:
 		w.reach = reach{enoughAt: now}
 	default:
@@ -42,6 +42,10 @@ func (s *silence) disregards(c *caller, now time.Time) bool {
 // reviewStranded counts the time since the last review against stranded workers. None counts in or just after an
 // outage, or while the broker has no events to give, or while no other worker of the group is better off.
 func (s *silence) reviewStranded(cluster *identity.Cluster, workers group.Workers, passed time.Duration) {
+	if !s.anyStranded {
+		return
+	}
+	s.anyStranded = false
 	half := func(name string) time.Duration { return time.Duration(cluster.Group(name).GetSessionTimeout()) / 2 }
 	relief := map[string]bool{}
 	for worker := range workers.All() {
@@ -51,7 +55,8 @@ func (s *silence) reviewStranded(cluster *identity.Cluster, workers group.Worker
 	}
 	counts := passed <= outage && !s.now.Before(s.settledAt)
 	for worker := range workers.All() {
-		switch w := s.watches[worker.ID]; {
+		w := s.watches[worker.ID]
+		switch s.anyStranded = s.anyStranded || !w.strandedAt.IsZero(); {
 		case w.strandedAt.IsZero():
 		case s.storeless || !relief[worker.Group]:
 			w.strandedFor, w.overdue = 0, false
