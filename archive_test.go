@@ -3,6 +3,7 @@ package tallylog_test
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -281,6 +282,60 @@ func TestHistoryFromBeforeTheFifthRulesIsArchivedButNotProved(t *testing.T) {
 		must(t, os.Truncate(lists[0], 100))
 		if _, err := r.open().Verify(t.Context(), time.Time{}, nil); !errors.Is(err, archive.ErrChanged) {
 			t.Errorf("a damaged list of early seals: %v", err)
+		}
+	})
+}
+
+func TestBrokersAnswerFromTheirArchiveAsTheyDidFromTheirDisks(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		ctx, dir := t.Context(), t.TempDir()
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2, Archive: dir})
+		c, r := cluster.Client(0), archiveRig{T: t, dir: dir}
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = []string{"bank-0"} }))
+		r.keepRunning(c)
+		began := time.Now()
+		appendPayments(t, c, 2, 0, 5)
+		time.Sleep(70 * time.Second)
+		settle(t, c, 4)
+		applyChanges(t, cluster, tallylog.AddDictionary(tallytest.Topic, somePayments(2, 200)), tallylog.DeleteGroup(tallytest.Group))
+		sendTransfers(t, c, 1)
+		time.Sleep(2 * time.Second)
+		withinAStep := time.Now()
+		time.Sleep(2 * time.Second)
+		applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 6))
+		sendTransfers(t, c, 2)
+
+		answers := func() (all []string) {
+			for count, span := range map[int]tallylog.Span{90: {Since: began}, 40: {Since: withinAStep}, 8: {Since: began, Key: countedKey(3)}} {
+				span.Topic, span.UntilEnd = tallytest.Topic, true
+				records, err := collect(c.Read(ctx, span))
+				if err != nil || len(records) != count {
+					t.Fatalf("%+v gives %d events: %v", span, len(records), err)
+				}
+				for _, e := range records {
+					proof, err := c.Prove(ctx, tallytest.Topic, e.Lane, e.Offset)
+					must(t, err)
+					finding, err := c.Verify(proof)
+					must(t, err)
+					text, err := json.Marshal([]any{e, finding.Event})
+					must(t, err)
+					all = append(all, string(text))
+				}
+			}
+			slices.Sort(all)
+			return all
+		}
+		want := answers()
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 8 * time.Second }))
+		time.Sleep(20 * time.Second)
+		must(t, cluster.StopBroker(3))
+		if kept, err := collect(c.Read(ctx, tallylog.Span{Topic: tallytest.Topic, UntilEnd: true})); err != nil || len(kept) > 0 {
+			t.Fatalf("%d events are still kept: %v", len(kept), err)
+		}
+		for i, got := range answers() {
+			if got != want[i] {
+				t.Fatalf("the archive gives %s, and the disks gave %s", got, want[i])
+			}
 		}
 	})
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Settings tallylog.Settings
 	// SessionTimeout, if set, replaces that of every group.
 	SessionTimeout time.Duration
+	// Archive, if set, is a folder from which the brokers serve what retention has removed.
+	Archive string
 	// Log gets the brokers' and clients' messages. By default they are dropped.
 	Log *slog.Logger
 	// Network, if set, replaces loopback, and files are then not synced. On one in memory, the
@@ -159,6 +161,7 @@ func (c *Cluster) start(ctx context.Context, spec Config, port int) error {
 		if err != nil {
 			return err
 		}
+		settings.Archive = spec.Archive
 		c.brokers = append(c.brokers, &broker{machine: c.machine, settings: settings, log: c.log})
 	}
 	for _, b := range c.brokers {

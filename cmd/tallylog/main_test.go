@@ -65,15 +65,17 @@ func forger() {
 
 // TestScripts runs the real command against real broker processes. Each script has
 // free ports in $PORT0 to $PORT98, and the commands below.
-func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{
+func TestScripts(t *testing.T) { testscript.Run(t, scripts()) }
+
+func scripts() testscript.Params {
+	return testscript.Params{
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends,
 			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "replace": replace, "start-previous": startPrevious,
 		},
-	})
+	}
 }
 
 // condition holds if the variable of its name is set.

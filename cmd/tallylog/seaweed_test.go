@@ -12,6 +12,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket/buckettest"
+	"github.com/tallyway/tallylog/internal/config"
 )
 
 func TestAnArchiveAndItsBackupWorkInSeaweedFS(t *testing.T) {
@@ -25,4 +26,16 @@ func TestAnArchiveAndItsBackupWorkInSeaweedFS(t *testing.T) {
 			return errors.Join(setUp(env), os.WriteFile(filepath.Join(env.WorkDir, "s3.toml"), settings, 0o600))
 		},
 	})
+}
+
+func TestBrokersMendAndServeFromAnArchiveInSeaweedFS(t *testing.T) {
+	access, _ := buckettest.Seaweed(t)
+	p := scripts()
+	p.Dir, p.Files, p.Setup = "", []string{"testdata/archive-mends.txtar"}, func(env *testscript.Env) error {
+		path := filepath.Join(env.WorkDir, "s3.toml")
+		env.Setenv("BUCKET", buckettest.URL)
+		env.Setenv("TALLYLOG_S3", path)
+		return errors.Join(setUp(env), config.Create(path, config.Encode(config.S3(access)), 0o600))
+	}
+	testscript.Run(t, p)
 }

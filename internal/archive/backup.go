@@ -21,7 +21,8 @@ const (
 	// BackupFolder is no topic's name.
 	BackupFolder = "_backup"
 	backupList   = "files"
-	backupPiece  = 16 << 20
+	// BackupPiece is the size of all but a file's last.
+	BackupPiece = 16 << 20
 
 	domainBackup identity.Domain = "tallylog/archive-backup/1"
 )
@@ -81,9 +82,9 @@ func (f folder) putFile(ctx context.Context, path string) (pieces [][]byte, err 
 	if err != nil {
 		return nil, err
 	}
-	err = all(inOrder(ctx, between(0, uint64(size+backupPiece-1)/backupPiece), eighth, func(ctx context.Context, n uint64) ([]byte, error) {
-		piece := make([]byte, min(backupPiece, size-int64(n)*backupPiece))
-		if _, err := file.ReadAt(piece, int64(n)*backupPiece); err != nil {
+	err = all(inOrder(ctx, between(0, uint64(size+BackupPiece-1)/BackupPiece), eighth, func(ctx context.Context, n uint64) ([]byte, error) {
+		piece := make([]byte, min(BackupPiece, size-int64(n)*BackupPiece))
+		if _, err := file.ReadAt(piece, int64(n)*BackupPiece); err != nil {
 			return nil, err
 		}
 		hash := sha256.Sum256(piece)
@@ -122,12 +123,12 @@ func (f folder) getFile(ctx context.Context, path string, pieces [][]byte) (err 
 	}
 	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
 	return all(inOrder(ctx, between(0, uint64(len(pieces))), eighth, func(ctx context.Context, n uint64) (int, error) {
-		piece, err := f.get(ctx, pieceObject(pieces[n]), 0, backupPiece)
+		piece, err := f.get(ctx, pieceObject(pieces[n]), 0, BackupPiece)
 		if hash := sha256.Sum256(piece); err != nil {
 			return 0, err
 		} else if !slices.Equal(hash[:], pieces[n]) {
 			return 0, f.changed(pieceObject(pieces[n]))
 		}
-		return file.WriteAt(piece, int64(n)*backupPiece)
+		return file.WriteAt(piece, int64(n)*BackupPiece)
 	}), func(int) {})
 }

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 
+	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // HoldsUnder is for a server, whose configuration may be later than any that its chain leads to.
@@ -18,3 +21,14 @@ func (t *Topic) HoldsUnder(c *identity.Cluster) error {
 
 // Lost returns all that the members have voted lost while the archive was kept.
 func (t *Topic) Lost() lost.Set { return t.lost }
+
+// BackupFiles lists the backup in a bucket, whichever member signed it.
+func BackupFiles(ctx context.Context, b bucket.Bucket, chain *identity.Chain) ([]*wire.ArchiveFile, error) {
+	list, _, err := folder{b, BackupFolder}.backupList(ctx, chain)
+	return list.GetFiles(), err
+}
+
+// ReadBackupPiece checks nothing.
+func ReadBackupPiece(ctx context.Context, b bucket.Bucket, hash []byte) ([]byte, error) {
+	return folder{b, BackupFolder}.get(ctx, pieceObject(hash), 0, BackupPiece)
+}

@@ -87,7 +87,7 @@ func TestVerifyCatchesWhatOnlyAnArchiverVouchesFor(t *testing.T) {
 func TestABackupComesBackWholeOrNotAtAll(t *testing.T) {
 	t.Parallel()
 	c, b, dir := newCluster(t, 1), newMemory(), t.TempDir()
-	large := append(make([]byte, backupPiece), "end"...)
+	large := append(make([]byte, BackupPiece), "end"...)
 	for _, small := range []string{"old", "new"} {
 		must(t, errors.Join(os.WriteFile(filepath.Join(dir, "large"), large, 0o600), os.WriteFile(filepath.Join(dir, "small"), []byte(small), 0o600)))
 		must(t, c.archiver(b, 0).PutBackup(t.Context(), dir))

@@ -39,6 +39,7 @@ type (
 // blocks is a bucket that charges each errand for its requests, and joins those for one part of an object.
 type blocks struct {
 	bucket.Bucket
+	url   string
 	cache *cache
 }
 

@@ -19,7 +19,8 @@ const (
 type cache struct {
 	mu      sync.Mutex
 	entries *simplelru.LRU[any, *entry]
-	room    int64
+	used    int64
+	limit   func() int64
 	idle    *time.Timer
 }
 
@@ -30,9 +31,9 @@ type entry struct {
 	bytes   int64
 }
 
-func newCache(bytes int64) *cache {
-	c := &cache{room: bytes}
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ any, e *entry) { c.room += e.bytes })
+func newCache(limit func() int64) *cache {
+	c := &cache{limit: limit}
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ any, e *entry) { c.used -= e.bytes })
 	c.idle = time.AfterFunc(idleLife, func() { c.locked(c.entries.Purge) })
 	c.idle.Stop()
 	return c
@@ -41,7 +42,7 @@ func newCache(bytes int64) *cache {
 func (c *cache) locked(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for f(); c.room < 0 && c.entries.Len() > 1; {
+	for f(); c.used > c.limit() && c.entries.Len() > 1; {
 		c.entries.RemoveOldest()
 	}
 }
@@ -71,7 +72,7 @@ func load[T any](c *cache, key any, fetch func() (value T, bytes int64, err erro
 				c.entries.Remove(key)
 			} else if now == e {
 				e.bytes = bytes + entryBytes
-				c.room -= e.bytes
+				c.used += e.bytes
 			}
 		})
 	})

@@ -142,8 +142,9 @@ func (h *head) readAhead(ctx context.Context, number uint32, from, to uint64) {
 	if begun := h.ahead[number].Swap(to); from <= begun && begun <= to+stepsAhead {
 		from = begun
 	}
-	for n := from; n < to; n++ {
+	for n := from; n < to && h.archive.early.TryAcquire(1); n++ {
 		go func() {
+			defer h.archive.early.Release(1)
 			if s, err := h.step(ctx, n); err == nil {
 				_, _ = h.archive.run(ctx, s, number)
 			}

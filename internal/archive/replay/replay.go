@@ -29,6 +29,8 @@ import (
 const (
 	// A consumer has up to stepsAhead of its lanes' runs read before it asks, or bytesAhead.
 	stepsAhead, bytesAhead = 32, 32 << 20
+	// These bound the bytes of the runs being read, and the number of those that nobody has yet asked for.
+	maxUnpacking, maxEarly = 256 << 20, 256
 	// A part of a run of more than pinnedBytes is copied, so that a slow consumer holds on to no more.
 	pinnedBytes = 1 << 20
 	// A member counts among those that share the budget until it has not read for shareLife.
@@ -53,16 +55,18 @@ type Config struct {
 
 // Archive implements datadir.Archive.
 type Archive struct {
-	cfg           Config
-	ctx           context.Context
-	bucket        atomic.Pointer[blocks] // nil if it is nowhere
-	stored, plain *cache
-	unpacking     *semaphore.Weighted
-	topics        [identity.MaxTopics + 1]topic
-	warnings      rate.Sometimes
-	failures      atomic.Uint64
-	mu            sync.Mutex
-	shares        map[wire.MemberID]*share
+	cfg              Config
+	ctx              context.Context
+	bucket           atomic.Pointer[blocks] // nil if it is nowhere
+	stored, plain    *cache
+	unpacking, early *semaphore.Weighted
+	topics           [identity.MaxTopics + 1]topic
+	warnings         rate.Sometimes
+	backup           atomic.Pointer[datadir.View]
+	backupTried      atomic.Bool
+	failures         atomic.Uint64
+	mu               sync.Mutex
+	shares           map[wire.MemberID]*share
 }
 
 type share struct {
@@ -73,10 +77,16 @@ type share struct {
 // New touches no bucket. Reads fail once ctx has ended.
 func New(ctx context.Context, cfg Config) (*Archive, error) {
 	a := &Archive{
-		cfg: cfg, ctx: ctx, stored: newCache(cfg.CacheBytes / 2), plain: newCache(cfg.CacheBytes), unpacking: semaphore.NewWeighted(cfg.CacheBytes / 2),
+		cfg: cfg, ctx: ctx, unpacking: semaphore.NewWeighted(maxUnpacking), early: semaphore.NewWeighted(maxEarly),
 		warnings: rate.Sometimes{Interval: warnEvery}, shares: map[wire.MemberID]*share{},
 	}
+	a.plain, a.stored = newCache(a.cacheBytes), newCache(func() int64 { return a.cacheBytes() / 2 })
 	return a, a.moveTo(cfg.Place)
+}
+
+// cacheBytes has room for a whole step, since a reader of all lanes has one run of each in hand.
+func (a *Archive) cacheBytes() int64 {
+	return max(a.cfg.CacheBytes, 2*int64(min(a.cfg.Trust.Cluster().Config.GetSettings().GetCheckpointBytes(), maxUnpacking)))
 }
 
 func (a *Archive) moveTo(p Place) error {
@@ -86,10 +96,13 @@ func (a *Archive) moveTo(p Place) error {
 	}
 	b, err := bucket.Open(p.URL, p.Access)
 	if err == nil {
-		a.bucket.Store(&blocks{b, a.stored})
+		a.bucket.Store(&blocks{b, p.URL, a.stored})
 	}
 	return err
 }
+
+// Exists implements datadir.Archive.
+func (a *Archive) Exists() bool { return a.bucket.Load() != nil }
 
 // Place implements datadir.Archive.
 func (a *Archive) Place() []byte {
@@ -202,6 +215,9 @@ func (a *Archive) ReadLane(member wire.MemberID, id lane.ID, from uint64, maxByt
 			return datadir.ErrTrimmed
 		}
 		ahead := min(int64(stepsAhead/lanes), 1+bytesAhead/int64(lanes)/s.bytesOf(id.Number))
+		if left := int64(s.Extent(id.Number).End.End - from); left*s.eventSize <= 2*int64(maxBytes) {
+			ahead = max(ahead, 1)
+		}
 		h.readAhead(ctx, id.Number, n+1, min(n+1+uint64(ahead), h.End))
 		run, err := a.run(ctx, s, id.Number)
 		if err == nil {

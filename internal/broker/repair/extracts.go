@@ -47,7 +47,7 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 		k.warn(datadir.Gap{Height: d.gap.Height}, err)
 		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
 	}
-	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
+	k.fetch(d, func(ok bool) {
 		if ok {
 			k.fetched += d.summary.BodySize
 			k.onDisk(func() error { return k.cfg.Store.PutExtract(d.summary, d.body) }, next)

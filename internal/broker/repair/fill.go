@@ -13,7 +13,7 @@ var errNotSupplied = errors.New("no peer supplied it")
 // fillChapter passes on the summary once the chapter is stored.
 func (k *keeper) fillChapter(gap datadir.Gap, done func(*chapter.Summary, error)) {
 	d := &summaryDownload{gap: gap}
-	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
+	k.fetch(d, func(ok bool) {
 		if ok {
 			k.cfg.Log.Info("fetching a missing or damaged chapter from peers", "height", gap.Height, "bytes", d.summary.BodySize)
 			k.fillPieces(d, func(err error) { done(d.summary, err) })
@@ -31,7 +31,7 @@ func (k *keeper) fillPieces(d *summaryDownload, done func(error)) {
 	asked, whole := 0, true
 	k.stream(func() bool { return whole && asked < summary.Pieces() }, func(ended func()) {
 		asked++
-		fetch(k.cfg.Loop, pieceDownload{summary, body, asked - 1}, k.peers, func(ok bool) {
+		k.fetch(pieceDownload{summary, body, asked - 1}, func(ok bool) {
 			whole = whole && ok
 			ended()
 		})

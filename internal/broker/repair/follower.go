@@ -80,7 +80,7 @@ func (f *Follower) Bundles(refs []batch.Ref, done func(error)) {
 			names[i].Ref = refs[i]
 		}
 		refs = refs[len(names):]
-		f.keeper.refill(names, f.keeper.peers, func(err error) {
+		f.keeper.refill(names, f.keeper.peers, func(_ []payloads.Name, err error) {
 			failed = errors.Join(failed, err)
 			ended()
 		})

@@ -124,16 +124,23 @@ func onePiece(names []payloads.Name, most int) (count int) {
 // download asks a store that is being drained before it asks other members. It leaves in d what is yet to be kept.
 func (m *mending) download(d *bundlesDownload, done func(error)) {
 	l := m.cfg.Loop
+	fetched := func(ok bool) {
+		if ok {
+			done(nil)
+		} else {
+			done(errNotSupplied)
+		}
+	}
 	fromPeers := func() {
-		if identity.NamesStores(d.cluster.Config) {
-			m.refill(d.wanted, m.peers, done)
+		if !identity.NamesStores(d.cluster.Config) {
+			m.fetch(d, fetched)
 			return
 		}
-		fetch(l, d, m.peers, func(ok bool) {
-			if ok {
-				done(nil)
+		m.refill(d.wanted, m.peers, func(left []payloads.Name, err error) {
+			if d.wanted = left; errors.Is(err, errNotSupplied) {
+				m.fromBackup(d, fetched)
 			} else {
-				done(errNotSupplied)
+				done(err)
 			}
 		})
 	}

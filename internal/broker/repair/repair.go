@@ -62,6 +62,8 @@ type Config struct {
 	Notary  *identity.Notary
 	Store   *datadir.Dir
 	Stores  payloads.Stores
+	// Archive, if set, may have a backup with history that no peer has.
+	Archive datadir.Archive
 	// Streams are those of the checkpoint that the broker starts from.
 	Streams control.Streams
 	Log     *slog.Logger

@@ -208,3 +208,5 @@ func (bucket) Find(wire.MemberID, lane.ID, datadir.Goal, func(datadir.ArchivedSt
 func (bucket) Lost(wire.TopicID) (none lost.Set) { return none }
 func (bucket) Place() []byte                     { return nil }
 func (bucket) Follow([]byte)                     {}
+func (bucket) Backup(func(*datadir.Dir))         {}
+func (b bucket) Exists() bool                    { return b.run != nil }

@@ -16,6 +16,10 @@ type Archive interface {
 	Find(member wire.MemberID, id lane.ID, met Goal, visit func(ArchivedStep) error) error
 	// Lost covers every event that a read has given with no bytes. It does not block.
 	Lost(wire.TopicID) lost.Set
+	// Backup passes on the backup that lies beside the steps, if there is one and it is open yet. Nothing in that has been checked.
+	Backup(use func(*Dir))
+	// Exists does not block.
+	Exists() bool
 	// Place says where the archive is. A store that names none is given its voter's to Follow.
 	Place() []byte
 	Follow(place []byte)
