@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 )
@@ -22,6 +24,16 @@ func open(t *testing.T, url string, access bucket.Access) bucket.Bucket {
 
 func TestAFolderKeepsTheContract(t *testing.T) {
 	checkContract(t, open(t, filepath.Join(t.TempDir(), "not yet", "made"), bucket.Access{}))
+}
+
+func TestAFolderDropsOnlyTheFilesOfWritersThatAreLongDead(t *testing.T) {
+	dir := t.TempDir()
+	b, dead, live := open(t, dir, bucket.Access{}), filepath.Join(dir, "_unfinished", "dead"), filepath.Join(dir, "_unfinished", "live")
+	err := errors.Join(b.Put(t.Context(), "a", nil), os.WriteFile(dead, nil, 0o600), os.WriteFile(live, nil, 0o600),
+		os.Chtimes(dead, time.Time{}, time.Now().Add(-2*time.Hour)), b.Put(t.Context(), "b", nil))
+	if left, _ := os.ReadDir(filepath.Dir(live)); err != nil || len(left) != 1 || left[0].Name() != "live" {
+		t.Errorf("%v are left: %v", left, err)
+	}
 }
 
 func checkContract(t *testing.T, b bucket.Bucket) {

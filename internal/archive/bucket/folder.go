@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,19 +9,25 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
+
+// A file is written in unfinishedFolder, and one that stays there for abandonedAfter has lost its writer.
+const unfinishedFolder, abandonedAfter = "_unfinished", time.Hour
 
 // folder keeps each object in a file below its path.
 type folder string
 
 func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	return f.at(ctx, name, func(path string) error {
-		if err := makeFolder(filepath.Dir(path)); err != nil {
+		unfinished := filepath.Join(string(f), unfinishedFolder)
+		if err := cmp.Or(makeFolder(filepath.Dir(path)), makeFolder(unfinished)); err != nil {
 			return err
 		}
-		temp := path + "." + rand.Text() + disk.TempSuffix // others may be writing the same object
+		sweep(unfinished)
+		temp := filepath.Join(unfinished, rand.Text())
 		file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 		if err != nil {
 			return err
@@ -75,6 +82,16 @@ func (f folder) at(ctx context.Context, name string, use func(path string) error
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	return err
+}
+
+// sweep reports no error, since others sweep too, and the next one tries again.
+func sweep(path string) {
+	entries, _ := os.ReadDir(path)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(filepath.Join(path, e.Name()))
+		}
+	}
 }
 
 // makeFolder is os.MkdirAll for folders that must survive a power loss.
