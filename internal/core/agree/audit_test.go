@@ -17,7 +17,7 @@ type audit struct {
 	// chosen is, for a height, the first ACCEPT that the liars could make a decision of.
 	chosen map[uint64]Claim
 	writes map[uint64][]Claim
-	// Votes of the height below may follow one that was cast ahead, and after a crash, those of any lower height may follow a covered one.
+	// Votes of other instances may follow one that was cast ahead, and after a crash, those of any lower height may follow a covered one.
 	ahead, covered map[ballot]bool
 }
 
@@ -37,7 +37,7 @@ func (a *audit) check(v *Vote, ahead, covered bool) {
 	}
 	for _, c := range sent {
 		earlier := ballot{v.Voter(), c}
-		if overtook := a.ahead[earlier] && c.Height == v.Height+1 || a.covered[earlier] && c.Height > v.Height; v.Compare(c) <= 0 && !overtook {
+		if overtook := a.ahead[earlier] && c.Height < v.Height+MaxInFlight && c.Parent != v.Parent || a.covered[earlier] && c.Height > v.Height; v.Compare(c) <= 0 && !overtook {
 			a.t.Fatalf("broker %d sent %+v after %+v", v.Voter(), v.Claim, c)
 		}
 	}
@@ -46,7 +46,7 @@ func (a *audit) check(v *Vote, ahead, covered bool) {
 	switch v.Kind {
 	case Change:
 		for _, c := range sent {
-			if c.Kind == Accept && c.Height == v.Height && (!v.NamesBlock() || v.LockTerm < c.Term) {
+			if c.Kind == Accept && c.Height == v.Height && c.Parent == v.Parent && (!v.NamesBlock() || v.LockTerm < c.Term) {
 				a.t.Fatalf("broker %d hid its lock of term %d", v.Voter(), c.Term)
 			}
 		}
@@ -67,6 +67,9 @@ func (a *audit) check(v *Vote, ahead, covered bool) {
 }
 
 func (a *audit) choose(accept Claim) {
+	if accept.Instance != (Instance{}) && accept.Height > 1 && a.chosen[accept.Height-1].Block != accept.Parent {
+		a.t.Fatalf("block %d may have a certificate, though its parent could still be replaced", accept.Height)
+	}
 	first, ok := a.chosen[accept.Height]
 	if ok && first.Block != accept.Block {
 		a.t.Fatalf("terms %d and %d may have decided different blocks", first.Term, accept.Term)

@@ -38,11 +38,12 @@ func (c *Core) takeComplaint(v *Vote) {
 }
 
 // followKeys forgets the complaints under keys, rules or a roster that the last block replaced. They name no
-// height, so they would otherwise count for ever. It runs before any vote at a new height.
+// height, so they would otherwise count for ever. It runs before any vote at a new height, so it also adopts those cast ahead.
 func (c *Core) followKeys() {
 	before, now := c.keys, c.cfg.Cluster()
 	moved := c.instance.of(Complaint) != c.cfg.Instance().of(Complaint)
-	if c.keys, c.instance = now, c.cfg.Instance(); before == now {
+	c.keys, c.instance = now, c.cfg.Instance()
+	if c.adoptAhead(); before == now {
 		return
 	}
 	if moved {

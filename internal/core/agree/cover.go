@@ -3,8 +3,8 @@ package agree
 import "github.com/tallyway/tallylog/internal/format/wire"
 
 // CoverHeights is how far above a synced decision a WRITE may go without a sync of its own. A decision is
-// synced with the next ACCEPT, so a busy broker is two heights above it, or three where heights overlap.
-const CoverHeights = 4
+// synced with the next ACCEPT, so a busy broker has decided one or two more.
+const CoverHeights = MaxInFlight + 4
 
 // Cover is a decided block in a broker's synced log. It stands for any WRITE of the block's own term at the next
 // few heights, all of which are of first rounds. So those need no sync, and a broker that restarts casts none of them.

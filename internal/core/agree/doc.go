@@ -6,8 +6,8 @@
 // complaints ends a leader's term. The next leader learns from a quorum of
 // CHANGEs which block, if any, it must propose again.
 //
-// A broker may WRITE one height ahead, on the block that Parent returns. It ACCEPTs
-// only at the height that it is deciding.
+// A broker may cast first rounds' votes ahead, on the blocks in flight. It decides in
+// order, and changes the leader at one height at a time.
 //
 // After each call on a Core, the caller takes its Output and must:
 //
@@ -19,7 +19,7 @@
 //   - Apply a Decision, since it changes what is valid, and call Applied next.
 //
 // The caller also holds back messages for later heights until the core reaches
-// them, sends Standing when messages may have been lost, gets decisions from other
+// or counts them, sends Standing when messages may have been lost, gets decisions from other
 // brokers when it is behind, and judges when to Complain. After a restart it calls
 // Restore and SitOut before StartVoting, unless it knows that it never voted at this height.
 package agree

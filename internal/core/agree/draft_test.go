@@ -44,18 +44,17 @@ func TestADraftIsWrittenAndIsNoVote(t *testing.T) {
 
 // The world fails if an honest broker is accused, or an invalid block decided.
 func TestALeaderThatForgetsItsDraftIsNoLiar(t *testing.T) {
-	w := four(t)
+	w := four(t).underFifthRules()
 	w.drafts = true
 	leader := w.nodes[0]
 	w.propose(leader, "A")
 	w.restart(leader)
 	w.propose(leader, "B")
-	leader.core.ProposeAhead(newBlock(2, 0, childOf(leader.core.Parent(), "C")))
-	w.collect(leader)
+	w.proposeAhead(leader, "C")
 	w.flow(func(packet) bool { return true })
 	w.catchUp(leader)
 	w.flow(func(packet) bool { return true })
-	if len(w.decided) != 1 || w.decided[0].Block.Content != "A" {
+	if len(w.decided) != 1 || w.decided[0].Block.Content != childOf(w.below(1), "A") {
 		t.Errorf("decided %v, want only the draft", w.decided)
 	}
 }

@@ -9,12 +9,10 @@ import (
 // fourLacking returns a world under the fifth rules, whose brokers lack these of every block's eager bundles.
 func fourLacking(t *testing.T, lacks ...Bits) *world {
 	w := four(t)
-	w.instance = Instance{Era: 1}
 	for i, n := range w.nodes {
 		n.lacks = lacks[i]
-		w.restart(n)
 	}
-	return w
+	return w.underFifthRules()
 }
 
 func TestALockNeedsAQuorumForEachEagerBundle(t *testing.T) {
@@ -46,7 +44,7 @@ func TestAWriteIsRepeatedAsBundlesAreSynced(t *testing.T) {
 	w := fourLacking(t, 0, 0, 0b11, 0b11)
 	w.propose(w.nodes[0], "A")
 	for _, step := range []struct{ held, short Bits }{{0, 0b11}, {0b01, 0b10}, {0b10, 0}} {
-		w.nodes[2].core.Held(newBlock(1, 0, "A"), step.held)
+		w.nodes[2].core.Held(after(w.below(1), "A"), step.held)
 		w.nodes[3].core.Held(newBlock(1, 0, "B"), step.held)
 		w.collect(w.nodes[2])
 		w.collect(w.nodes[3])

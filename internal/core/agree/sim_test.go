@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -27,19 +26,18 @@ type sim struct {
 	seen   []*Message
 }
 
-func TestSimulation(t *testing.T) { simulate(t, Instance{}) }
+func TestSimulation(t *testing.T) { simulate(t, false) }
 
-func TestSimulationWithCoveredWrites(t *testing.T) { simulate(t, Instance{Era: 1}) }
+func TestSimulationWithCoveredWrites(t *testing.T) { simulate(t, true) }
 
-func simulate(t *testing.T, instance Instance) {
+func simulate(t *testing.T, fifth bool) {
 	clusters := []*identitytest.Keys{identitytest.New(4, 1).Cheap(), identitytest.New(4, 1).Cheap(), identitytest.New(7, 1).Cheap()}
 	var heights, again, ahead int
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSim(t, clusters[seed%3], seed)
-			s.instance = instance
-			for _, n := range s.nodes {
-				s.restart(n)
+			if fifth {
+				s.underFifthRules()
 			}
 			for range 400 * len(s.honest) {
 				s.act()
@@ -49,15 +47,17 @@ func simulate(t *testing.T, instance Instance) {
 				if d.Certificate.Term > d.Block.Term {
 					again++
 				}
-				if strings.Contains(d.Block.Content.(string), "/") {
+			}
+			for vote, early := range s.audit.ahead {
+				if early && vote.Kind == Accept {
 					ahead++
 				}
 			}
 			s.heal()
 		})
 	}
-	t.Logf("%d heights decided under faults, %d of them from a lock, and %d proposed ahead", heights, again, ahead)
-	if heights >= 100 && min(again, ahead) == 0 {
+	t.Logf("%d heights decided under faults, %d of them from a lock, and %d ACCEPTs cast ahead", heights, again, ahead)
+	if heights >= 100 && (again == 0 || fifth && ahead == 0) {
 		t.Error("no run carried a locked block into a later round, or none overlapped heights")
 	}
 }
@@ -96,11 +96,14 @@ func (s *sim) act() {
 		}
 	case roll < 660:
 		s.sync(n)
+	case roll < 670 && s.fifth: // a spell in which a chain of locks grows
+		for range s.rand.IntN(MaxInFlight) {
+			s.proposeAhead(n, "quick")
+		}
+		s.flow(func(p packet) bool { return p.message.Claim().Kind == Write && !s.cutOff[p.to] })
 	case roll < 760:
 		label := fmt.Sprint("b", s.rand.IntN(1000))
-		if stage := n.core.Stage(); n.core.MayProposeAhead() {
-			n.core.ProposeAhead(newBlock(stage.Height+1, stage.Term, childOf(n.core.Parent(), label)))
-		}
+		s.proposeAhead(n, label)
 		s.propose(n, label)
 	case roll < 920:
 		s.lie(pick(s.rand, s.honest))
@@ -139,9 +142,13 @@ func (s *sim) deliverOne() {
 // lie has all the liars tell one node what best suits them at its stage.
 func (s *sim) lie(victim *node) {
 	stage := victim.core.Stage()
-	if p := victim.core.proposal; p != nil && slices.Contains(s.liars, victim.core.Leader()) {
-		b := newBlock(stage.Height+1, stage.Term, childOf(p.Block, pick(s.rand, []string{"x", "y", invalidLabel})))
-		s.offer(victim, &Message{Vote: s.sign(victim.core.Leader(), about(Write, stage.Term, b)), Block: b})
+	for _, r := range slices.Collect(victim.core.chain) {
+		if slices.Contains(s.liars, victim.core.Leader()) {
+			s.offer(victim, s.proposalAfter(r.proposal.Block, pick(s.rand, []string{"x", "y", invalidLabel})))
+		}
+		for _, v := range s.votes(r.claim(), s.liars...) {
+			s.deliver(victim, &Message{Vote: v})
+		}
 	}
 	kinds := []wire.Vote_Kind{Complaint, Change, Change, Write, Write, Write, Accept, Accept}
 	claim := Claim{Kind: pick(s.rand, kinds), Height: stage.Height, Term: stage.Term}
@@ -172,7 +179,7 @@ func (s *sim) offer(victim *node, m *Message) {
 // it has seen of any round, and the liars' own that admit to no lock.
 func (s *sim) forgeProposal(leader wire.Seat, stage Stage) *Message {
 	m := &Message{
-		Block:   newBlock(stage.Height, stage.Term, pick(s.rand, []string{"x", "y", "z", invalidLabel})),
+		Block:   s.next(stage, pick(s.rand, []string{"x", "y", "z", invalidLabel})),
 		Changes: s.votes(Claim{Kind: Change, Height: stage.Height, Term: stage.Term}, s.liars...),
 	}
 	for _, r := range slices.Backward(s.seen) {

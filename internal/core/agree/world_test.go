@@ -1,7 +1,6 @@
 package agree
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,8 +26,40 @@ type world struct {
 	observe func(*node, Output)
 	// drafts has leaders split their proposals.
 	drafts bool
-	// instance, if set, lets WRITEs go under covers.
-	instance Instance
+	// fifth has votes and blocks name their parents, so that votes may go under covers and ahead.
+	fifth bool
+}
+
+// underFifthRules starts all nodes again.
+func (w *world) underFifthRules() *world {
+	w.fifth = true
+	for _, n := range w.nodes {
+		w.restart(n)
+	}
+	return w
+}
+
+// below returns the decided block under a height.
+func (w *world) below(height uint64) *Block {
+	if height <= 1 {
+		return &Block{Hash: proof.Hash{1}}
+	}
+	return w.decided[height-2].Block
+}
+
+func (w *world) on(parent *Block) Instance {
+	if !w.fifth {
+		return Instance{}
+	}
+	return Instance{Era: 1, Parent: parent.Hash}
+}
+
+// next returns a block for a stage.
+func (w *world) next(stage Stage, label string) *Block {
+	if w.fifth {
+		label = childOf(w.below(stage.Height), label)
+	}
+	return newBlock(stage.Height, stage.Term, label)
 }
 
 type node struct {
@@ -37,7 +68,8 @@ type node struct {
 	disk, unsynced []*Message
 	waiting        []Send
 	cover          Cover
-	lacks          Bits // of every block
+	last           *Block // that it has decided
+	lacks          Bits   // of every block
 }
 
 type packet struct {
@@ -71,12 +103,7 @@ func validAfter(parent, b *Block) bool {
 	return label != invalidLabel && (!bound || b.Content == childOf(parent, label))
 }
 
-func (w *world) valid(b *Block) bool {
-	if b.Height == 1 {
-		return validAfter(&Block{}, b)
-	}
-	return validAfter(w.decided[b.Height-2].Block, b)
-}
+func (w *world) valid(b *Block) bool { return validAfter(w.below(b.Height), b) }
 
 func newBlock(height, term uint64, label string) *Block {
 	b, _ := openBlock(fmt.Appendf(nil, "%d %d %s", height, term, label))
@@ -94,7 +121,7 @@ func openBlock(encoded []byte) (*Block, error) {
 // restart loses all that was not synced.
 func (w *world) restart(n *node) {
 	n.unsynced, n.waiting = nil, nil
-	last := &Block{}
+	last := w.below(1)
 	var records []*Message
 	for _, r := range n.disk {
 		if records = append(records, r); r.Vote == nil && r.Block != nil {
@@ -102,12 +129,13 @@ func (w *world) restart(n *node) {
 			records = slices.DeleteFunc(records, func(m *Message) bool { return m.Claim().Height <= last.Height })
 		}
 	}
+	n.last = last
 	n.core = New(Config{
-		Instance:   func() Instance { return w.instance },
+		Instance:   func() Instance { return w.on(n.last) },
 		Notary:     w.keys.Notary(n.id),
 		Cluster:    func() *identity.Cluster { return w.keys.Cluster },
 		Valid:      w.valid,
-		ValidAfter: validAfter,
+		ValidAfter: func(below []*Block, b *Block) bool { return validAfter(below[len(below)-1], b) },
 		Lacks:      func(*Block) Bits { return n.lacks },
 	}, last.Height, last.Term)
 	for _, r := range records {
@@ -155,6 +183,7 @@ func (w *world) collect(n *node) {
 		w.t.Fatalf("fork: broker %d decided %q, another %q", n.id, d.Block.Bytes, w.decided[d.Block.Height-1].Block.Bytes)
 	}
 	if out.Decision != nil {
+		n.last = out.Decision.Block
 		n.core.Applied()
 		w.collect(n)
 	}
@@ -200,9 +229,19 @@ func (w *world) deliver(to *node, m *Message) {
 }
 
 func (w *world) propose(n *node, label string) {
-	stage := n.core.Stage()
-	n.core.Propose(newBlock(stage.Height, stage.Term, label))
+	n.core.Propose(w.next(n.core.Stage(), label))
 	w.collect(n)
+}
+
+func after(parent *Block, label string) *Block {
+	return newBlock(parent.Height+1, parent.Term, childOf(parent, label))
+}
+
+func (w *world) proposeAhead(n *node, label string) {
+	if below := n.core.InFlight(); below != nil {
+		n.core.ProposeAhead(after(below[len(below)-1], label))
+		w.collect(n)
+	}
 }
 
 func (w *world) complain(n *node) {
@@ -227,7 +266,8 @@ func (w *world) flow(passes func(packet) bool) {
 			w.sync(n)
 		}
 		i := slices.IndexFunc(w.flying, func(p packet) bool {
-			return passes(p) && p.message.Claim().Height <= p.to.core.Stage().Height
+			return passes(p) && (p.message.Claim().Height <= p.to.core.Stage().Height || p.to.core.CountsAhead(p.message.Claim()) ||
+				p.message.Block != nil && p.message.Block.Height == p.to.core.Stage().Height+uint64(len(p.to.core.InFlight())))
 		})
 		if i < 0 {
 			return
@@ -239,7 +279,9 @@ func (w *world) flow(passes func(packet) bool) {
 }
 
 func (w *world) sign(voter wire.Seat, c Claim) *Vote {
-	c.Instance = cmp.Or(c.Instance, w.instance.of(c.Kind))
+	if w.fifth && c.Instance == (Instance{}) {
+		c.Instance = w.on(w.below(c.Height)).of(c.Kind)
+	}
 	return Sign(w.keys.Notary(voter), c)
 }
 

@@ -26,9 +26,6 @@ func (r Rules) HavePrivateTopics() bool { return r >= ThirdRules }
 // ListRecoveries reports whether every recovery is in a list, which brokers tell all clients.
 func (r Rules) ListRecoveries() bool { return r >= ThirdRules }
 
-// OverlapHeights reports whether a block may be proposed before its parent is decided.
-func (r Rules) OverlapHeights() bool { return r >= ThirdRules }
-
 // PageProposals reports whether the list of proposals is cut to a size that can be sent.
 func (r Rules) PageProposals() bool { return r >= ThirdRules }
 

@@ -24,9 +24,7 @@ const strandOneIn = 8
 // reported and never ordered. The member's voter loses power, and then its store loses its disk.
 // Every honest member is whole by now, so that is no more than they can bear.
 func (r *run) strand() {
-	fit := slices.DeleteFunc(r.soundBrokers(), func(b *brokerNode) bool {
-		return len(b.keptStores()) == 0 || b == r.leader() && r.result.Fired["block-eager"] > 0 // it would have the bundle ordered
-	})
+	fit := slices.DeleteFunc(r.soundBrokers(), func(b *brokerNode) bool { return len(b.keptStores()) == 0 })
 	if r.failed() || !r.plan.strand || len(fit) == 0 {
 		return
 	}
@@ -39,9 +37,11 @@ func (r *run) strand() {
 		return
 	}
 
-	// A recovery closes every older stream, so the bundle must be kept only until then.
+	// A recovery closes every older stream, so the bundle must be kept only until then. A leader may also have it ordered, as an eager one.
 	w, keptUntilClosed := r.witness, false
-	kept := func() bool { return keptUntilClosed || holder.alive() && holder.store.Folder.Has(ref) }
+	kept := func() bool {
+		return keptUntilClosed || w.eager[ref.Stream] || holder.alive() && holder.store.Folder.Has(ref)
+	}
 	closed := func() bool { return w.recovered > earlier && uint64(ref.Stream) <= w.recovered }
 	w.onRecovery = func() { keptUntilClosed = closed() && kept() }
 	w.onRecovery()
@@ -58,7 +58,9 @@ func (r *run) strand() {
 
 	at := slot{ref.Stream, ref.Number}
 	// A report that is older than the voter's last rejoin, or than a recovery, counts no more.
-	counts := func() bool { return !closed() && w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)] }
+	counts := func() bool {
+		return !closed() && !w.eager[ref.Stream] && w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)]
+	}
 	r.runUntil(time.Second, counts)
 	holder.wipeUnnoticed(5 * time.Second)
 	if !r.runUntil(calmLimit, func() bool { return !counts() }) {

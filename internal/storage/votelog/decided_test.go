@@ -62,6 +62,23 @@ func TestAVoteThatCameBeforeTheDecisionBelowItIsStillNeeded(t *testing.T) {
 	}
 }
 
+func TestVotesAreNeededFromTheFirstAtAnyUndecidedHeight(t *testing.T) {
+	frames := [][]Record{vote(1, 20), vote(2, 20), vote(3, 20), vote(4, 20), decision(1, 20), vote(5, 20), decision(2, 20)}
+	for damaged := range frames {
+		d := simhost.NewDisk(1)
+		l := create(t, d)
+		var starts []int64
+		for _, records := range frames {
+			starts = append(starts, l.files[0].end)
+			must(t, l.Append(records))
+		}
+		d.FlipBit(l.files[0].Name(), starts[damaged]+sealSize)
+		if marked := open(t, d.Mount()).MustRejoin(); marked != (damaged >= 2) {
+			t.Errorf("frame %d: marked %v", damaged, marked)
+		}
+	}
+}
+
 func TestALogThatHasFilledItsDiskCanStillBeTrimmed(t *testing.T) {
 	d := simhost.NewDisk(1)
 	d.SetCapacity(4 << 20)
@@ -128,10 +145,12 @@ func TestAVoteThatWasCastAheadDoesNotLetTheLockBelowItGoInAJump(t *testing.T) {
 	d := simhost.NewDisk(1)
 	l := create(t, d)
 	must(t, l.Append(vote(7, int(minSegment-l.files[0].end-2*sealSize-recordOverhead))))
-	must(t, l.Append(vote(8, 20)))
+	for _, height := range span(8, 14) {
+		must(t, l.Append(vote(height, 20)))
+	}
 	l.Trim(100)
 	must(t, l.Append(nil))
-	if got := heights(t, l, 0); !slices.Equal(got, span(7, 8)) {
+	if got := heights(t, l, 0); !slices.Equal(got, span(7, 14)) {
 		t.Errorf("found %v", got)
 	}
 }

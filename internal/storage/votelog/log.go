@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/segment"
 )
@@ -41,7 +42,7 @@ type Log struct {
 	appending sync.Mutex
 	next      uint64 // sequence number
 	wholeFrom uint64 // as in the last synced frame
-	topFrom   uint64 // the first frame of the highest height, if this run wrote it
+	rises     []rise // in this run, as far back as heights may be undecided
 	failed    error
 	opened    uint64    // next, as Open found it
 	anchor    *anchored // may be nil
@@ -56,6 +57,9 @@ type Log struct {
 	files     []file
 	trimBelow uint64
 }
+
+// rise is a frame with a record above all earlier ones.
+type rise struct{ above, sequence uint64 }
 
 // file is a segment that holds synced frames.
 type file struct {
@@ -139,11 +143,12 @@ func (l *Log) append(records []Record, body []byte) error {
 	if len(expired) > 0 {
 		h.wholeFrom = max(h.wholeFrom, expired[len(expired)-1].lastSequence+1)
 	}
-	// A broker that fetches lost blocks again writes decisions below its latest votes.
-	if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height >= top }) {
-		h.wholeFrom = h.sequence
-	} else if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height+1 == top }) {
-		h.wholeFrom = max(h.wholeFrom, l.topFrom) // a vote may come before the decision below it
+	// Votes may come before the decisions below them, so a decision frees only the frames before the first such vote.
+	rises := slices.Concat(l.rises[max(len(l.rises)-agree.MaxInFlight, 0):], []rise{{top, h.sequence}})
+	for _, from := range rises {
+		if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height >= from.above }) {
+			h.wholeFrom = max(h.wholeFrom, from.sequence)
+		}
 	}
 	need := int64(2*sealSize + len(body))
 	fresh := l.begun.Size > 0 || tail.closed || tail.end+need > tail.Size
@@ -166,7 +171,7 @@ func (l *Log) append(records []Record, body []byte) error {
 	l.begun = segment.Segment{}
 	tail.note(l.next, records, tail.end+int64(len(frame)))
 	if slices.ContainsFunc(records, func(r Record) bool { return r.Height > top }) {
-		l.topFrom = l.next
+		l.rises = rises
 	}
 	l.next, l.wholeFrom = l.next+1, h.wholeFrom
 
@@ -204,9 +209,9 @@ func (l *Log) survey() (tail file, expired []file, top uint64) {
 	for _, f := range l.files {
 		tail, top = f, max(top, f.topHeight)
 	}
-	// The two highest heights may be undecided, so they stay in case the checkpoint that covers them is damaged.
+	// The highest heights may be undecided, so they stay in case the checkpoint that covers them is damaged.
 	for i, f := range l.files {
-		if i == len(expired) && f.Number != tail.Number && f.topHeight < l.trimBelow && f.topHeight+1 < top {
+		if i == len(expired) && f.Number != tail.Number && f.topHeight < l.trimBelow && f.topHeight+agree.MaxInFlight <= top {
 			expired = append(expired, f)
 		}
 	}

@@ -31,7 +31,7 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 		height := h.Height + 1
 		block := h.decidedBlock(ordering, records[height])
 		if block == nil {
-			h.doubtAbove(ordering, records[height], highest)
+			h.doubtAbove(ordering, records, highest)
 			return
 		}
 		decided := ordering.Apply(block)
@@ -55,11 +55,15 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 }
 
 // doubtAbove says what is left above the last block that was proved.
-func (h *History) doubtAbove(ordering *control.State, next []stored, highest uint64) {
+func (h *History) doubtAbove(ordering *control.State, records map[uint64][]stored, highest uint64) {
 	if highest > h.Height {
 		h.doubt("no folder proves block %d, so any events of blocks %d to %d are left out", h.Height+1, h.Height+1, highest)
-	} else if locked := lockedBlock(ordering, next); locked != nil && slices.ContainsFunc(ordering.Apply(locked).Bundles, h.mayHaveEvents) {
-		h.doubt("block %d may have been decided, and no folder proves it, so its events are left out", h.Height+1)
+		return
+	}
+	for locked := lockedBlock(ordering, records[h.Height+1]); locked != nil; locked = lockedBlock(ordering, records[locked.Height+1]) {
+		if slices.ContainsFunc(ordering.Apply(locked).Bundles, h.mayHaveEvents) {
+			h.doubt("block %d may have been decided, and no folder proves it, so its events are left out", locked.Height)
+		}
 	}
 }
 
@@ -133,6 +137,7 @@ func (h *History) decidedBlock(ordering *control.State, records []stored) *contr
 
 // lockedBlock returns a next block that has a quorum's WRITEs, or nil.
 func lockedBlock(ordering *control.State, records []stored) *control.Block {
+	slices.SortStableFunc(records, func(a, b stored) int { return cmp.Compare(b.Term, a.Term) })
 	for _, r := range records {
 		m, err := agree.Open(ordering.Cluster(), &wire.Agreement{Certificate: r.record.GetCertificate()}, nil)
 		if r.Kind != agree.Write || err != nil || m.Certificate.Claim != r.Claim {

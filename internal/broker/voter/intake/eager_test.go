@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 // farRogue returns a relay of a cluster whose machines are all 20 ms apart, and which requests keep busy. Broker 0 leads.
@@ -54,25 +53,27 @@ func TestARelayThatReachesOnlyTheLeaderDoesNotUnseatIt(t *testing.T) {
 	}
 }
 
-// overspend sends frames that no honest relay does.
+// overspend keeps sending frames that no honest relay does.
 func (r *rogue) overspend(at []wire.MemberID) {
 	bad := r.bundle(0, r.batch(1))
 	bad.Bytes = bad.Bytes[1:]
-	for range 200 {
-		r.send(at, bad)
-		r.RunFor(time.Millisecond)
-	}
+	loop.Every(r.core.Loop, 5*time.Millisecond, func() { r.send(at, bad) })
+	r.RunFor(time.Second)
 }
 
 func TestAMemberThatHoldsBlocksUpSoonNeedsReportsAgain(t *testing.T) {
 	t.Parallel()
 	r := farRogue(t)
+	holdUps := 0
 	for number := range uint64(30) {
+		before := r.executed[0]
 		r.conns[0].Send(nil, r.bundle(number, r.batch(1)).Bytes)
-		r.RunFor(100 * time.Millisecond)
+		if r.RunFor(100 * time.Millisecond); r.executed[0] > before {
+			holdUps++
+		}
 	}
-	if r.expectTerm(0); r.executed[0] == 0 || r.executed[0] > 8 {
-		t.Errorf("%d of its bundles were pulled from the leader", r.executed[0])
+	if r.expectTerm(0); holdUps == 0 || holdUps > 8 {
+		t.Errorf("%d blocks waited for pulls from the leader", holdUps)
 	}
 }
 
@@ -80,9 +81,7 @@ func TestAnEagerBundleThatNoQuorumCanSyncIsNotOrdered(t *testing.T) {
 	t.Parallel()
 	r := farRogue(t)
 	r.conns[0].Send(nil, r.bundle(0, r.batch(1)).Bytes)
-	r.Await("a pull", time.Second, func() bool {
-		return r.Nodes[0].Usage.With(simhost.Party{Channel: pull.Channel.Name, Member: 1, Calls: true}).Frames > 0
-	})
+	r.RunFor(35 * time.Millisecond) // it has been proposed, and no pull can have come
 	r.Nodes[0].Kill()
 	r.expectExecuted(1, 0)
 	height := r.Nodes[1].Broker.Status().GetExecuted()

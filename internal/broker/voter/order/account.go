@@ -68,34 +68,42 @@ func (o *Order) Account(done func(*wire.RecoveryAccount)) {
 }
 
 // undecided returns the next blocks, as far as the broker has voted to keep them.
-func (o *Order) undecided() [][]byte {
+func (o *Order) undecided() (blocks [][]byte) {
 	pledge := o.eras.pledge
 	if opened, err := o.state.Cluster().Opened(pledge.GetOpening().GetBlock()); err == nil && len(pledge.GetCarried()) > 0 {
 		if era := opened.Era(); era.Parent.ID == o.era().ID && era.Proven == o.state.Height() {
 			return pledge.GetCarried()
 		}
 	}
-	if lock := o.core.Lock(); lock != nil && !o.state.OpensEra() {
-		return [][]byte{lock.Block.Bytes}
+	for _, lock := range o.core.Locks() {
+		if !o.state.OpensEra() {
+			blocks = append(blocks, lock.Block.Bytes)
+		}
 	}
-	return nil
+	return blocks
 }
 
 // survey gives the last block, decided or not, up to which the broker has every bundle, whether it may yet find more, and one that it lacks.
 func (o *Order) survey(done func(executable uint64, searching bool, missing *batch.Ref)) {
 	decided, state := o.state.Height(), o.state.Clone()
 	var refs []batch.Ref
+	below := map[batch.Ref]uint64{} // the height before that of each
 	for _, encoded := range o.undecided() {
 		block, err := state.OpenNext(encoded)
 		if err != nil {
 			break
 		}
-		refs = append(refs, state.Apply(block).Bundles...)
+		for _, ref := range state.Apply(block).Bundles {
+			refs, below[ref] = append(refs, ref), block.Height-1
+		}
 	}
 	o.cfg.Bundles.Survey(o.cfg.Loop, refs, func(gathered uint64, hasOthers, settled bool, missing *batch.Ref) {
-		if gathered >= decided && hasOthers {
+		switch {
+		case gathered >= decided && hasOthers:
 			done(state.Height(), !settled, nil) // it may have only just started, and hold the bundles of blocks that it has yet to fetch
-		} else {
+		case gathered >= decided && missing != nil:
+			done(max(below[*missing], decided), !settled, missing)
+		default:
 			done(min(gathered, decided), !settled, missing)
 		}
 	})

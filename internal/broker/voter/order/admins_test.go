@@ -22,13 +22,15 @@ func (b *broker) gathered() uint64 {
 	return b.height
 }
 
-func (b *broker) Survey(l loop.Loop, _ []batch.Ref, done func(uint64, bool, bool, *batch.Ref)) {
+func (b *broker) Survey(l loop.Loop, others []batch.Ref, done func(uint64, bool, bool, *batch.Ref)) {
 	l.Post(func() {
 		var missing *batch.Ref
 		if b.gathered() < b.height {
 			missing = &batch.Ref{Number: b.lacks}
+		} else if b.lacksOthers && len(others) > 0 {
+			missing = &others[0]
 		}
-		done(b.gathered(), true, true, missing)
+		done(b.gathered(), !b.lacksOthers || len(others) == 0, true, missing)
 	})
 }
 

@@ -8,77 +8,106 @@ import (
 	"github.com/tallyway/tallylog/internal/format/proof"
 )
 
-// lookahead is a second control state, which may be one undecided block ahead of the first.
-// A broker has one only in a term whose leader overlaps heights.
-type lookahead struct {
-	state        *control.State
-	parent       proof.Hash // of the last undecided block that was applied
-	reconfigured bool       // by that block
-	tried        uint64     // the last height whose proposal was taken ahead
+const (
+	// ringHeights is more than the heights that are in flight or were just decided.
+	ringHeights = 2 * agree.MaxInFlight
+	// blocksPerTrip bounds the pace across sites, so that the heights in flight are evenly spaced and seldom run out.
+	blocksPerTrip = 4
+	// A height takes under two round trips. Past queuedAfter, more blocks would only lengthen a queue, which followers hold against the leader.
+	queuedAfter = 4
+)
+
+// tip is a second control state, which follows the blocks in flight. A broker has one only in a term whose leader overlaps heights.
+type tip struct {
+	state     *control.State
+	undecided []proof.Hash // that it has applied
+	barred    bool         // the last of those changes the configuration
+	misled    bool         // in this term. Else a leader that sends two chains could have the state copied for each block
+	tried     uint64       // the last height whose proposal was taken ahead
 }
 
 // follow keeps up with a decided block, which comes after one of that term.
-func (a *lookahead) follow(block *control.Block, term uint64) {
+func (t *tip) follow(block *control.Block, term uint64) {
 	switch {
-	case a.state == nil:
-	case block.Term != term || block.Opens() || a.state.Height() == block.Height && a.parent != block.Hash:
-		a.state = nil
-	case a.state.Height() < block.Height:
-		a.state.Apply(block)
+	case block.Term != term || block.Opens():
+		*t = tip{}
+	case t.state == nil:
+	case len(t.undecided) == 0:
+		t.state.Apply(block)
+	case t.undecided[0] != block.Hash:
+		*t = tip{misled: true}
+	default:
+		t.undecided, t.barred = t.undecided[1:], t.barred && len(t.undecided) > 1
 	}
 }
 
-// after returns the control state that the current height's block would leave. It returns nil if
-// that changes the configuration, since votes at the next height must then wait for the new one.
-func (o *Order) after(parent *agree.Block) *control.State {
-	a := &o.ahead
-	if a.state == nil {
-		a.state = o.state.Clone()
+// after returns the control state that the blocks in flight would leave, or nil if the next must wait for their decision.
+// That is so after a change of the configuration, and for a block whose ACCEPTs would let old keys be retired.
+func (o *Order) after(blocks []*agree.Block) *control.State {
+	t := &o.tip
+	if t.misled {
+		return nil
+	} else if t.state == nil {
+		t.state = o.state.Clone()
 	}
-	// The leader's own proposal may follow another block than the one that was decided.
-	if a.state.Height() < parent.Height && !o.core.Stage().Locked && a.state.Check(controlBlock(parent)) != nil {
+	for _, b := range blocks[min(len(t.undecided), len(blocks)):] {
+		if before := t.state.Cluster(); !t.barred {
+			t.undecided, t.barred = append(t.undecided, b.Hash), t.state.Apply(controlBlock(b)).Cluster != before
+		}
+	}
+	if t.barred || t.state.Last() != blocks[len(blocks)-1].Hash || t.state.AtBoundary() {
 		return nil
 	}
-	if before := a.state.Cluster(); a.state.Height() < parent.Height {
-		a.parent, a.reconfigured = parent.Hash, a.state.Apply(controlBlock(parent)).Cluster != before
-	}
-	if a.parent != parent.Hash || a.reconfigured {
-		return nil
-	}
-	return a.state
+	return t.state
 }
 
-func (o *Order) validAfter(parent, b *agree.Block) bool {
+func (o *Order) validAfter(below []*agree.Block, b *agree.Block) bool {
 	if !controlBlock(b).Ahead {
 		return false
 	}
-	state := o.after(parent)
+	state := o.after(below)
 	return state != nil && o.validIn(state, b)
 }
 
-// overlap proposes or takes the next height's block while this one is undecided, and reports whether it did.
+// overlap proposes or takes a block while those below it are undecided, and reports whether it did.
 func (o *Order) overlap() bool {
-	parent := o.core.Parent()
-	switch {
-	case parent == nil || parent.AnyTerm || !o.state.Cluster().Rules().OverlapHeights():
-		return false
-	case o.core.Leader() != o.self:
+	if o.core.Leader() != o.self {
 		return o.followAhead()
-	case o.pace.ahead == 0 || !o.core.MayProposeAhead() || !o.reached(o.pace.ahead):
+	}
+	if o.pace.ahead == 0 || o.core.Complained() {
 		return false
 	}
-	state := o.after(parent)
+	below := o.core.InFlight()
+	if below == nil || below[0].AnyTerm || !o.reached(o.pace.ahead) || len(below) > 1 && o.areQueued(below) {
+		return false
+	}
+	state := o.after(below)
 	return state != nil && o.propose(state, func(b *control.Block) { o.core.ProposeAhead(agreeBlock(b)) })
+}
+
+// areQueued reports whether the blocks in flight are taking much longer than distance explains, or will for their size or the followers' brakes.
+func (o *Order) areQueued(blocks []*agree.Block) bool {
+	bytes := 0
+	for _, b := range blocks {
+		bytes += len(b.Bytes)
+	}
+	age := o.cfg.Loop.Now().Sub(o.proposalAt(o.height()).at)
+	return age > queuedAfter*o.distance()-o.carrying(bytes) || !o.reached(o.quorumDelay((*delays).typical)/4/blocksPerTrip)
 }
 
 // followAhead judges at most one proposal a height, which stays among the early messages.
 func (o *Order) followAhead() bool {
-	next, early := o.height()+1, o.peers[o.core.Leader()].early
-	i := slices.IndexFunc(early, func(m opened) bool { return m.message.Block != nil && m.message.Claim().Height == next })
-	if i < 0 || o.ahead.tried == next || early[i].cluster != o.state.Cluster() || !o.reached(o.pace.vote) {
+	early := o.peers[o.core.Leader()].early
+	if len(early) == 0 {
 		return false
 	}
-	o.ahead.tried = next
+	below := o.core.InFlight()
+	next := o.height() + uint64(len(below))
+	i := slices.IndexFunc(early, func(m opened) bool { return m.message.Block != nil && m.message.Claim().Height == next })
+	if below == nil || below[0].AnyTerm || i < 0 || o.tip.tried == next || early[i].cluster != o.state.Cluster() || !o.reached(o.pace.vote) {
+		return false
+	}
+	o.tip.tried = next
 	o.core.StepAhead(early[i].message)
 	o.drain()
 	return true

@@ -1,6 +1,7 @@
 package order_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,9 +9,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // runFar starts a cluster whose brokers are all 30 ms apart.
@@ -27,9 +30,9 @@ func (c *cluster) blocksAhead() int {
 	return quorum.Count(c.chain, func(b *control.Block) bool { return b.Ahead })
 }
 
-func TestHeightsOverlapOnlyAcrossSitesAndUnderTheThirdRules(t *testing.T) {
+func TestHeightsOverlapOnlyAcrossSitesAndUnderTheFifthRules(t *testing.T) {
 	t.Parallel()
-	near, old, far := running(t, 7, 1), newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SecondRules) }), newCluster(t, 7, 1)
+	near, old, far := running(t, 7, 1), newCluster(t, 7, 1, underFourthRules), newCluster(t, 7, 1)
 	old.runFar()
 	far.runFar()
 	for _, c := range []*cluster{near, old, far} {
@@ -37,7 +40,7 @@ func TestHeightsOverlapOnlyAcrossSitesAndUnderTheThirdRules(t *testing.T) {
 		c.wantTerm(c.brokers[1], 0)
 	}
 	if near.blocksAhead()+old.blocksAhead() > 0 {
-		t.Errorf("%d blocks were ahead in one site, and %d under the second rules", near.blocksAhead(), old.blocksAhead())
+		t.Errorf("%d blocks were ahead in one site, and %d under the fourth rules", near.blocksAhead(), old.blocksAhead())
 	}
 	far.atMost("p99", percentile(far.waits, 99), percentile(old.waits, 99)-15*time.Millisecond)
 }
@@ -106,40 +109,140 @@ func TestAllLosePowerWhileHeightsOverlap(t *testing.T) {
 	}
 }
 
-// A WRITE that is cast ahead sorts after later votes of the height below, and must not hide them.
-func TestADiskThatLacksOneVoteOfTwoHeightsIsNoticed(t *testing.T) {
+// holdLocks loses the followers' ACCEPTs of the first term from a height on, until all have as many locks as they may. It returns the highest.
+func (c *cluster) holdLocks(also func(from wire.Seat, claim agree.Claim) bool) (top agree.Claim) {
+	first, accepts := uint64(len(c.chain))+agree.MaxInFlight+2, map[wire.Seat]bool{}
+	c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
+		held := claim.Kind == agree.Accept && claim.Term == 0 && claim.Era == 0 && claim.Height >= first
+		if held && claim.Height == first+agree.MaxInFlight-1 {
+			top, accepts[from] = claim, true
+		}
+		return also != nil && also(from, claim) || held && from != 0
+	})
+	c.await(time.Second, "the locks", func() bool { return len(accepts) == len(c.brokers) })
+	return top
+}
+
+func TestANewLeaderHasTimeToDecideEveryLockInFlight(t *testing.T) {
 	t.Parallel()
-	for _, lacks := range []wire.Vote_Kind{agree.Write, agree.Accept} {
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	top := c.holdLocks(nil)
+	c.await(2*time.Second, "the new term's own block", func() bool { return c.tip.Block.Term > 0 })
+	if c.wantTerm(c.brokers[2], 1); c.chain[top.Height-1].Hash != top.Block {
+		t.Error("a block that may have had a certificate was replaced")
+	}
+}
+
+// The liar shows the highest block's certificate, which nobody can use yet, and then falls silent.
+func TestACertificateAboveUndecidedBlocksHoldsUpNoRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	top, decision := c.holdLocks(nil), &wire.Agreement{}
+	for _, b := range c.brokers {
+		for record, err := range b.votes.Scan(top.Height) {
+			var m wire.Agreement
+			c.must(errors.Join(err, wire.Decode(record.Data, &m)))
+			if claim, _ := agree.Peek(&m); claim == top {
+				decision.Certificate = append(decision.Certificate, m.Vote)
+			} else {
+				decision.Block = m.Block
+			}
+		}
+		b.PowerLoss()
+	}
+	c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
+		return from == 3 || claim.Kind == agree.Accept && claim.Term == 0
+	})
+	c.start(c.brokers...)
+	c.show(3, decision, 0, 1, 2)
+	c.await(5*time.Second, "a block above it", func() bool { return c.brokers[1].height > top.Height })
+	if c.wantTerm(c.brokers[2], 1); c.chain[top.Height-1].Hash != top.Block {
+		t.Error("a block with a certificate was replaced")
+	}
+}
+
+// An ACCEPT that is cast ahead sorts after later votes of the heights below, and must not hide them. Nor may a WRITE hide it.
+func TestADiskThatLacksOneVoteOfSeveralHeightsIsNoticed(t *testing.T) {
+	t.Parallel()
+	for _, lacks := range []wire.Vote_Kind{agree.Accept, agree.Change} {
 		t.Run(lacks.String(), func(t *testing.T) {
 			c := newCluster(t, 4, 1)
-			if lacks == agree.Write { // later rules let a broker forget it
-				c = newCluster(t, 4, 1, underFourthRules)
-			}
 			c.runFar()
-			leader, height := c.brokers[0], uint64(len(c.chain))+4
-			// The leader casts a WRITE ahead of this height, and then its ACCEPT. It hears of none, so it goes no further.
-			order := []agree.Claim{{Kind: agree.Accept, Height: height - 1}, {Kind: agree.Write, Height: height + 1}, {Kind: agree.Accept, Height: height}}
-			if lacks == agree.Accept {
-				order = order[1:]
-			}
-			sent := map[agree.Claim]bool{}
-			c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
-				step := agree.Claim{Kind: claim.Kind, Height: claim.Height}
-				sent[step] = sent[step] || from == leader.id
-				return from != leader.id && claim.Height >= height && (claim.Kind == agree.Accept || lacks == agree.Write)
+			b := c.brokers[0]
+			var last agree.Claim
+			var old, latest simhost.Snapshot
+			c.holdLocks(func(from wire.Seat, claim agree.Claim) bool {
+				if from == b.id && (claim.Kind == agree.Accept && claim.Height > last.Height && last.Term == 0 || claim.Kind == agree.Change && claim != last) {
+					last, old, latest = claim, latest, b.Disk.Snapshot()
+				}
+				return claim.Kind == agree.Write && claim.Term > 0
 			})
-			c.await(time.Second, "the last vote on the old disk", func() bool { return sent[order[0]] })
-			old := leader.Disk.Snapshot()
-			if sent[order[1]] {
-				t.Fatal("the old disk has both votes")
-			}
-			c.await(time.Second, "the next vote", func() bool { return sent[order[1]] })
+			c.await(time.Second, "the last vote", func() bool { return last.Kind == lacks })
 			c.RunFor(20 * time.Millisecond)
-			leader.process.Kill()
-			leader.Disk.Restore(old)
-			c.start(leader)
-			c.await(time.Second, "the mark", leader.votes.MustRejoin)
+			for i, disk := range []simhost.Snapshot{latest, old} {
+				c.withhold(func(wire.Seat, wire.Seat, agree.Claim) bool { return true })
+				b.process.Kill()
+				b.Disk.Restore(disk)
+				c.start(b)
+				if c.RunFor(time.Second); b.votes.MustRejoin() != (i == 1) {
+					t.Errorf("marked is %v", b.votes.MustRejoin())
+				}
+			}
 		})
+	}
+}
+
+func TestARecoveryCarriesEveryLockInFlight(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	top := c.holdLocks(func(_ wire.Seat, claim agree.Claim) bool { return claim.Era == 0 && claim.Term > 0 })
+	c.kill(c.brokers...)
+	c.start(c.brokers[2:]...)
+	c.loseDisks(c.brokers[:2]...)
+	c.recover(c.brokers...)
+	if c.await(5*time.Second, "an era", func() bool { return c.era().Parent != nil }); c.era().Last != top.Height || c.chain[top.Height-1].Hash != top.Block {
+		t.Errorf("it kept %d blocks of %d", c.era().Last, top.Height)
+	}
+}
+
+// The lower locks may have been acknowledged.
+func TestARecoveryGivesUpOnlyTheLocksFromALostBundleOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	c.openStream()
+	with := uint64(len(c.chain)) + agree.MaxInFlight + 5
+	top := c.holdLocks(func(_ wire.Seat, claim agree.Claim) bool {
+		if claim.Height == with-1 && claim.Era == 0 {
+			c.hold(0, c.brokers...)
+		}
+		return claim.Era == 0 && claim.Term > 0
+	})
+	for _, b := range c.brokers {
+		b.lacksOthers = true
+	}
+	c.loseDisks(c.brokers[:2]...)
+	c.recover(c.brokers...)
+	if c.await(5*time.Second, "an era", func() bool { return c.era().Parent != nil }); c.era().Last != with-1 || c.bundles > 0 {
+		t.Errorf("it kept %d blocks of %d, and the bundle is in block %d", c.era().Last, top.Height, with)
+	}
+}
+
+func TestNoBoundaryIsAheadNorItsChild(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}
+	for _, r := range chain.Change(func(next *wire.Cluster) { next.Members[3].BrokerKey = c.keys.Key("replacement")[32:] }) {
+		c.submit(r, c.brokers...)
+		c.await(time.Second, "an approval", func() bool { _, waits := c.sent[r.ID]; return !waits })
+	}
+	i := len(c.chain)
+	if c.RunFor(time.Second); !c.stateAt(uint64(i)).AtBoundary() || !c.chain[i-1].Ahead || c.chain[i].Ahead || c.chain[i+1].Ahead {
+		t.Errorf("from the last approval on, blocks are ahead: %v, %v, %v", c.chain[i-1].Ahead, c.chain[i].Ahead, c.chain[i+1].Ahead)
 	}
 }
 

@@ -47,20 +47,21 @@ type cluster struct {
 
 type broker struct {
 	*simhost.Machine
-	id         wire.Seat
-	process    *simhost.Process
-	order      *order.Order
-	votes      *datadir.Votes
-	lies       []string
-	height     uint64
-	checkpoint uint64 // the height that it starts from
-	reports    int
-	behind     bool
-	hasty      bool // it leads with no regard to the pace
-	failure    error
-	lacks      uint64                      // the first block, if any, whose bundles it cannot find
-	boast      func(*wire.RecoveryAccount) // changes what it tells admins
-	limit      uint64                      // of execution
+	id          wire.Seat
+	process     *simhost.Process
+	order       *order.Order
+	votes       *datadir.Votes
+	lies        []string
+	height      uint64
+	checkpoint  uint64 // the height that it starts from
+	reports     int
+	behind      bool
+	hasty       bool // it leads with no regard to the pace
+	failure     error
+	lacks       uint64                      // the first block, if any, whose bundles it cannot find
+	lacksOthers bool                        // it cannot find those of undecided blocks
+	boast       func(*wire.RecoveryAccount) // changes what it tells admins
+	limit       uint64                      // of execution
 	// state is set for a broker that was set up from a copy of its keys, and so anchors a log that nothing vouches for.
 	state *simhost.Disk
 	// stateFull has that disk refuse every write, as a full one does that copies on write.

@@ -60,7 +60,7 @@ func TestADiskThatHangsEndsWritesWithItsCover(t *testing.T) {
 	synced := hung.height
 	hung.SyncTime = time.Hour
 	c.RunFor(500 * time.Millisecond)
-	if last <= synced+1 || last > synced+4 || uint64(len(c.chain)) < synced+20 {
+	if last <= synced+1 || last > synced+12 || uint64(len(c.chain)) < synced+20 {
 		t.Errorf("with no decision synced above %d, it voted up to height %d of %d", synced, last, len(c.chain))
 	}
 }

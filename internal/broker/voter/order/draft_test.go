@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -69,60 +68,6 @@ func exposesItsLeader(c *cluster) {
 		}
 	}
 	c.await(100*time.Millisecond, "the evidence", func() bool { return c.exposed[0] })
-}
-
-// The draft changes the configuration, so the leader's block for the next height does not fit after it.
-func TestALeaderThatForgotItsDraftGoesOnAfterThatIsDecided(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, 1, underFourthRules)
-	c.runFar()
-	leader := c.brokers[0]
-	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}
-	approvals := chain.Change(func(next *wire.Cluster) { next.Settings.CheckpointBytes = 1 << 20 })
-	isLast := func(r *identity.Request) bool { return r.ID == approvals[len(approvals)-1].ID }
-	var height uint64
-	var restore func()
-	var silenced, overlapped bool
-	var spare []*wire.Signed // the second proposal holds the leader's rejoin, so a block on top needs a report in place of its own
-	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
-		m := frame.GetAgreement()
-		claim, err := agree.Peek(m)
-		block, _ := control.OpenBlock(c.keys.Cluster, m.GetBlock(), nil)
-		if from == 3 && frame.Report != nil {
-			spare = []*wire.Signed{frame.Report}
-		}
-		switch {
-		case height == 0 && agree.IsDraft(m) && slices.ContainsFunc(block.Requests, isLast):
-			old := leader.Disk.Snapshot()
-			height, silenced, restore = claim.Height, true, func() { leader.Disk.Restore(old) }
-		case err != nil || height == 0 || overlapped || agree.IsDraft(m) && claim.Height == height:
-		case from == 0 && !silenced && claim.Height > height:
-			overlapped = true
-		case from == 0 && silenced || claim.Kind == agree.Accept && claim.Height == height:
-			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{Reports: spare}}
-		}
-	}
-	c.losingComplaints = true
-	for _, r := range approvals {
-		c.RunFor(100 * time.Millisecond)
-		c.submit(r, c.brokers...)
-	}
-	c.await(time.Second, "the draft", func() bool { return height > 0 })
-	c.RunFor(100 * time.Millisecond)
-	leader.process.Kill()
-	c.brokers[3].process.Kill() // so that the others need the leader, and it does not resign
-	restore()
-	silenced = false
-	c.start(leader)
-	c.await(10*time.Second, "a block on top of the second proposal", func() bool { return overlapped })
-	c.start(c.brokers[3])
-	c.await(10*time.Second, "the leader to learn of the decision", func() bool { return leader.height == height })
-	c.RunFor(time.Second)
-	c.losingComplaints = false
-	c.awaitProgress(10*time.Second, c.brokers...)
-	if c.stateAt(height).Cluster().Version() == c.keys.Cluster.Version() {
-		t.Error("the draft was locked, and not decided")
-	}
 }
 
 func TestAFollowerCannotSendDraftsInTheLeadersName(t *testing.T) {

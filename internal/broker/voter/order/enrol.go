@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -101,9 +102,10 @@ func (o *Order) meetLog(p *peer, name []byte) {
 
 // mayHaveRejoined is true in f+1 honest brokers once a log of that broker has come to vote by a rejoin, without enrolment.
 func (o *Order) mayHaveRejoined(id wire.Seat) bool {
-	lock := o.core.Lock()
-	return o.state.HasRejoined(id) || lock != nil && slices.ContainsFunc(controlBlock(lock.Block).Requests, func(r *identity.Request) bool {
-		return r.Peer.Member == o.state.Cluster().MemberAt(id) && r.Body.GetRejoin() != nil
+	return o.state.HasRejoined(id) || slices.ContainsFunc(o.core.Locks(), func(lock *agree.Message) bool {
+		return slices.ContainsFunc(controlBlock(lock.Block).Requests, func(r *identity.Request) bool {
+			return r.Peer.Member == o.state.Cluster().MemberAt(id) && r.Body.GetRejoin() != nil
+		})
 	})
 }
 

@@ -243,7 +243,7 @@ func (o *Order) enterEra() {
 	serial := o.era().Serial
 	o.notary = o.cfg.Notary.In(o.era())
 	o.core = o.newCore()
-	o.ahead, o.proposals, o.milestones = lookahead{}, [2]firstProposal{}, milestones{}
+	o.tip, o.proposals, o.milestones = tip{}, [ringHeights]firstProposal{}, milestones{}
 	o.time.stopwatch.Store(&control.Stopwatch{})
 	o.watch.restart(o.clock.now())
 	o.synced.Store(&synced{stage: identity.Stage{Serial: serial}})

@@ -81,7 +81,7 @@ func (o *Order) considerHeir() {
 			}
 		}
 		if rows[0][heir] > 0 && backers >= cluster.Quorum() {
-			if preferred++; total > most {
+			if preferred++; total > most+nearerBy { // so chance does not choose between two at one site
 				best, most = next, total
 			}
 		}

@@ -46,11 +46,10 @@ type peer struct {
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
 	voting     bool
-	full       bool           // by its last report
-	wasIdle    bool           // it has said in this run that it does not vote
-	answered   bool           // it has said hello in this run
-	newest     *agree.Vote    // its own, perhaps unchecked
-	ahead      *agree.Vote    // the newest that it cast ahead or may forget, which may be older
+	full       bool // by its last report
+	wasIdle    bool // it has said in this run that it does not vote
+	answered   bool // it has said hello in this run
+	newest     newestVotes
 	shown      []*wire.Signed // votes of this broker, by its hello, of an era that this one has yet to come to
 	seams      []seam         // that this broker has yet to come to
 	early      []opened       // for later heights
@@ -142,12 +141,9 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	p.link, p.dropped, p.heard, p.height = l, false, o.clock.now(), 0
 	p.meter.Add(c)
 
-	hello := &wire.OrderHello{LogToEnrol: o.logToEnrol()}
-	if p.newest != nil {
-		hello.YourNewestVote = p.newest.Signed
-	}
-	if p.ahead != nil {
-		hello.YourNewestVoteAhead = p.ahead.Signed
+	hello := &wire.OrderHello{
+		LogToEnrol: o.logToEnrol(), YourNewestVote: p.newest.other.Signed,
+		YourNewestVoteAhead: p.newest.write.Signed, YourNewestAcceptAhead: p.newest.acceptAhead.Signed,
 	}
 	o.sendSeams(p.id, o.seams...)
 	o.send(p.id, o.pingFrame())

@@ -212,22 +212,27 @@ func (o *Order) noteVotes(votes []*agree.Vote) {
 	}
 }
 
+// newestVotes are a peer's own, perhaps unchecked. Only within a sort is the highest the last to be cast, so none may hide another's.
+type newestVotes struct{ write, acceptAhead, other agree.Vote }
+
 func (p *peer) noteVote(v *agree.Vote, ahead bool) {
-	newest := &p.newest
-	if ahead || v.MayBeCovered() {
-		newest = &p.ahead
+	newest := &p.newest.other
+	if ahead && v.Kind == agree.Accept {
+		newest = &p.newest.acceptAhead
+	} else if ahead || v.MayBeCovered() {
+		newest = &p.newest.write
 	}
-	if *newest == nil || isLater(v.Claim, (*newest).Claim) {
-		*newest = v
+	if newest.Signed == nil || isLater(v.Claim, newest.Claim, newest != &p.newest.other) {
+		*newest = *v
 	}
 }
 
 // isLater puts every vote since a recovery after those before it, whatever their heights.
-func isLater(vote, other agree.Claim) bool {
-	if vote.MayBeCovered() && other.MayBeCovered() && vote.Era == other.Era && vote.Term != other.Term {
-		return vote.Term > other.Term // the other may have been cast ahead
-	}
+func isLater(vote, other agree.Claim, mayBeAhead bool) bool {
 	if vote.Instance != (agree.Instance{}) || other.Instance != (agree.Instance{}) {
+		if mayBeAhead && vote.Era == other.Era && vote.Term != other.Term {
+			return vote.Term > other.Term
+		}
 		return vote.Compare(other) > 0
 	}
 	return agree.Supersedes(vote.Term, other.Term) || !agree.Supersedes(other.Term, vote.Term) && vote.Compare(other) > 0

@@ -73,7 +73,7 @@ func TestComplaintsUnderReplacedKeysCountNoLonger(t *testing.T) {
 	}
 }
 
-// The leader proposes two blocks that nobody hears of. Another takes the first one's place, and replaces its key.
+// The leader proposes two blocks that nobody hears of, as the last release could. Another takes the first one's place, and replaces its key.
 func TestAnAbandonedVoteUnderAReplacedKeyIsNoDamage(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }) // later, every block of that height is a boundary
@@ -83,9 +83,8 @@ func TestAnAbandonedVoteUnderAReplacedKeyIsNoDamage(t *testing.T) {
 	approvals := chain.Change(func(next *wire.Cluster) {
 		next.Members[leader.id].BrokerKey = c.keys.Key("replacement").Public().(ed25519.PublicKey)
 	})
-	height, castAhead := uint64(math.MaxUint64), false
+	height := uint64(math.MaxUint64)
 	c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
-		castAhead = castAhead || from == leader.id && claim.Height > height
 		return claim.Height > height || from == leader.id && claim.Height == height
 	})
 	withhold := c.edit
@@ -103,7 +102,11 @@ func TestAnAbandonedVoteUnderAReplacedKeyIsNoDamage(t *testing.T) {
 		c.await(time.Second, "an approval", func() bool { _, waits := c.sent[r.ID]; return !waits })
 	}
 	height = uint64(len(c.chain)) + 3
-	c.await(time.Second, "a WRITE ahead", func() bool { return castAhead })
+	orphan := wire.Encode(&wire.Block{Height: height + 1, Ahead: true})
+	vote := agree.Sign(c.keys.Notary(leader.id), agree.Claim{Kind: agree.Write, Height: height + 1, Block: control.HashOf(orphan)})
+	c.await(time.Second, "the block below", func() bool { return leader.height == height-1 })
+	c.RunFor(50 * time.Millisecond)
+	c.must(leader.votes.Append([]datadir.VoteRecord{{Height: height + 1, Data: wire.Encode(&wire.Agreement{Vote: vote.Signed, Block: orphan, Ahead: true})}}))
 	c.await(5*time.Second, "another leader's block", func() bool { return leader.height == height })
 	if leader.order.Flush(height, leader.process.Kill); c.stateAt(height).Cluster().Version() == c.keys.Cluster.Version() {
 		t.Fatal("the block replaced no key")

@@ -25,8 +25,8 @@ type past struct {
 	reached  uint64
 	records  []*wire.Agreement // own votes at that height, and their grounds
 	newest   agree.Claim       // of those votes
-	ahead    *entry            // a WRITE at the height above
-	restored bool              // the core has been given that
+	ahead    []entry           // own votes above that height
+	restored bool              // the core has been given those
 	shown    []*wire.Signed    // the votes of the last certificate
 	term     uint64            // no less than that of any block that it has decided
 }
@@ -41,7 +41,8 @@ func (p *past) lacks(vote agree.Claim) bool {
 	if p.cover().Covers(vote) {
 		return false
 	}
-	return vote.Era > p.era || vote.Era == p.era && vote.Height >= p.reached && vote.Compare(p.newest) > 0 && (p.ahead == nil || vote != p.ahead.claim)
+	return vote.Era > p.era || vote.Era == p.era && vote.Height >= p.reached && vote.Compare(p.newest) > 0 &&
+		!slices.ContainsFunc(p.ahead, func(e entry) bool { return e.claim == vote })
 }
 
 func (p *past) add(e entry) {
@@ -55,17 +56,23 @@ func (p *past) add(e entry) {
 	case e.isDecision():
 		p.reach(height + 1)
 		p.term = max(p.term, e.claim.Term)
-	case e.record.Ahead:
+	case e.record.Ahead && e.claim.Instance == agree.Instance{}:
 		p.reach(height - 1)
+	case e.record.Ahead:
+		p.reach(height + 1 - min(height, agree.MaxInFlight))
 	default:
 		p.reach(height)
 	}
 	if len(e.record.Certificate) > 0 && e.claim.Kind != agree.Complaint {
 		p.shown = e.record.Certificate
 	}
+	p.keep(e, height)
+}
+
+func (p *past) keep(e entry, height uint64) {
 	switch {
 	case height > p.reached:
-		p.ahead = &e
+		p.ahead = append(p.ahead, e)
 	case height == p.reached && !e.isDecision():
 		p.records = append(p.records, e.record)
 		if e.record.Vote != nil {
@@ -77,8 +84,9 @@ func (p *past) add(e entry) {
 // reach forgets the votes below a height.
 func (p *past) reach(height uint64) {
 	if ahead := p.ahead; height > p.reached {
-		if *p = (past{era: p.era, reached: height, shown: p.shown, term: p.term}); ahead != nil {
-			p.add(*ahead)
+		*p = past{era: p.era, reached: height, shown: p.shown, term: p.term}
+		for _, e := range ahead {
+			p.keep(e, e.height)
 		}
 	}
 }
@@ -88,8 +96,13 @@ func (p *past) recordsFor(height uint64) (records []*wire.Agreement) {
 	if height == p.reached {
 		records = slices.Clip(p.records)
 	}
-	if p.ahead != nil && (height == p.reached || height == p.reached+1) && !p.restored {
-		records, p.restored = append(records, p.ahead.record), true
+	if height >= p.reached && !p.restored {
+		for _, e := range p.ahead {
+			if e.height >= height {
+				records = append(records, e.record)
+			}
+		}
+		p.restored = true
 	}
 	return records
 }

@@ -16,7 +16,7 @@ func TestSchedule(t *testing.T) {
 		"a busy machine":       {conditions{easyLateness, 4 * ms, ms, 16 * ms, 0, 0}, schedule{3 * ms, 5 * ms, 8 * ms, 0}},
 		"a busy voter":         {conditions{160 * time.Microsecond, 2 * ms, ms, 16 * ms, 2, 0}, schedule{ms, 5 * ms / 2, 4 * ms, 0}},
 		"voters that share":    {conditions{ms, 9 * ms, ms, 30 * ms, 2, 0}, schedule{30 * ms, 5 * ms / 2, 40 * ms, 0}},
-		"distant sites":        {conditions{0, 60 * ms, 55 * ms, 200 * ms, 0, 0}, schedule{0, 5 * ms, 8 * ms, 30 * ms}},
+		"distant sites":        {conditions{0, 60 * ms, 55 * ms, 200 * ms, 0, 0}, schedule{0, 5 * ms, 8 * ms, 15 * ms}},
 		"long queues":          {conditions{0, 60 * ms, ms, 200 * ms, 0, 0}, schedule{0, 5 * ms, 8 * ms, 0}},
 		"a shared machine":     {conditions{ms, 9 * ms, ms, 30 * ms, 0, 0}, schedule{30 * ms, 5 * ms, 40 * ms, 0}},
 		"four workers":         {conditions{0, 2 * ms, ms, 2 * ms, 0, 4}, schedule{5 * ms, 5 * ms, 8 * ms, 0}},

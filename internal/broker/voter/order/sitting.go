@@ -219,8 +219,8 @@ func (o *Order) isLost(s *sitting, height uint64, ref batch.Ref) bool {
 func (o *Order) sealAt(s *sitting, executable uint64) {
 	pledge := proto.CloneOf(o.eras.pledge)
 	own, blocks := &wire.EraSeal{Height: max(o.state.Height(), o.eras.landing), Opening: pledge.GetOpening()}, slices.Clip(pledge.GetCarried())
-	if lock := o.core.Lock(); lock != nil {
-		own.Locks, blocks = []*wire.Agreement{{Certificate: lock.Wire().GetCertificate()}}, append(blocks, lock.Block.Bytes)
+	for _, lock := range o.core.Locks() {
+		own.Locks, blocks = append(own.Locks, &wire.Agreement{Certificate: lock.Wire().GetCertificate()}), append(blocks, lock.Block.Bytes)
 	}
 	limit := min(executable, own.Height)
 	pledge.Limit, o.eras.pledge, s.busy = &limit, pledge, true
