@@ -6,7 +6,7 @@ import "github.com/tallyway/tallylog/internal/format/wire"
 func List(ids []ID) *wire.LaneList {
 	list := &wire.LaneList{Lanes: make([]uint64, len(ids))}
 	for i, id := range ids {
-		list.Lanes[i] = uint64(id.Topic)<<32 | uint64(id.Number)
+		list.Lanes[i] = id.packed()
 	}
 	return list
 }

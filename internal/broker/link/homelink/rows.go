@@ -1,8 +1,11 @@
 package homelink
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -14,47 +17,66 @@ import (
 // ErrMalformed ends the connection on which it came.
 var ErrMalformed = errors.New("the voter sent a malformed frame")
 
-// RowEncoder writes rows as columns.
+// RowEncoder writes a wire.EventRows. A voter sends millions of rows a second, so it encodes the
+// bundles and the columns that every row has by itself, in buffers that it keeps.
 type RowEncoder struct {
-	wire.EventRows
-	LocalBytes int              // bytes
-	chapter    payloads.Chapter // of the last bundle
+	Rest              wire.EventRows // the other fields
+	Count, LocalBytes int
+	named             uint32
+	fields            []byte // the bundles, and at last the columns
+	columns           [5][]byte
 }
 
-// NewRowEncoder has room for so many rows.
-func NewRowEncoder(rows int) *RowEncoder {
-	e := &RowEncoder{}
-	e.Bundle, e.At, e.Length = make([]uint32, 0, rows), make([]uint32, 0, rows), make([]uint32, 0, rows)
-	e.Member, e.Producer = make([]uint32, 0, rows), make([]uint64, 0, rows)
-	return e
-}
+// These are numbers of fields of wire.EventRows.
+const bundlesField, firstColumnField = 1, 2
 
-// Name adds a bundle, and returns its index.
-func (e *RowEncoder) Name(n payloads.Name) uint32 {
-	b := encodeName(n)
-	if n.Chapter == e.chapter {
-		b.Chapter = nil
+// Reset starts another list.
+func (e *RowEncoder) Reset() {
+	e.Rest.Reset()
+	e.Count, e.LocalBytes, e.named, e.fields = 0, 0, 0, e.fields[:0]
+	for i := range e.columns {
+		e.columns[i] = e.columns[i][:0]
 	}
-	e.Bundles, e.chapter = append(e.Bundles, b), n.Chapter
-	return uint32(len(e.Bundles) - 1)
+}
+
+// Name adds what EncodeName gave, and returns the bundle's index.
+func (e *RowEncoder) Name(encoded []byte) uint32 {
+	e.fields = protowire.AppendBytes(protowire.AppendTag(e.fields, bundlesField, protowire.BytesType), encoded)
+	e.named++
+	return e.named - 1
 }
 
 // Add takes the index of the row's bundle in place of its name. It leaves out the time, the height and the running hash.
 func (e *RowEncoder) Add(index uint32, row *lane.Row, local lane.Event) {
 	if local != nil {
-		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), local)
+		e.Rest.Local = append(append(e.Rest.Local, make([][]byte, e.Count-len(e.Rest.Local))...), local)
 		e.LocalBytes += len(local)
 	}
-	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Size)
-	e.Member, e.Producer = append(e.Member, uint32(row.Member)), append(e.Producer, uint64(row.Producer))
+	c := &e.columns
+	c[0], c[1] = binary.AppendUvarint(c[0], uint64(index)), binary.AppendUvarint(c[1], uint64(row.At))
+	c[2], c[3] = binary.AppendUvarint(c[2], uint64(row.Size)), binary.AppendUvarint(c[3], uint64(row.Member))
+	c[4] = binary.AppendUvarint(c[4], uint64(row.Producer))
+	e.Count++
 }
 
-func encodeName(n payloads.Name) *wire.RowBundle {
+// Finish returns a message that is good only for sending, and only until Reset.
+func (e *RowEncoder) Finish() *wire.EventRows {
+	for i, column := range e.columns {
+		e.fields = protowire.AppendBytes(protowire.AppendTag(e.fields, firstColumnField+protowire.Number(i), protowire.BytesType), column)
+	}
+	e.Rest.ProtoReflect().SetUnknown(e.fields)
+	return &e.Rest
+}
+
+// EncodeName takes the chapter of the bundle that was named last.
+func EncodeName(n payloads.Name, last payloads.Chapter) []byte {
 	b := &wire.RowBundle{Stream: uint64(n.Stream), Number: n.Number, Hash: n.Hash[:], Size: n.Size}
 	if c := n.Chapter; c != (payloads.Chapter{}) {
-		b.Index, b.After, b.Height, b.Chapter = n.Index, c.After, c.Height, c.Hash[:]
+		if b.Index, b.After, b.Height = n.Index, c.After, c.Height; c != last {
+			b.Chapter = n.Chapter.Hash[:]
+		}
 	}
-	return b
+	return wire.Marshal(b)
 }
 
 func decodeName(b *wire.RowBundle) payloads.Name {

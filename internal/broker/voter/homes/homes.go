@@ -39,6 +39,8 @@ type Homes struct {
 	cfg     Config
 	serving bool
 	latest  *state.Executed
+	names   [][]byte // of its bundles, each encoded once a home needs it
+	rows    homelink.RowEncoder
 	homes   []*served
 	claims  map[wire.WorkerID][]*served // the homes that want each worker, the latest last
 }
@@ -49,7 +51,7 @@ type served struct {
 	sent  uint64 // the height of the last block, or 0
 	wants map[wire.WorkerID]*wire.HomeWant
 	// ends is where the last rows of each lane ended since a complete block. The home has the running hash there.
-	ends map[lane.ID]uint64
+	ends lane.Table[uint64]
 
 	// These follow from all homes' wants and the grants, unless stale.
 	stale     bool
@@ -81,7 +83,7 @@ func (v *Homes) Executed(e *state.Executed) { v.cfg.Loop.Post(func() { v.publish
 
 func (v *Homes) publish(e *state.Executed) {
 	previous := v.latest
-	v.latest = e
+	v.latest, v.names = e, make([][]byte, len(e.Bundles))
 	var changes []byte
 	var changed []wire.WorkerID
 	for _, h := range v.homes {
@@ -123,40 +125,50 @@ func encodeChanges(e *state.Executed, opening []byte, lanes *state.LaneView, wor
 	})
 }
 
-// blockFor has the latest block's rows of the lanes whose owners are at a home.
+// blockFor has the latest block's rows of the lanes whose owners are at a home. It is good until the next call.
 func (v *Homes) blockFor(h *served) *wire.HomeBlock {
 	if h.stale {
 		v.route(h)
 	}
 	e := v.latest
-	runs, events := runsOf(e.Grown, h.lanes)
-	rows, named := homelink.NewRowEncoder(min(events, homelink.MaxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
-	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs)), Height: e.Origin(&lane.Row{}).Height}
+	runs, rows, named := runsOf(e.Grown, h.lanes), &v.rows, make([]uint32, len(e.Bundles)) // each one's index, plus 1
+	rows.Reset()
+	block := &wire.HomeBlock{Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs)), Height: e.Origin(&lane.Row{}).Height}
+	messages := make([]wire.HomeRun, len(runs))
 	anyLocal := slices.ContainsFunc(e.Bundles, (*batch.Bundle).Whole)
 	for i, run := range runs {
 		local := 0
 		for j := 0; anyLocal && j < len(run.Rows); j++ {
 			local += len(localOf(e.Bundles, &run.Rows[j]))
 		}
-		fits := len(rows.At)+len(run.Rows) <= homelink.MaxBlockRows && rows.LocalBytes+local <= homelink.MaxBlockLocal
-		m := &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthBy(run).Cost}
+		fits := rows.Count+len(run.Rows) <= homelink.MaxBlockRows && rows.LocalBytes+local <= homelink.MaxBlockLocal
+		m := &messages[i]
+		m.Topic, m.Lane, m.Cost = uint32(run.Lane.Topic), run.Lane.Number, feed.GrowthBy(run).Cost
 		if block.Runs[i] = m; !fits {
 			continue
 		}
-		if end, known := h.ends[run.Lane]; !known || end != run.Before.End {
+		if end := h.ends.Get(run.Lane); end == 0 || end != run.Before.End {
 			m.Before = run.Before.Chain[:]
 		}
-		m.HasRows, m.After, h.ends[run.Lane] = true, run.Rows[len(run.Rows)-1].Chain[:], run.After().End
+		m.HasRows, m.After = true, run.Rows[len(run.Rows)-1].Chain[:]
+		h.ends.Set(run.Lane, run.After().End)
 		for j := range run.Rows {
 			entry := &run.Rows[j]
 			if named[entry.Bundle] == 0 {
-				bundle := e.Bundles[entry.Bundle]
-				named[entry.Bundle] = 1 + rows.Name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
+				named[entry.Bundle] = 1 + rows.Name(v.nameOf(entry.Bundle))
 			}
 			rows.Add(named[entry.Bundle]-1, entry, localOf(e.Bundles, entry))
 		}
 	}
+	block.Rows = rows.Finish()
 	return block
+}
+
+func (v *Homes) nameOf(index uint32) []byte {
+	if b := v.latest.Bundles[index]; v.names[index] == nil {
+		v.names[index] = homelink.EncodeName(payloads.Name{Ref: b.Ref, Size: uint32(b.Size())}, payloads.Chapter{})
+	}
+	return v.names[index]
 }
 
 // localOf returns an event's bytes, if the voter has them.
@@ -167,21 +179,18 @@ func localOf(bundles []*batch.Bundle, row *lane.Row) lane.Event {
 	return nil
 }
 
-// runsOf picks the runs of some lanes, and counts their events. Both lists are in order.
-func runsOf(all []lane.Stretch, lanes []lane.ID) (runs []*lane.Stretch, events int) {
-	runs = make([]*lane.Stretch, 0, min(len(all), len(lanes)))
-	for len(all) > 0 && len(lanes) > 0 {
-		order := all[0].Lane.Compare(lanes[0])
-		if order == 0 {
-			runs, events = append(runs, &all[0]), events+len(all[0].Rows)
-		}
-		if order <= 0 {
+// runsOf picks the runs of some lanes. Both lists are in order.
+func runsOf(all []lane.Stretch, lanes []lane.ID) []*lane.Stretch {
+	runs := make([]*lane.Stretch, 0, min(len(all), len(lanes)))
+	for _, id := range lanes {
+		for len(all) > 0 && all[0].Lane.Compare(id) < 0 {
 			all = all[1:]
-		} else {
-			lanes = lanes[1:]
+		}
+		if len(all) > 0 && all[0].Lane == id {
+			runs, all = append(runs, &all[0]), all[1:]
 		}
 	}
-	return runs, events
+	return runs
 }
 
 // route finds the lanes that a home gathers: those that it wants for their owner, unless a later home wants that worker.
@@ -208,7 +217,7 @@ func appendOwned(lanes []lane.ID, want *wire.HomeWant, grants []*wire.Grant) []l
 }
 
 func (v *Homes) accept(conn transport.Conn) transport.Handler {
-	h := &served{conn: conn, ends: make(map[lane.ID]uint64), wants: make(map[wire.WorkerID]*wire.HomeWant)}
+	h := &served{conn: conn, ends: lane.Table[uint64]{}, wants: make(map[wire.WorkerID]*wire.HomeWant)}
 	v.homes = append(v.homes, h)
 	v.sendComplete(h)
 	return transport.Handler{

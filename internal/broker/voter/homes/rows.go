@@ -34,12 +34,8 @@ func (v *Homes) answerRows(conn transport.Conn, call *wire.RowsCall) {
 }
 
 func replyOf(reads []homelink.Read) *wire.RowsReply {
-	count := 0
-	for i := range reads {
-		count += len(reads[i].Rows)
-	}
-	rows, named := homelink.NewRowEncoder(count), map[payloads.Name]uint32{}
-	reply := &wire.RowsReply{Rows: &rows.EventRows}
+	rows, named, reply := &homelink.RowEncoder{}, map[payloads.Name]uint32{}, &wire.RowsReply{}
+	var last payloads.Chapter
 	for i := range reads {
 		r := &reads[i]
 		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.Before.Chain[:], Rows: uint32(len(r.Rows))})
@@ -47,13 +43,14 @@ func replyOf(reads []homelink.Read) *wire.RowsReply {
 			row := &r.Rows[j]
 			index, known := named[row.Name]
 			if !known {
-				index = rows.Name(row.Name)
+				index, last = rows.Name(homelink.EncodeName(row.Name, last)), row.Chapter
 				named[row.Name] = index
 			}
 			rows.Add(index, &lane.Row{At: row.At, Size: row.Length, Member: row.Origin.Member, Producer: row.Origin.Producer}, row.Local)
-			rows.Time, rows.Chains = append(rows.Time, row.Origin.Time), append(rows.Chains, row.Chain[:]...)
-			rows.Height = append(rows.Height, row.Origin.Height)
+			m := &rows.Rest
+			m.Time, m.Height, m.Chains = append(m.Time, row.Origin.Time), append(m.Height, row.Origin.Height), append(m.Chains, row.Chain[:]...)
 		}
 	}
+	reply.Rows = rows.Finish()
 	return reply
 }
