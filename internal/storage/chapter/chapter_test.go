@@ -1,6 +1,8 @@
 package chapter
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -62,4 +64,22 @@ func FuzzRecords(f *testing.F) {
 			t.Errorf("%d records in %d bytes", len(records), len(b))
 		}
 	})
+}
+
+func TestAPreparedChapterIsWhatAPeerParses(t *testing.T) {
+	d, previous := longDraft().Next(), proof.Hash{1}
+	d.Add(Block{Height: 2, Grown: []lane.Stretch{{Lane: lane.ID{Topic: 2}, Rows: make([]lane.Row, PieceSize/8)}}}) // seven whole pieces
+	d.Prepare()
+	own, body, err := d.Finish(previous)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if parsed, err := ParseSummary(own.Bytes); err != nil || !reflect.DeepEqual(own, parsed) || own.Previous != previous {
+		t.Fatalf("the summary %+v is parsed as %+v (%v)", own, parsed, err)
+	}
+	for i, piece := range slices.Collect(slices.Chunk(slices.Concat(body...), PieceSize)) {
+		if !own.Holds(i, piece) {
+			t.Errorf("piece %d is not the summary's", i)
+		}
+	}
 }
