@@ -333,3 +333,7 @@ Each has doctored records in the audit's tests, and each failed on real processe
 | `one-map` | A planted fault | Descriptions gave an eighth of the version |
 | `backups-are-whole` | A planted fault | A later run of `backup` succeeded without fetching. With the same fault, `restore` broke `progress`, as its topic was gone |
 | `keys-open-no-more` | Two planted faults | `cert revoke` replaced no key, and every topic had the same key |
+| `participants-are-named` | A planted fault | Producers compressed nothing. Its names, deletion and renewal have failed only in doctored records |
+| `only-the-barred-is-passed` | A planted fault | A rejection passed the next event too |
+| `own-groups-stop` | A planted fault | A group ended one event after its cut |
+| `slow-workers-shed` | A planted fault | No worker said that it was behind, and events waited 22 s |

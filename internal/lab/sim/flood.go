@@ -147,7 +147,9 @@ func (f *flooder) mustCostAtMost(perSecond float64, burst, cost int, what string
 func (f *flooder) judgeWhatIsKept() {
 	b, read := f.victim, 0
 	for _, s := range b.servers() {
-		read += s.process.Usage.ReadFrom(f.member)
+		for _, usage := range s.usages { // an upgrade restarts it
+			read += usage.ReadFrom(f.member)
+		}
 	}
 	for _, s := range b.servers() {
 		free, total, _ := s.Disk.Mount().Space()

@@ -27,7 +27,8 @@ type node struct {
 	process    *simhost.Process
 	gone       bool // for good
 	downUntil  time.Duration
-	restarted  time.Duration // when it last did so
+	restarted  time.Duration    // when it last did so
+	usages     []*simhost.Usage // of all its processes
 	// leave, if the program sets it, ends it in good order.
 	leave func()
 }
@@ -56,6 +57,7 @@ func (n *node) start() {
 	n.trust = identity.TrustChain(n.chain)
 	n.trust.Set(n.cluster)
 	n.process, n.leave = n.Start(n.trust, n.credential), nil
+	n.usages = append(n.usages, &n.process.Usage)
 	n.program(n.process, n.trust)
 }
 
