@@ -77,6 +77,6 @@ func (r *Relay) setBeat(least time.Duration) {
 	own := credit.Beat(quorum.Count(r.host.producers, steady), b.rate.Mean)
 	b.load, b.every = 0, max(own, least, r.paces.Batches)
 	if b.steady > 0 {
-		r.paces = r.paces.Beside(own)
+		r.paces = r.paces.Beside(max(own, min(least, credit.Beat(b.steady, b.rate.Mean))))
 	}
 }
