@@ -160,7 +160,7 @@ func (c *Consumer) Committed(lanes []int32) (offsets map[int32]uint64, ok bool) 
 		}
 		offsets[number] = l.Committed()
 	}
-	return offsets, len(lanes) > 0
+	return offsets, !c.left
 }
 
 // Commit is one that the worker has begun to make.

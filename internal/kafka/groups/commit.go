@@ -10,7 +10,8 @@ const (
 	// maxPassed bounds the events that a commit may pass unsent, since each goes into the ledger.
 	maxPassed = 16384
 	// sendBackPause leaves a client that insists on a commit the time to fetch what that passes, from when it has
-	// the lane again. That takes longer if the cluster is slow, so it doubles while the group's offset stands still.
+	// the lane again. That takes longer if the cluster is slow, so it is at least twice what joining
+	// again took, and doubles while the group's offset stands still.
 	sendBackPause    = 10 * time.Second
 	maxSendBackPause = 8 * sendBackPause
 )
@@ -45,6 +46,7 @@ type trail struct {
 	refusedAt *uint64
 	// It was last sent back to the offset sentBackTo, and is since left alone for pause after a grant.
 	sentBackTo uint64
+	sentBackAt time.Time // until that grant
 	pause      time.Duration
 }
 
@@ -97,7 +99,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	case l.refusedAt == nil || *l.refusedAt < l.Committed:
 		// The client may have kept its position from before it was granted the lane. If it seeks, it will again.
 		l.refusedAt = &missing
-		l.sendBack()
+		l.sendBack(now)
 		return Order{}, ErrSentBack
 	}
 	order.Rejected = l.sent.missingBelow(offset)
@@ -119,14 +121,14 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 // SendBack has the client start a lane again from its committed offset, unless it has just been made to.
 func (c *Consumer) SendBack(now time.Time, number int32) {
 	if l := c.lane(number); l.granted() && now.Sub(l.grantedAt) >= l.pause {
-		l.sendBack()
+		l.sendBack(now)
 	}
 }
 
-func (l *lane) sendBack() {
+func (l *lane) sendBack(now time.Time) {
 	if l.sentBackTo != l.Committed {
 		l.sentBackTo, l.pause = l.Committed, 0
 	}
-	l.grantedIn, l.withheld = 0, true
+	l.grantedIn, l.withheld, l.sentBackAt = 0, true, now
 	l.pause = min(max(2*l.pause, sendBackPause), maxSendBackPause)
 }

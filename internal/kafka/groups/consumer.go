@@ -120,6 +120,9 @@ func (c *Consumer) assign(now time.Time) {
 				l.grantedIn, l.since = l.Epoch, c.generation
 			}
 			l.claimed, l.opened, l.grantedAt = true, false, now
+			if !l.sentBackAt.IsZero() {
+				l.pause, l.sentBackAt = min(max(l.pause, 2*now.Sub(l.sentBackAt)), maxSendBackPause), time.Time{}
+			}
 		}
 		l.withheld = false
 	}

@@ -70,8 +70,9 @@ func TestSlowClientThatInsistsOnACommitGetsToFetch(t *testing.T) {
 		rejoin, open time.Duration
 		grants       int
 	}{
-		"to join":  {time.Minute, 9 * time.Second, 2},
-		"to fetch": {time.Second, time.Minute, 5},
+		"to join":    {time.Minute, 9 * time.Second, 2},
+		"to fetch":   {time.Second, time.Minute, 5},
+		"to do both": {5 * time.Second, 15 * time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, now, generation := holding(Held{Epoch: 1}), start, int32(0)
