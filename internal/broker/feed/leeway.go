@@ -38,7 +38,10 @@ func (l *leeway) adjust(paid, earned float64) {
 		l.usual.Add(delay, 1)
 	}
 	allowed := l.usual.Mean + l.usual.Mean/slowerParts + slowerBy
-	if sent <= 1.25*leastLeeway(earned) || delay < l.usual.Mean {
+	switch least := sent <= 1.25*leastLeeway(earned); {
+	case least && delay > l.usual.Mean && earned > max(paid, minPaid/4):
+		l.usual.Add(min(delay, 2*allowed), 64) // or the delay that a backlog causes would let it go faster still
+	case least || delay < l.usual.Mean:
 		l.usual.Add(min(delay, 2*allowed), 8) // a queue that they caused may still be draining
 	}
 	if delay <= allowed {

@@ -66,3 +66,16 @@ func TestADelayThatGivingWayDoesNotMendBecomesTheUsualOne(t *testing.T) {
 		t.Errorf("the rate was %.0f at first, and %.0f later", first, later)
 	}
 }
+
+func TestTheDelayThatABacklogCausesDoesNotLetItGoFaster(t *testing.T) {
+	const earned = 24 << 20
+	var l leeway
+	l.note(20 * ms)
+	l.adjust(0, 0)
+	for i := range 5 * time.Second / statusPeriod {
+		l.note(45 * ms)
+		if l.adjust(earned/8, earned); l.rate > leastLeeway(earned) {
+			t.Fatalf("after %d surveys, the rate is %.0f", i, l.rate)
+		}
+	}
+}
