@@ -1,5 +1,7 @@
 package group
 
+import "slices"
+
 // census counts, for each member, its lanes and those of them that are late.
 type census struct {
 	workers        []int // that are staying
@@ -23,16 +25,12 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 	for _, l := range g.Lanes {
 		if l.Owner != 0 {
 			c.lanes[l.Member]++
-			h := c.holdings[l.Owner]
-			c.holdings[l.Owner] = holding{h.lanes + 1, h.late + oneIf(!onTime(env, l, stallAge))}
+			h, late := c.holdings[l.Owner], oneIf(!onTime(env, l, stallAge))
+			c.holdings[l.Owner] = holding{h.lanes + 1, h.late + late}
 			c.load[l.Member] += l.Load
 			c.progress[l.Member] += l.Progress
-			if !onTime(env, l, stallAge) {
-				c.late[l.Member]++
-			}
-			if age(env, l) >= stallAge && l.Progress < l.Load {
-				c.behind[l.Member]++
-			}
+			c.late[l.Member] += late
+			c.behind[l.Member] += oneIf(age(env, l) >= stallAge && l.Progress < l.Load)
 		}
 	}
 	for member, lanes := range c.lanes {
@@ -42,3 +40,14 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 }
 
 func (c census) othersPresent(than uint32) bool { return present(c.workers) > min(c.workers[than], 1) }
+
+// paces lists, in rising order, the progress of a lane at each member that has any. It is 0 at one that has all but stopped.
+func (c census) paces() (paces []uint64) {
+	for member, lanes := range c.lanes {
+		if lanes > 0 {
+			paces = append(paces, c.progress[member]/uint64(lanes)*uint64(oneIf(c.progress[member] >= c.load[member]/slowPace)))
+		}
+	}
+	slices.Sort(paces)
+	return paces
+}

@@ -115,20 +115,10 @@ func (c census) healthy() bool {
 
 // pace is the progress of a lane at a typical member. It is 0 if most members have all but stopped.
 func (c census) pace(median func([]uint64) uint64) uint64 {
-	var paces []uint64
-	for member, lanes := range c.lanes {
-		switch {
-		case lanes == 0:
-		case c.progress[member] < c.load[member]/slowPace:
-			paces = append(paces, 0)
-		default:
-			paces = append(paces, c.progress[member]/uint64(lanes))
-		}
+	if paces := c.paces(); len(paces) > 0 {
+		return median(paces)
 	}
-	if len(paces) == 0 {
-		return 0
-	}
-	return median(paces)
+	return 0
 }
 
 func upperMedian(values []uint64) uint64 {

@@ -135,9 +135,7 @@ func (gs *Groups) followRecovery(env Env) {
 	gs.state.LastWorker = env.IDFloor
 	for _, g := range gs.groups {
 		g.noteWorkersChanged(env)
-		for _, s := range g.sessions() {
-			g.end(env, s, wire.Cause_CAUSE_RECOVERY)
-		}
+		g.endAll(env, wire.Cause_CAUSE_RECOVERY)
 	}
 }
 

@@ -109,23 +109,13 @@ func (g *group) usualLoad(faulty int, c census, turnover []turnover) uint64 {
 
 // usualPace goes by the member that has f others below it, or else the highest, since hostile ones can stop.
 func (c census) usualPace(faulty int, turnover []turnover) (pace uint64, working bool) {
-	var paces []uint64
-	stopped := 0
-	for member, lanes := range c.lanes {
-		if lanes == 0 {
-			continue
-		}
-		stopped += oneIf(turnover[member].committed == 0)
-		if c.progress[member] < c.load[member]/slowPace {
-			paces = append(paces, 0) // it has all but stopped
-		} else {
-			paces = append(paces, c.progress[member]/uint64(lanes))
-		}
-	}
+	paces, stopped := c.paces(), 0
 	if len(paces) == 0 {
 		return 0, false
 	}
-	slices.Sort(paces)
+	for member, lanes := range c.lanes {
+		stopped += oneIf(lanes > 0 && turnover[member].committed == 0)
+	}
 	usual := min(faulty, len(paces)-1)
 	return paces[usual], stopped <= usual
 }
