@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -404,5 +406,38 @@ func TestAConsumerWorksInItsMembersOwnGroupUntilRetentionOvertakesIt(t *testing.
 		r.propose(tallylog.DeleteGroup(group), tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = time.Second }))
 		eventually(t, "the consumer is stopped", func() bool { return errors.Is(kerr.ErrorForCode(c.heartbeat()), kerr.UnknownMemberID) })
 		wantCode(t, ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(own, "", topic, nil)).ErrorCode, kerr.TopicAuthorizationFailed)
+	})
+}
+
+// Each of eight lanes gets ten records a second, and one of the two consumers can handle only 25.
+func TestASlowConsumerShedsLanesToAQuickOne(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 8})
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		for name, takes := range map[string]time.Duration{"slow": 40 * time.Millisecond, "quick": 0} {
+			client := r.franz(kgo.ClientID(name), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.ServerSideBalancer(), kgo.AutoCommitInterval(time.Second))
+			running.Go(func() {
+				for ctx.Err() == nil {
+					time.Sleep(takes * time.Duration(client.PollRecords(ctx, 5).NumRecords()))
+				}
+			})
+		}
+		producer := r.franz(kgo.RecordPartitioner(kgo.RoundRobinPartitioner()))
+		for range 120 {
+			for range 8 {
+				producer.Produce(ctx, &kgo.Record{Topic: topic}, nil)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		info, held := r.group(), map[string]int{}
+		for _, w := range info.Workers {
+			held[w.Name] = quorum.Count(info.Lanes, func(l tallylog.GroupLane) bool { return l.Owner == w.ID })
+		}
+		if held["slow"] == 0 || held["quick"] < 6 {
+			t.Errorf("the consumers have %v lanes", held)
+		}
 	})
 }

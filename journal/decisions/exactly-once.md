@@ -62,4 +62,6 @@ These are single runs of one worker there, on a crowded machine, and before batc
 
 At 67 ms, the first pass adds 103 ms to the p99, which meets the goal, and each pass adds 67 ms to the p50. That pace costs brokers about a tenth more processor time than 100 ms. On the earlier build, 50 ms made even plain deliveries slower, probably because the machine was then short of processors.
 
-**Three passes miss the goal.** They add about 175 ms each. In a calm second their p99 is about 320 ms, or 85 ms a pass, but many seconds have a pause of about 300 ms. Kills explain only some of those. The cause of the rest is not known. A newcomer's late producer was suspected, but opening it early gained nothing that these runs can show. They are rare after the first pass, so the next thing to time, on a quiet machine, is the wait for vouchers when events come in bursts.
+**Three passes missed the goal.** They added about 175 ms each, since many seconds had a pause of 300 ms or more. A newcomer's late producer was suspected, and then the wait for vouchers. Both guesses were wrong.
+
+Timing each step of each commit showed that vouchers took 7 ms at p99, and that one batch in a thousand waited about 500 ms before it asked for any. A commit that waits for vouchers sets an alarm of a second, for overtaking. That stayed set, and the next results took any alarm to mean that they were due soon. They now set their own (`TestResultsNeverWaitLongerThanTheirPace`), and the longest such wait in a run fell from 595 to 113 ms.

@@ -78,6 +78,8 @@ A holder shows no calls. Its caller may pause a lane, or commit only every few s
 
 So a holder is measured only when it finishes events, by the age of the oldest that it leaves in those lanes (`client/worker/pulled.go`). That is small for one that keeps up, however seldom it commits, and a paused lane gives no sample. It takes two late samples running, since one may follow a rebalance. One that keeps up states no speed, because what it finishes shows only what came. The group's rules did not change, so a hostile holder can say nothing that a hostile worker could not.
 
+My first rule wanted most lanes of a commit to be late. That passed with a modelled consumer, but franz-go works lane by lane, and took 12 s to shed. One late lane now suffices.
+
 ## A flooded lane's member is not held back
 
 With 8 workers and 12 lanes flooded at twice a worker's speed, those lanes moved after 80 s, and each honest member that lost one was held back for 6 s. That penalty did two things. It kept the lane from coming straight back, which the lane now remembers by itself. And it slowed the supply of fresh lanes to an owner that stalls them blamelessly beside a flooded one, so it stays for those. A busy lane has had 8 or 16 stall ages, beside which 6 s slow nobody.

@@ -51,7 +51,7 @@ func (h *Holder) keepPace(g *gauge, measure func(time.Time, []*Lane) []*laneGaug
 	}
 
 	pace := &wire.Pace{Behind: g.behind}
-	if g.samples > 0 || g.behind {
+	if g.samples > 0 && !g.unproven || g.behind {
 		pace.Speed = asRate(g.speed)
 	}
 	if g.intake.rate > 0 {

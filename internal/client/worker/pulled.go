@@ -48,12 +48,11 @@ func (g *gauge) measurePulled(now time.Time, held []*Lane) []*laneGauge {
 	}
 	g.open, g.periods = g.open+g.period, g.periods+1
 	if s.calls > 0 {
-		// One sample may follow a pause, such as a Kafka client's rebalance.
-		g.behind = 2*s.delayed > s.calls && 2*g.previous.delayed > g.previous.calls
+		// One sample may follow a pause, such as a Kafka client's rebalance. Those clients go lane by lane, so one lane shows it.
+		g.behind = s.delayed > 0 && g.previous.delayed > 0
 		s.busy, g.open = g.open, 0
-		if g.estimate(s); !g.behind && !g.wary() {
-			g.samples = 0 // it states none, since what it finishes shows only what came
-		}
+		g.estimate(s)
+		g.unproven = !g.behind && !g.wary()
 	}
 	if !waiting {
 		g.open, g.behind = 0, false

@@ -129,6 +129,6 @@ func (l *lane) sendBack(now time.Time) {
 	if l.sentBackTo != l.Committed {
 		l.sentBackTo, l.pause = l.Committed, 0
 	}
-	l.grantedIn, l.withheld, l.sentBackAt = 0, true, now
-	l.pause = min(max(2*l.pause, sendBackPause), maxSendBackPause)
+	l.grantedIn, l.withheld = 0, true
+	l.pause, l.sentBackAt = min(max(2*l.pause, sendBackPause), maxSendBackPause), now
 }

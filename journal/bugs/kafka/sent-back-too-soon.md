@@ -22,6 +22,13 @@
 
 **Cost.** A client that misses being sent back several times running waits longer for the next.
 
-**Still open.** The first test gives its three restarts 90 s of real time in all, which is too little under the last three conditions. With seven copies on a core, kafka-go also came back under new member ids, which starts the pause anew. Probably it hung up to join again, and took longer than the heartbeat and one second that the gateway then allows.
+**Two more causes.** With seven copies on a core, kafka-go's log showed that it still never fetched.
+
+- It hangs up to join again, and took longer than the heartbeat and one second that the gateway allows after a hang-up. It came back under a new member id, which starts the pause anew. A client that has been told to change its lanes now has 5 s. One that is killed just then keeps its lanes 4 s longer.
+- Its first fetch came about 11 s after the grant, so each restart cost two rounds of joins. The pause is now at least twice what the joins took.
+
+A restart there took 64 s or more with the first change, and 22 to 41 s with both. `TestAClientThatHangsUpToJoinAgainHasLongerThanOneThatIsKilled` and a third case of the other test cover them.
+
+**A limit of the first test.** It gives its three restarts 90 s of real time in all, which is still too little under the race detector on a seventh of a core.
 
 **Found by** a run of the whole suite.
