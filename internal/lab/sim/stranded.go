@@ -37,11 +37,11 @@ func (r *run) strand() {
 		return
 	}
 
-	// A recovery closes every older stream, so the bundle must be kept only until then. A leader may also have it ordered, as an eager one.
+	// A recovery closes every older stream, so the bundle must be kept only until then. A leader may also propose
+	// it as an eager one. Others then pull and report it, so it is ordered even if that block is not.
 	w, keptUntilClosed := r.witness, false
-	kept := func() bool {
-		return keptUntilClosed || w.eager[ref.Stream] || holder.alive() && holder.store.Folder.Has(ref)
-	}
+	ordered := func() bool { return w.eager[ref.Stream] || w.next[ref.Stream] > ref.Number }
+	kept := func() bool { return keptUntilClosed || ordered() || holder.alive() && holder.store.Folder.Has(ref) }
 	closed := func() bool { return w.recovered > earlier && uint64(ref.Stream) <= w.recovered }
 	w.onRecovery = func() { keptUntilClosed = closed() && kept() }
 	w.onRecovery()
@@ -59,7 +59,7 @@ func (r *run) strand() {
 	at := slot{ref.Stream, ref.Number}
 	// A report that is older than the voter's last rejoin, or than a recovery, counts no more.
 	counts := func() bool {
-		return !closed() && !w.eager[ref.Stream] && w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)]
+		return !closed() && !ordered() && w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)]
 	}
 	r.runUntil(time.Second, counts)
 	holder.wipeUnnoticed(5 * time.Second)
