@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/steps"
@@ -59,6 +60,7 @@ It logs each failure, and tries again. The certificate needs the role archiver o
 			if archiver.Source, err = steps.Open(blocking.Of(c)); err != nil {
 				return err
 			}
+			gc.HugePages()
 			// Left alone, the collector would let the heap grow to twice the steps in hand.
 			debug.SetMemoryLimit(min(archiver.Memory+archiver.Memory/4+128<<20, debug.SetMemoryLimit(-1)))
 			return flags.run(ctx, a, blocking.Of(c), archiver)
