@@ -30,6 +30,7 @@ type keeper struct {
 	draft     *Topic
 	dirty     bool // it has more than the bucket's
 	published time.Time
+	unfiled   bool   // the last seal that was asked for did not come
 	lateStart error  // why the last head was not claimed
 	pending   []*job // the steps after the draft's last
 	target    *uint64

@@ -70,7 +70,12 @@ func (k *keeper) listSteps(ctx context.Context, later *wire.ExtractSeal, floor u
 			}
 			seal = s.Seal
 		}
+		// The newest step is often described a moment before the broker has filed it.
+		if k.unfiled = err != nil && len(found) == 0 && !k.unfiled; k.unfiled {
+			return nil
+		}
 		if err != nil {
+			k.unfiled = true
 			return err
 		} else if !extract.Is(seal, j.id.hash) {
 			return fmt.Errorf("this member's broker gave a false seal for block %d", j.height)

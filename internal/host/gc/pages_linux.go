@@ -14,7 +14,7 @@ import (
 // hugeHeap is how much of a heap gets huge pages, if the machine has four times as much memory.
 const hugeHeap, piece = 2 << 30, 8 << 20
 
-// HugePages is for the process of a broker or store to call as it starts. Those pass over their whole heap
+// HugePages is for the process of a broker, store or archiver to call as it starts. Those pass over their whole heap
 // between two collections, so with small pages nearly every buffer misses the processor's table of pages.
 // Many kernels give huge ones only where asked, and Go does not ask. So this grows the heap without
 // touching it, marks the new part, and frees it. See journal/decisions/wake-ups.md.
