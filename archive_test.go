@@ -260,6 +260,24 @@ func TestAnArchiveGoesOnFromWhatARecoveryKept(t *testing.T) {
 	})
 }
 
+func TestARunningArchiverFollowsARecovery(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		r := newArchiveRig(t, cluster.Client(0))
+		applyChanges(t, cluster, listArchives)
+		backup := recoverytest.BackUp(t, cluster)
+		r.keepRunning(cluster.Client(0))
+		backup.Send(tallytest.Topic, "given up", "as well")
+		if time.Sleep(75 * time.Second); r.verify().Events != 2 {
+			t.Fatalf("it has %+v", r.verify())
+		}
+		backup.Recover()
+		backup.Send(tallytest.Topic, "kept")
+		time.Sleep(90 * time.Second)
+		r.wantAsLive(cluster.Client(1), 1, tallylog.Span{})
+	})
+}
+
 func TestHistoryFromBeforeTheFifthRulesIsArchivedButNotProved(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		c := foundedWith(t, identity.FourthRules)

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -65,44 +63,6 @@ func (k *keeper) advance(ctx context.Context, notes []*wire.ArchiveNote) error {
 	return nil
 }
 
-// grow adds the last seal to the tree, and stores the tiles that it fills.
-func (t *Topic) grow(ctx context.Context) error {
-	h := t.head
-	if h.Base == nil {
-		h.Base = h.Last
-		for level := range tileLevels {
-			h.Fringe = append(h.Fringe, make([]byte, t.base()>>(level*tileHeight)%tileWidth*proof.Size))
-		}
-	}
-	for i, hash := 0, idOf(h.Last).hash; ; i++ {
-		if h.Fringe[i] = append(h.Fringe[i], hash[:]...); len(h.Fringe[i]) < tileWidth*proof.Size {
-			return nil
-		}
-		level, tile := i*tileHeight, h.Fringe[i]
-		column := h.Last.Number>>level/tileWidth - 1
-		hash, h.Fringe[i] = t.tileRoot(level, column, tile), nil
-		if err := t.put(ctx, t.tileObject(level, column, hash), tile); err != nil {
-			return err
-		}
-	}
-}
-
-// listEarly stores the list of an earlier draft's seals without numbers, and of some more.
-func (t *Topic) listEarly(ctx context.Context, earlier *Topic, more []byte) (err error) {
-	if len(more) == 0 {
-		return nil
-	}
-	var list []byte
-	if old, _ := earlier.earlyObject(); earlier.head.Early > 0 {
-		if list, err = t.get(ctx, old, 0, maxObject); err != nil || earlier.earlyHashes(list) == nil {
-			return cmp.Or(err, t.changed(old))
-		}
-		t.head.Spent = append(t.head.Spent, old)
-	}
-	name, _ := t.earlyObject()
-	return t.put(ctx, name, append(list, more...))
-}
-
 // rollBack cuts off the steps that a recovery may have given up, and reports whether the rest can be built on.
 // Their objects stay, with a copy of the head that has them.
 func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
@@ -121,20 +81,9 @@ func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	fringe, tree := make([][]byte, tileLevels), t.tree(ctx, &err)
-	for i := range fringe {
-		level := i * tileHeight
-		count := last.Seal.Number >> level
-		unknown := t.unknown(level, count/tileWidth)
-		fringe[i] = make([]byte, unknown*proof.Size)
-		for index := count - count%tileWidth + unknown; index < count; index++ {
-			fringe[i] = append(fringe[i], new(tree(level, index))[:]...)
-		}
-	}
-	h.Last, h.End, h.Fringe = last.Seal, end, fringe
 	h.Indexes = slices.DeleteFunc(h.Indexes, func(x *wire.ArchiveIndex) bool { return x.End > end })
 	h.Aids = slices.DeleteFunc(h.Aids, func(aid *wire.Attested) bool { return aid.Query.GetHeight() > last.Height })
-	return true, err
+	return true, t.cutTree(ctx, end, last.Seal)
 }
 
 // expire lets go of the steps that are past the topic's archive_age, both by an attested time and by this machine's clock. The last one stays.

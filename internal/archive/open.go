@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/ecdh"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,20 +23,29 @@ type Keys struct {
 type Opener struct {
 	topic        *Topic
 	reader       *private.Reader // nil without keys
+	current      bool            // it has the newest key that the archive's events name
 	dictionaries map[lane.DictionaryNumber]*packed.Dictionary
 }
 
 // Opener returns one for the holder of some keys.
 func (t *Topic) Opener(keys Keys) *Opener {
 	o, held := &Opener{topic: t, dictionaries: map[lane.DictionaryNumber]*packed.Dictionary{0: nil}}, slices.Clone(keys.Held)
+	var latest uint64
 	for _, aid := range t.head.Aids {
 		if number, r := lane.DictionaryNumber(aid.Answer.GetDictionary().GetNumber()), aid.Answer.GetReadership(); number > 0 {
 			o.dictionaries[number] = packed.Load(number, aid.Answer.GetDictionary().GetBytes())
-		} else if int(keys.Member) < len(r.GetGenerations()) {
+		} else if m := int(keys.Member); m < len(r.GetKeys()) && len(r.Keys[m]) > 0 {
 			// The reader would take the topic's name from the cluster file, which may be older than the topic.
-			key := private.SecretOf(identity.TopicKey{Topic: t.name, Generation: r.Generations[keys.Member], Public: r.Keys[keys.Member]}, held)
+			wanted := identity.TopicKey{Topic: t.name, Public: r.Keys[m]}
+			if m < len(r.Generations) {
+				wanted.Generation = r.Generations[m]
+			}
+			key := private.SecretOf(wanted, held)
 			if key != nil && !slices.Contains(held, key) {
 				held = append(held, key)
+			}
+			if r.LatestVersion > latest {
+				latest, o.current = r.LatestVersion, key != nil
 			}
 		}
 	}
@@ -72,10 +82,14 @@ func (o *Opener) Open(e lane.Event, origin lane.Origin) (plain lane.Event, key p
 	} else if o.reader == nil {
 		return nil, key, fmt.Errorf("%w: the event is encrypted, so give the profile of one of its readers", private.ErrNoReadingKey)
 	}
-	return o.reader.OpenAsked(o.topic.Cluster, e, origin, func(_ wire.TopicID, version uint64) (*wire.Readership, error) {
+	plain, key, err = o.reader.OpenAsked(o.topic.Cluster, e, origin, func(_ wire.TopicID, version uint64) (*wire.Readership, error) {
 		if aid := o.topic.aid(aidID{version: version}); aid != nil {
 			return aid.Answer.Readership, nil
 		}
 		return nil, fmt.Errorf("%w: the archive does not know the readers that it names, but %w", private.ErrUnreadable, private.ErrForOthers)
 	})
+	if o.current && errors.Is(err, private.ErrNoReadingKey) { // nor can that file say which keys are former ones
+		err = fmt.Errorf("%w: this key file lacks the key that was in force then, but %w", private.ErrUnreadable, private.ErrForOthers)
+	}
+	return plain, key, err
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -171,4 +172,58 @@ func (t *Topic) earlyHashes(list []byte) (hashes []byte) {
 		return nil
 	}
 	return hashes
+}
+
+// grow adds the last seal to the tree, and stores the tiles that it fills.
+func (t *Topic) grow(ctx context.Context) error {
+	h := t.head
+	if h.Base == nil {
+		h.Base = h.Last
+		for level := range tileLevels {
+			h.Fringe = append(h.Fringe, make([]byte, t.base()>>(level*tileHeight)%tileWidth*proof.Size))
+		}
+	}
+	for i, hash := 0, idOf(h.Last).hash; ; i++ {
+		if h.Fringe[i] = append(h.Fringe[i], hash[:]...); len(h.Fringe[i]) < tileWidth*proof.Size {
+			return nil
+		}
+		level, tile := i*tileHeight, h.Fringe[i]
+		column := h.Last.Number>>level/tileWidth - 1
+		hash, h.Fringe[i] = t.tileRoot(level, column, tile), nil
+		if err := t.put(ctx, t.tileObject(level, column, hash), tile); err != nil {
+			return err
+		}
+	}
+}
+
+// listEarly stores the list of an earlier draft's seals without numbers, and of some more.
+func (t *Topic) listEarly(ctx context.Context, earlier *Topic, more []byte) (err error) {
+	if len(more) == 0 {
+		return nil
+	}
+	var list []byte
+	if old, _ := earlier.earlyObject(); earlier.head.Early > 0 {
+		if list, err = t.get(ctx, old, 0, maxObject); err != nil || earlier.earlyHashes(list) == nil {
+			return cmp.Or(err, t.changed(old))
+		}
+		t.head.Spent = append(t.head.Spent, old)
+	}
+	name, _ := t.earlyObject()
+	return t.put(ctx, name, append(list, more...))
+}
+
+// cutTree undoes grow, back to the step before an end.
+func (t *Topic) cutTree(ctx context.Context, end uint64, last *wire.ExtractSeal) (err error) {
+	fringe, tree := make([][]byte, tileLevels), t.tree(ctx, &err)
+	for i := range fringe {
+		level := i * tileHeight
+		count := last.Number >> level
+		unknown := t.unknown(level, count/tileWidth)
+		fringe[i] = make([]byte, unknown*proof.Size)
+		for index := count - count%tileWidth + unknown; index < count; index++ {
+			fringe[i] = append(fringe[i], new(tree(level, index))[:]...)
+		}
+	}
+	t.head.Last, t.head.End, t.head.Fringe = last, end, fringe
+	return err
 }

@@ -84,6 +84,22 @@ func TestVerifyCatchesWhatOnlyAnArchiverVouchesFor(t *testing.T) {
 	})
 }
 
+func TestAHeadUnderFormerKeysIsOutOfDate(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		b := c.archive(newMemory())
+		opening := identitytest.Opening(c.Keys.Cluster, 1, c.seal(0).Height, c.seal(0).Height)
+		for m := wire.MemberID(1); m <= 2; m++ { // of the three that signed
+			opening.Members[m].BrokerKey = c.Keys.Member(10 + m).BrokerKey
+			chain, err := c.chain().Follow(identitytest.Certify(c.Keys.Cluster, opening, c.Keys.Notaries()...))
+			must(c, err)
+			if _, err := Open(c.Context(), b, chain, topic); errors.Is(err, ErrOutOfDate) != (m == 2) {
+				c.Errorf("with %d keys replaced: %v", m, err)
+			}
+		}
+	})
+}
+
 func TestABackupComesBackWholeOrNotAtAll(t *testing.T) {
 	t.Parallel()
 	c, b, dir := newCluster(t, 1), newMemory(), t.TempDir()
