@@ -41,6 +41,14 @@ func (e *errand) setUp(ctx context.Context, lanes int) error {
 	return errors.Join(e.createTopic(ctx, e.topic, "--lanes", strconv.Itoa(lanes)), e.createGroup(ctx, e.topic, e.topic))
 }
 
+// setUpFor is setUp, and then opens a user's outbox.
+func (e *errand) setUpFor(ctx context.Context, u user, lanes int) (*outbox, error) {
+	if err := e.setUp(ctx, lanes); err != nil {
+		return nil, err
+	}
+	return u.openOutbox(ctx)
+}
+
 // dial returns a client that lasts as long as the errand. That reads only files, and without its own the audit cannot run.
 func (e *errand) dial(profile string, options ...tallylog.Option) *tallylog.Client {
 	client, err := tallylog.Dial(context.Background(), profile, append(options, tallylog.OnLie(e.run.accuse))...)

@@ -18,15 +18,12 @@ const (
 
 // searchLedgers begins groups at given offsets, and looks for a commit in the ledger of a deleted group, and as retention passes it.
 func (e *errand) searchLedgers(ctx context.Context) error {
-	if err := e.setUp(ctx, 1); err != nil {
-		return err
-	}
-	admin := e.dial(clusterDir(e.Dir).Profile())
 	u := e.hire("clerk", 0)
-	o, err := u.openOutbox(ctx)
+	o, err := e.setUpFor(ctx, u, 1)
 	if err != nil {
 		return err
 	}
+	admin := e.dial(clusterDir(e.Dir).Profile())
 	e.begin(ctx, u, user.work)
 	if err := errors.Join(o.send(ctx, rowsEachTime, 0), e.awaitCommitted(ctx, admin, e.topic), e.noteAll(ctx, admin, received)); err != nil {
 		return err

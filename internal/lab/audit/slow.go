@@ -54,16 +54,11 @@ func (c narrowConn) Write(b []byte) (written int, err error) {
 
 // useNarrowLinks sends events of almost 1 MiB over 1 Mbit/s, to a worker that has 10 Mbit/s for 512 lanes.
 func (e *errand) useNarrowLinks(ctx context.Context) error {
-	if err := e.setUp(ctx, 512); err != nil {
-		return err
-	}
-	sender := e.hire("sender", 0, overLinkOf(megabit))
-	receiver := e.hire("receiver", 1, overLinkOf(10*megabit))
-	o, err := sender.openOutbox(ctx)
+	o, err := e.setUpFor(ctx, e.hire("sender", 0, overLinkOf(megabit)), 512)
 	if err != nil {
 		return err
 	}
-	e.begin(ctx, receiver, user.work)
+	e.begin(ctx, e.hire("receiver", 1, overLinkOf(10*megabit)), user.work)
 	_ = o.send(ctx, largeEvents, 1000<<10) // the record tells
 	_ = e.awaitCommitted(ctx, e.client, e.topic)
 	return e.noteAll(ctx, e.client, received)
@@ -81,7 +76,8 @@ func (j *judge) narrowLinksPass() {
 // slowWorker gives one of three workers a handler that does a third of its share. All are one member's, so that the stall rules cannot stand in.
 func (e *errand) slowWorker(ctx context.Context) error {
 	const colleagues, rate = 3, 180
-	if err := e.setUp(ctx, lanes); err != nil {
+	o, err := e.setUpFor(ctx, e.hire("steady", e.honest[0].Member), lanes)
+	if err != nil {
 		return err
 	}
 	for i := range colleagues {
@@ -90,10 +86,6 @@ func (e *errand) slowWorker(ctx context.Context) error {
 			u.perEvent = 3 * colleagues * time.Second / rate
 		}
 		e.begin(ctx, u, user.work)
-	}
-	o, err := e.hire("steady", e.honest[0].Member).openOutbox(ctx)
-	if err != nil {
-		return err
 	}
 	began := time.Now()
 	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, int(time.Since(began)*rate/time.Second)-int(o.number), 0) }) // the record tells

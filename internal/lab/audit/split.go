@@ -15,16 +15,13 @@ const unsplitLanes = 2
 // splitTopic takes a topic from unsplitLanes to as many as the audit's own has, in two steps, and restarts none of its clients.
 // One lane is paused across the first step and a while after, so that its keys are far behind.
 func (e *errand) splitTopic(ctx context.Context) error {
-	if err := e.setUp(ctx, unsplitLanes); err != nil {
+	u := e.hire("splitting-3", 3)
+	o, err := e.setUpFor(ctx, u, unsplitLanes)
+	if err != nil {
 		return err
 	}
 	for member, do := range []func(user, context.Context) error{user.work, user.work, user.read} {
 		e.begin(ctx, e.hire("splitting-"+strconv.Itoa(member), member), do)
-	}
-	u := e.hire("splitting-3", 3)
-	o, err := u.openOutbox(ctx)
-	if err != nil {
-		return err
 	}
 	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, 100, 0) }) // the record tells
 	split := func(to int) step {

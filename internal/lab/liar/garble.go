@@ -33,7 +33,7 @@ var statementDomains = []identity.Domain{
 // changed, so that the damage gets past signature checks. It needs no Notary.
 func garble(l *liar, told func()) {
 	var frames atomic.Uint64
-	l.Network = tapped{l.Network, l.Active, func(ch transport.Channel, c link) tap {
+	l.tapAll(func(ch transport.Channel, c link) tap {
 		if l.isInner(ch, c.Peer().Member) {
 			return tap{} // it would only put the liar out of action
 		}
@@ -46,7 +46,7 @@ func garble(l *liar, told func()) {
 			}
 			c.Send(f.Head, f.Body)
 		}}
-	}}
+	})
 }
 
 type garbler struct {

@@ -32,33 +32,40 @@ type receiver = func(transport.Frame) (step func(), err error)
 
 // tap has open make a tap for each connection of a channel. Taps apply only while the liar is active.
 func (l *liar) tap(ch transport.Channel, open func(link) tap) {
-	l.Network = tapped{l.Network, l.Active, func(of transport.Channel, c link) tap {
+	l.tapAll(func(of transport.Channel, c link) tap {
 		if of.Name != ch.Name {
 			return tap{}
 		}
 		return open(c)
+	})
+}
+
+// Tapped is a network that has a function open its connections.
+type Tapped struct {
+	transport.Network
+	Open func(ch transport.Channel, l loop.Loop, served bool, c transport.Conn, open transport.Opener) transport.Handler
+}
+
+// Serve implements transport.Network.
+func (n Tapped) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return n.Open(ch, l, true, c, open) })
+}
+
+// Dial implements transport.Network.
+func (n Tapped) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler { return n.Open(ch, l, false, c, open) }, failed)
+}
+
+// tapAll is tap for every channel.
+func (l *liar) tapAll(tapOf func(transport.Channel, link) tap) {
+	l.Network = Tapped{l.Network, func(ch transport.Channel, on loop.Loop, served bool, c transport.Conn, open transport.Opener) transport.Handler {
+		return tapOf(ch, link{c, on, served}).opened(c, l.Active, open)
 	}}
 }
 
-// tapped is a network with a tap on its connections.
-type tapped struct {
-	inner  transport.Network
-	active func() bool
-	open   func(transport.Channel, link) tap
-}
-
-func (n tapped) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.inner.Serve(l, ch, func(c transport.Conn) transport.Handler { return n.opened(ch, link{c, l, true}, open) })
-}
-
-func (n tapped) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	n.inner.Dial(l, ch, to, func(c transport.Conn) transport.Handler { return n.opened(ch, link{c, l, false}, open) }, failed)
-}
-
-func (n tapped) opened(ch transport.Channel, c link, open transport.Opener) transport.Handler {
-	t, conn := n.open(ch, c), c.Conn
+func (t tap) opened(conn transport.Conn, active func() bool, open transport.Opener) transport.Handler {
 	if t.out != nil {
-		conn = &tappedConn{conn, n.active, t.out}
+		conn = &tappedConn{conn, active, t.out}
 	}
 	handler := open(conn)
 	if receive := handler.Receive; receive != nil {
@@ -67,7 +74,7 @@ func (n tapped) opened(ch transport.Channel, c link, open transport.Opener) tran
 				t.first(f)
 				t.first = nil
 			}
-			if t.in != nil && n.active() {
+			if t.in != nil && active() {
 				return t.in(f, receive)
 			}
 			return receive(f)

@@ -155,7 +155,7 @@ func (r *run) damageHistory() {
 // exposeToJumps puts a sound server's network and disk within reach of these faults and checks.
 func (s *server) exposeToJumps(config *broker.Config) {
 	if b := s.of; s.run.plan.jumps && b.character == sound {
-		config.Network, config.Disk = tapped{config.Network, b.failAccepted, b.failDialled}, watchedDisk{config.Disk, b.renamed}
+		config.Network, config.Disk = tapped(config.Network, b.failAccepted, b.failDialled), watchedDisk{config.Disk, b.renamed}
 	}
 }
 

@@ -4,13 +4,18 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"runtime/debug"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -273,4 +278,35 @@ func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 // some keeps each item with the given probability.
 func some[T any](r *rand.Rand, from []T, probability float64) []T {
 	return slices.DeleteFunc(slices.Clone(from), func(T) bool { return r.Float64() >= probability })
+}
+
+// Seeds plays count seeds, starting with from, on so many goroutines. If only is not nil, it skips those
+// whose plans do not match. It yields their results as they end, and starts no more once ctx has ended.
+func Seeds(ctx context.Context, from, count uint64, only *regexp.Regexp, goroutines int) iter.Seq[Result] {
+	return func(yield func(Result) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var taken atomic.Uint64
+		var players sync.WaitGroup
+		results := make(chan Result)
+		for range goroutines {
+			players.Go(func() {
+				for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
+					if seed := from + n - 1; only == nil || only.MatchString(Plan(seed)) {
+						results <- Run(seed, nil)
+					}
+				}
+			})
+		}
+		go func() {
+			players.Wait()
+			close(results)
+		}()
+		wanted := true
+		for result := range results {
+			if wanted = wanted && yield(result); !wanted {
+				cancel()
+			}
+		}
+	}
 }

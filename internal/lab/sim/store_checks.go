@@ -40,7 +40,7 @@ var innerChannels = []string{"tallylog/store-", "tallylog/pass/", "tallylog/home
 
 // liarsNetwork fails the run if another member answers a liar on an inner channel.
 func (b *brokerNode) liarsNetwork(network transport.Network) transport.Network {
-	return tapped{network, nil, func(name string, c transport.Conn, open transport.Opener) transport.Handler {
+	return tapped(network, nil, func(name string, c transport.Conn, open transport.Opener) transport.Handler {
 		handler := open(c)
 		if c.Peer().Member != b.member && slices.ContainsFunc(innerChannels, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
 			handler.Receive = func(transport.Frame) (func(), error) {
@@ -49,5 +49,5 @@ func (b *brokerNode) liarsNetwork(network transport.Network) transport.Network {
 			}
 		}
 		return handler
-	}}
+	})
 }

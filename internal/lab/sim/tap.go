@@ -4,6 +4,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -11,24 +12,14 @@ import (
 type tap func(channel string, c transport.Conn, open transport.Opener) transport.Handler
 
 // tapped has a tap on the connections that it accepts, and one on those that it dials. Either may be nil.
-type tapped struct {
-	transport.Network
-	accepted, dialled tap
-}
-
-func (n tapped) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, n.accepted.before(ch, open))
-}
-
-func (n tapped) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	n.Network.Dial(l, ch, to, n.dialled.before(ch, open), failed)
-}
-
-func (t tap) before(ch transport.Channel, open transport.Opener) transport.Opener {
-	if t == nil {
-		return open
-	}
-	return func(c transport.Conn) transport.Handler { return t(ch.Name, c, open) }
+func tapped(network transport.Network, accepted, dialled tap) transport.Network {
+	taps := map[bool]tap{true: accepted, false: dialled}
+	return liar.Tapped{Network: network, Open: func(ch transport.Channel, _ loop.Loop, served bool, c transport.Conn, open transport.Opener) transport.Handler {
+		if taps[served] == nil {
+			return open(c)
+		}
+		return taps[served](ch.Name, c, open)
+	}}
 }
 
 type wrapper func(transport.Conn) transport.Conn
@@ -59,7 +50,7 @@ func (c *sendingConn) Send(head []byte, body ...[]byte) { c.send(c.Conn, head, b
 func (n *node) wrapCallers(ch transport.Channel, wrap wrapper) {
 	program := n.program
 	n.program = func(p *simhost.Process, trust *identity.Trust) {
-		p.Network = tapped{p.Network, wrap.on(ch), nil}
+		p.Network = tapped(p.Network, wrap.on(ch), nil)
 		program(p, trust)
 	}
 }
