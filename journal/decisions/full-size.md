@@ -13,3 +13,5 @@ One machine of 32 cores carries 250,000 events/s at most, and every process ther
 The smallest cluster that carries the load has 83 machines: seven voters of 8 cores, and 42 stores, 14 relays, 8 producers' and 11 workers' machines of 4, with one that keeps the time.
 
 The second cluster has 21 relays, and so 90 machines. It asks whether eager bundles, heights in flight or a fifth source shorten the tail on one site, where one machine cannot tell, and what the first two gain across sites at full load.
+
+The third has 109 machines, with stores of 8 cores and 30 workers' machines. It asks how much of the tail is the wait for processors that the tunnels take, and which rule holds a new load back across sites.
