@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/fair"
 )
 
@@ -44,12 +45,26 @@ func patience(least, queueing time.Duration) time.Duration { return 2*least + qu
 // size returns the bytes that may be in flight. By Little's law, a rate times a delay keeps
 // the wait to that delay whichever resource is short, and grows for as long as there is less.
 func (p pressure) size() float64 {
+	easy := max(p.innocent(), p.rate*patience(p.least, easyQueueing).Seconds())
+	return max(MinWindow, min(easy, p.rate*patience(p.least, MaxQueueing).Seconds()))
+}
+
+// innocent returns the most that can be in flight with no flood among it.
+func (p pressure) innocent() float64 {
 	var modest float64
 	for _, demand := range slices.Sorted(slices.Values(p.demands))[:max(len(p.demands)-p.faulty, 0)] {
 		modest += demand
 	}
-	easy := max(floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())
-	return max(MinWindow, min(easy, p.rate*patience(p.least, MaxQueueing).Seconds()))
+	return floodFactor * modest
+}
+
+// tolerance returns the most that a broker which is waiting for a payload takes of one member. If honest
+// members are past its level too, the others' grants set their pace, and only a flood is worth holding.
+func (p pressure) tolerance(level float64) float64 {
+	if quorum.Count(p.demands, func(demand float64) bool { return demand > level }) <= max(p.faulty, 1) {
+		return level
+	}
+	return max(level, fair.Level(p.innocent(), p.demands))
 }
 
 // share returns the most that one member may have, when the window is split max-min fairly.

@@ -11,7 +11,7 @@ import (
 
 // overWindow has each member send so many MiB a second to a cluster that takes first one
 // time to execute them and then another. It returns those that end up past the window.
-func overWindow(rates []int, first, then time.Duration) (over []int, delayed bool) {
+func overWindow(rates []int, first, then time.Duration, lacking bool) (over []int, delayed bool) {
 	w, start := NewWindow(2), time.Unix(0, 0)
 	payload, now := make([]byte, 32<<20), start
 	const ticks = 200
@@ -30,7 +30,7 @@ func overWindow(rates []int, first, then time.Duration) (over []int, delayed boo
 		w.Tick(now, 0)
 	}
 	for member := range rates {
-		if w.Exceeded(wire.StreamID(member)) {
+		if w.Exceeded(wire.StreamID(member), lacking) {
 			over = append(over, member)
 		}
 	}
@@ -49,9 +49,20 @@ func TestTheWindowHoldsFloodsAndNoOtherMember(t *testing.T) {
 		"two floods that cause none":       {floods, quick, quick, nil},
 		"two floods between distant sites": {floods, 8 * quick, 8 * quick, nil},
 	} {
-		if over, delayed := overWindow(c.rates, c.first, c.then); !slices.Equal(over, c.over) || delayed != (c.then > c.first) {
-			t.Errorf("%s: members %v are held, not %v; delayed is %v", name, over, c.over, delayed)
+		for _, lacking := range []bool{false, true} {
+			if over, delayed := overWindow(c.rates, c.first, c.then, lacking); !slices.Equal(over, c.over) || delayed != (c.then > c.first) {
+				t.Errorf("%s: members %v are held, not %v; delayed is %v", name, over, c.over, delayed)
+			}
 		}
+	}
+}
+
+func TestABrokerThatWaitsForOneBundleGoesOnReadingHonestRelays(t *testing.T) {
+	honest := []int{120, 90, 70, 50, 40, 30, 20}
+	busy, _ := overWindow(honest, 50*time.Millisecond, time.Second, false)
+	waiting, _ := overWindow(honest, 50*time.Millisecond, time.Second, true)
+	if len(busy) <= 2 || len(waiting) > 0 {
+		t.Errorf("a busy broker holds members %v, and a waiting one %v", busy, waiting)
 	}
 }
 

@@ -287,6 +287,8 @@ func (bl *backlog) forgetWants(dropped func(height uint64) bool) {
 	bl.advance()
 }
 
+func (bl *backlog) lacking() bool { return len(bl.blocks) > 0 && bl.blocks[0].missing > 0 }
+
 // trailing is false once nothing comes, since only a checkpoint may then help.
 func (bl *backlog) trailing() bool {
 	now := bl.cfg.Loop.Now()
