@@ -15,3 +15,72 @@ The smallest cluster that carries the load has 83 machines: seven voters of 8 co
 The second cluster has 21 relays, and so 90 machines. It asks whether eager bundles, heights in flight or a fifth source shorten the tail on one site, where one machine cannot tell, and what the first two gain across sites at full load.
 
 The third has 109 machines, with stores of 8 cores and 30 workers' machines. It asks how much of the tail is the wait for processors that the tunnels take, and which rule holds a new load back across sites.
+
+Each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
+
+## The first cluster: the pace was the latency
+
+`f4b6451` had been tuned on one machine, where waiting saves processors. Here it left 32 ms between blocks and 28 between batches, on machines whose programs were a fifth busy. The other rows cap both by hand.
+
+| Blocks, batches | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 32 and 28 ms, as built | 102 / 758, 99 / 1,475 | 44, 47 | 40, 40 |
+| 14 and 14 | 54 / 128 | 47 | 27 |
+| 8 and 8 | 63 / 312, 54 / 207 | 57, 54 | 39, 34 |
+| 4 and 5 | 57 / 160 | 58 | 34 |
+| 10 and 10, beside two liars | 64 / 154 | 54 | 34 |
+| 10 and 10, at four sites | 486 / 3,441 | 50 | 51 |
+| 10 and 10, with 20,000 producers | Fell behind at 185,000/s | 53 | 30 |
+| 20 and 10, with 3,000 workers | 325 / 10,240, and 186 lanes lost | 76 | 36 |
+
+So the gap between blocks is now divided by a member's stores, less a spare, which gives 7 ms here and changes nothing with two stores or none. [The beat](beats.md) follows the load. I also worked out a gap that follows the load, but it would have made one machine at 100,000/s a fifteenth dearer.
+
+Both large crowds were short of clients' machines. The producers' were full, and their producers blamed the relays 18,700 times. The workers' machines, with 270 each, choked in the first three seconds, and their lanes took eleven to catch up.
+
+Six runs were lost to my own mistakes, among them those of `d94c1eb`. Most played a plan a second time. Its folder held the first run's state, so the brokers rightly took their disks for lost ones. The lab now keeps that state with the run's data.
+
+## The second cluster: the tunnels take the processors
+
+These had no AVX-512. The build was `c1dcd25` with heights in flight.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| As built | 47 / 115, 49 / 120, 58 / 129 | 66, 66, 67 | 17, 15, 19 |
+| `d94c1eb`, in turn | 62 / 223, 78 / 174 | 86, 75 | |
+| Eager bundles on one site | 45 / 99 | 64 | 9 |
+| Heights in flight on one site | 54 / 137 | 66 | 18 |
+| Both | 49 / 114 | 65 | 11 |
+| A fifth source for each worker | 53 / 146 | 66 | 18 |
+| No longer gaps when timers are late | 47 / 114 | 65 | 16 |
+| Two liars | 64 / 152 | 65 | 15 |
+| Four sites | 202 / 2,703, 195 / 2,068 | 57, 58 | 25, 23 |
+
+No option did better than its stolen time explains, so none was kept. The quiet workers' machines had a p99 near 75, and the two or three crowded ones 130 to 170.
+
+A store's machine was two thirds busy, though the store took one core of four. The tunnel took the rest, for 22,000 packets and 50,000 switches a second. So fewer packets is what would shorten both the cost and the tail here.
+
+Beside liars, the two members that a relay passed over waited 13 ms a block for its bundles. A standing order for such a stream, in place of a pull for each bundle, should end that. It is not built.
+
+Across sites the p99 settled near 220, but the step from no load left a backlog that lasted 12 to 17 s.
+
+## The third cluster: a broker that held every relay
+
+I gave the stores twice the cores, and got the most crowded hosts of all: over 100 cores were stolen in nearly every run. So it did not answer its first question. The build was `7a75454`.
+
+| Run | p50 / p99 | Stolen |
+|---|---|---|
+| As built; `d94c1eb` | 95 / 264; 83 / 225 | 116 |
+| With 14 relays | 65 / 243 | 92 |
+| Bundles at least 6 ms apart | 88 / 179 | 113 |
+| Digests in place of two copies | 84 / 294 | 109 |
+| 3,000 workers, who lost no lane | 251 / 2,580 | 109 |
+| Four sites | Fell behind at 394,000/s | 122 |
+| The same, and no relay is ever held | 218 / 1,270 | 106 |
+| And the windows start open | 187 / 1,260 | 107 |
+| And pulls wait 60 ms | 384 / 3,236 | 110 |
+
+Logs of each broker's window showed the cause. When one bundle was late, all the others piled up behind it, and the rate fell. That closed the window, and the broker held four fifths of its relays for seconds. It then reported little, lacked more, and stayed behind. The run with 3,000 workers did the same on one site.
+
+Holding is there to stop relays that ignore their grants. So a broker that is waiting for a payload, and has more than f members past their share, now holds only what counts as a flood. Its grants are as before.
+
+Open windows halved the first second's wait across sites, to 1.1 s, and the rest is probably the links' own slow start. I did not keep them, since a narrow link would queue all that unseen.
