@@ -400,3 +400,20 @@ These are the alternating runs of the last section, at 40,000 events/s with stor
 | The second group made up 6 s in, s | 4.1, 3.5, 3.0 | 4.0, 3.4, 3.4 |
 
 So the goal of 5 s is met at this rate, but that of a quarter is missed for two or three seconds. All seven members share one disk there. It was not run at 400,000/s.
+
+### What the rest of that delay is
+
+These are single runs of a like case on a quiet machine, with 30 workers in each group. Once both groups keep up, the first one's p99 is 44 to 50 ms.
+
+| Variant | Its p99 in the first four seconds, ms | Caught up in, s |
+|---|---|---|
+| As above, with [shared trips](../bugs/groups/backlog-on-full-cores.md) | 256, 77, 122, 147 | 5.1 |
+| The same again, with 3 cores stolen | 2,662, 2,785, 2,519, 2,007 | 6.2 |
+| The same with the data in memory | 90, 49, 49, 53 | 2.8 |
+| The usual delay stands still while owners catch up | 210, 53, 48, 44 | 3.4 |
+| That, with two trips at once in place of eight | 202, 61, 62, 52 | 3.0 |
+| That, with no zone read whole | 1,597, 2,007, 1,864, 2,089 | Not by the end |
+
+The delay that a backlog caused at its floor soon counted as the usual one, and so let it go faster still. It now counts eight times more slowly. Standing still, which is what was timed, would let an owner that stays behind on purpose keep all readers at the floor.
+
+So the quarter is met after the first second, and missed in it. In that second 30 clients start inside the lab's processes, which alone gives 90 ms. And 14 stores read from one disk at about twice the pace that is needed, since the smallest read of a quiet lane spans a second of history. Sharing the first burst out among members might halve that, but would slow every takeover, so it was not built.

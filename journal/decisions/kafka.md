@@ -281,3 +281,21 @@ So it adds 7 ms at 20,000 and 19 ms at 100,000, by medians: a miss. The pool wit
 What is left, by reasoning and not by measurement: a window of five costs up to a fifth of a round trip at the producer, and a request is answered only when the slowest of
 its nine sessions is. Those sessions probably also explain why the gateway takes 4 cores even at the lower rate, since each checks its own results' signatures. One
 session for each producer, which needs a cursor of 2 KiB, is the next thing to try.
+
+### Where the time went
+
+With [numbered runs](kafka-runs.md), the gateway added 30 ms. Timing each request's steps showed that its append took far longer than a Go client's. A request of 150 KB made one full batch, which went at once, and a small one, which waited for the relay's next beat. That held one of the client's five requests, so the next was larger still.
+
+These are single runs of 10 s at 100,000 events/s, on a quiet machine, in ms.
+
+| Variant | p50 | p99 | Between a producer's requests, at p50 and p99 |
+|---|---|---|---|
+| Go client, twice | 24, 28 | 41, 101 | |
+| Gateway as it was, with 3 cores stolen | 50 | 109 | 11, 48 |
+| No wait for the pace, and a window that lasts half the mean trip | 41 | 100 | 16, 56 |
+| One that lasts the mean trip, as before | 32 | 58 | 7, 27 |
+| One that lasts half as long again | 34 | 56 | 9, 20 |
+
+So the rest of a large request now goes at once, and a small one keeps to the relay's pace but not its beat. The window lasts up to half as long again as the mean trip, as far as trips vary. That delays acknowledgements by about 10 ms more, and evens out the requests.
+
+Under 10 ms is hardly within reach. With five requests in flight and a trip of 28 ms, a record waits up to 6 ms in its client, and up to 9 if the window is to outlast the slower trips. Decoding and marking a request take 1.4 ms more. Posing as several brokers would not help, on paper, since each partition would still have five requests in flight.
