@@ -19,8 +19,8 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
-// reopenAfter is how long a head stands even though reads under it fail.
-const reopenAfter = time.Second
+// A head stands for reopenAfter even though reads under it fail, and for headLife at most, since the archive's start moves too.
+const reopenAfter, headLife = time.Second, time.Minute
 
 var errBehind = errors.New("the archive has not yet come so far")
 
@@ -48,7 +48,7 @@ func (a *Archive) head(ctx context.Context, b *blocks, id wire.TopicID) (*head, 
 	t.opening.Lock()
 	defer t.opening.Unlock()
 	c := a.cfg.Trust.Cluster()
-	if h := t.head; h != nil && h.under == c && (!h.doubted.Load() || time.Since(h.opened) < reopenAfter) {
+	if h := t.head; h != nil && h.under == c && time.Since(h.opened) < headLife && (!h.doubted.Load() || time.Since(h.opened) < reopenAfter) {
 		return h, h.err
 	}
 	h := &head{archive: a, under: c}

@@ -25,8 +25,10 @@ func (c *Cluster) ArchiverDenial(p Peer) error {
 	return nil
 }
 
-// Archived reports whether a topic lists any archive, from which brokers may then serve it.
-func (c *Cluster) Archived(topic wire.TopicID) bool { return len(c.Topic(topic).GetArchives()) > 0 }
+// Archived reports whether brokers may serve a topic from archives.
+func (c *Cluster) Archived(topic wire.TopicID) bool {
+	return len(c.Topic(topic).GetArchives()) > 0 && !c.Topic(topic).GetDeleted()
+}
 
 // Archives reports whether a peer may archive for one of a topic's listed members, which need not be a reader.
 func (c *Cluster) Archives(p Peer, topic wire.TopicID) bool {

@@ -127,12 +127,13 @@ func (a *archives) archive(n *node, c *client.Client) {
 	r, member := a.run, c.Credential.Member
 	_, honest := a.stored[member]
 	if honest {
+		bucketUp := time.Duration(r.rand.Int64N(int64(12 * time.Second)))
 		a.read(n, c, a.stored[member], math.MaxUint64, func(offset uint64, e fetch.Event) {
 			if digest := e.Event.Digest(); offset == a.events.After().End {
 				chain := a.events.After().Next(e.Origin, new(lane.Leaf(&digest))).Chain
 				a.events.Entries = append(a.events.Entries, lane.Entry{Event: e.Event, Origin: e.Origin, Digest: digest, Chain: chain})
 			}
-			c.Loop.After(between(r.rand, time.Millisecond, 2*time.Second), func() { a.stored[member] = max(a.stored[member], offset+1) })
+			c.Loop.After(max(between(r.rand, time.Millisecond, 2*time.Second), bucketUp-r.Elapsed()), func() { a.stored[member] = max(a.stored[member], offset+1) })
 		}, nil)
 	}
 	topic := uint32(a.events.Lane.Topic)
