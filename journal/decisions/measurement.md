@@ -226,6 +226,7 @@ Honest members kept their rate, and p99 was about at the goal: **some runs miss 
 
 Five servers of NATS 2.15.3 take the lab's load from 210 producers, over mutual TLS 1.3, with workers joining and leaving. Each lane is a
 stream of five replicas. Workers read through ordered consumers, and commit to another such stream twice a second. `--sync` sets `sync_interval: always`.
+The driver has [since been removed](smaller-code.md), so check out `b1603dcb` to run this.
 
 ```sh
 go -C peers/jetstream run . ../../scenarios/one-machine.toml --sync \
