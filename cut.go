@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/wait"
 )
 
 // commitPoll is how often AwaitCommitted looks at its group.
@@ -58,10 +59,8 @@ func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) erro
 		case info.Overtaken:
 			return fmt.Errorf("%w: events that group %s has not committed are %w", ErrRefused, group, ErrTrimmed)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(commitPoll):
+		if err := wait.For(ctx, commitPoll); err != nil {
+			return err
 		}
 	}
 }

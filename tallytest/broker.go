@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/wait"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -74,7 +75,7 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		if i := slices.IndexFunc(c.brokers, (*broker).failed); i >= 0 {
 			return c.brokers[i].stop()
 		}
-		if err := pause(ctx); err != nil {
+		if err := wait.For(ctx, pollPeriod); err != nil {
 			return fmt.Errorf("the cluster did not become ready: %w", err)
 		}
 	}
@@ -88,13 +89,4 @@ func (c *Cluster) ready(ctx context.Context, client *tallylog.Client) bool {
 	}
 	info, err := client.DescribeCluster(ctx)
 	return err == nil && len(info.Relays) == len(c.brokers)
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pollPeriod):
-		return nil
-	}
 }

@@ -1,21 +1,19 @@
 package tallytest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
-	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/host/wait"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
-
-const requestTimeout = 30 * time.Second
 
 // TakeLane ends a lane's epoch without warning, as if its owner had missed a deadline,
 // and returns the epoch that it ended. The handler's context is cancelled, and whatever
@@ -25,7 +23,7 @@ const requestTimeout = 30 * time.Second
 func (c *Cluster) TakeLane(ctx context.Context, group string, lane int) (epoch uint64, err error) {
 	for {
 		if epoch, err = c.tryTakeLane(ctx, group, lane); epoch == 0 && err == nil {
-			err = pause(ctx)
+			err = wait.For(ctx, pollPeriod)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("tallytest: taking lane %d of group %s: %w", lane, group, err)
@@ -78,26 +76,11 @@ func (c *Cluster) submit(ctx context.Context, member int, request *wire.GroupReq
 	if err != nil {
 		return nil, err
 	}
-	l, trust := loop.New(), identity.NewTrust(profile.Cluster)
-	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: c.machine.Sockets.DialContext, Log: c.log})
-	defer func() {
-		l.Stop()
-		network.Close()
-		l.Wait()
-	}()
-	var result *wire.Result
-	done := make(chan error, 1)
-	l.Post(func() {
-		core := client.New(client.Config{Loop: l, Network: network, Trust: trust, Credential: profile.Credential})
-		core.Submit(&wire.Request{Op: &wire.Request_Group{Group: request}}, requestTimeout, func(r *wire.Result, err error) {
-			result = r
-			done <- err
-		})
-	})
-	select {
-	case err := <-done:
-		return result.GetGroup(), err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	conn := blocking.Dial(loop.New(), profile, c.machine.Sockets.DialContext, nil, false)
+	defer conn.Close()
+	result, err := conn.Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: request}})
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
 	}
+	return result.GetGroup(), nil
 }

@@ -37,7 +37,9 @@ func TestOneMembersShareOfABlockExecutesWithinABlocksTime(t *testing.T) {
 		"28 false vouchers": {0, 28, 2}, "7 false": {0, 7, 2}, "6 sound and 1 false": {6, 1, 8}, "7 sound": {7, 0, 8}, "28 sound": {28, 0, 8},
 	} {
 		var checks atomic.Int64
-		l := statetest.New(identitytest.New(7, 1).Counted(&checks))
+		keys := identitytest.New(7, 1)
+		keys.Cluster = keys.Cluster.WithScheme(countedScheme{checks: &checks})
+		l := statetest.New(keys)
 		worker := l.Keys.Credential(6, identity.Worker)
 		id := l.Do(worker, groupRequest(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}})).GetGroup().GetWorker()
 		l.Append(event(0, "uncommitted"))
@@ -75,4 +77,15 @@ func TestHonestCommitsAtFullLoadFitTheirShare(t *testing.T) {
 	if share := fullShare(l, worker, commit); len(share) < 100 {
 		t.Errorf("a block takes %d of a member's commits", len(share))
 	}
+}
+
+// countedScheme adds each signature check to checks.
+type countedScheme struct {
+	identitytest.CheapScheme
+	checks *atomic.Int64
+}
+
+func (s countedScheme) Verify(claims ...identity.Claim) bool {
+	s.checks.Add(int64(len(claims)))
+	return s.CheapScheme.Verify(claims...)
 }

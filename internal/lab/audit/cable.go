@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/wait"
 )
 
 // A process is cut off, in one direction each, while a file of its name has one of these suffixes.
@@ -97,11 +99,4 @@ func (c *cabledConn) Write(b []byte) (int, error) {
 }
 
 // pause reports whether d passed before ctx ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
+func pause(ctx context.Context, d time.Duration) bool { return wait.For(ctx, d) == nil }

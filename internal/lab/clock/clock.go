@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/wait"
 )
 
 const (
@@ -62,10 +64,7 @@ func (c *Clock) Until(ctx context.Context, t time.Duration) bool {
 		if left <= 0 {
 			return true
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(left, time.Second)): // the correction may change meanwhile
-		}
+		_ = wait.For(ctx, min(left, time.Second)) // the correction may change meanwhile
 	}
 	return false
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/host/wait"
 )
 
 // synAgain is how soon a kernel repeats a call that nobody answered.
@@ -113,14 +114,12 @@ func (m *Machine) DialContext(ctx context.Context, network, address string) (net
 	if !known {
 		return nil, fmt.Errorf("the lab's network has no server at %s", address)
 	}
-	for wait := 2 * n.Delay(m.member, peer); wait > 0 || !n.reaches(m.member, peer); {
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
-		case <-time.After(wait):
+	for delay := 2 * n.Delay(m.member, peer); delay > 0 || !n.reaches(m.member, peer); {
+		if err := wait.For(ctx, delay); err != nil {
+			return nil, fmt.Errorf("dial %s: %w", address, err)
 		}
-		if wait = 0; !n.reaches(m.member, peer) {
-			wait = synAgain
+		if delay = 0; !n.reaches(m.member, peer) {
+			delay = synAgain
 		}
 	}
 	raw, err := new(net.Dialer).DialContext(ctx, network, address)

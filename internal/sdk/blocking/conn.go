@@ -3,6 +3,7 @@
 package blocking
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -59,4 +60,17 @@ func (c *Conn) Close() {
 	c.Loop.Wait()
 	c.Network.Close()
 	close(c.done)
+}
+
+// Greet dials a server, hangs up, and returns who answered.
+func (c *Conn) Greet(ctx context.Context, ch transport.Channel, target transport.Target) (identity.Peer, error) {
+	return Await(ctx, c, func(done func(identity.Peer, error)) func() {
+		hangUp := func(conn transport.Conn) transport.Handler {
+			conn.Close()
+			done(conn.Peer(), nil)
+			return transport.Handler{}
+		}
+		c.Network.Dial(c.Loop, ch, target, hangUp, func(err error) { done(identity.Peer{}, err) })
+		return nil
+	})
 }

@@ -3,6 +3,8 @@ package blocking
 import (
 	"context"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/wait"
 )
 
 // quorumPatience is how long an ordered answer may take before an unordered one will do.
@@ -14,12 +16,7 @@ func OrUnordered[T any](ctx context.Context, ordered, unordered func(context.Con
 	defer cancel()
 	found := make(chan T, 1)
 	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(quorumPatience):
-			}
+		for wait.For(ctx, quorumPatience) == nil {
 			try, stop := context.WithTimeout(ctx, quorumPatience)
 			value, err := unordered(try)
 			if stop(); err == nil {

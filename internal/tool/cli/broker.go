@@ -41,7 +41,7 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 		Example: "  tallylog broker --config bank-a/broker.toml",
 	}
 	tie := addTiedFlag(cmd)
-	a.brokerCommand(cmd, func(ctx context.Context, cfg *config.Broker) error {
+	withSettings(a, cmd, "broker", config.LoadBroker, func(ctx context.Context, cfg *config.Broker) error {
 		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
 		return server.RunBroker(tie(ctx), cfg, a.logger())
 	})
@@ -58,7 +58,7 @@ func prepareHeap(ctx context.Context, advertised string, size uint64) {
 }
 
 func (a *app) brokerMarkRestored() *cobra.Command {
-	return a.brokerCommand(&cobra.Command{
+	return withSettings(a, &cobra.Command{
 		Use:   "mark-restored --config FILE",
 		Short: "Mark a data folder that came from a backup or snapshot",
 		Long: `Mark a data folder that came from a backup or snapshot, before the broker starts on it.
@@ -67,7 +67,7 @@ A broker does this itself for a copied or rolled-back folder. It cannot if a sna
 its state folder back too, as one of the whole machine does. Once marked, it does not vote
 until the other brokers have ordered its return and it has caught up.`,
 		Example: "  tallylog broker mark-restored --config bank-a/broker.toml",
-	}, func(_ context.Context, cfg *config.Broker) error {
+	}, "broker", config.LoadBroker, func(_ context.Context, cfg *config.Broker) error {
 		if err := server.MarkRestored(cfg); err != nil {
 			return err
 		}
@@ -75,13 +75,13 @@ until the other brokers have ordered its return and it has caught up.`,
 	})
 }
 
-// brokerCommand completes a command that acts on one broker's settings.
-func (a *app) brokerCommand(cmd *cobra.Command, do func(context.Context, *config.Broker) error) *cobra.Command {
+// withSettings completes a command that acts on one server's settings.
+func withSettings[T any](a *app, cmd *cobra.Command, whose string, load func(string) (*T, error), do func(context.Context, *T) error) *cobra.Command {
 	var path string
-	requiredFlag(cmd, &path, "config", "the broker's settings `FILE`")
+	requiredFlag(cmd, &path, "config", "the "+whose+"'s settings `FILE`")
 	cmd.Args = arguments(0)
 	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
-		cfg, err := config.LoadBroker(path)
+		cfg, err := load(path)
 		if err != nil {
 			return badInput(err)
 		}

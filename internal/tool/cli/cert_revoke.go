@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -85,14 +84,7 @@ func (a *app) holderOf(arg string) (peer identity.Peer, err error) {
 
 // sparesBroker asks the member's broker for its certificate, and refuses a serial number that would end it.
 func sparesBroker(ctx context.Context, conn *blocking.Conn, serial identity.Serial) error {
-	broker, err := blocking.Await(ctx, conn, func(done func(identity.Peer, error)) func() {
-		conn.Network.Dial(conn.Loop, channel.Request, transport.BrokerOf(conn.Cluster(), conn.Core.Credential.Member), func(c transport.Conn) transport.Handler {
-			c.Close()
-			done(c.Peer(), nil)
-			return transport.Handler{}
-		}, func(err error) { done(identity.Peer{}, err) })
-		return func() {}
-	})
+	broker, err := conn.Greet(ctx, channel.Request, transport.BrokerOf(conn.Cluster(), conn.Core.Credential.Member))
 	if err == nil {
 		if serial.Ends(broker) {
 			return badInput(identity.ErrBrokersKey)
@@ -115,25 +107,15 @@ func askRevocations(ctx context.Context, f *member.Folder, timeout time.Duration
 	if err != nil {
 		return nil, err
 	}
-	l, trust := loop.New(), identity.NewTrust(broker.Cluster)
-	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: broker.Credential.Current})
-	defer network.Close()
-	defer l.Stop()
-	answered := make(chan error, 1)
-	l.Post(func() {
-		core := client.New(client.Config{Loop: l, Network: network, Trust: trust, Credential: broker.Credential})
-		core.Describe(timeout, func(_ *wire.ClusterInfo, err error) { answered <- err })
-	})
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case err := <-answered:
-		if err != nil {
-			return nil, errors.New("the cluster did not answer")
-		}
+	conn := blocking.Dial(loop.New(), &config.Profile{Identity: broker.Identity}, nil, nil, false)
+	defer conn.Close()
+	asking, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := conn.Describe(asking); err != nil {
+		return nil, cmp.Or(ctx.Err(), errors.New("the cluster did not answer"))
 	}
 	return func(p identity.Peer) bool {
 		p.Member = broker.Credential.Member
-		return trust.Cluster().KeyRevoked(p)
+		return conn.Cluster().KeyRevoked(p)
 	}, nil
 }

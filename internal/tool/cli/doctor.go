@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
@@ -148,12 +149,7 @@ func examine(status tallylog.Status) []checkup {
 }
 
 func (a *app) printCheckups(all []checkup) error {
-	failed := 0
-	for _, c := range all {
-		if !c.OK {
-			failed++
-		}
-	}
+	failed := quorum.Count(all, func(c checkup) bool { return !c.OK })
 	err := a.print(map[string]any{"ok": failed == 0, "checks": all}, func(t *table) {
 		t.row("OF", "CHECK", "RESULT", "FOUND")
 		for _, c := range all {

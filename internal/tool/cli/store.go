@@ -11,7 +11,6 @@ import (
 )
 
 func (a *app) store() *cobra.Command {
-	var path string
 	cmd := &cobra.Command{
 		Use:   "store --config FILE",
 		Short: "Run one of a broker's stores in the foreground",
@@ -21,16 +20,10 @@ A store takes events from relays, keeps them, and feeds consumers, so that its b
 votes. It gets no traffic until the cluster lists its address: see "tallylog member stores".
 "tallylog setup store" makes its settings. It serves /metrics, /alive and /ready as a broker does.`,
 		Example: "  tallylog store --config store-0/store.toml",
-		Args:    arguments(0),
 	}
 	cmd.AddCommand(a.storeSafeToStop())
-	requiredFlag(cmd, &path, "config", "the store's settings `FILE`")
 	tie := addTiedFlag(cmd)
-	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
-		cfg, err := config.LoadStore(path)
-		if err != nil {
-			return badInput(err)
-		}
+	withSettings(a, cmd, "store", config.LoadStore, func(ctx context.Context, cfg *config.Store) error {
 		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
 		return server.RunStore(tie(ctx), cfg, a.logger())
 	})

@@ -40,15 +40,7 @@ func ReachStore(ctx context.Context, client *tallylog.Client, member, address st
 }
 
 func reach(ctx context.Context, c *blocking.Conn, ch transport.Channel, target transport.Target) error {
-	_, err := blocking.Await(ctx, c, func(done func(struct{}, error)) func() {
-		hangUp := func(conn transport.Conn) transport.Handler {
-			conn.Close()
-			done(struct{}{}, nil)
-			return transport.Handler{}
-		}
-		c.Network.Dial(c.Loop, ch, target, hangUp, func(err error) { done(struct{}{}, err) })
-		return nil
-	})
+	_, err := c.Greet(ctx, ch, target)
 	// A server turns away callers without the channel's role, but only once it has shown who it is.
 	if errors.Is(err, transport.ErrUnwelcome) && !c.Core.Credential.Peer.Roles.Has(ch.Callers) {
 		return nil
