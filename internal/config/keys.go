@@ -3,13 +3,19 @@ package config
 import (
 	"bytes"
 	"crypto"
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
+
+	"github.com/tallyway/tallylog/internal/format/pemtext"
 )
 
 const (
@@ -109,4 +115,85 @@ func decodePEM(path string, text []byte, kind string) ([]byte, error) {
 		return nil, fmt.Errorf("%s holds no %s in PEM form", path, kind)
 	}
 	return block.Bytes, nil
+}
+
+// ReadAuthorities reads a PEM file of CAs. Unlike x509's own reader, it passes over no certificate that it cannot read.
+func ReadAuthorities(path string) (*x509.CertPool, error) {
+	saved, err := ReadSaved(path)
+	if err != nil {
+		return nil, err
+	}
+	const objectIdentifier = "\x06\x03" // begins each part of a name in DER, and is not found in text
+	if bytes.Contains(saved, []byte(objectIdentifier)) {
+		return nil, fmt.Errorf("%s is not all text: convert a certificate in DER with openssl x509 -inform der", path)
+	}
+	text, err := pemtext.TidyUnindented(saved)
+	if err != nil {
+		return nil, in(path, err)
+	}
+	pool, count := x509.NewCertPool(), 0
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		switch {
+		case block.Type == pemCertificate:
+			count++
+			certificate, err := x509.ParseCertificate(block.Bytes)
+			if err != nil {
+				return nil, fmt.Errorf("%s: certificate %d: %w", path, count, err)
+			}
+			pool.AddCert(certificate)
+		case strings.HasSuffix(block.Type, pemCertificate), block.Type == "PKCS7":
+			return nil, fmt.Errorf("%s holds a %.60q: convert it to a plain %s", path, block.Type, pemCertificate)
+		}
+	}
+	if count == 0 {
+		return nil, fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return pool, nil
+}
+
+// A member's reading keys follow the holder's own key in its key file, as further PEM blocks.
+// So a profile names nothing new, and other tools still find the first key.
+
+// ReadReadingKeys returns the X25519 keys in a key file.
+func ReadReadingKeys(path string) ([]*ecdh.PrivateKey, error) {
+	text, err := ReadPEM(path)
+	return readingKeysIn(text), err
+}
+
+func readingKeysIn(text []byte) (keys []*ecdh.PrivateKey) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(*ecdh.PrivateKey); ok {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func holds(keys []*ecdh.PrivateKey, key *ecdh.PrivateKey) bool {
+	return slices.ContainsFunc(keys, func(other *ecdh.PrivateKey) bool { return other.Equal(key) })
+}
+
+// AddReadingKeys puts those that a key file lacks at its end, and makes the file if need be. It reports whether there were any.
+func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) (added bool, _ error) {
+	text, err := ReadPEM(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	held := readingKeysIn(text)
+	for _, key := range keys {
+		if holds(held, key) {
+			continue
+		}
+		block, err := encodeKey(key)
+		if err != nil {
+			return false, err
+		}
+		// The file's last line may lack its end.
+		text, held, added = slices.Concat(text, []byte("\n"), block), append(held, key), true
+	}
+	if !added {
+		return false, nil
+	}
+	return true, Replace(path, text, Secret)
 }

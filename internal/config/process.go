@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"crypto/ecdh"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -209,4 +211,95 @@ func LoadRelay(path string) (*Relay, error) {
 	listen := cmp.Or(file.Listen, file.Advertise)
 	metrics, err := MetricsAt(file.Metrics, listen)
 	return &Relay{id, listen, file.Advertise, metrics}, in(path, err)
+}
+
+// StoreFile is a store's settings. Its certificate and key are its broker's.
+type StoreFile struct {
+	BrokerFile
+	Advertise string `toml:"advertise"`
+}
+
+// Store is a loaded StoreFile, with its defaults.
+type Store struct{ Broker }
+
+// LoadStore reads a store's settings and all that they name, but for its data.
+func LoadStore(path string) (*Store, error) {
+	var file StoreFile
+	if err := Read(path, &file); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(required("advertise", file.Advertise), identity.CheckAddress(file.Advertise)); err != nil {
+		return nil, in(path, err)
+	}
+	loaded, err := file.loadAt(path, file.Advertise)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{*loaded}, in(path, loaded.CheckStoreAddress(file.Advertise))
+}
+
+// CheckStoreAddress refuses an address that no store of this broker could be listed at.
+func (b *Broker) CheckStoreAddress(address string) error {
+	own := b.Cluster.Member(b.Credential.Member)
+	return identity.CheckStores(Card{Name: own.Name, Address: own.Address, Stores: []string{address}}.Wire())
+}
+
+// MetricsOff is the setting for a server that serves no metrics.
+const MetricsOff = "off"
+
+// MetricsOffset is how far above a server's own port its metrics are by default.
+const MetricsOffset = 50
+
+const loopback = "127.0.0.1"
+
+// Metrics is where a server answers monitoring.
+type Metrics struct {
+	// Address is empty for nowhere.
+	Address string
+	// Chosen is false for the default.
+	Chosen bool
+}
+
+// MetricsAt reads a missing host as loopback, where Go would take every interface.
+func MetricsAt(setting, listen string) (Metrics, error) {
+	switch setting {
+	case MetricsOff:
+		return Metrics{}, nil
+	case "":
+		_, port, err := splitAddress("listen", listen)
+		return Metrics{Address: net.JoinHostPort(loopback, strconv.Itoa(port+MetricsOffset))}, err
+	}
+	host, port, err := splitAddress("metrics", setting)
+	return Metrics{Address: net.JoinHostPort(cmp.Or(host, loopback), strconv.Itoa(port)), Chosen: true}, err
+}
+
+func splitAddress(name, address string) (host string, port int, err error) {
+	host, digits, splitErr := net.SplitHostPort(address)
+	number, parseErr := strconv.ParseUint(digits, 10, 16)
+	if splitErr != nil || parseErr != nil || number == 0 {
+		return "", 0, fmt.Errorf(`%s must be HOST:PORT or :PORT, not %.60q`, name, address)
+	}
+	return host, int(number), nil
+}
+
+// S3 is a file that says how to reach an S3 service. It converts to a bucket.Access.
+type S3 struct {
+	Endpoint  string `toml:"endpoint"`
+	Region    string `toml:"region"`
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
+}
+
+// LoadS3 reads one, which must be as closely kept as a key. With no path it gives the zero value, which suits a folder.
+func LoadS3(path string) (s S3, err error) {
+	if path == "" {
+		return s, nil
+	}
+	if err = Read(path, &s); err != nil {
+		return s, err
+	}
+	if info, err := os.Stat(path); err != nil || !closed(info) {
+		return s, cmp.Or(err, fmt.Errorf("other users have access to the secret key in %s: run chmod 600 on it", path))
+	}
+	return s, in(path, cmp.Or(required("endpoint", s.Endpoint), required("region", s.Region), required("access_key", s.AccessKey), required("secret_key", s.SecretKey)))
 }

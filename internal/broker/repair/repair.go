@@ -11,6 +11,8 @@ package repair
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -18,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -163,4 +166,20 @@ func (r *Repair) Installed(height uint64, streams control.Streams) {
 // Filed gives the streams of the broker's own checkpoint, once the stores have been offered its chapter.
 func (r *Repair) Filed(height uint64, streams control.Streams) {
 	r.cfg.Loop.Post(func() { r.skipped.add(passing{height, streams, false}) })
+}
+
+type timeLeft struct{ refill, scrub atomic.Int64 }
+
+// TimeLeft returns how long the refill and this pass of the scrub will take at their recent paces. Each is 0 if it is not advancing.
+func (t *timeLeft) TimeLeft() (refill, scrub time.Duration) {
+	return time.Duration(t.refill.Load()), time.Duration(t.scrub.Load())
+}
+
+func (r *Repair) countDown() {
+	var refill, scrub measure.Countdown
+	loop.Every(r.cfg.Loop, time.Second, func() {
+		now, u := r.cfg.Loop.Now(), r.cfg.Store.Usage()
+		r.refill.Store(int64(refill.Note(now, u.MissingBlocks)))
+		r.scrub.Store(int64(scrub.Note(now, u.Unscrubbed)))
+	})
 }

@@ -253,3 +253,31 @@ func (s *State) spend(requests []*identity.Request) {
 func (s *State) spent(r *identity.Request) bool {
 	return r.Body.GetExpires() <= s.steady || s.ofOtherHistory(r) || s.used.has(r) || s.unwelcome(r, s.time) != nil
 }
+
+// These are about the bytes that an honest commit has for each signature and each vouched
+// range, so it weighs what its size does. A share holds 512 signature checks.
+const (
+	signatureWeight = 256
+	rangeWeight     = 8
+)
+
+// commitWeight counts a commit's work where that is more than its size: each voucher takes a
+// signature check, and may have a range for each lane.
+func (s *State) commitWeight(r *identity.Request, commit *wire.Commit) int {
+	if s.firstRules() {
+		return requestSize(r)
+	}
+	return max(requestSize(r), signatureWeight+len(commit.Vouchers)*max(signatureWeight, rangeWeight*len(commit.Lanes)))
+}
+
+// Spend is the rate limit of replicated state. Each action costs some elapsed time, and
+// its author may owe up to credit. The whole state is the instant at which the debt will
+// be paid. Spend reports whether there was credit for one more.
+func Spend(paidAt *int64, elapsed int64, cost, credit time.Duration) bool {
+	next := max(*paidAt, elapsed) + int64(cost)
+	if next > elapsed+int64(credit) {
+		return false
+	}
+	*paidAt = next
+	return true
+}

@@ -139,3 +139,9 @@ func (s *State) closeStreams() {
 			StillAdmits(s.cluster, stream.holder, s.settledTime()) != nil || s.cluster.Member(stream.Member).GetBanned() || !s.cluster.Votes(stream.Member)
 	})
 }
+
+// Passed reports whether no later block can order a bundle.
+func (v Streams) Passed(ref batch.Ref) bool {
+	stream, open := v.Get(ref.Stream)
+	return v.Closed(ref.Stream) || open && ref.Number < stream.Next
+}

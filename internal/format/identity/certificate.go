@@ -9,6 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -147,4 +151,79 @@ func certifiedBy(rules Rules, ca PublicKey, der []byte) (Peer, error) {
 		return Peer{}, fmt.Errorf("certificate %s is %w", peer.Name, ErrOtherCA)
 	}
 	return peer, nil
+}
+
+func clusterURI(id proof.Hash) *url.URL {
+	return &url.URL{Scheme: "tallylog", Opaque: "cluster:" + id.String()}
+}
+
+// NamedBy reports whether a member's CA, or its former one, has the key and has signed this cluster's
+// fingerprint into its own certificate. That a configuration lists a CA shows nothing, since cards are public.
+func (c *Cluster) NamedBy(m wire.MemberID, ca PublicKey) bool {
+	i := slices.Index(c.members[m].issuers, ca)
+	if i < 0 {
+		return false
+	}
+	return slices.Contains(FingerprintsIn([][]byte{c.Member(m).Ca, c.Member(m).FormerCa}[i]), c.ID.String())
+}
+
+// FingerprintsIn returns those that a CA has signed into its own certificate.
+func FingerprintsIn(der []byte) (fingerprints []string) {
+	ca, unread := KeyOfCA(der)
+	own, err := x509.ParseCertificate(der)
+	if unread != nil || err != nil || !verifyOnce(ca, own.RawTBSCertificate, own.Signature) {
+		return nil
+	}
+	for _, u := range own.URIs {
+		if fingerprint, ok := strings.CutPrefix(u.String(), "tallylog:cluster:"); ok {
+			fingerprints = append(fingerprints, fingerprint)
+		}
+	}
+	return fingerprints
+}
+
+// Credential is a certificate with its secret key. Its fields never change, so
+// whoever shows the certificate must take it from Current.
+type Credential struct {
+	Member      wire.MemberID
+	Certificate []byte // DER
+	Signer      crypto.Signer
+	Peer        Peer
+
+	latest *atomic.Pointer[Credential] // shared with its renewals
+}
+
+// NewCredential checks that the certificate is the member's, and the signer its holder.
+func NewCredential(c *Cluster, m wire.MemberID, certificate []byte, signer crypto.Signer) (*Credential, error) {
+	peer, err := c.Authenticate(m, certificate)
+	if err != nil {
+		return nil, err
+	}
+	key, err := KeyOf(signer)
+	if err != nil {
+		return nil, err
+	}
+	if key != peer.Key {
+		return nil, errors.New("the key is not the one in the certificate")
+	}
+	cr := &Credential{m, certificate, signer, peer, new(atomic.Pointer[Credential])}
+	cr.latest.Store(cr)
+	return cr, nil
+}
+
+// Current returns the latest renewal. It is safe from any goroutine.
+func (cr *Credential) Current() *Credential { return cr.latest.Load() }
+
+// Renew makes Current return another certificate for the same key, name, roles and limits.
+func (cr *Credential) Renew(c *Cluster, certificate []byte) error {
+	next, err := NewCredential(c, cr.Member, certificate, cr.Signer)
+	if err != nil {
+		return err
+	}
+	if next.Peer.Name != cr.Peer.Name || next.Peer.Roles != cr.Peer.Roles || next.Peer.Limits != cr.Peer.Limits {
+		return errors.New("a renewed certificate must keep its name, roles and limits")
+	}
+	next.latest = cr.latest
+	cr.latest.Store(next)
+	return nil
 }

@@ -94,3 +94,9 @@ func (p Peer) HistoryDenial(group string) *wire.Refusal {
 	}
 	return p.Denial(KindGroup, group)
 }
+
+// Dictionaries are kept for ever, so all of them together have at most 1 MiB.
+const (
+	MaxDictionarySize = 16 << 10
+	MaxDictionaries   = 64
+)

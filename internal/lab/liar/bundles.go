@@ -3,12 +3,14 @@ package liar
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -183,4 +185,43 @@ func floodPulls(l *liar, told func()) {
 			return receive(f)
 		}}
 	})
+}
+
+// bundleFiles starts the names of the files that hold payloads.
+const bundleFiles = "bundles"
+
+// reportUnstored throws bundles away in place of writing them, so the broker reports what it does not hold.
+func reportUnstored(l *liar, told func()) {
+	l.Disk = forgetfulDisk{l.Disk, func() bool {
+		if !l.Active() {
+			return false
+		}
+		told()
+		return true
+	}}
+}
+
+type forgetfulDisk struct {
+	disk.FS
+	forget func() bool
+}
+
+func (d forgetfulDisk) Open(name string, mode disk.Mode) (disk.File, error) {
+	f, err := d.FS.Open(name, mode)
+	if err != nil || !strings.HasPrefix(name, bundleFiles) {
+		return f, err
+	}
+	return forgetfulFile{f, d.forget}, nil
+}
+
+type forgetfulFile struct {
+	disk.File
+	forget func() bool
+}
+
+func (f forgetfulFile) WriteAt(b []byte, offset int64) (int, error) {
+	if f.forget() {
+		return len(b), nil
+	}
+	return f.File.WriteAt(b, offset)
 }

@@ -149,3 +149,71 @@ func (c *Conn) DescribeMore(ctx context.Context, what *wire.DescribeCluster) (*w
 	result, err := c.Submit(ctx, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: what}})
 	return result.GetCluster(), err
 }
+
+// Refused returns nil for no cause.
+func Refused(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", client.ErrRefused, cause)
+}
+
+// AppliedChanges returns every change of the configuration that the cluster has recorded, oldest
+// first, and the configuration that the last of them made.
+func (c *Conn) AppliedChanges(ctx context.Context) (changes []*wire.AppliedChange, current *wire.Cluster, err error) {
+	for from := uint64(1); ; from = changes[len(changes)-1].GetAfter().GetVersion() + 1 {
+		info, err := c.DescribeMore(ctx, &wire.DescribeCluster{HistoryFrom: from})
+		if err != nil {
+			return nil, nil, err
+		}
+		changes = append(changes, info.GetHistory()...)
+		if len(info.GetHistory()) == 0 || changes[len(changes)-1].GetAfter().GetVersion() == info.GetCluster().GetVersion() {
+			return changes, info.GetCluster(), nil
+		}
+	}
+}
+
+// Producers lists those of a member's producers whose last session is later than a given one, oldest first.
+func (c *Conn) Producers(ctx context.Context, member string, after uint64) (producers []*wire.ProducerInfo, err error) {
+	if _, known := c.Cluster().MemberNamed(member); !known { // it may be new
+		if _, err := c.Describe(ctx); err != nil {
+			return nil, err
+		}
+	}
+	id, err := MemberNamed(c.Cluster(), member)
+	if err != nil {
+		return nil, err
+	}
+	for more := true; more; {
+		result, err := c.Submit(ctx, &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(id), After: after}}})
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range result.GetProducers().GetProducers() {
+			producers, after = append(producers, p), p.Session
+		}
+		more = result.GetProducers().GetMore()
+	}
+	return producers, nil
+}
+
+// AwaitBlockTime returns once a block of that time or later has been executed, so that
+// no earlier event can still come. It fails at once if ctx would end first.
+func (c *Conn) AwaitBlockTime(ctx context.Context, at time.Time) error {
+	for {
+		now, err := Await(ctx, c, func(done func(time.Time, error)) func() { return c.Core.BlockTime(TimeLeft(ctx), done) })
+		wait := at.Sub(now)
+		if err != nil || wait <= 0 {
+			return err
+		}
+		if deadline, ok := ctx.Deadline(); ok && wait > time.Until(deadline) {
+			return fmt.Errorf("%w: %w: %s is still %v away, so its offsets are not known yet",
+				client.ErrRefused, client.ErrInvalid, at.UTC().Format(time.RFC3339), wait.Round(time.Millisecond))
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		case <-c.Done():
+		}
+	}
+}

@@ -3,6 +3,8 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
@@ -152,4 +154,94 @@ func (s *Report) warn(b *Broker, now time.Time) {
 	if expires := time.Unix(0, b.CertificateExpires).UTC(); expires.Sub(now) < config.ExpiryWarning {
 		s.complain(ProblemCertificate, b.Member, "its certificate expires at %s: run tallylog cert renew", expires.Format(time.RFC3339))
 	}
+}
+
+// Awaited names the members whose brokers hold up a recovery plan. It takes the word of f+1 brokers, so that liars can blame nobody.
+func Awaited(c *identity.Cluster, statuses []*wire.BrokerStatus) (names []string) {
+	for _, seat := range c.Roster().Held() {
+		blames := func(s *wire.BrokerStatus) bool { return slices.Contains(s.GetAwaited(), uint32(seat)) }
+		if quorum.Count(statuses, blames) >= c.Witnesses() {
+			names = append(names, c.Broker(seat).GetName())
+		}
+	}
+	return names
+}
+
+// planAdvice says what to do if brokers have taken a recovery plan that has opened no era.
+func (s *Report) planAdvice(c *identity.Cluster) string {
+	var statuses []*wire.BrokerStatus
+	for _, b := range s.Brokers {
+		statuses = append(statuses, b.BrokerStatus)
+	}
+	sealed := quorum.Count(statuses, (*wire.BrokerStatus).GetSealed)
+	what := fmt.Sprintf("%d of the brokers say that they have taken a recovery plan, and vote no more until one opens an era", sealed)
+	switch awaited := Awaited(c, statuses); {
+	case sealed == 0:
+		return ""
+	case len(awaited) > 0:
+		return fmt.Sprintf("%s. They wait for %s: if that lasts, run tallylog recover plan --without %s", what, strings.Join(awaited, ", "), strings.Join(awaited, ","))
+	}
+	return what + ": if that lasts, run tallylog recover plan again"
+}
+
+// stuckAdvice speaks if an honest broker lacks a bundle that was ordered, and no honest one is known to be past that block.
+func (s *Report) stuckAdvice() string {
+	for _, b := range s.Brokers {
+		same := func(other Broker) bool { return other.StuckAt == b.StuckAt }
+		past := func(other Broker) bool { return other.Executed >= b.StuckAt }
+		if b.StuckAt > 0 && quorum.Count(s.Brokers, same) >= s.witnesses && quorum.Count(s.Brokers, past) < s.witnesses {
+			return fmt.Sprintf("the brokers cannot execute block %d, since they find one of its bundles nowhere: "+
+				"bring back any disk that may have it, or else give the block up with tallylog recover plan", b.StuckAt)
+		}
+	}
+	return ""
+}
+
+// RulesOffered returns the newest rules that f+1 brokers say they have, or else those in force.
+func (s *Report) RulesOffered() int { return s.rulesOf(s.witnesses) }
+
+// rulesOf returns the newest rules that so many brokers say they have.
+func (s *Report) rulesOf(brokers int) int {
+	var newest []int
+	for _, b := range s.Brokers {
+		newest = append(newest, int(b.NewestRules))
+	}
+	return max(s.Rules, quorum.Reached(brokers, newest))
+}
+
+// rulesInForce goes by f+1 brokers' word, since a client may not have heard of an upgrade, or of a recovery
+// that gave one up. With fewer than n-f answers, that word may be a liar's.
+func rulesInForce(cluster *identity.Cluster, answers []*wire.BrokerStatus) int {
+	var said []int
+	for _, a := range answers {
+		said = append(said, int(a.Rules))
+	}
+	rules := quorum.Reached(cluster.Witnesses(), said)
+	if quorum.Count(said, func(r int) bool { return r > 0 }) < cluster.Quorum() {
+		return max(rules, int(cluster.Rules()))
+	}
+	return rules
+}
+
+// rulesAdvice says what to upgrade, if anything. It is silent until n-f brokers have
+// later rules, so that the first members to install a release see a healthy cluster.
+func (s *Report) rulesAdvice() string {
+	if s.Rules > int(identity.NewestRules) {
+		return identity.NewestRules.Cover(identity.Rules(s.Rules)).Error()
+	}
+	offered := s.rulesOf(s.Quorum)
+	if offered == s.Rules || quorum.Count(s.Brokers, Broker.votes) < s.Quorum { // no vote could be held
+		return ""
+	}
+	var lacking []string
+	for _, b := range s.Brokers {
+		if int(b.NewestRules) < offered {
+			lacking = append(lacking, b.Member)
+		}
+	}
+	advice := fmt.Sprintf("the cluster still follows version %d of the rules, and brokers have version %d: run tallylog cluster upgrade", s.Rules, offered)
+	if lacking != nil {
+		advice += ", which will wait for " + strings.Join(lacking, ", ")
+	}
+	return advice
 }

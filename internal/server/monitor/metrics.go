@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -170,4 +171,63 @@ func (s scrape) state(f *state.Figures, cluster *identity.Cluster) {
 		group.add("group_troubled_lanes", float64(g.Troubled), "Lanes whose handler keeps failing.")
 		group.add("group_holds_retention", measure.Flag(g.Holding), "1 if its uncommitted events keep old history on the disks.")
 	}
+}
+
+// WatchMeasures takes the measures of the server's loops.
+func (m *Monitor) WatchMeasures(set *measure.Set) { m.measures.Store(set) }
+
+func (s scrape) measures(snapshot measure.Snapshot, members []*wire.Member) {
+	for stage, h := range snapshot.Stages {
+		s.of("stage", stage.String()).histogram("stage_seconds", h, "The time that events spent in one stage of their way.")
+	}
+	for _, r := range snapshot.Gauges {
+		if r.Member == measure.Whole {
+			s.add(r.Name, r.Value, r.Help)
+		} else {
+			s.of("member", members[r.Member].GetName()).add(r.Name, r.Value, r.Help)
+		}
+	}
+	for r, busy := range snapshot.Busy {
+		resource := scrape{s.to, prometheus.Labels{"kind": string(r.Kind), "name": r.Name}}
+		resource.add("busy_seconds_total", busy.Seconds(), "Time for which a loop or disk was working, a link had a backlog, or a window was used up.")
+	}
+}
+
+func (s scrape) histogram(name string, h measure.Histogram, help string) {
+	upTo, total := map[float64]uint64{}, uint64(0)
+	for bucket, n := range h.Counts[:measure.Buckets-1] {
+		total += n
+		upTo[measure.Bound(bucket).Seconds()] = total
+	}
+	s.to <- prometheus.MustNewConstHistogram(s.describe(name, help), h.Events(), h.Seconds, upTo)
+}
+
+// WatchStore takes a store that has started.
+func (m *Monitor) WatchStore(s *broker.Store) { m.store.Store(s) }
+
+// store is what a store says of itself.
+func (s scrape) store(store *broker.Store) {
+	usage := store.Folder.Usage()
+	s.space(&wire.BrokerStatus{
+		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, DiskLow: usage.Low,
+		StoredBytes: usage.Bundles, ScrubPasses: usage.ScrubPasses,
+	})
+}
+
+// stores is what a voter says of its stores.
+func (s scrape) stores(all []*wire.StoreCondition) {
+	var listed, connected float64
+	for _, c := range all {
+		store := s.of("store", c.Address)
+		isListed, isConnected := measure.Flag(c.State != wire.StoreCondition_UNLISTED), measure.Flag(c.State != wire.StoreCondition_UNREACHABLE)
+		store.add("store_listed", isListed, "1 if the member lists the store.")
+		store.add("store_connected", isConnected, "1 if the store is connected to this broker.")
+		store.add("store_slow", measure.Flag(c.State == wire.StoreCondition_SLOW), "1 if streams are moved off the store because it is slow.")
+		store.add("store_full", measure.Flag(c.State == wire.StoreCondition_FULL), "1 if the store refuses new payloads.")
+		store.add("store_stored_bytes", float64(c.StoredBytes), "Bytes that payloads take at the store.")
+		store.add("store_room_bytes", float64(c.DiskRoom), "Bytes that payloads can still take at the store.")
+		listed, connected = listed+isListed, connected+isListed*isConnected
+	}
+	s.add("stores_listed", listed, "Stores that the member lists.")
+	s.add("stores_connected", connected, "Those of them that are connected to this broker.")
 }

@@ -6,8 +6,14 @@ package monitor
 
 import (
 	"encoding/json"
+	"log/slog"
+	"net"
 	"net/http"
+	"net/http/pprof" //nolint:gosec // nothing in the product serves the default mux
+	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -19,6 +25,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/host/web"
 	"github.com/tallyway/tallylog/internal/relay"
 )
 
@@ -132,4 +139,39 @@ func reply(w http.ResponseWriter, ok bool, body any) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(w).Encode(body)
+}
+
+const (
+	scrapeTimeout = 10 * time.Second
+	maxScrapers   = 32
+)
+
+// Serve answers on a listener until stop is called.
+func (m *Monitor) Serve(listener net.Listener, log *slog.Logger) (stop func()) {
+	server := web.NewServer(m.handler, scrapeTimeout, maxScrapers)
+	server.IdleTimeout, server.ErrorLog = 5*time.Minute, slog.NewLogLogger(log.Handler(), slog.LevelWarn)
+	isProfile := func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, profilesPath) }
+	web.AdmitOwnUser(server, isProfile, "Only the server's own user may take profiles, on its own machine")
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) })
+	return func() {
+		_ = server.Close()
+		serving.Wait()
+	}
+}
+
+const profilesPath = "/debug/pprof/"
+
+// serveProfiles adds the profiles that hold only names of functions and counts. It leaves
+// out the command line, and the full dump of goroutines, which shows functions' arguments.
+func serveProfiles(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+profilesPath+"profile", pprof.Profile)
+	mux.HandleFunc("GET "+profilesPath+"trace", pprof.Trace)
+	mux.HandleFunc("GET "+profilesPath, func(w http.ResponseWriter, r *http.Request) {
+		if debug := r.FormValue("debug"); debug != "" && debug != "0" && debug != "1" {
+			http.Error(w, "debug must be 0 or 1: a full dump could show keys or payloads", http.StatusForbidden)
+			return
+		}
+		pprof.Index(w, r)
+	})
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -106,4 +107,38 @@ func poll(ctx context.Context, done func() (bool, error)) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// watchdog ends a context when a stream of answers falls silent for the timeout.
+type watchdog struct {
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (a *app) watch(ctx context.Context) (context.Context, *watchdog) {
+	w := &watchdog{timeout: a.timeout}
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	w.timer = time.AfterFunc(a.timeout, func() {
+		w.cancel(fmt.Errorf("nothing came for %v: try tallylog status, or a longer --timeout", a.timeout))
+	})
+	return w.ctx, w
+}
+
+// pause is for time spent on the output, which is not the cluster's fault.
+func (w *watchdog) pause()  { w.timer.Stop() }
+func (w *watchdog) resume() { w.timer.Reset(w.timeout) }
+
+// explain replaces an error that the context's end has caused by the reason for that.
+func (w *watchdog) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(context.Cause(w.ctx), err)
+}
+
+func (w *watchdog) close() {
+	w.pause()
+	w.cancel(nil)
 }

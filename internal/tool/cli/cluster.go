@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) cluster() *cobra.Command {
@@ -87,4 +90,122 @@ func (a *app) writingClusterFile(cmd *cobra.Command, get func(*tallylog.Client, 
 	})
 	requiredFlag(cmd, &out, "out", "the `FILE` to write or replace")
 	return cmd
+}
+
+func (a *app) clusterHistory() *cobra.Command {
+	return &cobra.Command{
+		Use: "history", Short: "List every applied change, with who proposed and approved it, and when",
+		Example: "  tallylog cluster history", Args: arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			history, err := operator.ClusterHistory(ctx, c)
+			if err != nil {
+				return err
+			}
+			if len(history) > 0 && history[0].Follows > 1 {
+				note("versions before %d were made under the first rules, which kept no history", history[0].Follows+1)
+			}
+			for _, change := range history {
+				if change.Version > change.Follows+1 {
+					note("a recovery put versions %d to %d in force again as one, so only the last one's proposer and approvers are known", change.Follows+1, change.Version)
+				}
+			}
+			return a.print(map[string]any{"changes": history}, func(t *table) {
+				t.row("VERSION", "APPLIED", "PROPOSER", "APPROVED BY", "SUBJECT", "SETTING", "CHANGE")
+				for _, change := range history {
+					for _, d := range change.Changes {
+						t.row(change.Version, change.Time, change.Proposer, change.Approvers, d.Subject, d.Setting, oldToNew(d))
+					}
+				}
+			})
+		}),
+	}
+}
+
+func (a *app) clusterDeclareLost() *cobra.Command {
+	var reason string
+	var without []string
+	cmd := &cobra.Command{
+		Use:   "declare-lost",
+		Short: "Propose to go on without the events that no broker has",
+		Long: `Propose to go on without the events that no broker has, which tallylog status lists.
+
+First try to restore one broker from a backup. Once a quorum of members have approved, no broker
+serves those offsets again. Readers are told of each, and retention and backups go on.
+
+--without names up to f members whose brokers are down, or claim events that they do not supply.
+An event that only they have is lost too.`,
+		Example: "  tallylog cluster declare-lost\n  tallylog cluster declare-lost --without bank-6",
+		Args:    arguments(0),
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			p, err := c.Admin().DeclareLost(ctx, reason, without...)
+			if err != nil {
+				return err
+			}
+			return a.printProposal(p)
+		}),
+	}
+	noteFlag(cmd, &reason)
+	cmd.Flags().StringSliceVar(&without, "without", nil, "`MEMBERS` whose brokers need not say that they lack the events")
+	return cmd
+}
+
+func (a *app) clusterUpgrade() *cobra.Command {
+	var reason string
+	var without []string
+	cmd := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Propose the newest rules that brokers have",
+		Long: `Propose the newest rules that brokers have. If they are in force already, do nothing.
+
+Once a quorum of members have approved, the rules take force as soon as every broker has them.
+From then on, older brokers, relays and clients stop until they are upgraded.
+
+--without names up to f members whose brokers are not waited for. Each of those that
+lacks the rules stops, and is one of the f faults until it is upgraded.`,
+		Example: "  tallylog cluster upgrade\n  tallylog cluster upgrade --without bank-6",
+		Args:    arguments(0),
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			// Status alone would take a cluster that is down for one with nothing newer.
+			cluster, err := c.DescribeCluster(ctx)
+			if err != nil {
+				return unwritten(err)
+			}
+			status, err := operator.Health(ctx, c)
+			if err != nil {
+				return unwritten(err)
+			}
+			if status.RulesOffered() <= status.Rules {
+				return a.print(map[string]int{"rules": status.Rules}, func(t *table) {
+					t.row(fmt.Sprintf("The cluster follows version %d of the rules, the newest that its brokers have.", status.Rules))
+				})
+			}
+			p, err := c.Admin().Upgrade(ctx, reason, status.RulesOffered(), without...)
+			if err != nil {
+				return err
+			}
+			if !identity.Rules(status.Rules).HavePrivateTopics() {
+				noteRestricted(cluster)
+			}
+			return a.printProposal(p)
+		}),
+	}
+	noteFlag(cmd, &reason)
+	cmd.Flags().StringSliceVar(&without, "without", nil, "`MEMBERS` whose brokers are not waited for")
+	return cmd
+}
+
+// upgradeDev returns once a development cluster follows the newest rules.
+func upgradeDev(ctx context.Context, c *tallylog.Client) error {
+	status, err := operator.Health(ctx, c)
+	if err != nil || status.Rules == tallylog.NewestRules {
+		return err
+	}
+	note("upgrading the cluster from version %d of the rules to version %d", status.Rules, tallylog.NewestRules)
+	if _, err := c.Admin().Upgrade(ctx, "by tallylog dev", tallylog.NewestRules); err != nil {
+		return err
+	}
+	return poll(ctx, func() (bool, error) {
+		status, err := operator.Health(ctx, c)
+		return status.Rules == tallylog.NewestRules, err
+	})
 }

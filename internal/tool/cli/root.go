@@ -5,15 +5,22 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/release"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/decimal"
 )
 
@@ -84,5 +91,100 @@ func helpSection(root *cobra.Command, title string, commands ...*cobra.Command) 
 	for _, cmd := range commands {
 		cmd.GroupID = title
 		root.AddCommand(cmd)
+	}
+}
+
+type versionView struct {
+	Version       string `json:"version"`
+	Go            string `json:"go"`
+	Platform      string `json:"platform"`
+	NewestRules   int    `json:"newest_rules"`
+	Wire          string `json:"wire_format"`
+	DiskFormat    int    `json:"disk_format"`
+	ClusterFormat int    `json:"cluster_file_format"`
+}
+
+func (a *app) version() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Show the build, and the versions of its rules and formats",
+		Example: "  tallylog version --json",
+		Args:    arguments(0),
+		RunE: a.local(func([]string) error {
+			v := versionView{
+				release.Version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH,
+				tallylog.NewestRules, channel.Request.Name, datadir.Format, config.ClusterFormat,
+			}
+			return a.print(v, func(t *table) {
+				t.row("tallylog", v.Version)
+				t.row("built with", v.Go+" for "+v.Platform)
+				t.row("newest rules", v.NewestRules)
+				t.row("wire format", v.Wire)
+				t.row("disk format", v.DiskFormat)
+				t.row("cluster file format", v.ClusterFormat)
+			})
+		}),
+	}
+}
+
+// parent is a command that only holds others. Left to cobra, a misspelt one among
+// them would print the help and succeed.
+func parent(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short, Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return cmd.Help()
+			}
+			return unknownCommand(cmd, args[0])
+		},
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+func unknownCommand(parent *cobra.Command, name string) error {
+	parent.SuggestionsMinimumDistance = 2
+	if near := parent.SuggestionsFor(name); len(near) > 0 {
+		return fmt.Errorf("unknown command %q: did you mean %q?", name, near[0])
+	}
+	return fmt.Errorf("unknown command %q", name)
+}
+
+// action is the body of a command.
+type action func(ctx context.Context, args []string) error
+
+func (a *app) run(do action) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		a.started = true
+		err := do(cmd.Context(), args)
+		if calledOff(cmd.Context(), err) {
+			return errInterrupted
+		}
+		return err
+	}
+}
+
+// local is for commands that only read and write files, so any failure is the input's unless it has a code.
+func (a *app) local(do func(args []string) error) func(*cobra.Command, []string) error {
+	return a.run(func(_ context.Context, args []string) error {
+		err := do(args)
+		if _, chosen := errors.AsType[exitError](err); chosen {
+			return err
+		}
+		return badInput(err)
+	})
+}
+
+// arguments is cobra.ExactArgs with a message that shows what is wanted.
+func arguments(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) == n:
+			return nil
+		case len(args) > n && cmd.HasSubCommands():
+			return unknownCommand(cmd, args[0])
+		}
+		return fmt.Errorf("usage: %s", cmd.UseLine())
 	}
 }

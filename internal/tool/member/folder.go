@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // Names of the files in a member's folder.
@@ -138,4 +139,31 @@ func (f *Folder) keepSignature(fingerprint proof.Hash, signed config.Signature) 
 		return fmt.Errorf("%s has signed this draft before, and the signature is in %s. If the cluster was founded then, never found it again from this draft: get a new one from setup assemble", f.Card.Name, path)
 	}
 	return err
+}
+
+// originFile shows that a member's folder is the one in which its keys were made, and no copy.
+// It lists the clusters for which that folder has made a vote log.
+const originFile = "origin"
+
+// createOrigin is for a folder whose broker's key has just been made.
+func createOrigin(folder string) error {
+	dir, err := disk.ShareDir(folder)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(disk.CreateStamped(dir, dir.Birth, originFile), dir.Close())
+}
+
+// SpendOrigin returns true at most once for a cluster, and only in the very folder that Create made.
+func SpendOrigin(folder string, cluster proof.Hash) (bool, error) {
+	dir, err := disk.ShareDir(folder)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = dir.Close() }()
+	spent, original, err := disk.Stamped(dir, dir.Birth, originFile)
+	if !original || bytes.Contains(spent, cluster[:]) {
+		return false, err
+	}
+	return true, disk.Stamp(dir, dir.Birth, originFile, append(spent, cluster[:]...))
 }

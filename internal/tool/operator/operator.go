@@ -4,8 +4,16 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 )
@@ -23,4 +31,79 @@ func PeekTopic(ctx context.Context, client *tallylog.Client, name string) (lanes
 		lanes = append(lanes, tallylog.LaneRange{Lane: lane, Start: o.Lanes.GetTopic().Starts[lane], End: end})
 	}
 	return lanes, err
+}
+
+// ReachRelay dials a relay as a producer would, and hangs up. It returns nil if a relay
+// of that member answers at that address. It needs no role.
+func ReachRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) error {
+	c := blocking.Of(client)
+	member, err := blocking.MemberNamed(c.Cluster(), relay.Member)
+	if err != nil {
+		return err
+	}
+	return reach(ctx, c, channel.Produce, transport.Target{Member: member, Address: relay.Address})
+}
+
+// ReachStore is like ReachRelay, and dials one of a member's stores as a consumer would.
+// It fails with ErrNotFound, and dials nothing, if the cluster does not list the address.
+func ReachStore(ctx context.Context, client *tallylog.Client, member, address string) error {
+	c := blocking.Of(client)
+	cluster := c.Cluster()
+	id, err := blocking.MemberNamed(cluster, member)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(cluster.Stores(id), address) {
+		return fmt.Errorf("store %q of %s %w in the configuration", address, member, tallylog.ErrNotFound)
+	}
+	return reach(ctx, c, delivery.Channel, transport.Target{Member: id, Address: address})
+}
+
+func reach(ctx context.Context, c *blocking.Conn, ch transport.Channel, target transport.Target) error {
+	_, err := c.Greet(ctx, ch, target)
+	// A server turns away callers without the channel's role, but only once it has shown who it is.
+	if errors.Is(err, transport.ErrUnwelcome) && !c.Core.Credential.Peer.Roles.Has(ch.Callers) {
+		return nil
+	}
+	return err
+}
+
+// RetentionLimit names one of a topic's two limits.
+type RetentionLimit string
+
+// The limits.
+const (
+	RetentionAge   RetentionLimit = "retention_age"
+	RetentionBytes RetentionLimit = "retention_bytes"
+)
+
+// TopicRetention is how a topic stands against its limits.
+type TopicRetention struct {
+	// Age is the topic's own, or else the cluster's.
+	Age tallylog.Duration `json:"age"`
+	// KeptBytes is what the topic takes on each broker's disk, with its index and ledger.
+	KeptBytes uint64 `json:"kept_bytes"`
+	// LimitBytes is the topic's own size, or else the most that it may now take of the cluster's.
+	LimitBytes uint64 `json:"limit_bytes"`
+	// RemovedBy is the limit that last removed events. It is empty if none has.
+	RemovedBy RetentionLimit `json:"removed_by"`
+	// HeldLane is the first lane with expired events that a group has not committed, if
+	// there is one. The topic then keeps more than its limits.
+	HeldLane *uint32 `json:"held_lane"`
+}
+
+// Retention says how a topic stands against its limits. It returns nil for a cluster that
+// is still under the first version of the rules, in which all topics are kept as one.
+func Retention(ctx context.Context, client *tallylog.Client, name string) (*TopicRetention, error) {
+	o, err := blocking.Of(client).CurrentOutline(ctx, name)
+	r := o.Lanes.GetTopic().GetRetention()
+	if r == nil {
+		return nil, err
+	}
+	return &TopicRetention{tallylog.Duration{Duration: time.Duration(r.Age)}, r.KeptBytes, r.LimitBytes, RetentionLimit(wire.LimitName(r.RemovedBy)), r.HeldLane}, nil
+}
+
+// Archived reports whether a topic lists archives, as far as the client knows.
+func Archived(client *tallylog.Client, name string) bool {
+	return len(blocking.Of(client).Cluster().TopicNamed(name).GetArchives()) > 0
 }

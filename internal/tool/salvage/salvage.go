@@ -8,14 +8,17 @@ package salvage
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/packed"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -159,4 +162,57 @@ func (h *History) nameOf(f *datadir.View) string {
 		return "a backup"
 	}
 	return h.known.Member(f.Label.Member).GetName()
+}
+
+// GivenUp calls each once for every batch in the bundles that brokers set aside after a recovery. Nothing proves
+// that such a batch was permitted or ordered, or that its producer did not send it again.
+func (h *History) GivenUp(each func(*batch.Batch) error) error {
+	holders := map[string][]*datadir.View{}
+	for _, f := range h.folders {
+		names, err := f.GivenUp()
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			holders[name] = append(holders[name], f)
+		}
+	}
+	seen := map[proof.Hash]bool{}
+	for _, name := range slices.Sorted(maps.Keys(holders)) {
+		for _, f := range holders[name] {
+			bundle, err := f.ReadGivenUp(name)
+			if err != nil {
+				h.doubt("the file %s of %s cannot be read: %v", name, h.nameOf(f), err)
+				continue
+			}
+			for i := range bundle.Batches {
+				if b := &bundle.Batches[i]; !seen[b.Hash] {
+					if seen[b.Hash], err = true, each(b); err != nil {
+						return err
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// doubtLostVotes tells of blocks that may have been decided, though no vote log shows them any more.
+func (h *History) doubtLostVotes() {
+	whole := slices.DeleteFunc(slices.Clone(h.folders), func(f *datadir.View) bool { return f.Votes.MustRejoin() && f.Manifest == nil })
+	if len(whole) == 0 {
+		h.doubt("every folder's vote log is old or has lost records, so any events after block %d are left out", h.Height)
+		return
+	}
+	// A whole log may be a laggard's, but then a member that went further still has the bundles.
+	for _, f := range slices.Concat(h.folders, h.stores) {
+		doubted := !f.Label.IsStore() && f.Latest().Height > h.Height // for its checkpoint
+		if !doubted && f.Manifest == nil && !anyOf(whole, f.Label.Member) && slices.ContainsFunc(f.Loose(), h.unordered) {
+			h.doubt("%s holds events that no block up to %d orders, and its vote log is old, damaged or not given, so they are left out", h.nameOf(f), h.Height)
+		}
+	}
+}
+
+func (h *History) unordered(ref batch.Ref) bool {
+	return !h.ordering.Streams().Passed(ref) && h.mayHaveEvents(ref)
 }
