@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -22,98 +23,100 @@ func NextPart(down *wire.FeedDown) *wire.FeedPart {
 	return &wire.FeedPart{Path: &wire.Path{}}
 }
 
-// Encode is wire.Marshal in a third of the time.
-func Encode(down *wire.FeedDown) []byte {
-	parts, size := down.Parts, 256
-	for _, p := range parts {
-		size += 160 + len(p.Path.GetSiblings()) + len(p.Origins) + len(p.Heights)
-	}
-	down.Parts = nil
-	b, _ := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, size), down) // fails only on text, and a delivery has none
-	down.Parts = parts
-	for _, p := range parts {
-		path := appendBytes(appendNumber(make([]byte, 0, 512), 1, p.Path.GetTurns()), 2, p.Path.GetSiblings())
-		fields := appendNumber(appendNumber(make([]byte, 0, 768), 1, uint64(p.Lane)), 2, p.Subscription)
-		fields = appendBytes(appendNumber(appendBytes(fields, 3, p.Before), 4, p.End), 5, p.Chain)
-		fields = appendBytes(appendNumber(appendBytes(fields, 6, path), 7, p.Cost), 9, p.Seal)
-		length := len(fields) + 2 + protowire.SizeBytes(len(p.Origins)) + protowire.SizeBytes(len(p.Heights))
-		b = protowire.AppendVarint(protowire.AppendTag(b, 5, protowire.BytesType), uint64(length))
-		b = appendBytes(appendBytes(append(b, fields...), 8, p.Origins), 10, p.Heights)
-	}
-	return b
-}
-
-func appendNumber(b []byte, field byte, n uint64) []byte {
-	return protowire.AppendVarint(append(b, field<<3), n)
-}
-
-func appendBytes(b []byte, field byte, bytes []byte) []byte {
-	return protowire.AppendBytes(append(b, field<<3|byte(lengthTag)), bytes)
-}
-
-// Decode is wire.Decode without its eight allocations for each part. It uses down's parts again, and leaves their bytes in head.
+// Decode is wire.Decode without its twenty allocations. It uses down's parts again, and leaves their bytes in head.
 func Decode(head []byte, down *wire.FeedDown) error {
-	others := make([]byte, 0, 192)
-	for down.Parts = down.Parts[:0]; len(head) > 0; {
-		f := cutField(head)
-		switch {
-		case f.size <= 0, len(down.Parts) > FrameParts:
-			return errMalformed
-		case f.tag == 5<<3|lengthTag:
-			p := NextPart(down)
-			*p, *p.Path = wire.FeedPart{Path: p.Path}, wire.Path{}
-			if down.Parts = append(down.Parts, p); !decodePart(f.bytes, 0, p) {
-				return errMalformed
-			}
-		default:
-			others = append(others, head[:f.size]...)
-		}
-		head = head[f.size:]
-	}
-	parts := down.Parts
-	err := wire.DecodeAtMost(downFields, others, down)
-	if down.Parts = parts; len(parts)+len(down.Notices) > FrameParts {
+	*down = wire.FeedDown{Parts: down.Parts[:0]}
+	d := decoder{down: down}
+	if !d.read(head, 0) {
 		return errMalformed
 	}
-	return err
+	if len(d.rare) > 0 {
+		var rare wire.FeedDown
+		if err := wire.DecodeAtMost(downFields, d.rare, &rare); err != nil {
+			return err
+		}
+		proto.Merge(down, &rare)
+	}
+	if len(down.Parts)+len(down.Notices) > FrameParts {
+		return errMalformed
+	}
+	return nil
 }
 
-// A tag is a field's number and its kind. inPath sets those of a part's path apart from its own.
-const lengthTag, inPath = uint64(protowire.BytesType), 1 << 40
+type decoder struct {
+	down *wire.FeedDown
+	part *wire.FeedPart // the latest
+	rare []byte         // the fields that are left to the library
+}
 
-func decodePart(b []byte, within uint64, p *wire.FeedPart) bool {
+// A tag is a field's number and its kind. The rest set the tags of inner messages apart.
+const lengthTag, inRoot, inPart, inPath = uint64(protowire.BytesType), 1 << 40, 2 << 40, 3 << 40
+
+func (d *decoder) read(b []byte, within uint64) bool {
 	for len(b) > 0 {
 		f := cutField(b)
+		sound := f.size > 0
 		switch within | f.tag {
 		case 1 << 3:
-			p.Lane = uint32(f.number)
-		case 2 << 3:
-			p.Subscription = f.number
-		case 3<<3 | lengthTag:
-			p.Before = f.bytes
+			d.down.Height = f.number
 		case 4 << 3:
-			p.End = f.number
+			d.down.OnDemand = f.number != 0
+		case 8 << 3:
+			d.down.Latest = f.number != 0
+		case 9 << 3:
+			d.down.Sent = int64(f.number)
+		case 3<<3 | lengthTag:
+			d.down.Root = cmp.Or(d.down.Root, &wire.Signed{})
+			sound = d.read(slices.Clone(f.bytes), inRoot) && len(f.bytes) <= 2*maxRootSize
 		case 5<<3 | lengthTag:
-			p.Chain = f.bytes
-		case 7 << 3:
-			p.Cost = f.number
-		case 8<<3 | lengthTag:
-			p.Origins = f.bytes
-		case 9<<3 | lengthTag:
-			p.Seal = f.bytes
-		case 10<<3 | lengthTag:
-			p.Heights = f.bytes
-		case inPath | 1<<3:
-			p.Path.Turns = f.number
-		case inPath | 2<<3 | lengthTag:
-			p.Path.Siblings = f.bytes
+			d.part = NextPart(d.down)
+			*d.part, *d.part.Path, d.down.Parts = wire.FeedPart{Path: d.part.Path}, wire.Path{}, append(d.down.Parts, d.part)
+			sound = d.read(f.bytes, inPart) && len(d.down.Parts) <= FrameParts
+		case inPart | 6<<3 | lengthTag:
+			sound = d.read(f.bytes, inPath)
+		default:
+			if d.set(within, &f); within == 0 {
+				d.rare = append(d.rare, b[:f.size]...)
+			}
 		}
-		if f.size <= 0 || within|f.tag == 6<<3|lengthTag && !decodePart(f.bytes, inPath, p) {
+		if b = b[f.size:]; !sound {
 			return false
 		}
-		b = b[f.size:]
 	}
 	return true
+}
+
+func (d *decoder) set(within uint64, f *field) {
+	switch root, p := d.down.Root, d.part; within | f.tag {
+	case inRoot | 1<<3:
+		root.Broker = uint32(f.number)
+	case inRoot | 2<<3 | lengthTag:
+		root.Body = f.bytes
+	case inRoot | 3<<3 | lengthTag:
+		root.Signature = f.bytes
+	case inPart | 1<<3:
+		p.Lane = uint32(f.number)
+	case inPart | 2<<3:
+		p.Subscription = f.number
+	case inPart | 3<<3 | lengthTag:
+		p.Before = f.bytes
+	case inPart | 4<<3:
+		p.End = f.number
+	case inPart | 5<<3 | lengthTag:
+		p.Chain = f.bytes
+	case inPart | 7<<3:
+		p.Cost = f.number
+	case inPart | 8<<3 | lengthTag:
+		p.Origins = f.bytes
+	case inPart | 9<<3 | lengthTag:
+		p.Seal = f.bytes
+	case inPart | 10<<3 | lengthTag:
+		p.Heights = f.bytes
+	case inPath | 1<<3:
+		p.Path.Turns = f.number
+	case inPath | 2<<3 | lengthTag:
+		p.Path.Siblings = f.bytes
+	}
 }
 
 // field has no size if it is malformed.

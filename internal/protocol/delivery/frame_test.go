@@ -27,10 +27,11 @@ func fill(m protoreflect.Message) {
 	}
 }
 
-func FuzzFramesAreReadAndWrittenAsByTheLibrary(f *testing.F) {
-	part := &wire.FeedPart{}
+func FuzzFramesAreReadAsByTheLibrary(f *testing.F) {
+	part, root := &wire.FeedPart{}, &wire.Signed{}
+	fill(root.ProtoReflect())
 	fill(part.ProtoReflect())
-	full := wire.Encode(&wire.FeedDown{Height: 7, Root: &wire.Signed{Body: []byte("root")}, Parts: []*wire.FeedPart{part, part}, Notices: []*wire.FeedNotice{{Lane: 3}}})
+	full := wire.Encode(&wire.FeedDown{Height: 7, OnDemand: true, Latest: true, Sent: -1, Root: root, Parts: []*wire.FeedPart{part, part}, Notices: []*wire.FeedNotice{{Lane: 3}}})
 	for n := range len(full) + 1 {
 		f.Add(full[:n])
 	}
@@ -40,14 +41,13 @@ func FuzzFramesAreReadAndWrittenAsByTheLibrary(f *testing.F) {
 	f.Fuzz(func(t *testing.T, head []byte) {
 		got, want := &wire.FeedDown{}, &wire.FeedDown{}
 		sound := wire.Decode(head, want) == nil && len(want.Parts)+len(want.Notices) <= FrameParts
+		size := proto.Size(want) // the rest is padding, which a root may not have
 		for _, p := range want.Parts {
 			p.Path = cmp.Or(p.Path, &wire.Path{})
 		}
 		switch err := cmp.Or(Decode(full, got), Decode(head, got)); {
-		case err == nil && (!sound || !proto.Equal(got, want)), err != nil && sound && len(head) < downFields:
+		case err == nil && (!sound || !proto.Equal(got, want)), err != nil && sound && len(head) < downFields && proto.Size(want.Root)+len(head)-size <= 2*maxRootSize:
 			t.Fatalf("got %v, %v, and the library %v, %v", got, err, want, sound)
-		case err == nil && (wire.Decode(Encode(got), want) != nil || !proto.Equal(got, want)):
-			t.Fatalf("%v was written as %v", got, want)
 		}
 	})
 }

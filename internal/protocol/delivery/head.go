@@ -57,11 +57,17 @@ func OpenRoot(c *identity.Cluster, signed *wire.Signed, onDemand bool) (proof.Ha
 
 // TreeOf is OpenRoot without the check.
 func TreeOf(signed *wire.Signed) (proof.Hash, error) {
-	var root wire.Root
-	if len(signed.GetBody()) > maxRootSize || len(signed.GetSignature()) > ed25519.SignatureSize || wire.Decode(signed.GetBody(), &root) != nil || len(root.Tree) != proof.Size {
+	var tree []byte
+	b := signed.GetBody()
+	for f := cutField(b); f.size > 0 && len(b) <= maxRootSize; f = cutField(b) {
+		if b = b[f.size:]; f.tag == 3<<3|lengthTag {
+			tree = f.bytes
+		}
+	}
+	if len(b) > 0 || len(tree) != proof.Size || len(signed.GetSignature()) > ed25519.SignatureSize {
 		return proof.Hash{}, errors.New("malformed root")
 	}
-	return proof.Hash(root.Tree), nil
+	return proof.Hash(tree), nil
 }
 
 // HeadUnder returns the head with an untrusted end and chain, if path leads from it to the root.
