@@ -14,6 +14,9 @@ import (
 // Past these, a beat's batches fill several bundles anyway, and would only queue if they came at once.
 const maxInStep, maxLoadInStep = 64, 3 * bundleBytes
 
+// jitter is how far apart punctual batches can come, since timers alone are up to a millisecond late.
+const jitter = 2500 * time.Microsecond
+
 // beat is the rhythm of a relay's steady producers.
 type beat struct {
 	every  time.Duration
@@ -52,12 +55,12 @@ func (b *beat) note(now time.Time, load float64) {
 }
 
 // wait returns how long a small bundle is held, given what is left of the gap since the last.
-// A late producer holds up the others for a quarter of a beat at most.
+// A late producer holds up the others for a quarter of a beat at most, or for jitter.
 func (b *beat) wait(now, lastSent time.Time, gap time.Duration) time.Duration {
 	switch {
 	case !b.inStep():
 	case b.came < b.steady:
-		return max(gap-now.Sub(lastSent), b.every/4-now.Sub(b.began))
+		return max(gap-now.Sub(lastSent), max(b.every/4, jitter)-now.Sub(b.began))
 	case now.Sub(b.began) < b.every/2:
 		gap = credit.MinGap
 	}

@@ -20,10 +20,17 @@ type beat struct {
 }
 
 func (b *beat) follow(m *wire.ToProducer, arrived time.Time) {
-	b.every, b.at = min(max(time.Duration(m.Beat), 0), credit.MaxBeat), time.Time{}
+	var at time.Time
 	if m.NextBeat > 0 {
-		b.at = arrived.Add(min(time.Duration(m.NextBeat), credit.MaxBeat))
+		at = arrived.Add(min(time.Duration(m.NextBeat), credit.MaxBeat))
 	}
+	// A message can be late but never early, so a later beat is believed only by degrees.
+	if b.every > 0 && !b.at.IsZero() && at.After(b.at) {
+		if late := at.Sub(b.at) % b.every; late < b.every/2 {
+			at = at.Add(-late * 3 / 4)
+		}
+	}
+	b.every, b.at = min(max(time.Duration(m.Beat), 0), credit.MaxBeat), at
 }
 
 // gap returns the time to leave after a batch that was sealed then, given the relay's pace.

@@ -1,18 +1,20 @@
 package producer_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 	"github.com/tallyway/tallylog/internal/relay"
 )
 
 // inStep opens nine producers at one relay, and loads them until they have its beat.
-func inStep(t *testing.T) (*brokertest.Cluster, *relay.Relay, []*sender) {
+func inStep(t *testing.T, edits ...func(*wire.ToProducer)) (*brokertest.Cluster, *relay.Relay, []*sender) {
 	c := start(t)
 	host, process := c.Client(1, identity.Relay)
 	r := relay.Start(relay.Config{Client: host, Advertise: process.Machine.Address, Log: process.Log})
@@ -20,7 +22,7 @@ func inStep(t *testing.T) (*brokertest.Cluster, *relay.Relay, []*sender) {
 	slowDisks(c, 2*time.Millisecond)
 	var senders []*sender
 	for lane := range uint32(9) {
-		senders = append(senders, open(t, c, 1, ""))
+		senders = append(senders, open(t, c, 1, "", edits...))
 		senders[lane].lane = lane
 		load(c, 35*time.Millisecond, senders...)
 	}
@@ -38,6 +40,19 @@ func TestOneBundleTakesABatchOfEachSteadyProducer(t *testing.T) {
 	}
 	for _, s := range senders {
 		s.expectAllOnceInOrder()
+	}
+}
+
+func TestProducersKeepInStepThoughWordOfTheBeatIsOftenLate(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	c, r, senders := inStep(t, func(m *wire.ToProducer) {
+		if m.NextBeat > 0 && random.IntN(5) == 0 {
+			m.NextBeat = (m.NextBeat+m.Beat/3)%m.Beat + 1
+		}
+	})
+	before := r.Figures().Bundles
+	if load(c, 100*credit.Beat(len(senders), 0), senders...); r.Figures().Bundles-before > 110 {
+		t.Errorf("100 beats had %d bundles", r.Figures().Bundles-before)
 	}
 }
 
