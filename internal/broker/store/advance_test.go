@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/link/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
@@ -105,5 +107,30 @@ func TestOneAdvanceHasEachNumberWrittenOnce(t *testing.T) {
 	}
 	if loose := h.stores[0].disk.Loose(); len(loose) != 2 {
 		t.Fatalf("keeping one bundle had %d written under the next number", len(loose)-1)
+	}
+}
+
+func TestOrdersForASteadyStreamShareFramesAndDelayNoBundle(t *testing.T) {
+	h := newHesitant(t)
+	s, v := h.stores[0], h.voter
+	frames := func() int {
+		return s.Usage.With(simhost.Party{Channel: storelink.ControlChannel.Name, Member: self}).Frames
+	}
+	before, synced := frames(), uint64(0)
+	v.answer = func(at payloads.ID, b *batch.Bundle) {
+		v.Keep(v.Loop, at, 1, b, func(err error) {
+			if err == nil && s.disk.Has(b.Ref) {
+				synced++
+			}
+		})
+	}
+	for number := uint64(1); number <= 200; number++ {
+		h.from.conn.Send(nil, h.bundle(number, 100).Bytes)
+		if h.RunFor(2 * time.Millisecond); synced+1 < number {
+			t.Fatalf("%d of %d bundles are synced", synced, number)
+		}
+	}
+	if sent := frames() - before; sent < 25 || sent > 60 {
+		t.Errorf("200 bundles took %d frames from the voter", sent)
 	}
 }

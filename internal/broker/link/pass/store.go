@@ -73,9 +73,9 @@ type waiting struct {
 	ahead bool
 }
 
-// costOf is about what a parsed bundle takes in memory.
-func costOf(b *batch.Bundle) int {
-	return len(b.Bytes) + bundleCost + b.EventCount()*int(unsafe.Sizeof(batch.Item{})+unsafe.Sizeof(batch.Payload{}))
+// CostOf is about what a parsed bundle takes in memory.
+func CostOf(b *batch.Bundle) int {
+	return b.Size() + bundleCost + b.EventCount()*int(unsafe.Sizeof(batch.Item{})+unsafe.Sizeof(batch.Payload{}))
 }
 
 // passage is a relay's connection, and its twin to the voter.
@@ -157,7 +157,7 @@ func (p *Passer) Skipped(from wire.MemberID, ref batch.Ref) {
 	m := p.member(from)
 	if w, found := m.answer(ref); found {
 		if w.from.advance = (advance{}); w.ahead {
-			m.chargeUnkept(p.cfg.Loop.Now(), costOf(w.Bundle))
+			m.chargeUnkept(p.cfg.Loop.Now(), CostOf(w.Bundle))
 		}
 	}
 }
@@ -173,7 +173,7 @@ func (m *member) answer(ref batch.Ref) (w waiting, found bool) {
 		i--
 	}
 	w = all[i]
-	w.from.count(-costOf(w.Bundle))
+	w.from.count(-CostOf(w.Bundle))
 	m.set(ref, slices.Delete(all, i, i+1))
 	return w, true
 }
@@ -247,7 +247,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	loop.PostLazily(l, func() { p.chargeChecks(g.member, checks) })
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
-		g.count(costOf(b))
+		g.count(CostOf(b))
 		g.voter.Send(f.Head, manifest)
 		ahead := g.advance.admits(b) && g.member.mayWriteAhead(l.Now())
 		if g.member.waiting[ref] = append(g.member.waiting[ref], waiting{b, g, ahead}); ahead {
