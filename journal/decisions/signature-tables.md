@@ -53,3 +53,19 @@ Runs of 11 s on a quiet 32-core machine, in turn, each on top of the change to [
 | µs | 598, 605, 597 | 589, 593, 593 |
 
 The pace of that build spent part of the saving on more blocks. In a running cluster a fifth of a check goes on fetching the table's rows, which are rarely in a cache.
+
+## Eight at once, which was taken out
+
+With tables, checks still took 1.23 of 10.7 cores in a profile of the clearing scenario at 60,000 events/s. AVX-512 IFMA multiplies eight pairs of the field's elements in about the time of one. Each lane summed one signature, or with four signatures or fewer, some of one's combs. Three routines were in assembly, and the formulas stayed in Go. A test compared the routines with plain numbers at the limits of their limbs.
+
+| µs for each signature, warm, on a crowded EPYC | Alone | Among three | Among eight |
+|---|---|---|---|
+| Before | 12.7 to 15.7 | Not measured | 8.7 to 12.2 |
+| Four combs, shared out among the lanes (`0520c925`) | 9.3 to 10.3 | 5.0 | 3.5 |
+| Sixteen smaller combs, and one signature at a time | 6.7 | Not measured | 5.2 |
+
+The last reads 80 rows of its tables and not 56, and in a running cluster those are misses of the cache. An inversion by a binary GCD took 2.0 µs against 2.8, which was not worth its lines.
+
+By those figures it would save about 5% of the clearing scenario, which was not timed. It went because the project gets its speed in Go and on well-kept libraries, and because brokers on different processors would have checked by different code. Our separate machines had no AVX-512 anyway. A quicker choice of rows, which came with it, showed no gain by itself in three noisy pairs. What stays is that a proof's f+1 roots are checked together, and share one inversion.
+
+Each client also spent about 3 ms on slow checks just as its load began, and a broker checked a worker's commits slowly for twelve seconds. The first 1,024 keys now get tables at their second signature, which a hostile member can turn into 0.2 s of work once. That was not timed by itself.

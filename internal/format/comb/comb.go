@@ -18,8 +18,8 @@ import (
 
 // A key's table takes 24 KB, and the base point's 192 KB. A check takes 56 additions and 15 doublings.
 var (
-	keyShape  = shape{teeth: 8, rounds: maxRounds}
-	baseShape = shape{teeth: 11, rounds: 12}
+	keyShape  = shape{teeth: 8, combs: 2, rounds: 16}
+	baseShape = shape{teeth: 11, combs: 2, rounds: 12}
 
 	base = sync.OnceValue(func() *table {
 		b, _ := decode(*curve.ED25519_BASEPOINT_COMPRESSED)
@@ -50,14 +50,12 @@ type Claim struct {
 
 // Confirm reports whether all the claims are confirmed. They share one inversion, and nothing is left to chance.
 func Confirm(claims []Claim) bool {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	sums := &w.sums
+	var sums [16]point
 	for len(claims) > 0 {
 		some := claims[:min(len(claims), len(sums))]
 		claims = claims[len(some):]
-		for i := 0; i < len(some); i += width {
-			if !w.sum(some[i:min(i+width, len(some))], sums[i:]) {
+		for i, c := range some {
+			if !c.sum(&sums[i]) {
 				return false
 			}
 		}
@@ -71,34 +69,8 @@ func Confirm(claims []Claim) bool {
 	return true
 }
 
-// width is how many signatures are summed at once.
-const width = 8
-
-// workspace would otherwise grow the stack of each connection's reader.
-type workspace struct {
-	sums  [4 * width]point
-	terms [width]terms
-}
-
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
-
-// sum finds the points that signatures' first halves should encode. It returns false if one is malformed.
-func (w *workspace) sum(claims []Claim, sums []point) bool {
-	all := w.terms[:len(claims)]
-	for i, c := range claims {
-		if !c.choose(&all[i]) {
-			return false
-		}
-	}
-	if wide {
-		sumWide(all, sums)
-	} else {
-		sumNarrow(all, sums)
-	}
-	return true
-}
-
-func (c Claim) choose(into *terms) bool {
+// sum finds the point that the signature's first half should encode. It returns false for a malformed one.
+func (c Claim) sum(into *point) bool {
 	if len(c.Signature) != ed25519.SignatureSize || !scalar.ScMinimalVartime(c.Signature[32:]) {
 		return false
 	}
@@ -107,12 +79,15 @@ func (c Claim) choose(into *terms) bool {
 	var s, challenge scalar.Scalar
 	_, _ = s.SetBits(c.Signature[32:])
 	_, _ = challenge.SetBytesModOrderWide(digest[:])
-	into.negative = 0x3333_3333_3333_3333 // the key's multiple is subtracted
-	for i := baseShape.rounds * allCombs; i < len(into.sums); i++ {
-		into.sums[i] = nothing
+	var ofBase, ofKey terms
+	base().choose(&s, &ofBase)
+	c.Key.table.choose(&challenge, &ofKey)
+	*into = neutral
+	for round := keyShape.rounds - 1; ; round-- {
+		ofBase.addRound(into, baseShape, round, false)
+		if ofKey.addRound(into, keyShape, round, true); round == 0 {
+			return true
+		}
+		into.double()
 	}
-	c.Key.table.choose(&challenge, into, 0)
-	base().choose(&s, into, combs)
-	prefetch(into.sums[:])
-	return true
 }

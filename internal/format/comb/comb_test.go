@@ -16,10 +16,8 @@ func signerOf(seed []byte) (ed25519.PrivateKey, *Key) {
 
 func TestHonestSignaturesAreConfirmedUnlessOneBitOfOneIsChanged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		defer func(has bool) { wide = has }(wide)
-		wide = rapid.Bool().Draw(t, "wide") && wide
 		var claims []Claim
-		for range rapid.IntRange(1, 40).Draw(t, "signatures") {
+		for range rapid.IntRange(1, 20).Draw(t, "signatures") {
 			signer, key := signerOf(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "seed"))
 			message := rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "message")
 			claims = append(claims, Claim{key, message, ed25519.Sign(signer, message)})
@@ -45,7 +43,6 @@ func BenchmarkCheck(b *testing.B) {
 	for name, f := range map[string]func(){
 		"table":   func() { NewKey(key.encoded) },
 		"one":     func() { Confirm(claims[:1]) },
-		"three":   func() { Confirm(claims[:3]) },
 		"eight":   func() { Confirm(claims) },
 		"library": func() { voi.VerifyExpanded(expanded, message, signature) },
 		"sign":    func() { voi.Sign(voi.PrivateKey(signer), message) },

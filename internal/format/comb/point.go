@@ -5,17 +5,12 @@ import fp "github.com/cloudflare/circl/math/fp25519"
 // point is (x/z, y/z), with t = xy/z. No library lets its callers add one to a precomputed addend.
 type point struct{ x, y, z, t fp.Elt }
 
-// addend is a point as the halves of y+x, y-x and 2dxy.
+// addend is a point as y+x, y-x and 2dxy.
 type addend struct{ sum, difference, product fp.Elt }
 
 var (
 	one     = fp.Elt{1}
 	neutral = point{y: one, z: one}
-	nothing = new(neutral.addend())
-	oneHalf = func() (h fp.Elt) {
-		fp.Inv(&h, &fp.Elt{2})
-		return h
-	}()
 	// d is the curve's constant, -121665/121666.
 	d = func() (d fp.Elt) {
 		fp.Inv(&d, &fp.Elt{0x42, 0xdb, 0x01})
@@ -71,27 +66,14 @@ func addends(points []point) []addend {
 	flatten(points)
 	all := make([]addend, len(points))
 	for i := range points {
-		p := &points[i]
-		fp.Mul(&p.t, &p.x, &p.y)
-		all[i] = p.addend()
+		p, a := &points[i], &all[i]
+		fp.Add(&a.sum, &p.y, &p.x)
+		fp.Sub(&a.difference, &p.y, &p.x)
+		fp.Mul(&a.product, &p.x, &p.y)
+		fp.Mul(&a.product, &a.product, &d)
+		fp.Add(&a.product, &a.product, &a.product)
 	}
 	return all
-}
-
-// addend leaves out z.
-func (p *point) addend() (a addend) {
-	fp.Mul(&a.sum, &p.y, &oneHalf)
-	fp.Mul(&a.difference, &p.x, &oneHalf)
-	fp.AddSub(&a.sum, &a.difference)
-	fp.Mul(&a.product, &p.t, &d)
-	fp.Modp(&a.product) // so that it can be negated limb by limb
-	return a
-}
-
-// join adds a point with any z.
-func (p *point) join(q *point) {
-	fp.Mul(&p.z, &p.z, &q.z)
-	p.add(new(q.addend()), false)
 }
 
 // add and double are the formulas of RFC 8032, section 5.1.4. AddSub leaves the sum in its first argument, and the difference in its second.
@@ -105,7 +87,7 @@ func (p *point) add(q *addend, negative bool) {
 	fp.Mul(&e, &p.x, difference)
 	fp.Mul(&h, &p.y, sum)
 	fp.Mul(less, &p.t, &q.product)
-	*more = p.z
+	fp.Add(more, &p.z, &p.z)
 	fp.AddSub(&h, &e)
 	fp.AddSub(more, less)
 	p.set(&e, &f, &g, &h)
