@@ -54,3 +54,21 @@ A lone producer first had a beat of 8 ms, and its results gathered for two and a
 | One frame from a store for all its streams | At 480 bundles a second, two seldom meet within a millisecond. It may pay near 2 million events a second, which was not run |
 | Orders to keep that wait for a tick, or a segment kept open | About 0.1 and 0.04 of a core, by arithmetic and by the profile |
 | A larger budget of batches, for 20,000 producers | A p99 of 100 ms needs about 400,000 batches a second. With 20,000 sessions, `BenchmarkExecute` takes 2.5 µs a batch, which would be the whole of the voter's loop. The 120,000 that three stores give take 30% of it, and leave 167 ms between batches. That goal is missed |
+
+## The beat follows the load
+
+With 210 producers the root gave 32 ms at any rate, which leaves nothing of a p99 of 40 ms. It weighs each producer's delay alike, though a beat's cost matters less as the events' own grows. So a beat now lasts no longer than its events take to cost as much as their batches and bundle. That is 24 ms at 100,000 events/s, and 6 ms at 400,000. On separate machines at that rate, events then waited 3.5 ms for their batch and 1.3 ms at the relay. The gap between blocks, which also bounds the pace, was shortened in the same run, so this has no figure by itself.
+
+## Fewer packets for each bundle
+
+That run had 3,300 bundles a second, where one a beat would be about 2,300. Its machines paid more for each packet and wake-up than for all our code.
+
+| Change | By itself, on the simulated host |
+|---|---|
+| A producer took the beat's phase from its last result, however late that came. It now believes a later phase only by a quarter | With a fifth of the messages late by a third of a beat, 100 beats had 271 bundles, and now have 101 |
+| A relay waits 2.5 ms for a straggler, where a quarter of a short beat was within the timers' own error | Not measured |
+| Orders to keep a steady stream wait up to 10 ms to share a frame, since the store has written ahead | At 500 bundles a second, 200 take 40 frames from the voter, where each had its own |
+
+An order that waits can come after its bundle has been filed. The store then wrote the bundle again, and three tests found the loose copies. Sending the orders before each filing still left a race between two connections. The store now answers such an order with what it has already told the voter.
+
+Asking Linux to delay its acknowledgements, with `TCP_QUICKACK` off before each read, took them from 0.41 for each packet of data to 0.36, in two pairs on loopback. That is 4% of all packets, and was not kept.

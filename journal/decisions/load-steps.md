@@ -50,3 +50,28 @@ The simulated `Outage` missed its 5 s on one seed. Its brokers spent four of the
 | **Producers hold back** | 3.7, 3.0, 3.0, 2.9, 3.4 |
 | Relays space their bundles by an eighth of the wait | 6.4, 3.9, 4.0, 3.0, 5.2 |
 | Both | 3.3, 3.2, 3.1, 3.1, 2.9 |
+
+## Fresh memory
+
+The suspect was right. With stores at 60,000 events/s, page faults took 3.6, 2.0, 1.4 and 0.6 cores in the first four pairs of seconds, and under 0.3 later, of 7.6 in all. These virtual machines give free memory back to their host, so the first touch of a megabyte takes about 2 ms, and each server's heap grew by 700 MB. On separate machines the first five seconds had been the worst of most runs.
+
+| Option | Verdict |
+|---|---|
+| A smaller heap, collected more often | Rejected on paper. Most of the first two seconds' memory is kept as recent events, so it ends the faults sooner and makes them no fewer a second |
+| Pools for bundles' bytes | The same, and caches keep them for as long as they like |
+| **A server touches 512 MiB as it starts, and collects only when that is full** | Chosen. Faults took under 0.4 core in any second of the load, and servers' peaks fell from 660 to 800 MB to 430 to 570 |
+
+The price is that memory on an idle server, and about a second of one core at its start. Go gives back what an idle heap does not use, so the server touches it again each minute.
+
+These pairs ran `clearing.toml` at 200,000/s on one machine, whose host was busy.
+
+| p99 in ms | The first second | The whole run | Cores stolen |
+|---|---|---|---|
+| Cold | 2,211, 1,075, 860 | Fell behind, 2,826, 2,376 | 6.2, 6.3, 5.6 |
+| Warm | 2,498, 445, 414 | Fell behind, 456, 512 | 11.8, 3.5, 3.0 |
+
+Some of the stolen time may be the host's own work on those faults, so the rows cannot be told from luck.
+
+## The tail at 200,000/s is the one disk's
+
+Seven brokers write 1.5 GB/s to one virtual disk, which a plain probe had filled at 1.3 to 2.0. In eight runs it was 95 to 100% busy. A bundle waited 15 to 74 ms for its sync, against 3.4 at half the rate, and agreement, whose votes share the disk, took 17 to 49 ms against 4.6. A broker writes 1.09 bytes for each byte of bundles and reads 0.12, so there is little to save. The goals of 150 ms, and of 250 for the step, are missed there.

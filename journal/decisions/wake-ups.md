@@ -81,3 +81,21 @@ These were not built:
 | A decoder of our own for Protocol Buffers | About 3% of a broker by estimate, for a second reading of bytes on which brokers must agree |
 | Pools for frames' buffers | Allocating them is 1 to 3%, but caches and handlers keep them for as long as they like |
 | Skip the read that finds a socket empty | Go forgets the socket's readiness before each read, so a frame could be missed |
+
+## What is left on the way to a held bundle
+
+These are shares of a store's and a relay's time at 400,000 events/s on separate machines, before hashes and signatures were made cheaper.
+
+| Cause | Store | Relay |
+|---|---|---|
+| System calls | 19% | 23% |
+| Hashes and signatures | 21% | 17% |
+| AES | 8% | 20% |
+| Copies, and the page faults that they meet | 10% | 7% |
+| The scheduler | 7% | 11% |
+
+| Idea | Outcome |
+|---|---|
+| A batch grows in a buffer that is used again, and is copied once | Kept. Producers had allocated 2.3 bytes for each one sent. Its time was not measured by itself |
+| Our own TLS records, on wide AES instructions | By estimate an eighth of a store and a fifth of a relay. Not built, since it would put secret keys through code of our own. A later Go may bring most of it |
+| A goroutine that sleeps in an unannounced call, so that Go's monitor never parks and no disk call sets it polling | In two pairs on a crowded machine, a store's monitor woke 300 to 370 times a second and not 1,400 to 1,700, and took 2% of the store's time and not 9%. Not kept: it rests on the runtime's inner workings, and a process whose threads were all in disk calls would wait up to 20 ms for another |
