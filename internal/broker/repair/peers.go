@@ -138,6 +138,13 @@ func (p *peer) cost() time.Duration {
 	return p.delay.Mean * time.Duration(1+len(p.waiting)+p.refills+len(p.queue))
 }
 
+// quickestFirst returns those that are connected.
+func quickestFirst(peers []*peer) []*peer {
+	peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !p.ready() })
+	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
+	return peers
+}
+
 // verdict is what a download makes of an answer.
 type verdict int
 
@@ -170,12 +177,11 @@ func fetch(l loop.Loop, d download, peers []*peer, done func(ok bool)) {
 
 // tryEach leaves a peer that has become far slower than the next, and passes it to slow, unless that is nil.
 func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done func(ok bool)) {
-	untried = slices.DeleteFunc(slices.Clone(untried), func(p *peer) bool { return !p.ready() })
+	untried = quickestFirst(untried)
 	if len(untried) == 0 {
 		l.Post(func() { done(false) })
 		return
 	}
-	slices.SortStableFunc(untried, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
 	p, others := untried[0], untried[1:]
 	var take func(answer)
 	take = func(a answer) {
@@ -205,12 +211,11 @@ const maxRefills, maxPulled = 12, pull.MaxAsked / 4
 // is how history is fetched once any member lists stores, so that none crosses such a voter.
 func (k *keeper) refill(wanted []payloads.Name, untried []*peer, done func(left []payloads.Name, _ error)) {
 	l := k.cfg.Loop
-	untried = slices.DeleteFunc(slices.Clone(untried), func(p *peer) bool { return !p.ready() })
+	untried = quickestFirst(untried)
 	if len(untried) == 0 {
 		l.Post(func() { done(wanted, errNotSupplied) })
 		return
 	}
-	slices.SortStableFunc(untried, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
 	untried[0].inTurn(func() { k.refillFrom(wanted, untried[0], untried[1:], done) })
 }
 
