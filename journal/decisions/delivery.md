@@ -1,6 +1,6 @@
 # The pace of delivery, and who gets a broker's sending
 
-Consumers take turns by block height, and check one signature a frame. An owner earns twice what is appended to its lanes, and all other reading shares what is left and gives way to new events. Each of the three steps to that sharing changed what the one before had made free.
+Consumers take turns by block height. An owner earns twice what is appended to its lanes, and all other reading shares what is left and gives way to new events. Each of the three steps to that sharing changed what the one before had made free.
 
 ## Deliveries are paced by frames, not by bytes
 
@@ -115,6 +115,8 @@ Twice the frames cost no more processor, and the median event now reaches its wo
 that machine is short of processors, and nearly all of the tail is there by the time a block is executed.
 
 ## Every delivery's signature is still checked, by the library alone
+
+**Partly replaced.** A worker now checks [only the f+1 that an event rests on](delivery-costs.md#which-signatures-are-checked).
 
 ### The problem
 

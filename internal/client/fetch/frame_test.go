@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch/verify"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -112,6 +113,15 @@ func TestACopyWithABadSignatureNeverCountsAndConvictsNobody(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASourceThatSignsVouchersBadlyIsReplaced(t *testing.T) {
+	r := newRig(t, setup{})
+	r.brokers[1].misvouches, r.brokers[3].misvouches = true, true
+	c := r.consume(1, 0)
+	r.flow(2*time.Second, 0)
+	c.mustCatchUp(time.Second)
+	c.mustAvoid(1, 3)
 }
 
 // redeliver returns a function that hands the same events to a fresh opening of lane 0, from three sources.

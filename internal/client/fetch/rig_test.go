@@ -76,6 +76,7 @@ type broker struct {
 	dawdle      time.Duration
 	delayed     bool                   // its new events are held up
 	misstate    func(*wire.FeedStatus) // if set, it changes each status
+	misvouches  bool                   // it signs vouchers badly
 	understated uint64                 // if set, the height that each frame names
 	sendBuffer  int                    // of its kernel, beyond the simulated host's own
 	rig         *rig
@@ -222,9 +223,12 @@ func (c *misstatingConn) Queued() int { return max(c.Conn.Queued()-c.broker.send
 
 func (c *misstatingConn) Send(head []byte, body ...[]byte) {
 	var down wire.FeedDown
-	if b := c.broker; (b.misstate != nil || b.understated > 0) && wire.Decode(head, &down) == nil {
+	if b := c.broker; (b.misstate != nil || b.understated > 0 || b.misvouches) && wire.Decode(head, &down) == nil {
 		if b.misstate != nil && down.Status != nil {
 			b.misstate(down.Status)
+		}
+		if b.misvouches && down.Voucher != nil {
+			down.Voucher.Voucher.Signature[0] ^= 1
 		}
 		down.Height = cmp.Or(b.understated, down.Height)
 		head = wire.Encode(&down)
