@@ -154,13 +154,15 @@ func (f folder) scan(ctx context.Context, x *wire.ArchiveIndex, least, most entr
 		return entries, err
 	}
 	return func(yield func([]entry, error) bool) {
-		var last []entry
+		var last *entry // a copy, since the caller may change a page
 		for entries, err := range inOrder(ctx, f.leaves(ctx, x, least, most), func(*wire.ArchivePage) int64 { return window / 4 }, read) {
-			if err == nil && last != nil && last[len(last)-1] >= entries[0] {
+			if err == nil && last != nil && *last >= entries[0] {
 				err = f.changed(indexObject(x, x.Root.Object))
+			} else if err == nil {
+				last = new(entries[len(entries)-1])
 			}
 			from, _ := slices.BinarySearch(entries, least)
-			if last = entries; !yield(upTo(entries[from:], most), err) || err != nil {
+			if !yield(upTo(entries[from:], most), err) || err != nil {
 				return
 			}
 		}

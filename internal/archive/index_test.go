@@ -18,7 +18,7 @@ func TestAMergedIndexHasExactlyItsInputsEntriesInAnyRange(t *testing.T) {
 	for i, count := range []int{0, 1, pageEntries, pageEntries + 1, 5000, indexObjectBytes / 8} {
 		entries := make([]entry, count)
 		for j := range entries {
-			entries[j] = entry(j)*(math.MaxUint64/entry(count))&^placeMask | entry(random.IntN(1<<laneBits))
+			entries[j] = entry(j/3)*(math.MaxUint64/entry(count))&^placeMask | entry(j%3*1000+random.IntN(1000)) // so terms lie across pages
 			want = append(want, entries[j]|entry(i)<<laneBits)
 		}
 		inputs = append(inputs, &wire.ArchiveIndex{First: uint64(32 + i), End: uint64(33 + i), Id: []byte{byte(i)}})

@@ -97,9 +97,8 @@ func (k *keeper) mergeIndexes(ctx context.Context) (err error) {
 		case <-m.done:
 			if delete(earlier, id); m.err == nil {
 				t.cover(append(t.head.Indexes, m.result))
-			} else if m.faulty != nil { // its steps are indexed again, unless another archiver has merged it
-				t.head.Indexes = slices.DeleteFunc(t.head.Indexes, func(x *wire.ArchiveIndex) bool { return slices.Equal(x.Id, m.faulty.Id) })
-			} else {
+			} else if m.faulty == nil || hasIndex(t.head, m.faulty) { // or else another archiver has merged it
+				t.head.Indexes = slices.DeleteFunc(t.head.Indexes, func(x *wire.ArchiveIndex) bool { return slices.Equal(x.Id, m.faulty.GetId()) })
 				err = m.err
 			}
 			k.dirty = true
