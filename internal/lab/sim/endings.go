@@ -41,7 +41,7 @@ func (r *run) strand() {
 	// A recovery closes every older stream, so the bundle must be kept only until then. A leader may also propose
 	// it as an eager one. Others then pull and report it, so it is ordered even if that block is not.
 	w, keptUntilClosed := r.witness, false
-	ordered := func() bool { return w.eager[ref.Stream] || w.next[ref.Stream] > ref.Number }
+	ordered := func() bool { return w.next[ref.Stream] > ref.Number }
 	kept := func() bool { return keptUntilClosed || ordered() || holder.alive() && holder.store.Folder.Has(ref) }
 	closed := func() bool { return w.recovered > earlier && uint64(ref.Stream) <= w.recovered }
 	w.onRecovery = func() { keptUntilClosed = closed() && kept() }
