@@ -26,6 +26,8 @@ func (b bundles) Await(l loop.Loop, block *control.Block, lacks agree.Bits, lead
 
 func (b bundles) Backlogged(member wire.MemberID) bool { return b.intake.Backlogged(member) }
 
+func (b bundles) Storing() bool { return b.intake.Storing() }
+
 func (b bundles) Survey(l loop.Loop, others []batch.Ref, done func(uint64, bool, bool, *batch.Ref)) {
 	b.intake.Survey(l, others, done)
 }

@@ -1,6 +1,6 @@
 # Votes, syncs and heights in flight
 
-Agreement syncs three times a height, and decides one height at a time. Full pipelining was built and dropped. Across sites, only the WRITE goes one height ahead.
+Agreement syncs three times a height, and decides one height at a time. Full pipelining was built and dropped, and then only the WRITE went one height ahead. Across sites, [eight heights in flight](heights-in-flight.md) and [eager bundles](eager-bundles.md) have since replaced that.
 
 ## What is synced when, and how a broker comes back
 

@@ -1,6 +1,6 @@
 # A WRITE that waits for no sync
 
-A synced decision *covers* the WRITEs of its block's term at the next four heights. They go at once, and are synced with the ACCEPT. A broker that restarts and trusts its log casts none of them, and asks for the next term.
+A synced decision *covers* the WRITEs of its block's term at the next four heights. They go at once, and are synced with the ACCEPT. A broker that restarts and trusts its log casts none of them, and asks for the next term. With [eight heights in flight](heights-in-flight.md), each four below became twelve.
 
 ## The problem
 

@@ -33,16 +33,20 @@ An ACCEPT can now wait for a payload, and all later blocks wait with it.
 | A relay reaches only the leader | Followers pull from the leader 10 ms after the proposal |
 | It signs two bundles for a number | A follower keeps the proposed one beside the other, and never a third |
 | Its member has spent its share at the followers | They pull all the same, 128 bundles at once and then 4 a second |
-| It does so again and again | Every broker charges a member for the time that a block with a quorum's WRITEs waits for its bundles, beyond half a round trip. A member may use 100 ms, and then 1% of the time. Past that, its bundles need reports |
+| It does so again and again | Every broker charges a member for the time that a block with a quorum's WRITEs waits for its bundles, beyond half a round trip. A member may use 100 ms, and then 1% of the time. Past that, its bundles need reports, at first for a second at most, and four times as long each time |
 | It has over 32 MiB or 128 bundles unordered, or one that is 500 ms old | Its bundles need reports |
-| No quorum has room, or has reported lately; or the term is under a second old | All bundles need reports |
+| No quorum says that it can store, or has reported lately; or the term is under a second old | All bundles need reports |
 | Liars say that they lack everything | The lock waits for the honest brokers, as it would for silent liars |
-| A leader lists what nobody has | There is no lock, and it is replaced. The members that it named need reports for up to ten minutes |
-| More than f members' stores hang at once | The leader is replaced once. The bundles are then old, so requests go on as before |
+| A leader lists what nobody has | There is no lock, and it is replaced. The members that it named need reports for a while |
+| More than f members' stores hang at once | The leader is replaced once. Their pings then say so, and requests go on as before. I first relied on the age of the bundles, but each idle member's next one cost another leader |
 
 A block is dated by its reports, which no longer have to be later than its eager bundles. Under an honest leader, an event's date is earlier than before by about a message delay, and at most 150 ms before its arrival there. A lying leader can hold the date back until time falls due and its timeout passes, which is under a second.
 
 A model that did not write the code read the argument, and found no hole. It pointed out that the first limits of a backlog, 8 MiB and 64 bundles, were less than a healthy member has at 400,000 events/s. It also noted that a restarted broker never gains bits for a restored WRITE. That broker asks for the next term anyway.
+
+At first a rest was bounded only by ten minutes. On 90 machines at 400,000 events/s, the mean wait for a block then stayed at 47 ms for whole runs. The likely cause is that the start of the load held blocks up for half a second, which cost every member a minute. The bound now starts at a second. The price is that a hostile member gets about four long hold-ups more.
+
+The same runs tried eager bundles and heights in flight on one site, and showed no gain there.
 
 ## The gain
 

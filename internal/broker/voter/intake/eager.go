@@ -92,6 +92,9 @@ func (in *Intake) Backlogged(member wire.MemberID) bool {
 	return members != nil && slices.Contains(*members, member)
 }
 
+// Storing is that of order.Bundles.
+func (in *Intake) Storing() bool { return in.storing.Load() }
+
 func (ss *streams) noteBacklogs() {
 	var members []wire.MemberID
 	var bundles wire.PerMember[int]

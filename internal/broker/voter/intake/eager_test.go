@@ -11,8 +11,8 @@ import (
 )
 
 // farRogue returns a relay of a cluster whose machines are all 20 ms apart, and which requests keep busy. Broker 0 leads.
-func farRogue(t *testing.T) *rogue {
-	r := newRogue(t, brokertest.StartCounted(t, identitytest.New(7, 1), 1, func(c *brokertest.Cluster) {
+func farRogue(t *testing.T, edits ...func(*wire.Cluster)) *rogue {
+	r := newRogue(t, brokertest.StartCounted(t, identitytest.New(7, 1, edits...), 1, func(c *brokertest.Cluster) {
 		c.Latency.Min, c.Latency.Max = 9*time.Millisecond, 11*time.Millisecond
 	}))
 	var ping func(*wire.Result, error)
@@ -87,6 +87,21 @@ func TestAnEagerBundleThatNoQuorumCanSyncIsNotOrdered(t *testing.T) {
 	height := r.Nodes[1].Broker.Status().GetExecuted()
 	if r.RunFor(time.Second); r.Nodes[1].Broker.Status().GetExecuted() == height {
 		t.Error("execution waits for a bundle that no broker has")
+	}
+	r.expectTerm(1)
+}
+
+func TestStoresThatHangAtTooManyMembersCostOneLeaderAndNoRequests(t *testing.T) {
+	t.Parallel()
+	r := farRogue(t, identitytest.Stores(1))
+	for _, n := range r.Nodes[4:] {
+		n.Stores[0].Freeze()
+	}
+	r.send(everyone, r.bundle(0, r.batch(1)))
+	r.RunFor(4 * time.Second)
+	height := r.Nodes[1].Broker.Status().GetExecuted()
+	if r.RunFor(time.Second); r.Nodes[1].Broker.Status().GetExecuted() < height+10 || r.executed[1] > 0 {
+		t.Error("requests are held up, or the bundle was ordered")
 	}
 	r.expectTerm(1)
 }

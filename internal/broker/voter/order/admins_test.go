@@ -50,6 +50,8 @@ func (b *broker) Await(loop.Loop, *control.Block, agree.Bits, wire.Seat, func(ag
 
 func (b *broker) Backlogged(wire.MemberID) bool { return false }
 
+func (b *broker) Storing() bool { return true }
+
 func (b *broker) Written(l loop.Loop, done func()) { l.Post(done) }
 
 // recover plans from the accounts of some brokers, and has them take the plan.

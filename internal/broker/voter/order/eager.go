@@ -15,24 +15,50 @@ const (
 	// farApart is a quorum's round trip from which that gains more than late bundles cost.
 	farApart = 8 * time.Millisecond
 	// A member may hold blocks up for holdUpBurst, and then for one part in restPerHoldUp of the time.
-	holdUpBurst, restPerHoldUp, maxRest = 100 * time.Millisecond, 100, 10 * time.Minute
+	holdUpBurst, restPerHoldUp = 100 * time.Millisecond, 100
+	// A step in the load can have every member hold blocks up for long, once. So a rest is bounded, by four times as much each time.
+	minRest, maxRest = time.Second, 10 * time.Minute
 	// eagerAfter is the age of a term from which it has eager bundles, so that every term decides something.
 	eagerAfter = time.Second
 )
+
+// holdUps is a member's account of the time for which blocks have waited for its bundles.
+type holdUps struct {
+	restsUntil time.Duration // if that is past, the member has so much in hand
+	longest    time.Duration // that its present or last rest may be
+	rested     time.Duration // when that began
+}
+
+func (h holdUps) spent(now time.Duration) bool { return h.restsUntil > now }
+
+func (h *holdUps) charge(now, wait time.Duration) {
+	until := max(h.restsUntil, now-holdUpBurst*restPerHoldUp) + wait*restPerHoldUp
+	if until > now && !h.spent(now) {
+		if now-h.rested > 2*maxRest {
+			h.longest = 0
+		}
+		h.longest, h.rested = min(max(4*h.longest, minRest), maxRest), now
+	}
+	h.restsUntil = min(until, now+h.longest)
+}
+
+func (o *Order) needsReports(member wire.MemberID) bool {
+	return o.holdUps.Get(member).spent(o.clock.now()) || o.cfg.Bundles.Backlogged(member)
+}
 
 // eagerHoldings returns what the leader may propose with no quorum's reports.
 func (o *Order) eagerHoldings() []*wire.Holding {
 	now := o.clock.now()
 	// A block is dated by its reports, so old ones would date its events before they were sent.
 	fit := quorum.Count(o.voters, func(p *peer) bool {
-		return p.id == o.self || o.isVoting(p) && !p.full && now-p.reportedAt < beatPeriod+2*tickPeriod
+		return p.id == o.self || o.isVoting(p) && !p.full && !p.cannotStore && now-p.reportedAt < beatPeriod+2*tickPeriod
 	})
 	if o.distance() <= farApart || fit < o.state.Cluster().Quorum() || now-o.succession.since < eagerAfter {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(o.reporter.holdings), func(h *wire.Holding) bool {
 		stream, open := o.state.Streams().Get(wire.StreamID(h.GetStream()))
-		return !open || o.rests.Get(stream.Member) > now+holdUpBurst*restPerHoldUp || o.cfg.Bundles.Backlogged(stream.Member)
+		return !open || o.needsReports(stream.Member)
 	})
 }
 
@@ -70,8 +96,8 @@ func (o *Order) chargeHoldUps() {
 			}
 		}
 		for _, member := range members {
-			rest := o.rests.Of(member)
-			*rest = min(max(*rest, now)+(now-p.charged)*restPerHoldUp/time.Duration(len(members)), now+maxRest)
+			account := o.holdUps.OrNew(member, func() *holdUps { return &holdUps{restsUntil: -holdUpBurst * restPerHoldUp} })
+			account.charge(now, (now-p.charged)/time.Duration(len(members)))
 		}
 		p.charged = now
 	}

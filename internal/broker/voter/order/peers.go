@@ -54,6 +54,7 @@ type peer struct {
 	seams      []seam         // that this broker has yet to come to
 	early      []opened       // for later heights
 
+	cannotStore       bool // by its last ping
 	enrolled, refused bool // how it has answered this broker's new log
 
 	voted, reported uint64 // the heights of its latest vote for a block, and of its latest report

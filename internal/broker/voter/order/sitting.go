@@ -25,6 +25,8 @@ type Bundles interface {
 	Await(l loop.Loop, block *control.Block, lacks agree.Bits, leader wire.Seat, held func(agree.Bits))
 	// Backlogged reports whether a member's unordered bundles are too many, or too old, to be proposed without reports.
 	Backlogged(wire.MemberID) bool
+	// Storing reports whether a new bundle is likely to be synced soon.
+	Storing() bool
 	// Survey gives the last decided block up to which every bundle is here, and whether some others are too, which
 	// it goes on to seek and keep. Settled says that what it lacks has long been sought at all its stores and peers.
 	// Missing is the first bundle that it lacks of either kind, or nil.
