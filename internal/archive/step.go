@@ -263,17 +263,11 @@ func parseEntries(section []byte, count uint64) []lane.Entry {
 // check fills in a run's hashes, which must lead to the seal, or to the vote on a hole. So nothing
 // proves the events between the start of a voted range and its hole, and they count as lost.
 func (s *Step) check(run *lane.Run) bool {
-	many := proof.NewMany()
-	for i := range run.Entries {
-		if e := &run.Entries[i]; e.Event != nil {
-			many.Digest(&e.Digest, e.Event)
-		}
-	}
-	many.Close()
 	head, cleared := run.Before, 0
 	for i := range run.Entries {
 		e := &run.Entries[i]
 		if e.Event != nil {
+			e.Digest = e.Event.Digest()
 			head = head.Next(e.Origin, new(lane.Leaf(&e.Digest)))
 			e.Chain = head.Chain
 			continue

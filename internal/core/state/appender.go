@@ -17,7 +17,7 @@ type appender struct {
 }
 
 // pieceEvents take several times as long to hash as another processor takes to wake.
-const pieceEvents = 2048
+const pieceEvents = 512
 
 type topicCounts struct {
 	any bool
@@ -82,12 +82,10 @@ func (a *appender) grow(spread Spread, v *LaneView, out *Outcome) []proof.Change
 	}
 	leaves := make([]proof.Change, len(grown))
 	spread(len(pieces)-1, func(piece int) {
-		m := proof.NewMany()
-		defer m.Close()
-		lane.Chain(m, grown[pieces[piece]:pieces[piece+1]], out.Origin(&lane.Row{}))
 		for i := pieces[piece]; i < pieces[piece+1]; i++ {
-			leaves[i].Index = int(grown[i].Lane.Number)
-			grown[i].After().LeafAmong(m, &leaves[i].Leaf, grown[i].Lane)
+			s := &grown[i]
+			s.Chain(out.Origin(&lane.Row{}))
+			leaves[i] = proof.Change{Index: int(s.Lane.Number), Leaf: s.After().Leaf(s.Lane)}
 		}
 	})
 	return leaves

@@ -56,9 +56,6 @@ type session struct {
 	unanswered uint64
 	// newest is the hash of its last result, or zero if that is yet to be worked out.
 	newest proof.Hash
-	// These are set only during answer: its last result is being hashed, and so many are in memberUse.dropped.
-	hashing  bool
-	dropping uint8
 }
 
 func (s *session) expected() uint64 { return s.next + s.unanswered }
@@ -82,9 +79,6 @@ type memberUse struct {
 	// away has those of the open sessions that are, quietest first.
 	away       []*session
 	unanswered []unanswered
-	// These are used only during answer. Each list has at most one result of a session.
-	many    *proof.Many
-	dropped [8][]dropped
 }
 
 func newProducers() producers {
@@ -123,7 +117,7 @@ func (p *producers) warm(batches []batch.Batch) {
 //
 //go:noinline
 func (s *session) touch() int { //nolint:unparam // the result only keeps the reads
-	sum := int(s.holder.Member) + int(s.holder.Serial[0]) + int(s.holder.NotAfter) + int(s.expected()) + int(s.dropping)
+	sum := int(s.holder.Member) + int(s.holder.Serial[0]) + int(s.holder.NotAfter) + int(s.expected()) + int(s.newest[0])
 	if len(s.results) > 0 {
 		sum += len(s.results[0]) + len(s.results[len(s.results)-1])
 	}

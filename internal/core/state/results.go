@@ -45,43 +45,24 @@ type resultPlace struct {
 // answer gives a member's appended batches their results. That is half of a batch's work, and touches nothing of
 // another member's, so it waits until all can be done side by side. Whatever else uses the member's results must call it first.
 func (p *producers) answer(env group.Env, use *memberUse) {
-	if len(use.unanswered) == 0 {
-		return
-	}
-	use.many = proof.NewMany()
-	// A result has the hash of its session's last, so only those of different sessions are hashed together.
-	hashed := 0
-	hashUpTo := func(end int) {
-		use.many.Flush()
-		for ; hashed < end; hashed++ {
-			u := &use.unanswered[hashed]
-			u.session.newest, u.session.hashing = *u.leaf, false
-		}
-	}
-	for i := range use.unanswered {
+	for i, u := range use.unanswered {
 		if i%warmTogether == 0 {
 			for _, next := range use.unanswered[i:min(i+warmTogether, len(use.unanswered))] {
 				next.session.touch()
 			}
 		}
-		u := &use.unanswered[i]
 		s, b := u.session, u.batch
-		if s.hashing {
-			hashUpTo(i)
-		}
 		if *u.result = wire.EncodeAppended(b.Hash[:], u.offsets, s.previous(b)); u.committed != nil {
 			*u.result = append(*u.result, wire.Encode(&wire.BatchResult{Commit: u.committed})...)
 		}
-		if s.next, s.unanswered, s.active, s.hashing = s.next+1, s.unanswered-1, env.Elapsed, true; s.name != "" {
+		if s.next, s.unanswered, s.active = s.next+1, s.unanswered-1, env.Elapsed; s.name != "" {
 			s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
 		}
-		use.many.Sum(u.leaf, proof.KindBatchResult, *u.result)
 		p.remember(env, s, b, *u.result)
+		s.newest = proof.Sum(proof.KindBatchResult, *u.result)
+		*u.leaf = s.newest
 	}
-	hashUpTo(len(use.unanswered))
-	use.hashForgotten()
-	use.many.Close()
-	use.many, use.unanswered = nil, slices.Delete(use.unanswered, 0, len(use.unanswered))
+	use.unanswered = slices.Delete(use.unanswered, 0, len(use.unanswered))
 }
 
 // previous returns the hash of the result before a batch's, unless its producer has that.
@@ -93,36 +74,6 @@ func (s *session) previous(b *batch.Batch) []byte {
 		s.newest = proof.Sum(proof.KindBatchResult, s.results[len(s.results)-1])
 	}
 	return s.newest[:]
-}
-
-// dropped is a result that its session's running hash has yet to cover.
-type dropped struct {
-	session *session
-	result  []byte
-}
-
-// drop moves a session's running hash past a result, which during answer may wait for hashForgotten.
-func (use *memberUse) drop(s *session, result []byte) {
-	if use.many == nil {
-		s.forgotten = batch.AfterResult(s.forgotten, result)
-		return
-	}
-	if int(s.dropping) == len(use.dropped) {
-		use.hashForgotten()
-	}
-	use.dropped[s.dropping] = append(use.dropped[s.dropping], dropped{s, result})
-	s.dropping++
-}
-
-func (use *memberUse) hashForgotten() {
-	for turn, list := range use.dropped {
-		for _, d := range list {
-			batch.AfterResultAmong(use.many, &d.session.forgotten, d.result)
-			d.session.dropping = 0
-		}
-		use.many.Flush()
-		use.dropped[turn] = slices.Delete(list, 0, len(list))
-	}
 }
 
 // remember keeps the result of a session's last batch, and drops those that its producer has.
@@ -196,10 +147,10 @@ func (p *producers) forget(s *session, count int) {
 	if count <= 0 {
 		return
 	}
-	use := p.members.Of(s.holder.Member)
 	for _, result := range s.results[:count] {
-		if use.windowBytes -= len(result) + resultOverhead; s.begun > 0 {
-			use.drop(s, result)
+		p.members.Of(s.holder.Member).windowBytes -= len(result) + resultOverhead
+		if s.begun > 0 {
+			s.forgotten = batch.AfterResult(s.forgotten, result)
 		}
 	}
 	// A list that was once long must not keep its memory.

@@ -166,7 +166,7 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 			return p, errMalformed
 		}
 		forgotten, _ := proof.ToHash(w.Forgotten) // which is left out while it is zero
-		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away, w.Begun, forgotten, 0, proof.Hash{}, false, 0}
+		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack, w.Away, w.Begun, forgotten, 0, proof.Hash{}}
 		p.sessions[s.id] = s
 		use := p.members.Of(holder.Member)
 		for _, result := range s.results {

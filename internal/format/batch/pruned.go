@@ -68,7 +68,6 @@ func ParsePruned(pruned []byte) (*Batch, error) {
 	if err := b.parseTrailer(rest); err != nil {
 		return nil, err
 	}
-	hashEvents(b.Events)
 	hashBatches(one)
 	return b, nil
 }

@@ -8,11 +8,10 @@ import (
 
 // ResultTree returns the tree over one bundle's encoded results.
 func ResultTree(leaves [][]byte) proof.Tree {
-	hashes, m := make([]proof.Hash, len(leaves)), proof.NewMany()
+	hashes := make([]proof.Hash, len(leaves))
 	for i, leaf := range leaves {
-		m.Sum(&hashes[i], proof.KindBatchResult, leaf)
+		hashes[i] = proof.Sum(proof.KindBatchResult, leaf)
 	}
-	m.Close()
 	return proof.NewTree(hashes)
 }
 
@@ -26,11 +25,6 @@ func Follows(result *wire.BatchResult, earlier []byte) bool {
 // AfterResult moves the running hash of a session's results, which starts at zero, past an encoded one.
 func AfterResult(chain proof.Hash, result []byte) proof.Hash {
 	return proof.Sum(proof.KindSessionResults, chain[:], result)
-}
-
-// AfterResultAmong is AfterResult in place, for one of many sessions.
-func AfterResultAmong(m *proof.Many, chain *proof.Hash, result []byte) {
-	m.Sum(chain, proof.KindSessionResults, chain[:], result)
 }
 
 // CheckLanes says why a producer may not append a batch's events, if it may not. The commit is that of OpenCommit, if there is one.

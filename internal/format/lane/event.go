@@ -207,9 +207,3 @@ func Leaf(digest *proof.Hash) proof.Hash {
 	copy(b[1:], digest[:])
 	return sha256.Sum256(b[:])
 }
-
-// LeafAmong is Leaf for one of many events.
-func LeafAmong(m *proof.Many, leaf, digest *proof.Hash) {
-	b := m.Room(leaf, 1+proof.Size)
-	b[0], *(*proof.Hash)(b[1:]) = byte(proof.KindEventLeaf), *digest
-}

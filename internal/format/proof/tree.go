@@ -24,48 +24,11 @@ func NewTree(leaves []Hash) Tree {
 	width := 1 << bits.Len(uint(max(len(leaves), 1)-1))
 	nodes := make([]Hash, 2*width)
 	copy(nodes[width:], leaves)
-	m := NewMany()
-	defer m.Close()
-	for level := width / 2; level > 0; level /= 2 {
-		for i := level; i < 2*level; i++ {
-			m.parent(&nodes[i], &nodes[2*i], &nodes[2*i+1])
-		}
-		m.Flush()
+	for i := width - 1; i > 0; i-- {
+		nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
 	}
 	return Tree{nodes}
 }
-
-// Roots returns the Root of the tree over each list of leaves. It overwrites the lists.
-func Roots(m *Many, levels [][]Hash) []Hash {
-	for depth, more := 0, true; more; depth++ {
-		m.Flush()
-		more = false
-		for t, level := range levels {
-			for i := 0; i < len(level) && len(level) > 1; i += 2 {
-				right := &padding[depth]
-				if i+1 < len(level) {
-					right = &level[i+1]
-				}
-				m.parent(&level[i/2], &level[i], right)
-				more = true
-			}
-			levels[t] = level[:(len(level)+1)/2]
-		}
-	}
-	roots := make([]Hash, len(levels))
-	for t, level := range levels {
-		copy(roots[t:], level)
-	}
-	return roots
-}
-
-// padding has the root of a tree of zero hashes, for each depth.
-var padding = func() (roots [maxDepth]Hash) {
-	for i := range maxDepth - 1 {
-		roots[i+1] = parent(&roots[i], &roots[i])
-	}
-	return roots
-}()
 
 // Change gives the leaf at Index a new hash.
 type Change struct {
@@ -82,17 +45,14 @@ func (t Tree) With(changes []Change) Tree {
 		stale[i] = len(nodes)/2 + c.Index
 		nodes[stale[i]] = c.Leaf
 	}
-	m := NewMany()
-	defer m.Close()
 	for len(stale) > 0 && stale[0] > 1 {
 		for i := range stale {
 			stale[i] /= 2
 		}
 		stale = slices.Compact(stale)
 		for _, i := range stale {
-			m.parent(&nodes[i], &nodes[2*i], &nodes[2*i+1])
+			nodes[i] = parent(&nodes[2*i], &nodes[2*i+1])
 		}
-		m.Flush()
 	}
 	return Tree{nodes}
 }
@@ -177,17 +137,10 @@ func step(node *Hash, siblings []byte, turns uint64) Hash {
 	return parent(node, (*Hash)(siblings))
 }
 
-// node is what a parent is the hash of.
-type node [1 + 2*Size]byte
-
-func (n *node) set(left, right *Hash) {
-	n[0], *(*Hash)(n[1:]), *(*Hash)(n[1+Size:]) = byte(KindNode), *left, *right
-}
-
 func parent(left, right *Hash) Hash {
-	var n node
-	n.set(left, right)
-	return sha256.Sum256(n[:])
+	var b [1 + 2*Size]byte
+	b[0] = byte(KindNode)
+	copy(b[1:], left[:])
+	copy(b[1+Size:], right[:])
+	return sha256.Sum256(b[:])
 }
-
-func (m *Many) parent(sum, left, right *Hash) { (*node)(m.Room(sum, len(node{}))).set(left, right) }

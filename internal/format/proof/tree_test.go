@@ -2,7 +2,6 @@ package proof_test
 
 import (
 	"math/bits"
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -102,25 +101,6 @@ func TestPeaksGiveTheRootOfEveryPrefix(t *testing.T) {
 			if peaks = peaks.With(uint64(i), leaf); !peaks.Fit(uint64(i+1)) || peaks.Root() != naiveRoot(leaves[:i+1]) {
 				t.Fatalf("the peaks of %d leaves are wrong", i+1)
 			}
-		}
-	})
-}
-
-func TestLeavesHashedTogetherGiveTheSameTrees(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		lists, m := rapid.SliceOfN(rapid.SliceOfN(hashes, 0, 70), 0, 8).Draw(t, "lists"), proof.NewMany()
-		defer m.Close()
-		var singly, together proof.Peaks
-		var roots []proof.Hash
-		var count uint64
-		for _, leaves := range lists {
-			together, roots = together.WithAll(m, count, slices.Clone(leaves)), append(roots, proof.NewTree(leaves).Root())
-			for _, leaf := range leaves {
-				singly, count = singly.With(count, leaf), count+1
-			}
-		}
-		if got := proof.Roots(m, lists); !slices.Equal(singly, together) || !slices.Equal(got, roots) {
-			t.Fatalf("the peaks are %x for %x, and the roots %v for %v", together, singly, got, roots)
 		}
 	})
 }

@@ -146,28 +146,19 @@ func partWhole(runs []wantedRun) (whole, rest []wantedRun) {
 
 // check returns the runs whose bytes are all true, what those cost, and the others. It runs off the loop.
 func check(wanted []wantedRun) (runs []lane.Run, cost int64, others []feed.Growth) {
-	many, stretches := proof.NewMany(), make([]lane.Stretch, len(wanted))
-	defer many.Close()
-	var origin lane.Origin
-	for i, w := range wanted {
-		stretches[i], origin = lane.Stretch{Before: w.before, Rows: w.rows}, w.entries[0].Origin
+	runs = make([]lane.Run, 0, len(wanted))
+	for _, w := range wanted {
+		head := w.before
 		for j := range w.entries {
 			e := &w.entries[j]
 			if e.Digest == (proof.Hash{}) { // it was asked for
 				e.Digest = e.Event.Digest()
 			}
-			lane.LeafAmong(many, &w.rows[j].Chain, &e.Digest)
+			head = head.Next(e.Origin, new(lane.Leaf(&e.Digest)))
+			e.Chain = head.Chain
 		}
-	}
-	many.Flush()
-	lane.Chain(many, stretches, origin)
-	runs = make([]lane.Run, 0, len(wanted))
-	for _, w := range wanted {
-		for j := range w.entries {
-			w.entries[j].Chain = w.rows[j].Chain
-		}
-		if run := (lane.Run{Lane: w.Lane, Before: w.before, Entries: w.entries}); run.After().Chain == w.after {
-			runs, cost = append(runs, run), cost+int64(w.Cost)
+		if head.Chain == w.after {
+			runs, cost = append(runs, lane.Run{Lane: w.Lane, Before: w.before, Entries: w.entries}), cost+int64(w.Cost)
 		} else {
 			others = append(others, w.Growth)
 		}
