@@ -41,3 +41,57 @@ func (r *Relay) reassure() {
 		}
 	}
 }
+
+// Brokers take a while to count producers that start at once, and one-event batches
+// meanwhile would leave a backlog of seconds. So a relay spaces newcomers by their number.
+const (
+	newcomerFor     = 600 * time.Millisecond
+	pacePerNewcomer = 350 * time.Microsecond
+	// A pace is worth a frame of its own once it is this much more than twice the last.
+	noticeMargin = 10 * time.Millisecond
+)
+
+// paceOf returns the time that a producer should leave between batches.
+func (r *Relay) paceOf(p *producerConn) time.Duration {
+	pace := r.paces.Batches
+	switch {
+	case p.heard.IsZero(): // all that are connected may be about to start
+		pace = max(pace, r.spacing(len(p.member.producers)))
+	case r.isNewcomer(p):
+		pace = max(pace, r.spacing(p.member.newcomers))
+	}
+	if !p.member.own {
+		pace = max(pace, p.member.guestPace())
+	}
+	return pace
+}
+
+// spacing keeps so many newcomers within the budget of signatures too, since their member is slow to pay a debt.
+func (r *Relay) spacing(newcomers int) time.Duration {
+	batches := credit.Batches(float64(r.Client.Trust.Cluster().BatchBudget()))
+	return time.Duration(newcomers) * max(pacePerNewcomer, time.Duration(float64(time.Second)/batches))
+}
+
+func (r *Relay) isNewcomer(p *producerConn) bool { return r.loop.Now().Sub(p.began) < newcomerFor }
+
+// notice notes a producer's batch, and tells it at once if it should send far less often.
+func (r *Relay) notice(p *producerConn) {
+	now := r.loop.Now()
+	if now.Sub(p.heard) > newcomerFor {
+		p.began = now
+		p.member.newcomers++
+	}
+	p.heard = now
+	if r.paceOf(p) > 2*p.pace+noticeMargin {
+		r.tell(p)
+	}
+}
+
+func (r *Relay) countNewcomers(m *member) {
+	m.newcomers = 0
+	for _, p := range m.producers {
+		if r.isNewcomer(p) {
+			m.newcomers++
+		}
+	}
+}

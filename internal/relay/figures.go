@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
 
 // Figures sums up a relay for operators.
 type Figures struct {
@@ -35,4 +39,48 @@ func (r *Relay) publishFigures() {
 
 func (f *Figures) count(b *bundle) {
 	f.Bundles, f.Batches, f.Bytes = f.Bundles+1, f.Batches+uint64(len(b.batches)), f.Bytes+uint64(b.size)
+}
+
+var (
+	batchPaceGauge   = &measure.Gauge{Name: "relay_batch_pace_seconds", Help: "The time that producers are told to leave between batches."}
+	bundlePaceGauge  = &measure.Gauge{Name: "relay_bundle_pace_seconds", Help: "The time that the relay leaves between bundles."}
+	grantGauge       = &measure.Gauge{Name: "relay_grant_bytes", Help: "What brokers let the relay have sent and not yet executed."}
+	guestWindowGauge = &measure.Gauge{Name: "relay_guest_window_bytes", Help: "What another member's producers may have here without a result."}
+	heldGauge        = &measure.Gauge{Name: "relay_throttled", Help: "1 if the member's producers are not being read."}
+)
+
+// showControls publishes what the relay's controllers ask for, and what it is short of.
+func (r *Relay) showControls() {
+	m, now, s := r.loop.Measures(), r.loop.Now(), r.stream
+	var guestsWait, backedUp bool
+	for id, member := range r.members.All() {
+		m.ShowFor(heldGauge, id, measure.Flag(member.valve.Held()))
+		if !member.own {
+			m.ShowFor(guestWindowGauge, id, float64(member.window))
+		}
+		guestsWait = guestsWait || member.paused
+	}
+	for _, b := range r.brokers {
+		if c := b.link.Conn(); c != nil && c.Queued() > bundleBytes {
+			backedUp = true
+		}
+	}
+	m.Usage(measure.Window, "guests").Mark(now, guestsWait)
+	m.Usage(measure.Window, "stream").Mark(now, s != nil && s.full())
+	m.Usage(measure.Link, "brokers").Mark(now, backedUp)
+	if s != nil {
+		m.Show(batchPaceGauge, max(r.paces.Batches, r.beat.every).Seconds())
+		m.Show(bundlePaceGauge, r.paces.Bundles.Seconds())
+		m.Show(grantGauge, float64(s.grant))
+	}
+}
+
+// observeSent ends the relay's stage for a bundle's events, and begins their round trip.
+func (r *Relay) observeSent(b *bundle) {
+	var waited measure.Cohort
+	for _, s := range b.batches {
+		waited.Join(measure.Cohort{Since: s.arrived, Events: len(s.batch.Events)})
+	}
+	b.events = waited.Events
+	r.loop.Measures().Observe(measure.Relay, waited, b.sentAt)
 }

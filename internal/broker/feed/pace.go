@@ -1,9 +1,12 @@
 package feed
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 const (
@@ -75,4 +78,139 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 	p.sent.measure()
 	p.live.measure()
 	p.catchUp.measure()
+}
+
+// A frame costs a packet and a signature check whatever it holds, so deliveries are paced by frames.
+const (
+	// spacing is the time between the frames that follow one block, so that votes on the
+	// next do not wait behind one burst.
+	spacing = 50 * time.Microsecond
+	// Frames that take under one part in burstParts of the time between blocks are gone before those votes, so they are not spaced.
+	burstParts = 4
+	// A broker sends about framesPerBlock frames after a block. The mean time between its frames
+	// stays within these bounds.
+	framesPerBlock                 = 256
+	minMeanSpacing, maxMeanSpacing = 60 * time.Microsecond, 150 * time.Microsecond
+	// pausePerConsumer bounds the pause that a consumer may ask for. The frames of a few consumers
+	// fill no machine, so those would only wait longer.
+	pausePerConsumer = 2 * time.Millisecond
+	// tickPerConsumer bounds the tick, since slow blocks hold up no delivery to a few consumers.
+	tickPerConsumer = 300 * time.Microsecond
+	// minWait is about the least for which a timer is worth setting.
+	minWait = time.Millisecond
+)
+
+// turns says when a block's events go to each consumer. They go by height and not by
+// the clock, so that a worker's sources send the same blocks at about the same moment.
+type turns struct {
+	every  uint64        // a consumer has a turn at one block in so many
+	spread time.Duration // of one block's turns
+	tick   time.Duration // how far apart sources may send an event, through no fault of theirs
+}
+
+// turnsFor is the pacing rule for a consumer that wants a pause between frames, among so many that are receiving.
+func turnsFor(busy int, blockGap, pause time.Duration) turns {
+	n, gap := time.Duration(max(busy, 1)), max(blockGap, minWait)
+	round := min(n*min(max(gap/framesPerBlock, minMeanSpacing), maxMeanSpacing), delivery.MaxTick)
+	every := (round + gap - 1) / gap
+	t := turns{
+		every: uint64(every), spread: min(n*spacing/every, gap),
+		tick: min(max(min(every*gap, n*tickPerConsumer), minWait), delivery.MaxTick),
+	}
+	if t.spread < gap/burstParts {
+		t.spread = 0
+	}
+	if rarer := min(pause, n*pausePerConsumer, delivery.MaxTick) / gap; rarer > every {
+		t.every, t.tick = uint64(rarer), rarer*gap
+	}
+	return t
+}
+
+// until returns the wait for a consumer's turn, and whether this block has it. If not, the
+// wait is a last resort, for when no more blocks come.
+func (t turns) until(number, height uint64) (wait time.Duration, now bool) {
+	if (number+height)%t.every != 0 {
+		return 2 * t.tick, false
+	}
+	return spreadOver(t.spread, number/t.every), true
+}
+
+// spreadOver spreads consecutive numbers evenly over a time, as multiples of the golden ratio do.
+func spreadOver(d time.Duration, number uint64) time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 1<<64
+	return time.Duration((number * goldenRatio >> 32) * uint64(d) >> 32)
+}
+
+// No setting knows what the disks, links and processors have spare. So old events start slowly, and are
+// sent faster for as long as new ones take no longer than they did without them.
+//
+// They may take one part in slowerParts longer, and slowerBy more.
+const slowerParts, slowerBy = 4, 4 * time.Millisecond
+
+// leeway is how fast old events may be sent.
+type leeway struct {
+	rate  float64                        // bytes a second, paid or earned; infinite while nothing is appended
+	usual measure.Average[time.Duration] // the delay of new events, where paid ones have no part in it
+
+	delays time.Duration // summed over the blocks since the last survey
+	blocks int
+}
+
+func (l *leeway) note(delay time.Duration) {
+	if delay > 0 {
+		l.delays, l.blocks = l.delays+delay, l.blocks+1
+	}
+}
+
+// adjust takes the rates at which old events were sent since the last survey.
+func (l *leeway) adjust(paid, earned float64) {
+	if l.blocks == 0 {
+		return
+	}
+	delay, sent := l.delays/time.Duration(l.blocks), paid+earned
+	if l.delays, l.blocks = 0, 0; l.usual.Mean == 0 {
+		l.usual.Add(delay, 1)
+	}
+	allowed := l.usual.Mean + l.usual.Mean/slowerParts + slowerBy
+	switch least := sent <= 1.25*leastLeeway(earned); {
+	case least && delay > l.usual.Mean && earned > max(paid, minPaid/4):
+		l.usual.Add(min(delay, 2*allowed), 64) // or the delay that a backlog causes would let it go faster still
+	case least || delay < l.usual.Mean:
+		l.usual.Add(min(delay, 2*allowed), 8) // a queue that they caused may still be draining
+	}
+	if delay <= allowed {
+		l.rate = min(max(l.rate, leastLeeway(earned))*1.25, 2*sent)
+	} else {
+		l.rate = min(l.rate, sent) * 0.75
+	}
+}
+
+// leastLeeway is left however slow new events are. Readers advance on it, and a group makes up 5 s of load in 4.
+func leastLeeway(earned float64) float64 { return max(minPaid, earned*9/8) }
+
+// lift is for a time in which there are no new events to delay.
+func (l *leeway) lift() { l.rate = math.Inf(1) }
+
+var (
+	tickGauge      = &measure.Gauge{Name: "feed_tick_seconds", Help: "How far apart sources may send an event because consumers take turns."}
+	turnGauge      = &measure.Gauge{Name: "feed_blocks_per_turn", Help: "A consumer has its turn at one block in so many."}
+	paidGauge      = &measure.Gauge{Name: "feed_spare_bytes_per_second", Help: "What all members may be sent beyond their workers' new events."}
+	shareGauge     = &measure.Gauge{Name: "feed_share_bytes_per_second", Help: "The most of that which the member may use."}
+	throttledGauge = &measure.Gauge{Name: "feed_throttled_consumers", Help: "The member's consumers that wait for its share."}
+)
+
+// showControls publishes what the feed's controllers ask for, and what it is short of.
+func (f *Feed) showControls() {
+	m, now := f.cfg.Loop.Measures(), f.cfg.Loop.Now()
+	m.Show(tickGauge, f.pace.tick.Seconds())
+	m.Show(turnGauge, float64(f.pace.every))
+	m.Show(paidGauge, f.paidNow())
+	throttled := false
+	for member, a := range f.accounts.All() {
+		m.ShowFor(shareGauge, member, float64(a.sending.Limit()))
+		m.ShowFor(throttledGauge, member, float64(len(a.waiting)))
+		throttled = throttled || len(a.waiting) > 0
+	}
+	m.Usage(measure.Window, "feed_share").Mark(now, throttled)
+	m.Usage(measure.Link, "consumers").Mark(now, slices.ContainsFunc(f.consumers, (*consumer).congested))
 }

@@ -2,10 +2,16 @@ package producer
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/stall"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -223,4 +229,55 @@ func (r *route) close() {
 	r.hangUp()
 	r.reviews.Stop()
 	r.watch.close()
+}
+
+// PaceGauge is the pace that one of a client's producers was last told.
+var PaceGauge = &measure.Gauge{Name: "producer_pace_seconds", Help: "The time to leave between batches."}
+
+// InFlight is the window of batches that have no result yet.
+var InFlight = measure.Resource{Kind: measure.Window, Name: "in_flight"}
+
+// reason says why a producer left a relay.
+type reason string
+
+const (
+	connectionFailed reason = "the connection failed, or the relay broke the protocol"
+	silent           reason = "the relay was silent while the cluster answered"
+	slowRelay        reason = "the relay was slow"
+	betterRelay      reason = "a relay that it prefers is available"
+)
+
+// noteLeaving logs why the relay in use is given up, if there is one.
+func (r *route) noteLeaving(why reason, details ...any) {
+	if r.current != nil {
+		details = append(details, "relay", r.current.Address, "producer", r.p.cfg.Name, "unanswered", len(r.p.inFlight))
+		r.p.loop.Measures().Changed(r.p.loop.Now(), measure.LeftRelay, string(why), details...)
+	}
+}
+
+var errUnlinked = errors.New("the relay sent a result that its proof does not cover")
+
+// openResults returns a message's results, oldest first. Brokers signed for the last,
+// and each proves the one before it.
+func openResults(c *identity.Cluster, m *wire.ToProducer) ([]*wire.BatchResult, error) {
+	if m.Result == nil {
+		return nil, nil
+	}
+	later := new(wire.BatchResult)
+	if _, err := c.OpenProven(proof.KindBatchResult, m.Result, later); err != nil {
+		return nil, err
+	}
+	results := []*wire.BatchResult{later}
+	for _, leaf := range slices.Backward(m.Earlier) {
+		if !batch.Follows(later, leaf) {
+			return nil, errUnlinked
+		}
+		later = new(wire.BatchResult)
+		if err := wire.Decode(leaf, later); err != nil {
+			return nil, err
+		}
+		results = append(results, later)
+	}
+	slices.Reverse(results)
+	return results, nil
 }

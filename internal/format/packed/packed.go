@@ -6,14 +6,19 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // After its head, a value has the start of its dictionary's hash, and then the blocks of one Zstandard frame.
@@ -133,4 +138,66 @@ func (d *Dictionary) Unpack(e lane.Event) (lane.Event, error) {
 	}
 	copy(room, got) // the decoder may have moved to a buffer of its own
 	return plain, nil
+}
+
+// Known is the dictionaries that a client has loaded. Its zero value has none, and it is safe for concurrent use.
+type Known struct {
+	mu  sync.Mutex
+	all []*Dictionary
+}
+
+// Load returns a dictionary ready for use, and keeps it.
+func (k *Known) Load(d *wire.Dictionary) *Dictionary {
+	loaded := Load(lane.DictionaryNumber(d.GetNumber()), d.GetBytes())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.all = append(k.all, loaded)
+	return loaded
+}
+
+// Unpack is that of the dictionary which an event names.
+func (k *Known) Unpack(e lane.Event) (lane.Event, error) {
+	k.mu.Lock()
+	all := slices.Clip(k.all)
+	k.mu.Unlock()
+	for _, d := range all {
+		if plain, err := d.Unpack(e); !errors.Is(err, ErrDamaged) {
+			return plain, err
+		}
+	}
+	return (*Dictionary)(nil).Unpack(e)
+}
+
+const (
+	// The slower levels save under a tenth, for up to three times the processor time.
+	level = zstd.SpeedFastest
+	// contentSize leaves room for a dictionary's entropy tables, and one sample gives at most a quarter of it.
+	contentSize = identity.MaxDictionarySize - 512
+	maxSample   = contentSize / 4
+	// The tables gain nothing from more samples than this.
+	maxSamples = 1000
+)
+
+var errFewSamples = errors.New("the samples are too few or too short: give a few hundred typical values")
+
+// Train makes a dictionary from typical values. It holds some of them whole, and the rest shape its tables.
+func Train(samples [][]byte) ([]byte, error) {
+	options := zstd.BuildDictOptions{ID: 1, Offsets: [3]int{1, 4, 8}, Level: level}
+	// A sorted file must not give all its samples of one kind.
+	order := rand.New(rand.NewPCG(1, 1)).Perm(len(samples))
+	for i, chosen := range order[:min(len(order), maxSamples)] {
+		sample := samples[chosen][:min(len(samples[chosen]), maxSample)]
+		if room := contentSize - len(options.History); room > 0 && i%2 == 0 {
+			options.History = append(options.History, sample[:min(len(sample), room)]...)
+		} else {
+			options.Contents = append(options.Contents, sample)
+		}
+	}
+	dictionary, err := zstd.BuildDict(options)
+	if err != nil {
+		return nil, fmt.Errorf("%w (%w)", errFewSamples, err)
+	} else if !Load(1, dictionary).Usable() {
+		return nil, errFewSamples
+	}
+	return dictionary, nil
 }

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -256,4 +258,74 @@ func (k *Link) down(err error) {
 	half := k.backoff / 2
 	k.retry = k.loop.After(half+time.Duration(k.loop.Rand().Int64N(int64(half))), k.dial)
 	k.backoff = loop.Backoff(k.backoff, firstBackoff, maxBackoff)
+}
+
+// choice is the server that a link uses. Each link ranks the servers in an order of its
+// own, so that the callers of one that fails spread over all the rest.
+type choice struct {
+	loop    loop.Loop
+	targets func() []Target
+	salt    []byte
+	current Target
+}
+
+func (c *choice) several() bool { return len(c.targets()) > 1 }
+
+// stands reports whether the current server is still a target.
+func (c *choice) stands() bool { return slices.Contains(c.targets(), c.current) }
+
+// pick returns the server to dial.
+func (c *choice) pick() Target {
+	if !c.stands() {
+		c.pass()
+	}
+	return c.current
+}
+
+// pass takes the next server in rank, or the first if the current one has none.
+func (c *choice) pass() {
+	ranked := slices.SortedFunc(slices.Values(c.targets()), func(a, b Target) int { return bytes.Compare(c.rank(a), c.rank(b)) })
+	c.current = ranked[(slices.Index(ranked, c.current)+1)%len(ranked)]
+}
+
+func (c *choice) rank(t Target) []byte {
+	if c.salt == nil {
+		c.salt = loop.Random(c.loop, 8)
+	}
+	hash := sha256.Sum256(slices.Concat(c.salt, []byte(t.Address)))
+	return hash[:]
+}
+
+// FollowSeats calls each for every seat in order: before it returns, and on l after each change of the roster. Changed says
+// that the seat is new, has another member, or has begun or ceased to vote, so that all which it said must be forgotten.
+func FollowSeats(l loop.Loop, trust *identity.Trust, each func(seat wire.Seat, changed bool)) (stop func()) {
+	var before *identity.Roster
+	var seats wire.Seat
+	stopped := false
+	follow := func() {
+		now := trust.Cluster().Roster()
+		for seat := wire.Seat(0); seat < max(seats, now.Seats()) && !stopped; seat++ {
+			each(seat, seat >= seats || now.MemberAt(seat) != before.MemberAt(seat) || now.RunnerAt(seat) != before.RunnerAt(seat))
+		}
+		before, seats = now, max(seats, now.Seats())
+	}
+	unwatch := trust.WatchRoster(func() { l.Post(follow) })
+	follow()
+	return func() {
+		stopped = true
+		unwatch()
+	}
+}
+
+// Retarget acts at once on a change of the link's targets.
+func (k *Link) Retarget() {
+	switch {
+	case k.closed || k.choice.stands():
+	case k.conn != nil:
+		k.conn.Close()
+	case k.retry != nil:
+		k.retry.Stop()
+		k.backoff, k.err = firstBackoff, nil
+		k.dial()
+	}
 }
