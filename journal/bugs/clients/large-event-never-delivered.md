@@ -18,7 +18,7 @@
 
 **Cause.** One slow frame counted as a second of strain, so an honest source that was busy for 150 ms of each second was the third witness for good. When a spare did come, it was dropped again for being the newest.
 
-**Fix.** The time that slow frames take now bridges only as long a pause after them (`host/transport/strain.go`), so a witness must be busy half the time. The excuse outlasts only the spell that the f+1 sources had together. On a full link, the source that has sent the least goes first.
+**Fix.** The time that slow frames take now bridges only as long a pause after them (`host/transport/conn.go`), so a witness must be busy half the time. The excuse outlasts only the spell that the f+1 sources had together. On a full link, the source that has sent the least goes first.
 
 **Test.** `TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment`, in which no event now waits a second.
 
