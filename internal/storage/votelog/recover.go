@@ -145,3 +145,14 @@ func (l *Log) cutShort(active uint64, last header) (cut bool, err error) {
 	}
 	return cut, err
 }
+
+// OpenView reads the log among a folder's names for Scan and MustRejoin alone, and changes nothing.
+func OpenView(folder disk.FS, names []string) (*Log, error) {
+	l, err := newLog(folder, names)
+	if err != nil {
+		return nil, err
+	}
+	lost, err := l.load()
+	l.marked.Store(lost || l.MustRejoin())
+	return l, err
+}

@@ -1,9 +1,13 @@
 package order
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 // Health is what agreement knows of its disk and its peers. It is immutable.
@@ -70,4 +74,68 @@ func (o *Order) publishHealth() {
 	}
 	h.Target = max(o.peersHeight(), 1) - 1
 	o.health.Store(h)
+}
+
+// Away reports whether a member has a broker that this one has not heard lately. It is safe from any goroutine.
+func (o *Order) Away(member wire.MemberID) bool {
+	h := o.Health()
+	seat, seated := o.cfg.Trust.Cluster().SeatOf(member)
+	return h != nil && seated && member != o.cfg.Notary.Member && !slices.ContainsFunc(h.Links, func(l *wire.BrokerLink) bool { return l.Broker == uint32(seat) })
+}
+
+var (
+	blockPaceGauge = &measure.Gauge{Name: "order_block_pace_seconds", Help: "The least time that a leader leaves between blocks."}
+	latenessGauge  = &measure.Gauge{Name: "order_timer_lateness_seconds", Help: "How late this broker's timers are, which lengthens that time."}
+	reportsGauge   = &measure.Gauge{Name: "order_needs_reports", Help: "1 if the member's bundles have been too late or too many to be proposed as they arrive."}
+	timeoutGauge   = &measure.Gauge{Name: "order_timeout_seconds", Help: "How long this broker now waits for the leader."}
+)
+
+// showControls publishes what agreement's controllers ask for.
+func (o *Order) showControls(timeout time.Duration) {
+	m := o.cfg.Loop.Measures()
+	m.Show(blockPaceGauge, o.pace.propose.Seconds())
+	m.Show(latenessGauge, o.lateness.Mean.Seconds())
+	m.Show(timeoutGauge, timeout.Seconds())
+	for _, p := range o.voters {
+		m.ShowFor(reportsGauge, p.member, measure.Flag(o.needsReports(p.member)))
+	}
+}
+
+// ProposedAt returns when a block was first proposed at the height just decided, or zero
+// if this broker did not see that. Call it only from the callback Decided.
+func (o *Order) ProposedAt() time.Time {
+	if !o.sawProposal(o.state.Height()) {
+		return time.Time{}
+	}
+	return o.proposalAt(o.state.Height()).at
+}
+
+const (
+	// A timer is up to timerSlack late on a machine with time to spare. One long pause,
+	// as for a garbage collection, counts for no more than maxSample.
+	timerSlack, maxSample = 1500 * time.Microsecond, 5 * time.Millisecond
+	samplesAveraged       = 64
+)
+
+// lateness tells from the loop's ticks whether its machine is short of processors.
+// Queues cannot: a full link makes them too, and fewer blocks do not relieve that.
+type lateness struct {
+	measure.Average[time.Duration] // past timerSlack
+}
+
+func (l *lateness) add(late time.Duration) {
+	l.Add(min(max(late-timerSlack, 0), maxSample), samplesAveraged)
+}
+
+// medianLateness is moved neither by liars nor by a few starved machines.
+func (o *Order) medianLateness() time.Duration {
+	all := make([]time.Duration, len(o.peers))
+	for i, p := range o.peers {
+		if p.id == o.self {
+			all[i] = o.lateness.Mean
+		} else if p.link != nil {
+			all[i] = min(max(p.link.lateness, 0), maxSample)
+		}
+	}
+	return quorum.Median(identity.Counted(o.seating, all))
 }

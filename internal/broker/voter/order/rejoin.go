@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -236,4 +237,83 @@ func isLater(vote, other agree.Claim, mayBeAhead bool) bool {
 		return vote.Compare(other) > 0
 	}
 	return agree.Supersedes(vote.Term, other.Term) || !agree.Supersedes(other.Term, vote.Term) && vote.Compare(other) > 0
+}
+
+// voiding is a Rejoin that a broker asks for while it goes on voting, to end its earlier reports.
+type voiding struct {
+	waiting []func()
+	nonce   []byte        // nil while none is wanted
+	next    time.Duration // when to ask again
+}
+
+// VoidReports has the reports that this broker has made so far stop counting, since they may
+// name bundles that it no longer has. Liars could otherwise use them to order what nobody holds.
+// done runs on the order's loop, once a block that ends them has been decided.
+func (o *Order) VoidReports(done func()) {
+	o.cfg.Loop.Post(func() {
+		o.beginVoiding()
+		o.voiding.waiting = append(o.voiding.waiting, done)
+		o.tendVoiding()
+		o.settle()
+	})
+}
+
+// beginVoiding draws a new nonce, since an earlier request may be ordered below the latest report.
+func (o *Order) beginVoiding() {
+	o.voiding = voiding{nonce: loop.Random(o.cfg.Loop, identity.NonceSize), waiting: o.voiding.waiting}
+}
+
+func (o *Order) tendVoiding() {
+	if v := &o.voiding; v.nonce != nil && o.clock.now() >= v.next && o.hearsQuorum() {
+		v.next = o.clock.now() + rejoinPeriod
+		o.askToRejoin(v.nonce)
+	}
+}
+
+func (o *Order) noteVoided(r *identity.Request) {
+	if r.Peer.Member == o.cfg.Notary.Member && bytes.Equal(r.Body.GetNonce(), o.voiding.nonce) {
+		for _, done := range o.voiding.waiting {
+			done()
+		}
+		o.voiding = voiding{}
+	}
+}
+
+// firstRun is the doubt about a log that holds nothing. Peers that have lost their rolls with their own logs
+// may enrol it though it is not the first. Blocks carry every broker's reports, so those that it fetches can still show that.
+type firstRun struct {
+	empty, doubted bool
+	earliest       int64 // of the calendar readings in this run's reports
+}
+
+func (o *Order) beginFirstRun(before *past) {
+	empty := before.reached == 1 && len(before.records) == 0
+	o.rejoin.first = firstRun{empty: empty, doubted: empty, earliest: math.MaxInt64}
+}
+
+// reportedHeight is 0 until something is synced. After a power loss, a later one would show the empty log to be a second.
+func (o *Order) reportedHeight() uint64 {
+	if o.rejoin.first.empty && !o.log.grown {
+		o.log.hurry()
+		return 0
+	}
+	return o.state.Height()
+}
+
+// checkFirstRun follows each block. A report of this run ends the doubt, since no earlier run has later blocks.
+func (o *Order) checkFirstRun(b *control.Block) {
+	first := &o.rejoin.first
+	if !first.doubted {
+		return
+	}
+	for _, r := range b.Reports {
+		switch {
+		case r.Broker() != o.self || !o.isSeated():
+		case r.Body.GetClock() >= first.earliest:
+			first.doubted = false
+		case r.Body.GetHeight() > 0: // a run that saw no block may have left this very log empty
+			first.doubted = false
+			o.distrustLog("it is empty, and a block holds a report that this broker signed before")
+		}
+	}
 }
