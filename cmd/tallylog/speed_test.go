@@ -15,7 +15,7 @@ import (
 // BenchmarkPipes times produce and consume, from start to exit, beside a Go client that
 // dials and does the same. Run it with -benchtime 1x, since each case reads all that was appended.
 func BenchmarkPipes(b *testing.B) {
-	for _, input := range []struct{ lines, size int }{{1, 100}, {1_000_000, 100}, {200_000, 1000}} {
+	for _, input := range []struct{ lines, size int }{{1, 100}, {1_000_000, 100}, {200_000, 1000}, {200, 1_000_000}} {
 		b.Run(fmt.Sprintf("%dx%dB", input.lines, input.size), func(b *testing.B) {
 			var text []byte
 			for i := range input.lines {

@@ -27,7 +27,12 @@ So the producers' own machines decide whether a test can meet the goal. Eight ma
 
 The budget grows only towards what the members want with the f busiest counted as the next, and no member gets more than the whole of the old budget. So a store's guard against one member is unchanged, and a single member with 20,000 producers still needs a vote. A broker asks for the pace that its own queue allows, but enforces the one that it would ask for with no queue. Otherwise one slow broker would hold relays that the others had told to go on. Growth waits for the fifth rules for the same reason.
 
-Brokers cannot see a queue in a relay's sockets or on its producers' machines. The relay can, since each batch says how many of its producer's have no result. It gives the growth back in proportion to those that it does not hold. That rule has not been seen to act on real machines.
+Brokers cannot see a queue in a relay's sockets or on its producers' machines. The relay can, since each batch says how many of its producer's have no result. It gives the growth back in proportion to those that it does not hold. That has run only on the simulated host, once for each case, with 100 producers and relays of one core that suddenly slowed. It helped in one case of four. In the slower cases producers also left their relays as slow, about once a second each.
+
+| The relays are so many times slower | 22 | 26 | 32 | 40 |
+|---|---|---|---|---|
+| The longest wait, as the median of eight seconds, in ms | 150 | 210 | 570 | 230 |
+| With the rule | 150 | 230 | 335 | 245 |
 
 On the simulated host, 100 producers under a budget of 1,000 send over 2,500 batches in their third second.
 

@@ -44,3 +44,11 @@ func TestNoTwoMembersCanGrowTheBudgetOrTakeItsGrowth(t *testing.T) {
 		t.Errorf("beside two floods the paces are %v", paces)
 	}
 }
+
+func TestARelayGivesBackOnlyWhatTheBudgetMayHaveGrown(t *testing.T) {
+	for pace, want := range map[time.Duration]time.Duration{5 * ms: 5 * ms, 32 * ms: 96 * ms, 60 * ms: 128 * ms, 500 * ms: 500 * ms} {
+		if got := Eased(pace, 3); got != want || Eased(pace, 0.5) != pace {
+			t.Errorf("a pace of %v is eased to %v, want %v", pace, got, want)
+		}
+	}
+}
