@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,21 +18,32 @@ import (
 	"github.com/tallyway/tallylog/internal/archive"
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/payment"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // BenchmarkArchive has the real commands archive 4 GB of committed payments, or a tenth of that with -short, and use the
 // archive. It takes 20 GB of disk. Run it with -benchtime 1x.
 func BenchmarkArchive(b *testing.B) {
-	cluster := tallytest.New(b, tallytest.Config{Lanes: 512, Settings: tallylog.Settings{RetentionBytes: 16 << 30}})
-	b.Setenv("TALLYLOG_PROFILE", cluster.AdminProfile())
+	cluster := devnet.Dir(b.TempDir())
+	dev := exec.CommandContext(b.Context(), "tallylog", "dev", "--brokers=4", "--stores=2", "--dir", string(cluster), "--base-port", fmt.Sprint(devnettest.Ports(b)))
+	dev.Cancel = func() error { return dev.Process.Signal(os.Interrupt) }
+	said, err := dev.StdoutPipe()
+	succeed(b, errors.Join(err, dev.Start()))
+	b.Cleanup(func() { _ = dev.Wait() })
+	_, err = said.Read(make([]byte, 1))
+	succeed(b, err)
+	b.Setenv("TALLYLOG_PROFILE", cluster.Profile())
+	together(b, 0, "tallylog cluster update --retention-bytes 16GiB --checkpoint-bytes 256MiB")
 	bytes := int64(4e9)
 	if testing.Short() {
 		bytes /= 10
 	}
-	sendPayments(b, cluster, bytes)
+	sendPayments(b, cluster.Profile(), bytes)
 	dir := b.TempDir()
 	together(b, 0, "tallylog topic update payments --archives bank-0 && tallylog consume payments --group settlement --until-end && "+
 		"tallylog cluster update --checkpoint-bytes 256KiB && printf '%0300000d\\n' 0 | tallylog produce payments && tallylog archive run --until-end --to "+dir)
@@ -48,7 +60,7 @@ func BenchmarkArchive(b *testing.B) {
 	b.Run("verify", func(b *testing.B) { together(b, bytes, "exec tallylog archive verify "+dir) })
 	b.Run("consume", func(b *testing.B) { together(b, bytes, "exec tallylog consume payments --archive "+dir) })
 	b.Run("prove", func(b *testing.B) {
-		chain, _, err := config.LoadOffline("", cluster.Profile(0))
+		chain, _, err := config.LoadOffline("", cluster.Profile())
 		succeed(b, err)
 		far := &farBucket{}
 		far.Bucket, err = bucket.Open(dir, bucket.Access{})
@@ -65,14 +77,15 @@ func BenchmarkArchive(b *testing.B) {
 	})
 }
 
-func sendPayments(b *testing.B, cluster *tallytest.Cluster, bytes int64) {
+func sendPayments(b *testing.B, profile string, bytes int64) {
 	const producers = 4
 	var sending errgroup.Group
-	for member := range producers {
+	for range producers {
+		c := madeup.Dial(b, profile)
 		sending.Go(func() error {
 			random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 			accounts := rand.NewZipf(random, 1.01, 50, 1e6)
-			p, err := cluster.Client(member).OpenProducer(b.Context(), "")
+			p, err := c.OpenProducer(b.Context(), "")
 			for sent := int64(0); err == nil && sent < bytes/producers; {
 				from, to := accounts.Uint64(), tallylog.Header{Name: "payee", Value: fmt.Append(nil, "acct-", accounts.Uint64())}
 				e := tallylog.Event{Topic: tallytest.Topic, Key: fmt.Append(nil, "acct-", from), Value: payment.Append(nil, random, from, time.Duration(sent)), Headers: []tallylog.Header{to}}
