@@ -1,0 +1,61 @@
+# An archive that proves itself
+
+Banks keep payments for up to ten years, and full load is 35 TB a day. Exports dropped the signatures, and one account's year meant scanning its lane's 25 TB. [The manual](../../docs/archives.md) has the result, and [buckets](buckets.md) what it assumes of S3.
+
+## The design
+
+An archive keeps extracts, since those have producers' signatures and the ledger, and a [seal](seals.md) proves each. Workers would have got neither. Only the chosen side of each row was built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How are objects named? | By the hash of a seal, or of what they hold | By era and number. Readers would have to know in which era each step was stored, and two archivers could put different things under one name |
+| How does an archive begin in the middle of the tree over seals? | Each stored seal keeps its peaks, and hashes their root as before | The state's present peaks. Steps that were kept when it began would then need a chain of thousands of seals as their proof |
+| What proves where a lane starts in a step? | The previous seal, in the same front | The count of events. A bucket could move one lane's start up and another's down, and a reader of one lane would miss an event |
+| Where does a proof get its batch's other leaves? | From the lanes that the batch went to | Storing them, at 32 bytes an event that do not compress. That is a tenth more |
+| How is a commit found? | Each is in the index, by lane and block of 64 offsets | Scanning the later steps, which has no end for a group that never committed |
+| What shows that a proof hides no rejection? | The records straight after the commit, with their places in the tree | The worker's request. A rejection by vote has none |
+| How do parts learn of each other's steps? | A signed note for each, which goes once a head has it | Reading the step back, which would have every part check everything |
+| Are merged indexes deleted? | Yes, and a step that no index covers is indexed again | Keeping them avoids all races, but takes four copies, of which `verify` would check one |
+| How many indexes are merged? | 16, 256 and 65,536 steps | Only the last two. Below 256 steps a search would cost a request for each |
+
+One walk back from the open step does all catching up. It asks the broker, and below the floor the bucket. So a lost head, an old one, and steps that `archive copy` brought need no code of their own.
+
+Zstandard's fastest level wrote about 15% faster than its default (225 to 367 MB/s against 184 to 331, in three alternating runs of three batch sizes), and stored 14.8% against 14.5%. The default stays, since the bytes are paid for ten years.
+
+## Figures
+
+`BenchmarkStep` has 128 MB of made-up ISO 20022 payments in 512 lanes, from a million accounts of Zipf's law. The size is that of all objects, with an index of keys, against the values alone. The speeds are for one core of a crowded machine, and leave out fetching and checking the step.
+
+| Events a batch | Size | Write, MB/s | Read | Verify |
+|---|---|---|---|---|
+| 1 | 19.8% | 174 | 660 | 179 |
+| 10 | 14.5% | 272 | 927 | 243 |
+| 500 | 14.0% | 272 | 916 | 258 |
+
+Its signatures are stand-ins. If real ones compressed 64 bytes worse, the first row would be about 23%. Private topics do not compress, and were not measured.
+
+`TestRequestsFollowTheHitsAndNotTheSize` looks for a key with five events, in a lane that has others in every step. Its time is made up, at 30 ms a request.
+
+| Steps | Indexes | Requests | A proof, with no commit |
+|---|---|---|---|
+| 120 | 15 | 26 | 0.24 s |
+| 1,200 | 15 | 27 | 0.30 s |
+
+That is one for the head, one for each index, two for each step with a hit, and one for each tile above those. Those two sizes happen to have as many indexes: up to 1,200 steps there are at most 33. A large index takes up to three requests. So by arithmetic a year of full load, with about 900 indexes, takes 2,700 beside its hits. No archive of that size was made.
+
+## What went wrong
+
+- **A merge changed a page that the scan still compared with the next.** Where one term lay across two pages, a sound index passed for a damaged one, and was made again for ever, in silence. No test had such a term, and the first run with 2 GB hung. The test now has them, and a rebuilt index is logged.
+- **An archiver kept its head in memory when the bucket's was gone,** and went on claiming. A bucket that has lost its head may have lost everything, so it now starts again.
+- **`--until-end` ended well** with an archive that it had refused to claim, since only the round that stored the head knew of that.
+- **A holder of only later topic keys could not search,** because an old cluster file cannot tell a former key from a missing one.
+
+Four archivers in three parts ran for two minutes under load, with a retention of two seconds. Each was killed every few seconds, and a third of the time frozen for 13 s first. All 26 runs of `verify` passed, and the archive had all 311,801 events. The kills left 43 notes and 12 small indexes that nothing names, and nothing removes those.
+
+## Left undone
+
+- Nothing can prove the steps before a seal whose hash is lost from a later root. So if whole steps are voted lost before any archive has them, a new archive must begin.
+- Events from before the fifth rules could be proved by their lanes' running hashes and the chain of seals. That would be a third form of proof, for one upgrade.
+- A head that is made again, or indexes under another's signature, take a reading of every step.
+- A search that probes a damaged step fails, even if it would not have needed that step.
+- An archiver's signature counts offline until its CA is retired, since cluster files have no revocations.
