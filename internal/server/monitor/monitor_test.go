@@ -203,6 +203,9 @@ func TestMetricsFollowEventsAndMatchTheRulesAndDocs(t *testing.T) {
 
 	c.await(relay, "/metrics", "\ntallylog_relay_batches_total 1\n")
 	c.await(2, "/metrics", `tallylog_topic_events_total{topic="payments"} 3`)
+	_, err = client.Admin().Propose(t.Context(), "", tallylog.UpdateTopic(devnet.Topic, func(c *tallylog.TopicConfig) { c.Archives = []string{"bank-1"} }))
+	check(t, err)
+	c.await(2, "/metrics", `tallylog_archive_behind_seconds{member="bank-1",topic="payments"} `)
 	served := c.await(2, "/metrics", `tallylog_group_lag_events{group="settlement"} 3`)
 
 	for _, name := range regexp.MustCompile(`tallylog_\w+`).FindAllString(read(t, "monitoring/alerts.yml"), -1) {

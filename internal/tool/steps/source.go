@@ -9,6 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -151,7 +154,13 @@ func (s *Source) build(ctx context.Context, seal *wire.ExtractSeal, summary *cha
 		}
 		reads, names = append(reads, names[:count]), names[count:]
 	}
-	err = inOrder(reads, func(names []payloads.Name) ([][]byte, error) { return s.bundles(ctx, names) }, func(_ []payloads.Name, found [][]byte) error {
+	pace := rate.NewLimiter(paceOf(seal, len(reads)), 1)
+	err = inOrder(reads, func(names []payloads.Name) ([][]byte, error) {
+		if err := pace.Wait(ctx); err != nil {
+			return nil, err
+		}
+		return s.bundles(ctx, names)
+	}, func(_ []payloads.Name, found [][]byte) error {
 		for _, bundle := range found {
 			build.Add(bundle)
 		}
@@ -161,6 +170,16 @@ func (s *Source) build(ctx context.Context, seal *wire.ExtractSeal, summary *cha
 		return nil, nil, err
 	}
 	return build.Finish(s.conn.Cluster().Lost())
+}
+
+// paceOf spreads the reads of a new step over most of the time that it took to fill. Every member's archiver
+// starts at the same checkpoint, so a burst would slow a whole quorum's disks at once.
+func paceOf(seal *wire.ExtractSeal, reads int) rate.Limit {
+	const longest = time.Second
+	if time.Since(time.Unix(0, seal.Time)).Abs() > 2*longest {
+		return rate.Inf
+	}
+	return rate.Every(min(time.Duration(seal.Time-seal.Since), longest) * 7 / 8 / time.Duration(max(reads, 1)))
 }
 
 // inOrder fetches a few items ahead of the one in use.

@@ -1,0 +1,71 @@
+# Feeding archivers, waiting for them, and reading from them
+
+## Who builds a step
+
+A step is one topic's extract of one chapter, and a broker makes extracts only when a chapter goes.
+
+| Option | Why or why not |
+|---|---|
+| The voter builds each one | Every payload would cross the voter and be hashed there, which stores exist to prevent |
+| The follower that takes backups | It checks every signature, needs a folder, and has the voter locate each bundle on the loop that takes new ones |
+| **The archiver builds it** | Chosen. It gets the chapter's index from the voter, and bundles by name from every server of its member. Servers only read and send |
+
+Only the last was built. A store takes a false name for damage, so an archiver's reads use a call that notes nothing. Archivers are sure of an eighth of `send_bytes` even while new events are late, since retention waits for them.
+
+An admin may archive too. The last release cannot read a certificate with the new role, so giving it to the development profile would have broken going back.
+
+### What it costs new events
+
+The goal was under a tenth more at p99, and it is missed. The scenario was `width/payments.toml` on 24 cores of a quiet machine, with an archiver for each of the seven members on its other eight. All 21 servers shared one disk. The runs alternated, and each cell is p50/p99 in ms.
+
+| Events a second | Archivers | First | Second | Third |
+|---|---|---|---|---|
+| 40,000 | None | 29/47 | 28/45 | 26/42 |
+| | Writing to the same disk | 49/140 | 36/85 | 39/106 |
+| 20,000 | None | 26/42 | 25/40 | 25/40 |
+| | Writing to memory | 29/93 | 28/69 | 28/60 |
+| | The same, with paced reads | 29/80 | 28/60 | 27/47 |
+
+All archivers start on a step at the same checkpoint, so no quorum escapes their reads. They now spread those over the time that the step took to fill. That was better in each pair, but the ranges overlap. The mean sync of a bundle went from 1.4 ms to 2.6, and with pacing to 2.2.
+
+## Claims
+
+The state has only the peaks of the tree over seals, so it can compare a claim's hash only with the newest. A path to the peaks would go stale with each step, and an archive that is days behind must still be able to claim. What the hash must rule out is a head from before a recovery, so a claim also names its era. Beyond that it is its member's word.
+
+Lag was first to come from retention's marks. They are thinned to 48, and the newest go first, so with a week's retention a dead archive would have shown no lag for hours. Each archive now has the time from which it has lacked a step.
+
+A claim at first dropped the floor at which its archive was listed. The archiver then thought that it lacked steps, and claimed no more. The first script on real processes found that.
+
+## Not every broker has an archive
+
+A client believed f+1 brokers that called an event removed. Now those could be the ones without an archive, while f+1 others have it. So for a topic that lists archives they say something else, and that takes n-f. A bucket that fails is a third answer, so that it is never taken for retention.
+
+A store is told its voter's archive, so that one setting serves a member. Reading through the voter would have put every byte on its link.
+
+Reads and queries of a bucket take none of the places that the disks' do. A member waits while it is in debt for its requests, and holds nothing meanwhile.
+
+## Speed
+
+A step has a run for each lane, and a reader of 512 lanes takes a little of each in turn. Plain slabs of neighbouring lanes were the first idea, but lanes drift several steps apart, so most of each slab would be unpacked in vain. Instead each run is unpacked alone, and a block of 2 MiB is fetched whole at its seventh small read.
+
+These are single runs over 712 MB of payments, with four brokers on a crowded machine, and a mock of S3 that took 30 ms a request. The same reader got 127 to 194 MB/s from the brokers' own disks.
+
+| | MB/s | Requests |
+|---|---|---|
+| A cache of the development cluster's `cache_bytes` | 100, 123 | 4,148, 2,615 |
+| One that holds a whole step | 187 | 393 |
+| And each lane's next run read early | 237 | 420 |
+
+On a quiet machine of 32 cores, seven brokers with cold caches served 1,068 MB in 512 lanes with Zipf keys, from the same mock. Each client's sum over the values was the producers'.
+
+| MB/s, with the start | First | Second | Third |
+|---|---|---|---|
+| One reader | 348 | 339 | 360 |
+| A group of one worker | 332 | 325 | 312 |
+| franz-go through a gateway | 211 | 226 | 223 |
+
+No new events came meanwhile. Beside those, old ones give way as they do from the disks.
+
+## A backup as a peer
+
+Repair asks the backup in its archive last, and checks it as it does a peer. Asking it first would spare peers a refill, but bill the member for what they give free. It is opened in the background and dropped at its first failure, so that a dead bucket does not hold up repair from peers.
