@@ -9,7 +9,7 @@ import (
 )
 
 // root is the statement above a frame's heads. Its signature is checked only when something is about to rest
-// on it. Several then cost little more than one, and those of a spare source or an overtaken head cost nothing.
+// on it. Several then share some of the work, and those of a spare source or an overtaken head cost nothing.
 type root struct {
 	signed           *wire.Signed
 	onDemand, latest bool
