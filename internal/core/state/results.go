@@ -158,3 +158,12 @@ func (p *producers) forget(s *session, count int) {
 		s.results = append([][]byte(nil), s.results...)
 	}
 }
+
+// recorded returns a refusal as roots and snapshots hold it: by its code alone, so that a
+// release can reword it without new rules. The first rules held its words too.
+func recorded(rules identity.Rules, refusal *wire.Refusal) *wire.Refusal {
+	if refusal == nil || rules == identity.FirstRules {
+		return refusal
+	}
+	return &wire.Refusal{Code: refusal.Code}
+}

@@ -3,6 +3,8 @@ package lane
 import (
 	"fmt"
 	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Set is some of a topic's lanes, and all that later splits make of them. It has a byte for each lane of some count that the topic has had, or just one if it has all.
@@ -42,4 +44,22 @@ func (s Set) String() string {
 		return "all lanes"
 	}
 	return fmt.Sprintf("lanes %v of %d", numbers, len(s))
+}
+
+// List encodes some ids.
+func List(ids []ID) *wire.LaneList {
+	list := &wire.LaneList{Lanes: make([]uint64, len(ids))}
+	for i, id := range ids {
+		list.Lanes[i] = id.packed()
+	}
+	return list
+}
+
+// Listed decodes them.
+func Listed(list *wire.LaneList) []ID {
+	ids := make([]ID, len(list.GetLanes()))
+	for i, n := range list.GetLanes() {
+		ids[i] = ID{Topic: wire.TopicID(n >> 32), Number: uint32(n)}
+	}
+	return ids
 }
