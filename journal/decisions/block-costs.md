@@ -46,6 +46,8 @@ The second row gains time too, since the gap no longer swings with the timers' l
 
 ## The voter's ceiling
 
+[A later file](voter-ceiling.md) goes on from this section and the next.
+
 `width/tiny-events.toml` has four members and events of 8 bytes. One machine did not show the ceiling, and did not reach 2 million events/s.
 
 | Offered, one run each | Carried | |
