@@ -28,6 +28,8 @@ The goal was under a tenth more at p99, and it is missed. The scenario was `widt
 
 All archivers start on a step at the same checkpoint, so no quorum escapes their reads. They now spread those over the time that the step took to fill. That was better in each pair, but the ranges overlap. The mean sync of a bundle went from 1.4 ms to 2.6, and with pacing to 2.2.
 
+So while archivers call, a server now keeps new bundles in memory for a few seconds. In one run, that answered 9,660 of their 10,498 reads. Its effect on p99 was not measured.
+
 ## Claims
 
 The state has only the peaks of the tree over seals, so it can compare a claim's hash only with the newest. A path to the peaks would go stale with each step, and an archive that is days behind must still be able to claim. What the hash must rule out is a head from before a recovery, so a claim also names its era. Beyond that it is its member's word.

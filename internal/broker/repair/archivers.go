@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"time"
+
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/broker/link/storelink"
@@ -16,6 +18,8 @@ import (
 const (
 	// archiverShare of what a machine can send is its archivers' even while new events are late, since retention waits for them.
 	archiverShare = 8
+	// New bundles stay in memory for a freshPeriod or two, until archivers have not called for freshPeriods of those.
+	freshPeriod, freshPeriods = 4 * time.Second, 4
 	// These bound the calls of all a member's archivers at one server.
 	maxArchiverReads, maxArchiverCalls = 4, 1024
 )
@@ -40,6 +44,7 @@ type Archivers struct {
 	allowance *rate.Limiter
 	calls     []archiverCall
 	reading   int
+	awaited   int // periods for which new bundles are still kept
 }
 
 type archiverCall struct {
@@ -62,10 +67,22 @@ func (a *Archivers) Serve(network transport.Network, sendBytes int64, delayed fu
 					return
 				}
 				a.calls = append(a.calls, archiverCall{m, c})
+				idle := a.awaited == 0
+				if a.awaited = freshPeriods + 2; idle {
+					a.keepFresh()
+				}
 				a.next()
 			}, nil
 		})}
 	})
+}
+
+// keepFresh spares the disk the reads of archivers that keep up, which would delay its syncs. The last two periods only free the memory.
+func (a *Archivers) keepFresh() {
+	a.awaited--
+	if a.Bundles.KeepFresh(a.awaited >= 2); a.awaited > 0 {
+		a.Loop.After(freshPeriod, a.keepFresh)
+	}
 }
 
 func (a *Archivers) next() {

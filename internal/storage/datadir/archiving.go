@@ -3,6 +3,7 @@ package datadir
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -12,8 +13,53 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
+// maxFresh bounds the bundles that are kept in memory in one period.
+const maxFresh = 128 << 20
+
+// fresh has the bundles of this period and the last that no archiver has yet taken.
+type fresh struct {
+	mu        sync.Mutex
+	now, last map[batch.Ref][]byte // now is nil unless they are wanted
+	bytes     int                  // of now
+}
+
+// KeepFresh begins a period, and says whether its new bundles stay in memory for PeekBundle until the next has ended. It does not block.
+func (s *Store) KeepFresh(wanted bool) {
+	f := &s.fresh
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.last, f.now, f.bytes = f.now, nil, 0; wanted {
+		f.now = map[batch.Ref][]byte{}
+	}
+}
+
+func (f *fresh) add(bundles []*batch.Bundle) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range bundles {
+		if f.now != nil && f.bytes < maxFresh {
+			f.now[b.Ref], f.bytes = b.Bytes, f.bytes+len(b.Bytes)
+		}
+	}
+}
+
+func (f *fresh) take(ref batch.Ref) (bundle []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if bundle = f.now[ref]; bundle == nil {
+		bundle = f.last[ref]
+	}
+	f.bytes -= len(f.now[ref])
+	delete(f.now, ref)
+	delete(f.last, ref)
+	return bundle
+}
+
 // PeekBundle returns a bundle, or nil. Unlike ReadBundle, it does not take a false name for damage.
 func (s *Store) PeekBundle(n payloads.Name) []byte {
+	if bundle := s.fresh.take(n.Ref); bundle != nil {
+		return bundle
+	}
 	f := finder{Store: s}
 	if at := f.find(&n); at.Exists() && int(at.Size) <= batch.MaxBundleBytes {
 		if b, err := s.log.ReadAny(at.Place); err == nil && b.Ref == n.Ref {

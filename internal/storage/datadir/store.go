@@ -32,6 +32,7 @@ type Store struct {
 	written atomic.Int64
 	ahead   ahead
 	census  census
+	fresh   fresh
 
 	unwritten *Label // until there is room for it
 
@@ -144,6 +145,7 @@ func (s *Store) Append(bundles []*batch.Bundle) error {
 	for _, b := range bundles {
 		s.written.Add(max(int64(len(b.Bytes)), minScrubCost))
 	}
+	s.fresh.add(bundles)
 	return s.log.Append(bundles)
 }
 
