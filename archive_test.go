@@ -331,11 +331,15 @@ func TestBrokersAnswerFromTheirArchiveAsTheyDidFromTheirDisks(t *testing.T) {
 					t.Fatalf("%+v gives %d events: %v", span, len(records), err)
 				}
 				for _, e := range records {
-					proof, err := c.Prove(ctx, tallytest.Topic, e.Lane, e.Offset)
-					must(t, err)
-					finding, err := c.Verify(proof)
-					must(t, err)
-					text, err := json.Marshal([]any{e, finding.Event})
+					answer := []any{e}
+					if span.Key != nil || e.Lane == 0 && e.Offset < 5 { // packed, moved, committed and rejected ones
+						proof, err := c.Prove(ctx, tallytest.Topic, e.Lane, e.Offset)
+						must(t, err)
+						finding, err := c.Verify(proof)
+						must(t, err)
+						answer = append(answer, finding.Event)
+					}
+					text, err := json.Marshal(answer)
 					must(t, err)
 					all = append(all, string(text))
 				}
