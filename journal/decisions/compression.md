@@ -34,3 +34,16 @@ Credit still counts the bytes that are sent. Counting plain ones would have boun
 ## What it gains
 
 [The manual](../../docs/performance.md#compression) has the figures. The bytes between members fall to 23%, but the processor time hardly does. Servers save about 40 µs an event and clients spend about 30 more, which is twice what the table above predicts. The likely cause is that each client has its own encoder, whose tables leave the cache between events. That was not profiled.
+
+## One encoder at a time
+
+An encoder has half a megabyte of tables, and each client had kept an encoder and a decoder for every processor. Now the last that was used is used again. Zstandard then took 20 µs an event in a profile of the lab, against 13 with warm caches. The change was not timed by itself.
+
+| Pairs in turn: µs an event, and blocks a second | Plain | Compressed |
+|---|---|---|
+| 40,000/s, with 1 to 11 cores stolen. Only the compressed runs had [warm heaps](load-steps.md#fresh-memory) | 413, 51; 456, 71; 481, 76 | 401, 54; 425, 85; 432, 83 |
+| 30,000/s on a crowded machine, with cold heaps in both | 316, 39; 329, 28; 322, 29 | 304, 64; 379, 86; 313, 37 |
+
+So compression is cheaper in five pairs of six, but only by 3 to 10%, since the pace spends what it saves on more blocks. Both rows had hashing in assembly, which made plain bytes cheaper than they are now.
+
+Packing a whole batch at once would not warm the tables, since its look-ups hardly meet. Sharing encoders among clients would help only the lab. A matcher of our own with a small table might save 8 µs, but would also need our own coding of Zstandard's blocks.

@@ -64,3 +64,16 @@ So the added time is the client's wait for its window of five: a fifth of an app
 
 Gathering for 6 ms did help Go producers. Their acknowledgements' p99 trailed deliveries' by 5 to 21 ms without it, and by nothing with it. It doubles a producer's signature checks,
 which I could not measure on separate machines, so it was not kept. Gathering for 80 ms in the clearing scenario saved no processor time.
+
+## Thirteen members, and other sizes of event
+
+Thirteen members should cost at most twice as much as seven. These pairs ran `clearing.toml` at 40,000/s for 8 s on a quiet machine, with two relays for each member and even shares. The build still had hashing in assembly.
+
+| Members | µs an event, of all processes | Of servers | p99 in ms | Blocks a second |
+|---|---|---|---|---|
+| 7 | 380, 373, 372 | 225, 223, 222 | 93, 101, 99 | 31 |
+| 13 | 607, 559, 591 | 425, 390, 415 | 236, 147, 155 | 24 |
+
+That is 1.5 to 1.6 times in all, and 1.7 to 1.9 for servers. Thirteen nearly filled the machine, and so made fewer blocks. At an equal pace their servers might pass twice.
+
+`BenchmarkPipes` found no size that is much worse than the rest, in single runs on a crowded machine. Appending 200 MB took 1.5 s in events of 1 MB, and 1.7 to 2.0 s in events of 1 KB. A million events of 100 B took 3.4 to 4.1 s. In three pairs at 30,000/s, a private topic cost clients 59, 76 and 66 µs an event, against 60, 64 and 59 for an open one. Their latencies followed the machine's other load, and showed nothing.

@@ -67,4 +67,18 @@ On the simulated host, with 250 producers, a quarter of the budget and a relay f
 
 On real processes, 1,000 participants at 5,000 events/s had a p50 of 20 ms and a p99 of 52 ms, in one run with no control. Three alternating pairs at 15,000/s ran while other work held the machine's load average between 167 and 370, so they do not settle the aim. The participants' p99 was never, 2.6 s and 9.2 s, and the control's 2.6 s, 1.8 s and 7.1 s. No promise was broken, but the lab failed all three of the former and one of the latter for other problems, with the drain cut to 4 s. Starved like that, participants' batches waited 46 to 135 ms at the relay against 18 to 29, and relays used over half as much processor time again. The likely cause was their burst of two batches, which is slow to pass what a stall has bunched. It now also has a quarter of a second of their sure rate. In one pair on the same starved machine, that cut the wait at the relay from 42 to 25 ms. Some producers were still opening 9 s into both runs.
 
-Three pairs on a quiet machine then **missed the aim**. The participants' p99 was 1.28, 1.52 and 1.89 times the control's, for the same processor time. [The manual](../../docs/performance.md#sites-and-slow-machines) has the figures. The cause has not been traced.
+Three pairs on a quiet machine then **missed the aim**. The participants' p99 was 1.28, 1.52 and 1.89 times the control's, for the same processor time. [The manual](../../docs/performance.md#sites-and-slow-machines) has the figures.
+
+### The cause
+
+The stages showed nearly all of the difference in the wait for a block and at the relay. At 20 busy cores, brokers' timers are about as late as the rule for a shortage of processors allows. Participants' runs were past it, with blocks 32 to 40 ms apart, and a control that stayed short of it had 15 to 25. Two things had made participants dearer, and were mended together:
+
+- A relay with only guests could send a bundle every 3 ms, where as many of its own producers got one every 8.
+- It looked over every participant that had anything waiting, for each batch. Its loop was twice as busy as the control's.
+
+| Three pairs of 9 s, with no worker killed: p50 / p99 in ms, and blocks a second | | | |
+|---|---|---|---|
+| Voters' producers | 67 / 129, 28 | 45 / 80, 85 | 46 / 83, 78 |
+| Participants | 77 / 148, 25 | 52 / 91, 58 | 47 / 81, 80 |
+
+That is 1.15, 1.14 and 0.98 times the control's p99, so the aim was met in each pair. But both kinds of run can still fall on either side of that rule, as the first pair did, and a pair that fell on different sides would miss it. A block's execution also still takes 1.5 to 1.9 times as long with participants.
