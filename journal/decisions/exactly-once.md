@@ -65,3 +65,5 @@ At 67 ms, the first pass adds 103 ms to the p99, which meets the goal, and each 
 **Three passes missed the goal.** They added about 175 ms each, since many seconds had a pause of 300 ms or more. A newcomer's late producer was suspected, and then the wait for vouchers. Both guesses were wrong.
 
 Timing each step of each commit showed that vouchers took 7 ms at p99, and that one batch in a thousand waited about 500 ms before it asked for any. A commit that waits for vouchers sets an alarm of a second, for overtaking. That stayed set, and the next results took any alarm to mean that they were due soon. They now set their own (`TestResultsNeverWaitLongerThanTheirPace`), and the longest such wait in a run fell from 595 to 113 ms.
+
+In three runs of 23 s since, on two later builds, the plain p99 was 84, 72 and 58 ms, and that after three passes 440, 440 and 399. So each pass adds 119, 123 and 114 ms, which is just at the goal. In seconds with no kill it adds about 85. The rest is takeovers of 450 ms, which in four groups together reach about one payment in a hundred.

@@ -298,4 +298,6 @@ These are single runs of 10 s at 100,000 events/s, on a quiet machine, in ms.
 
 So the rest of a large request now goes at once, and a small one keeps to the relay's pace but not its beat. The window lasts up to half as long again as the mean trip, as far as trips vary. That delays acknowledgements by about 10 ms more, and evens out the requests.
 
+In three alternating runs of the result, the p99 was 47, 47 and 53 ms, against 32, 34 and 35 for the Go client. So it adds 13 to 18 ms, and the goal is still missed.
+
 Under 10 ms is hardly within reach. With five requests in flight and a trip of 28 ms, a record waits up to 6 ms in its client, and up to 9 if the window is to outlast the slower trips. Decoding and marking a request take 1.4 ms more. Posing as several brokers would not help, on paper, since each partition would still have five requests in flight.

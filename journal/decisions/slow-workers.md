@@ -101,4 +101,6 @@ A lost site's lanes paused for 3.4 s, nearly all of it the session timeout. And 
 
 In `site-lost.toml` at 5,000 events/s, the longest takeover fell from 3.3 s to 1.8 s, in one run each. At the full 40,000 it was 1.8 s too, in one run with a silence of 7 s, and no healthy worker lost a lane. A simulated worker whose round trip grew to 4 s was without a lease for under 0.3 s.
 
+On a quiet machine it was then 2.0 to 2.1 s. Three later runs there, with a silence of 6 s, gave 1.89, 1.91 and 1.87 s, and acknowledgements paused for 0.41, 0.42 and 0.35 s. Nothing had been changed for this case, so the gain may be from [shared trips](../bugs/groups/backlog-on-full-cores.md) or from quicker ordering. Of such a pause, 1.55 s is the promise, about 0.15 s orders the brokers' statements, and 0.05 to 0.13 s brings the first events.
+
 The price is that a prompt worker's calls pause if an answer suddenly takes over 450 ms, where it had 1.5 s. And a worker that pauses for a second or more, just as its member's broker freezes, can lose its session. As before, a promise ends with its connection, so a broker that restarts waits only one timeout.
