@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -14,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
@@ -245,4 +247,55 @@ func readProduce(q *kmsg.ProduceRequest, body []byte) error {
 		return fmt.Errorf("%w: Produce is malformed, or names over %d topics and lanes", errProtocol, maxProduceParts)
 	}
 	return nil
+}
+
+var errOlderSarama = fmt.Errorf("sarama before 1.48 numbers its records anew after a broken connection, so it cannot be idempotent: "+
+	"use 1.49 or later, with Version set to 2.4 or later: %w", kerr.UnsupportedVersion)
+
+// noteSarama takes the name that most clients give in a connection's first request.
+func (c *conn) noteSarama(q *kmsg.ApiVersionsRequest, body []byte) {
+	if q.Version >= 0 && q.Version <= q.MaxVersion() && c.decode(q, body) == nil {
+		c.sarama = c.sarama || q.ClientSoftwareName == "sarama"
+	}
+}
+
+// mayBeOlderSarama is the only place where a client's name counts. Up to 1.46 sarama gives its program's version
+// for its own, so only a request that it cannot make shows a later one. By default, 1.45 is named only by its client id.
+func (c call) mayBeOlderSarama(q *kmsg.ProduceRequest) bool {
+	return q.Version < 8 && (c.sarama || c.caller.ClientID == "sarama")
+}
+
+const (
+	// clientWindow is the most requests that an idempotent Kafka producer has in flight.
+	clientWindow = 5
+	maxSpacing   = 40 * time.Millisecond
+)
+
+// spacing spreads one connection's acknowledgements over the time that an append takes.
+// One block often settles a client's whole window. Answered at once, the client would
+// spend the window at once, and its next records would wait for a whole round trip.
+type spacing struct {
+	inFlight, deepest atomic.Int32
+
+	// These belong to the answering goroutine.
+	trip, over measure.Average[time.Duration] // the second is how far trips pass the first
+	last       time.Time
+}
+
+// begin notes a produce request.
+func (s *spacing) begin() { s.deepest.Store(max(s.deepest.Load(), s.inFlight.Add(1))) }
+
+// end waits for the turn of a request whose appends took so long.
+func (s *spacing) end(took time.Duration) {
+	defer s.inFlight.Add(-1)
+	took = min(took, clientWindow*maxSpacing)
+	s.over.Add(min(max(took-s.trip.Mean, 0), s.trip.Mean), 16)
+	s.trip.Add(took, 8)
+	// Any other client is either not short of requests, or not limited in them.
+	if s.deepest.Load() == clientWindow {
+		// A window that lasted only the mean trip would run out at every other one.
+		lasts := s.trip.Mean + min(8*s.over.Mean, s.trip.Mean/2)
+		time.Sleep(lasts/clientWindow - time.Since(s.last))
+	}
+	s.last = time.Now()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"time"
 )
@@ -46,4 +47,54 @@ func (c *conn) linger() {
 		defer cancel()
 		<-ctx.Done()
 	}
+}
+
+// A new franz-go client takes the orderly end of a connection that has had no answer for a mistake in its
+// settings, and fails its records, though it stores later ones. It retries after a reset. So a connection is
+// reset at its end, even by the kernel after a kill, until it has had an answer or its client is refused.
+
+// resetAtClose says whether a socket's end is to be a reset.
+func resetAtClose(socket net.Conn, reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	if tcp, ok := beneathTLS(socket).(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(seconds) // it fails only if the connection has ended
+	}
+}
+
+// waiting is a socket in the lobby, which closes it only to refuse its client.
+type waiting struct{ net.Conn }
+
+func (w waiting) Close() error {
+	resetAtClose(w.Conn, false)
+	return w.Conn.Close()
+}
+
+// endInOrder lets all that has been written reach the client, whenever the connection ends.
+func (c *conn) endInOrder() {
+	if !c.orderly.Load() {
+		resetAtClose(c.socket, false)
+		c.orderly.Store(true)
+	}
+}
+
+// close passes by TLS for a reset, since that would first announce an orderly end.
+func (c *conn) close() {
+	if c.orderly.Load() {
+		_ = c.socket.Close()
+	} else {
+		_ = c.tcp().Close()
+	}
+}
+
+// tcp returns the socket beneath any TLS.
+func (c *conn) tcp() net.Conn { return beneathTLS(c.socket) }
+
+func beneathTLS(socket net.Conn) net.Conn {
+	if secure, ok := socket.(secureConn); ok {
+		return secure.tcp
+	}
+	return socket
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -41,3 +42,45 @@ func (f *Fetcher) saturated(now time.Time) bool {
 
 // sendingUntil ends the time for which the source is taken to have sent all that it could.
 func (s *source) sendingUntil() time.Time { return later(s.strainedUntil(), s.busyUntil) }
+
+// After muteSurveys without a frame, a connection counts as down, though a proxy may keep it open.
+const muteSurveys = 4
+
+// Stranded reports whether events cannot come for want of sources. Of n-f, enough are honest.
+// Fewer do only as long as they deliver.
+func (f *Fetcher) Stranded() bool {
+	now := f.loop.Now()
+	usable := f.reachable(now)
+	if usable < f.witnesses() {
+		return true
+	}
+	if usable >= f.cluster().Quorum() || f.linkFull(now) {
+		return false
+	}
+	return slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.holdup(now).stuck }) ||
+		slices.ContainsFunc(f.vouchers, func(r *voucherRequest) bool { return f.voucherHoldup(r, now).stuck })
+}
+
+func (f *Fetcher) reachable(now time.Time) int {
+	return quorum.Count(f.sources, func(s *source) bool { return s.usable() && (s.quiet < muteSurveys || f.narrow(now)) })
+}
+
+// A consumer is strained if its timers run this late on average, or its vouchers queue this long behind events.
+const (
+	strainedLateness = 10 * time.Millisecond
+	strainedQueueing = 50 * time.Millisecond
+)
+
+// Strained reports whether the consumer's own link or processor may be holding its events up.
+func (f *Fetcher) Strained() bool {
+	queueing := max(f.choice.queueing.Mean, f.Unvouched()-2*f.choice.roundTrip) // the mean shows a wait only once it is over
+	return f.linkFull(f.loop.Now()) || f.lateness.Mean > strainedLateness || queueing > strainedQueueing
+}
+
+// Unvouched is how long the oldest request for vouchers has waited.
+func (f *Fetcher) Unvouched() time.Duration {
+	if len(f.vouchers) == 0 {
+		return 0
+	}
+	return f.loop.Now().Sub(f.vouchers[0].since)
+}

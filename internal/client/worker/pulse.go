@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -197,4 +198,87 @@ func (p *pulse) renew() {
 	if lapsed && p.leased() {
 		p.resumed()
 	}
+}
+
+// promise is a broker's word that it will not call the worker silent, less a margin.
+type promise struct {
+	sent  time.Time // the heartbeat
+	lasts time.Duration
+}
+
+// tripsPromised leaves room for answers that come ever later.
+const tripsPromised = 3
+
+func (p *pulse) timeout() time.Duration { return 10 * p.tenth }
+
+// needs is the promise that a heartbeat asks for. A lease runs from the sending, so a worker that reads its answers
+// late needs a long one. One that is prompt asks for a short one, so that its lanes can move soon if it is lost together
+// with its member's broker. Only then do brokers make use of that.
+func (p *pulse) needs() time.Duration {
+	cluster := p.links.client.Trust.Cluster()
+	if p.slowFor > 0 {
+		trips := make([]time.Duration, max(len(p.brokers), cluster.Witnesses()))
+		for i, word := range p.brokers {
+			trips[i] = word.trip
+		}
+		return p.timeout() + tripsPromised*quorum.Reached(cluster.Witnesses(), trips)
+	}
+	seat, seated := cluster.SeatOf(p.links.client.Credential.Member)
+	if seated && int(seat) < len(p.brokers) && p.now().Sub(p.brokers[seat].answered.sent) < (periodTenths+slowTenths)*p.tenth {
+		return p.timeout() / 2
+	}
+	return p.timeout()
+}
+
+func (p *pulse) promiseOf(answer *wire.Heartbeat) promise {
+	granted := cmp.Or(time.Duration(answer.Promise), p.timeout())
+	margin := (10 - leaseTenths) * p.tenth
+	if granted < p.timeout() {
+		margin /= 4
+	}
+	return promise{p.began.Add(time.Duration(answer.Stamp)), granted - margin}
+}
+
+// Lease is the time in which work on a session's events may start. It ends by either
+// clock, since the loop's stands still while the machine is suspended. The zero value has ended.
+type Lease struct {
+	end, wallEnd time.Time
+	// refused says that work was held back. A calendar that steps ahead and back leaves no other sign of that.
+	refused *atomic.Bool
+}
+
+// Holds reports whether work may start now. Any goroutine may call it.
+func (l Lease) Holds(clock loop.Loop) bool {
+	if !clock.Now().Before(l.end) {
+		return false
+	}
+	if !clock.Wall().Before(l.wallEnd) {
+		l.refused.Store(true)
+		return false
+	}
+	return true
+}
+
+// sleep notices that the calendar has run on without the loop's clock.
+type sleep struct {
+	now, wall time.Time   // at the latest heartbeat
+	endedAt   time.Time   // heartbeats from before this are older than they seem
+	refused   atomic.Bool // of all its leases
+}
+
+// note is called for each heartbeat. A lease has room for a step within the tolerance.
+func (s *sleep) note(now, wall time.Time, tolerance time.Duration) {
+	if wall.Sub(s.wall)-now.Sub(s.now) > tolerance {
+		s.endedAt = now
+	}
+	s.now, s.wall = now, wall
+}
+
+// lease is the one that lasts so long from the sending of a heartbeat.
+func (s *sleep) lease(sent time.Time, length time.Duration) Lease {
+	if sent.IsZero() || sent.Before(s.endedAt) {
+		return Lease{}
+	}
+	end := sent.Add(length)
+	return Lease{end, s.wall.Add(end.Sub(s.now)), &s.refused}
 }

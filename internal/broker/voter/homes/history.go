@@ -1,10 +1,14 @@
 package homes
 
 import (
+	"errors"
+
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
@@ -45,4 +49,49 @@ func (h History) locate(l loop.Loop, reads []*homelink.Read, done func()) {
 		// A store checks a whole bundle to make its manifest, and reports the damage.
 		h.Stores.Manifest(l, r.Rows[0].Name, func(payloads.ID, *batch.Bundle) { done() })
 	})
+}
+
+// acceptRows tells a home where old events lie. The home makes one call at a time, and shares its calls among members.
+func (v *Homes) acceptRows(conn transport.Conn) transport.Handler {
+	return transport.Handler{Receive: transport.Decoding(func(call *wire.RowsCall, _ []byte) (func(), error) {
+		if len(call.Asks) == 0 || len(call.Asks) > homelink.MaxAsks {
+			return nil, errors.New("a call for rows has too few lanes, or too many")
+		}
+		return func() { v.answerRows(conn, call) }, nil
+	})}
+}
+
+func (v *Homes) answerRows(conn transport.Conn, call *wire.RowsCall) {
+	reads, left := make([]homelink.Read, len(call.Asks)), len(call.Asks)
+	for i, ask := range call.Asks {
+		id := lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}
+		reads[i] = homelink.Read{Lane: id, From: ask.From, MaxBytes: int(ask.MaxBytes), Doubted: ask.Doubted}
+		v.cfg.History.locate(v.cfg.RowsLoop, []*homelink.Read{&reads[i]}, func() {
+			if left--; left == 0 {
+				transport.Send(conn, replyOf(reads))
+			}
+		})
+	}
+}
+
+func replyOf(reads []homelink.Read) *wire.RowsReply {
+	rows, named, reply := &homelink.RowEncoder{}, map[payloads.Name]uint32{}, &wire.RowsReply{}
+	var last payloads.Chapter
+	for i := range reads {
+		r := &reads[i]
+		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.Before.Chain[:], Rows: uint32(len(r.Rows))})
+		for j := range r.Rows {
+			row := &r.Rows[j]
+			index, known := named[row.Name]
+			if !known {
+				index, last = rows.Name(homelink.EncodeName(row.Name, last)), row.Chapter
+				named[row.Name] = index
+			}
+			rows.Add(index, &lane.Row{At: row.At, Size: row.Length, Member: row.Origin.Member, Producer: row.Origin.Producer}, row.Local)
+			m := &rows.Rest
+			m.Time, m.Height, m.Chains = append(m.Time, row.Origin.Time), append(m.Height, row.Origin.Height), append(m.Chains, row.Chain[:]...)
+		}
+	}
+	reply.Rows = rows.Finish()
+	return reply
 }

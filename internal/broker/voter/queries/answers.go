@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -214,4 +216,58 @@ func matches(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
 		(q.Offset == nil || r.From <= *q.Offset && *q.Offset < r.To) &&
 		(len(q.Request) == 0 || bytes.Equal(r.Request, q.Request)) &&
 		(q.Worker == 0 || r.Worker == q.Worker || r.Previous == q.Worker)
+}
+
+// lastBlock is what some questions need of the last executed block. It holds on to no payloads.
+type lastBlock struct {
+	height     uint64
+	cluster    *identity.Cluster
+	lanes      *state.LaneView
+	versions   control.Versions
+	steady     int64
+	recoveries control.Recoveries
+	archives   [][]*wire.ArchiveStanding
+}
+
+// Outlined takes the lanes as of each block. It is safe from any loop.
+func (s *Server) Outlined(o *state.Outcome) {
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives})
+	s.notePing(o.Answers)
+}
+
+// outline describes a topic as of the last executed block, so that a read can start without a quorum.
+func (s *Server) outline(peer identity.Peer, name string) (*wire.QueryAnswer, error) {
+	last := s.last.Load()
+	if last == nil {
+		return nil, datadir.ErrMissing
+	}
+	topic := last.cluster.TopicNamed(name)
+	id := wire.TopicID(topic.GetId())
+	if denial := s.deny(peer, id, historyRoles); denial != nil {
+		return denial, nil
+	}
+	info := &wire.TopicInfo{Splits: last.lanes.Splits(id)}
+	for number := range topic.GetLanes() {
+		l := lane.ID{Topic: id, Number: number}
+		info.Starts, info.Ends = append(info.Starts, last.lanes.Start(l)), append(info.Ends, last.lanes.End(l))
+	}
+	return &wire.QueryAnswer{Topic: topic, Lanes: &wire.Result{Height: last.height, Value: &wire.Result_Topic{Topic: info}}}, nil
+}
+
+// readership answers once the broker has executed the event that names the version. It leaves
+// out the latest version and the time, so that brokers at different heights agree.
+func (s *Server) readership(peer identity.Peer, q *wire.ReadershipQuery) (*wire.QueryAnswer, error) {
+	id := lane.ID{Topic: wire.TopicID(q.Event.GetTopic()), Number: q.Event.GetLane()}
+	if denial := s.denyUnlessArchiver(peer, id.Topic); denial != nil {
+		return denial, nil
+	}
+	last := s.last.Load()
+	if last == nil || id.Number >= last.cluster.Topic(id.Topic).GetLanes() || last.lanes.End(id) <= q.Event.GetOffset() {
+		return nil, datadir.ErrMissing
+	}
+	answer := &wire.QueryAnswer{Recovery: last.recoveries.Term()}
+	if readers := last.versions.Readership(id.Topic, q.Version); q.Version <= readers.LatestVersion {
+		answer.Readership = &wire.Readership{Keys: readers.Keys, Generations: readers.Generations, Beacon: readers.Beacon, LatestVersion: q.Version}
+	}
+	return answer, nil
 }

@@ -10,10 +10,13 @@ package verify
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -141,4 +144,98 @@ func (l *Lane) agreed() (truth *Copy, disputed bool) {
 // supports reports whether c has all the unverified events of a copy that has some.
 func (c *Copy) supports(other *Copy) bool {
 	return c.known >= other.known && *c.chainAt(other.known) == *other.chainAt(other.known)
+}
+
+// These show how far a copy has come, for choosing sources. They change nothing.
+
+// From is the offset at which the copy began.
+func (c *Copy) From() uint64 { return c.from }
+
+// Known is how far the broker's signed heads are backed by events.
+func (c *Copy) Known() uint64 { return c.known }
+
+// Ahead is the cost of what the broker has sent or claimed past the verified end.
+func (c *Copy) Ahead() uint64 { return c.ahead }
+
+// Shown is zero for a copy that has no receipt.
+func (c *Copy) Shown() Shown { return c.shown }
+
+// Receipt is for the events from From up to Known. So is Shown, once there are any.
+func (c *Copy) Receipt() proof.Hash { return c.receipt.Sum() }
+
+// Pending returns the first head that is not yet verified, or nil.
+func (c *Copy) Pending() *Claim {
+	if c.claimed.End <= c.lane.verified.End {
+		return nil
+	}
+	for i := range c.claims {
+		if c.claims[i].head.End > c.lane.verified.End {
+			return &c.claims[i]
+		}
+	}
+	return nil
+}
+
+// LastAtBlock reports whether the broker's last head is that of a block, and not below the verified end.
+func (c *Copy) LastAtBlock() bool { return len(c.claims) > 0 && c.claims[len(c.claims)-1].Latest }
+
+// Agrees reports whether the copy has reached the verified end, by the verified events.
+func (c *Copy) Agrees() bool {
+	return c.known >= c.lane.verified.End && c.base == c.lane.verified.Chain
+}
+
+// EndsAtBlock reports whether the broker's last head is the verified one, and is that of a block.
+func (c *Copy) EndsAtBlock() bool {
+	return c.claimed.End == c.lane.verified.End && c.LastAtBlock()
+}
+
+// Span is the block time that the copy's unverified events cover.
+func (c *Copy) Span() time.Duration {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	return time.Duration(c.entries[len(c.entries)-1].origin.Time - c.entries[0].origin.Time)
+}
+
+// No running hash leads across a hole, so a later head proves nothing before it. A copy therefore
+// stops at a hole, and skips it only once the lane is verified that far, with or without those events.
+
+// SaysLost takes the broker's word that the events from its last head up to an offset are voted lost.
+func (c *Copy) SaysLost(to uint64) { c.lostTo = to }
+
+// MaySkip reports whether the copy waits at a hole that begins below the verified end.
+func (c *Copy) MaySkip() bool { return c.claimed.End < min(c.lostTo, c.lane.verified.End) }
+
+// Skip goes on from an offset. The receipt gains nothing, and seal is for it up to there. An error means that the broker is faulty.
+func (c *Copy) Skip(to uint64, seal []byte) error {
+	if to <= c.claimed.End || to > min(c.lostTo, c.lane.verified.End) || c.known != c.claimed.End || len(seal) > delivery.SealSize {
+		return errMalformed
+	}
+	c.claimed, c.known, c.resumed = lane.Head{End: to}, to, to
+	c.note(&Claim{head: c.claimed, seal: seal})
+	return nil
+}
+
+// AdvanceLost appends up to so many events that f+1 copies say are lost. The verified running hash is then unknown, and zero.
+func (l *Lane) AdvanceLost(events []Event, most int) []Event {
+	from := l.verified.End
+	var ends []uint64
+	for _, c := range l.copies {
+		if c.claimed.End <= from && from < c.lostTo {
+			ends = append(ends, c.lostTo)
+		}
+	}
+	if len(ends) < l.witnesses || most <= 0 {
+		return events
+	}
+	count := min(quorum.Reached(l.witnesses, ends)-from, uint64(most))
+	for _, c := range l.copies {
+		var cost uint64 // of those that its broker sent before the vote
+		for _, e := range c.entries[:min(uint64(len(c.entries)), count)] {
+			cost += delivery.Cost(e.event)
+		}
+		c.forget(from+count, cost)
+	}
+	l.verified, l.anchored = lane.Head{End: from + count}, false
+	return append(events, make([]Event, count)...)
 }
