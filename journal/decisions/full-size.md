@@ -16,6 +16,8 @@ The second cluster has 21 relays, and so 90 machines. It asks whether eager bund
 
 The third has 109 machines, with stores of 8 cores and 30 workers' machines. It asks how much of the tail is the wait for processors that the tunnels take, and which rule holds a new load back across sites.
 
+The fourth has 260, which is what 2 million events/s need: 112 stores, 56 relays, and 24 producers' and 60 workers' machines. It also gives the two large crowds enough machines.
+
 Each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
 
 ## The first cluster: the pace was the latency
