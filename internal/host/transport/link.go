@@ -18,6 +18,8 @@ import (
 const (
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
+	// A server that is full says so only after a handshake, and a crowd's would take half its processors.
+	fullBackoff = 8 * time.Second
 	// A connection that lasted this long was no failure, so the back-off starts anew.
 	settledAfter = time.Second
 	// An open link looks this often whether its server has moved.
@@ -255,9 +257,13 @@ func (k *Link) down(err error) {
 		return
 	}
 	k.choice.pass()
-	half := k.backoff / 2
+	most := maxBackoff
+	if errors.Is(err, Refusal{Reason: errNoDescriptors.Error()}) {
+		most = fullBackoff
+	}
+	half := min(k.backoff, most) / 2
 	k.retry = k.loop.After(half+time.Duration(k.loop.Rand().Int64N(int64(half))), k.dial)
-	k.backoff = loop.Backoff(k.backoff, firstBackoff, maxBackoff)
+	k.backoff = loop.Backoff(k.backoff, firstBackoff, most)
 }
 
 // choice is the server that a link uses. Each link ranks the servers in an order of its

@@ -174,3 +174,27 @@ func TestALinkKeepsThePatienceThatItsServersNeed(t *testing.T) {
 		t.Errorf("it closed for %v", c.closed)
 	}
 }
+
+// refusing fails every dial.
+type refusing struct {
+	transport.Network
+	err   error
+	dials int
+}
+
+func (r *refusing) Dial(l loop.Loop, _ transport.Channel, _ transport.Target, _ transport.Opener, failed func(error)) {
+	r.dials++
+	l.Post(func() { failed(r.err) })
+}
+
+func TestALinkSeldomCallsAServerThatIsFull(t *testing.T) {
+	s := newSiblings(1, time.Second)
+	network := &refusing{err: transport.Refusal{Reason: "this server has no room for another connection: raise its limit on open files"}}
+	transport.Keep(s.client.Loop, network, beats, func() transport.Target { return s.targets[0] }, nil)
+	s.RunFor(time.Minute)
+	full := network.dials
+	network.err, network.dials = errors.New("connection refused"), 0
+	if s.RunFor(time.Minute); full > 25 || network.dials < 200 {
+		t.Errorf("in a minute, a full server got %d calls, and one that was down %d", full, network.dials)
+	}
+}
