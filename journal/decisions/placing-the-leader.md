@@ -8,7 +8,7 @@ Brokers lead in turn, so the first member of the file led until it failed. At fo
 
 ## The rules
 
-1. Each ping lists the sender's quickest round trip to every broker that has voted in time for a minute. That time doubles with each term that the broker has lost.
+1. Each ping lists the sender's usual round trip to every broker that has voted in time for a minute. That time doubles with each term that the broker has lost.
 2. A broker is *preferred* if a quorum find it at least 5 ms nearer than the leader. A leader that has led for a minute resigns if f+1 brokers are preferred, and names the one with the greatest sum of gains.
 3. A follower takes that word only from its present leader, whose term is half a minute old, and only for a term before that leader's next turn. By its own view, the heir must have served half of the time in rule 1. It complains of the term before the heir's, which counts against all earlier ones.
 4. Until the resigner's next turn, followers allow a leader a mean wait of three round trips, in place of eight.
@@ -40,3 +40,7 @@ A model that did not write the code read these rules. It found that followers di
 ## The gain
 
 On real processes at four sites, the farthest leader resigned to a central one after its minute. The figures are simulated. In `BenchmarkDelivery`, events take 144/174 ms under the farthest leader and 127/152 under a central one. In `TestAFarLeaderResignsOnceToACentralOne`, a request's median wait falls from 61 ms to 51, and the longest time between blocks is 81 ms, the handover included. Four bugs are planted against the rules, and each fails a test.
+
+## A crowded machine counts as far
+
+Pings first listed the quickest round trip. [At 2 million events/s](full-size.md#the-fourth-cluster-two-million-a-second) the leader's host lost two cores, and its heights took 33 ms where followers saw 13. Nothing moved it. So pings now list an average of about 15 s, in which one pause counts for 100 ms at most. A leader that is slow only because it leads passes the lead on at doubling intervals. This is tested in simulated time only, since no run on separate machines lasted a minute.

@@ -32,7 +32,8 @@ func (o *Order) noteNewTerm(last *peer) {
 	last.steadySince, last.termsLost = o.clock.now(), min(last.termsLost+1, maxTermsLost)
 }
 
-// distances returns the quickest round trip to each broker that is fit to lead or does so, and 0 for the others.
+// distances returns the usual round trip to each broker that is fit to lead or does so, and 0 for the others.
+// A crowded machine delays every block as much as a far one.
 func (o *Order) distances() []int64 {
 	all := make([]int64, len(o.peers))
 	for i, p := range o.peers {
@@ -40,7 +41,7 @@ func (o *Order) distances() []int64 {
 			p.steadySince = o.clock.now()
 		} else if p.id == o.core.Leader() || o.steadyFor(p, tenure) {
 			if all[i] = 1; p.link != nil {
-				all[i] += int64(p.link.delays.quickest)
+				all[i] += int64(p.link.delays.usual.Mean)
 			}
 		}
 	}

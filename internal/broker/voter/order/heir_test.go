@@ -40,6 +40,26 @@ func TestAFarLeaderResignsOnceToACentralOne(t *testing.T) {
 	c.atMost("median wait", c.medianWait(), before*9/10)
 }
 
+func TestALeaderOnACrowdedMachineResigns(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.start(c.brokers...)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.load(47 * time.Millisecond)
+	stutter := func(until time.Duration) {
+		for c.Elapsed() < until {
+			c.brokers[0].process.Freeze()
+			c.RunFor(30 * time.Millisecond)
+			c.brokers[0].process.Thaw()
+			c.RunFor(23 * time.Millisecond)
+		}
+	}
+	stutter(55 * time.Second)
+	c.wantTerm(c.brokers[1], 0)
+	stutter(70 * time.Second)
+	c.wantTerm(c.brokers[1], 1)
+}
+
 // The liars forge their pongs to seem near to all, and say that the leader is far. Each also claims to resign.
 func TestLiarsCannotUnseatACentralLeader(t *testing.T) {
 	t.Parallel()
