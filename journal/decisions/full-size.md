@@ -86,3 +86,22 @@ Logs of each broker's window showed the cause. When one bundle was late, all the
 Holding is there to stop relays that ignore their grants. So a broker that is waiting for a payload, and has more than f members past their share, now holds only what counts as a flood. Its grants are as before.
 
 Open windows halved the first second's wait across sites, to 1.1 s, and the rest is probably the links' own slow start. I did not keep them, since a narrow link would queue all that unseen.
+
+## The fourth cluster: two million a second
+
+The build was `83986c5`. A cluster of over 256 machines keeps only the links that it uses, and the workers had five to a machine, or 50 in their large crowd. The last two rows leave out ten seconds.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 400,000/s | 43 / 65 | 54 | 36 |
+| `d94c1eb`, in turn | 50 / 123 | 80 | |
+| 3,000 workers | 105 / 156 | 57 | 47 |
+| 20,000 producers | Fell behind at 315,000/s, and 123 lanes were lost | 69 | 34 |
+| 1.2 million/s of 512 B | 60 / 99 | 112 | 75 |
+| 2 million/s | 110 / 1,004 | 130 | 68 |
+
+Most of the gain over `d94c1eb` is in the first seven seconds. After those, its seconds had a p99 of 61 to 78, and this build's 54 to 72. The first second had 476 and 140.
+
+At 2 million/s the seconds had 118 to 435 until the leader's host became crowded, four seconds before the end. It delivered 1,945,000/s, and the rest in the drain. [A crowded leader now resigns](placing-the-leader.md#a-crowded-machine-counts-as-far).
+
+The 20,000 producers were more than the voters' limit on open files. That was my mistake, but its cost was the product's. Each refused client called again five times a second, a refusal takes a whole handshake, and those took 70% of the voters' time. Blocks fell to four a second. A caller that is refused for want of room now backs off to 8 s.
