@@ -69,6 +69,9 @@ func newErrandStory(o Operation) *story {
 		s.add("idle", Entry{Kind: Trimmed, Outcome: Refused})
 		s.add("vote", Entry{Kind: Barred, Events: []Event{{}}})
 		s.entries["reject a0"].Outcome, s.entries["history"].Rejections[0].Approvers = Failed, "a,b,c,d,e"
+	case Archives:
+		s.add("archive", Entry{Kind: BackedUp, Outcome: Done, Events: slices.Clone(s.entries["stored"].Events)})
+		s.add("proof", Entry{Kind: Proved, Events: []Event{{0, 0, 11}}, Ledger: []tallylog.LedgerEntry{{To: 1}}})
 	case Slow:
 		s.addCalm()
 	case Narrow:
@@ -162,6 +165,14 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 			"one passes its cut":    func(r record) { r["cut"].Ends[1] = 0 },
 			"one stops short of it": func(r record) { r["cut"].Ends[0] = 2 },
 			"an idle one goes on":   func(r record) { r["idle"].Outcome = "" },
+		},
+		"archives-are-whole": {
+			"one does not verify":          func(r record) { r["archive"].Outcome = Failed },
+			"one lacks its start":          func(r record) { r["archive"].Events = r["archive"].Events[1:] },
+			"one lacks its end":            func(r record) { r["archive"].Events = r["archive"].Events[:2] },
+			"brokers serve an event twice": twice,
+			"a proof has another event":    func(r record) { r["proof"].Events[0].Sum = 12 },
+			"a proof has no commit":        func(r record) { r["proof"].Ledger = nil },
 		},
 		"slow-workers-shed": {
 			"a lane stays late": func(r record) { r["flow"].Lanes, r["call a1"].Began = []int{1}, int64(time.Minute) },

@@ -91,6 +91,7 @@ var errandChecks = []struct {
 	{"only-the-barred-is-passed", (*judge).commitWasHandled, Closing},
 	{"own-groups-stop", (*judge).ownGroupsStop, Closing},
 	{"slow-workers-shed", (*judge).slowWorkersShed, Slow},
+	{"archives-are-whole", (*judge).archivesAreWhole, Archives},
 }
 
 type position struct {

@@ -46,6 +46,7 @@ const (
 	Voters     Operation = "voters"
 	Closing    Operation = "closing"
 	Slow       Operation = "slow"
+	Archives   Operation = "archives"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -59,12 +60,13 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Kcat:  inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 	Results: asErrand(Results, (*errand).emitResults), Voters: (*run).changeVoters,
 	Closing: asErrand(Closing, (*errand).closeDay), Slow: inCalm(asErrand(Slow, (*errand).slowWorker)),
+	Archives: asErrand(Archives, (*errand).keepArchives),
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
 var apartFrom = map[Operation][]Operation{
 	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers}, Results: {Loss, Restore},
-	Closing: {Voters, Privacy},
+	Closing: {Voters, Privacy}, Archives: {Loss, Restore, Keys, Voters},
 }
 
 // Operations lists them all.

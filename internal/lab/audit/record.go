@@ -81,7 +81,7 @@ const (
 	GivenUp     Kind = "given up"    // what was decided from Began to At is lost; Outcome is Done if the plan warned
 	Exited      Kind = "exited"      // the command in Note exited with 0, having been asked for Number lines; of kcat, Number had failed
 	Operated    Kind = "operated"    // the operation in Note took from Began to At
-	BackedUp    Kind = "backed up"   // Events that the backup in Note exported, whose last whole run Began then; Outcome, and any Complaint
+	BackedUp    Kind = "backed up"   // Events that the backup or archive in Note gave, whose last whole run Began then; Outcome, and any Complaint
 	Emitted     Kind = "emitted"     // Events: all that a topic of results held at the end
 	Traced      Kind = "traced"      // Inputs that the proof of the result in Events names
 	Barred      Kind = "barred"      // the members were to vote that the group pass Events

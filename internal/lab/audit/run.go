@@ -196,6 +196,11 @@ func (r *run) lay(port int) error {
 	if err := clusterDir(r.Dir).Lay(spec); err != nil {
 		return err
 	}
+	if r.with(Archives) {
+		if err := each(r.nodes[broker], r.nameArchive); err != nil {
+			return err
+		}
+	}
 	if r.with(Revocation) {
 		if err := r.castThieves(); err != nil {
 			return err
