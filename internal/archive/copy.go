@@ -38,7 +38,11 @@ func (v *verifier) copy(ctx context.Context, t *Topic, to folder, c *Copied) err
 	if c.Head = isFault(err); err != nil && !c.Head {
 		return err
 	} else if !c.Head {
-		c.Head = t.checkStart(ctx) == nil && (own.Member == t.Member && own.Time <= t.Time || errors.Is(own.checkStart(ctx), errLateStart))
+		from := t.listing().From
+		if own.End > 0 { // the source may have been listed later, and nothing but the target's head leads to its steps
+			from = min(from, own.head.Origin.GetAfter())
+		}
+		c.Head = t.checkAbove(ctx, from) == nil && (own.Member == t.Member && own.Time <= t.Time || errors.Is(own.checkStart(ctx), errLateStart))
 	}
 	target := *t
 	target.folder, t.tiles = to, newTileCache()

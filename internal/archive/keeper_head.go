@@ -108,7 +108,7 @@ func (k *keeper) expire(ctx context.Context) (err error) {
 // publish has the draft attested, stores it, and claims it.
 func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
 	t, h := k.draft, k.draft.head
-	height, from := h.Last.GetHeight(), listedAt(now, t.Member)
+	height, from := h.Last.GetHeight(), listing(now, t.Member).From
 	if len(k.pending) == 0 && (h.End == 0 && now.GetNext().GetAfter() <= from || idOf(h.Last).hash == idBefore(now.GetNext()).hash) {
 		height = now.GetCheckpoint()
 	}

@@ -97,6 +97,7 @@ type cluster struct {
 	// The brokers keep the steps [trimmed, shown), and archives were listed at the floor listed.
 	trimmed, shown int
 	listed         uint64
+	expired        int64      // under earlier ages
 	sent           [][]string // each step's events, as describe gives them
 
 	mu        sync.Mutex
@@ -202,7 +203,7 @@ func (c *cluster) Trust() *identity.Trust {
 }
 
 func (c *cluster) retention() *wire.TopicRetention {
-	return &wire.TopicRetention{Archives: []*wire.ArchiveStanding{{From: c.listed}, {Member: 1, From: c.listed}}}
+	return &wire.TopicRetention{Archives: []*wire.ArchiveStanding{{From: c.listed, Expired: c.expired}, {Member: 1, From: c.listed}}}
 }
 
 func (c *cluster) Describe(context.Context, string) (*wire.Topic, *wire.TopicInfo, uint64, error) {

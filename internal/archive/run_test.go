@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -129,6 +130,20 @@ func TestAnArchiveThatLacksStepsClaimsNothingUntilItHasCopiedThem(t *testing.T) 
 	}
 }
 
+func TestACopyFromAnArchiveThatBeganLaterTakesNothingAway(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		old := c.archive(newMemory())
+		c.grow(4)
+		c.trimmed, c.listed = 5, c.seal(4).Height
+		_, faults := Copy(c.Context(), c.archive(newMemory()), old, c.chain(), nil)
+		events, err := c.read(c.open(old), c.everyLane(Range{To: math.MaxUint64}))
+		if must(c, errors.Join(append(faults, err, c.verify(old))...)); !slices.Equal(events, slices.Concat(c.sent[:3]...)) {
+			c.Errorf("it now has %v", events)
+		}
+	})
+}
+
 func TestAHeadIsMadeAgainFromTheStepsButNeverOverAnother(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(150)
@@ -180,6 +195,10 @@ func TestStepsGoAtTheirAgeAndNotBefore(t *testing.T) {
 				c.Errorf("a read of expired events: %v", err)
 			}
 		}
+		c.config.ArchiveAge, c.expired = 0, c.seal(19).Time-1
+		wantError(c, c.verify(c.archive(b.clone())), "steps before it are missing")
+		c.expired++
+		c.wantWhole(c.archive(b), 20)
 	})
 }
 

@@ -63,10 +63,11 @@ func openAll(ctx context.Context, b bucket.Bucket, chain *identity.Chain) (topic
 
 var errLateStart = errors.New("the steps before it are missing")
 
-// checkStart fails unless the archive has all steps since its member was listed, or else since the topic's archive_age.
-func (t *Topic) checkStart(ctx context.Context) error {
-	lanes := t.head.Attested.Attested.Answer.GetLanes()
-	lacks := chapter.Bounds{After: lanes.GetHeight(), Since: t.Time}
+// checkStart fails unless the archive has all steps since its member was listed, but for those that have expired.
+func (t *Topic) checkStart(ctx context.Context) error { return t.checkAbove(ctx, t.listing().From) }
+
+func (t *Topic) checkAbove(ctx context.Context, height uint64) error {
+	lacks := chapter.Bounds{After: t.head.Attested.Attested.Answer.GetLanes().GetHeight(), Since: t.Time}
 	if t.End > 0 {
 		oldest, err := t.Step(ctx, t.First)
 		if err != nil {
@@ -74,20 +75,43 @@ func (t *Topic) checkStart(ctx context.Context) error {
 		}
 		lacks = oldest.Bounds
 	}
-	if age := t.Config.ArchiveAge; lacks.After > listedAt(lanes.GetTopic().GetRetention(), t.Member) && (age == 0 || lacks.Since > t.Time-age) {
+	expired := t.listing().Expired
+	if age := t.Config.ArchiveAge; age > 0 {
+		expired = max(expired, t.Time-age)
+	}
+	if lacks.After > height && (expired == 0 || lacks.Since > expired) {
 		return fmt.Errorf("%s/%s: the archive starts at %s, and %w", t.name, headObject, moment(lacks.Since), errLateStart)
 	}
 	return nil
 }
 
-// listedAt returns the height above which a member's archive must have every step.
-func listedAt(r *wire.TopicRetention, m wire.MemberID) uint64 {
-	for _, listed := range r.GetArchives() {
+func (t *Topic) listing() *wire.ArchiveStanding {
+	return listing(t.head.Attested.Attested.Answer.GetLanes().GetTopic().GetRetention(), t.Member)
+}
+
+// listing holds a member that has none to the latest, or else it could sign for an archive that starts anywhere.
+func listing(r *wire.TopicRetention, m wire.MemberID) *wire.ArchiveStanding {
+	latest := &wire.ArchiveStanding{From: math.MaxUint64}
+	for i, listed := range r.GetArchives() {
 		if wire.MemberID(listed.Member) == m {
-			return listed.From
+			return listed
+		} else if i == 0 || listed.From > latest.From {
+			latest = listed
 		}
 	}
-	return math.MaxUint64
+	return latest
+}
+
+// owed returns the topics that list any of an archive's signers, or all if none does. The rest came with a copy, and no archiver adds to them.
+func owed(topics []*Topic) []*Topic {
+	listed := slices.DeleteFunc(slices.Clone(topics), func(t *Topic) bool {
+		members := append(identity.ArchivesOf(t.Config), identity.ArchivesOf(t.Cluster.Topic(wire.TopicID(t.Config.Id)))...)
+		return !slices.ContainsFunc(topics, func(other *Topic) bool { return slices.Contains(members, uint32(other.Member)) })
+	})
+	if len(listed) == 0 {
+		return topics
+	}
+	return listed
 }
 
 // Report is what Verify found of one topic.
@@ -113,11 +137,13 @@ type Check struct {
 func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check Check) (reports []Report, _ []error) {
 	topics, faults := openAll(ctx, b, chain)
 	v := &verifier{Check: check, faults: faults, seed: maphash.MakeSeed(), tick: ticker(topics, check.Progress)}
-	for _, t := range topics {
-		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
+	for _, t := range owed(topics) {
 		if t.Time < check.Through {
 			v.note(t.endsBefore(check.Through))
 		}
+	}
+	for _, t := range topics {
+		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
 		v.note(t.checkStart(ctx))
 		opener := t.Opener(check.Keys)
 		for _, s := range t.stretches(t.First, t.End) {

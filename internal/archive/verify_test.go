@@ -64,6 +64,9 @@ func TestVerifyCatchesWhatOnlyAnArchiverVouchesFor(t *testing.T) {
 				h.Indexes[1].Id, h.Indexes[1].Root = h.Indexes[0].Id, h.Indexes[0].Root
 			}},
 			{"steps before it are missing", func(h *wire.ArchiveHead, _ *Archiver) { h.First = 1 }},
+			{"steps before it are missing", func(h *wire.ArchiveHead, unlisted *Archiver) {
+				h.First, unlisted.Credential = 1, c.Keys.Credential(3, identity.Archiver)
+			}},
 			{"steps before it are missing", func(h *wire.ArchiveHead, _ *Archiver) { h.End, h.Last, h.Base, h.Indexes = 0, nil, nil, nil }},
 			{"changed", func(h *wire.ArchiveHead, _ *Archiver) { h.Fringe[0][0]++ }},
 			{"changed", func(h *wire.ArchiveHead, _ *Archiver) { h.End, h.Indexes = 3, nil }},

@@ -41,7 +41,7 @@ func Open(url string, access Access) (Bucket, error) {
 	if location, ok := strings.CutPrefix(url, "s3://"); ok {
 		return openS3(location, access)
 	}
-	if url == "" || strings.Contains(url, "://") {
+	if url == "" || strings.Contains(url, "://") || strings.HasPrefix(url, "s3:") {
 		return nil, fmt.Errorf("%q is neither s3://BUCKET/PREFIX nor the path of a folder", url)
 	}
 	return folder(url), nil

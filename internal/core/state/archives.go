@@ -71,6 +71,12 @@ func (r *retention) followArchives(env group.Env) {
 			if known := t.archives.index(wire.MemberID(member)); known >= 0 {
 				s = proto.CloneOf(t.archives[known])
 			}
+			if age := env.Cluster.Topic(topicID(i)).GetArchiveAge(); s.Age != age {
+				if s.Age > 0 {
+					s.Expired = max(s.Expired, env.Time-s.Age)
+				}
+				s.Age = age
+			}
 			if max(s.Claim.GetHeight(), s.From) < t.open.After {
 				s.LacksSince = cmp.Or(s.LacksSince, env.Time)
 			}
@@ -94,8 +100,8 @@ func (r *retention) claim(env group.Env, peer identity.Peer, encoded []byte) *wi
 		return wire.Refuse(wire.Refusal_CONFLICT, "the claim names a step that the topic does not have in this era")
 	}
 	if i := t.archives.index(peer.Member); i >= 0 && claim.Height > t.archives[i].Claim.GetHeight() {
-		s := &wire.ArchiveStanding{Member: uint32(peer.Member), From: t.archives[i].From, Claim: claim}
-		if !newest {
+		s := proto.CloneOf(t.archives[i])
+		if s.Claim, s.LacksSince = claim, 0; !newest {
 			s.LacksSince = max(t.archives[i].LacksSince, min(claim.Time, t.open.Since))
 		}
 		t.archives = slices.Clone(t.archives)

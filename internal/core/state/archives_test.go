@@ -85,6 +85,21 @@ func TestADeletedTopicGoesOnceItsArchivesHaveIt(t *testing.T) {
 	wantStart(t, l, "after it", 2)
 }
 
+func TestALongerArchiveAgeRemembersWhatAShorterOneLetGo(t *testing.T) {
+	aged := func(age time.Duration) func(*wire.Cluster) {
+		return func(c *wire.Cluster) { c.Topics[0].ArchiveAge = int64(age) }
+	}
+	l := newLog(noGroups, retain(time.Hour, megabyte, 1000), archivedBy(1), aged(time.Second))
+	appendLarge(l, 2)
+	want := l.Execute(nil, l.Change(aged(time.Hour))...).Time - int64(time.Second)
+	claim(l, newestStep(l), 1)
+	restart(t, l)
+	l.Execute(nil, l.Change(aged(0))...)
+	if s := describeTopic(l, 1).GetTopic().GetRetention().GetArchives()[0]; s.Expired != want {
+		t.Errorf("the archive stands at %v, want steps expired up to %d", s, want)
+	}
+}
+
 func TestAClaimMustNameAStepOfThisEra(t *testing.T) {
 	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(1))
 	appendLarge(l, 2)

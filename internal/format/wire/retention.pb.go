@@ -554,6 +554,8 @@ type ArchiveStanding struct {
 	Claim      *ArchiveClaim          `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // its latest, if any
 	LacksSince int64                  `protobuf:"varint,3,opt,name=lacks_since,json=lacksSince,proto3" json:"lacks_since,omitempty"` // the block time from which it has lacked a step, or 0 if it has all
 	From       uint64                 `protobuf:"varint,6,opt,name=from,proto3" json:"from,omitempty"`                               // the topic's floor when it was listed, above which it must have every step
+	Age        int64                  `protobuf:"varint,8,opt,name=age,proto3" json:"age,omitempty"`                                 // the topic's archive_age
+	Expired    int64                  `protobuf:"varint,9,opt,name=expired,proto3" json:"expired,omitempty"`                         // the block time up to which earlier ages have let steps go
 	// The state does not keep these.
 	Topic         uint32 `protobuf:"varint,7,opt,name=topic,proto3" json:"topic,omitempty"`
 	Behind        int64  `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"` // how long ago that was
@@ -616,6 +618,20 @@ func (x *ArchiveStanding) GetLacksSince() int64 {
 func (x *ArchiveStanding) GetFrom() uint64 {
 	if x != nil {
 		return x.From
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetExpired() int64 {
+	if x != nil {
+		return x.Expired
 	}
 	return 0
 }
@@ -695,13 +711,15 @@ const file_retention_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\"\xd0\x01\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\"\xfc\x01\n" +
 	"\x0fArchiveStanding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.tallylog.ArchiveClaimR\x05claim\x12\x1f\n" +
 	"\vlacks_since\x18\x03 \x01(\x03R\n" +
 	"lacksSince\x12\x12\n" +
-	"\x04from\x18\x06 \x01(\x04R\x04from\x12\x14\n" +
+	"\x04from\x18\x06 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03age\x18\b \x01(\x03R\x03age\x12\x18\n" +
+	"\aexpired\x18\t \x01(\x03R\aexpired\x12\x14\n" +
 	"\x05topic\x18\a \x01(\rR\x05topic\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\x03R\x06behind\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds*]\n" +

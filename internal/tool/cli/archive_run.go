@@ -105,6 +105,8 @@ func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, erro
 		return nil, errors.New("--backup-every must be above zero")
 	case f.backupDir != "" && (!f.backup || isFolder(f.url)):
 		return nil, errors.New("--backup-dir needs --backup, and an archive in S3")
+	case isFolder(f.url) && f.s3 != "":
+		return nil, fmt.Errorf("--s3 needs --to s3://BUCKET/PREFIX, and %q names a folder", f.url)
 	case isFolder(f.url):
 		f.backupDir = filepath.Join(f.url, archive.BackupFolder)
 	case f.backup && f.backupDir == "":

@@ -21,7 +21,7 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, height uint64) (*w
 	link, time, err := s.cfg.History.SealAt(topic, height)
 	info := &wire.TopicInfo{Splits: last.lanes.Splits(topic), Retention: &wire.TopicRetention{}}
 	for _, a := range last.archives[topic-1] {
-		info.Retention.Archives = append(info.Retention.Archives, &wire.ArchiveStanding{Member: a.Member, From: a.From})
+		info.Retention.Archives = append(info.Retention.Archives, &wire.ArchiveStanding{Member: a.Member, From: a.From, Expired: a.Expired})
 	}
 	return &wire.QueryAnswer{Seal: link.Hash[:], Time: time, Topic: last.cluster.Topic(topic), Lanes: &wire.Result{Height: link.Height, Value: &wire.Result_Topic{Topic: info}}}, err
 }
