@@ -13,7 +13,9 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [time-without-calendars](decisions/time-without-calendars.md) | Durations come from monotonic clocks |
 | [seats](decisions/seats.md) | A member's id is not its seat, and a quorum is all but f |
 | [covered-writes](decisions/covered-writes.md) | A synced decision stands for the next few WRITEs |
-| [placing-the-leader](decisions/placing-the-leader.md) | A far leader resigns to a central one |
+| [placing-the-leader](decisions/placing-the-leader.md) | A far or crowded leader resigns to a quicker one |
+| [eager-bundles](decisions/eager-bundles.md) | Across sites, the leader proposes a bundle as it arrives |
+| [heights-in-flight](decisions/heights-in-flight.md) | Up to eight heights are in flight there |
 | **Speed** | |
 | [flow-of-appends](decisions/flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
 | [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
@@ -30,6 +32,10 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [slow-workers](decisions/slow-workers.md) | Workers state their speeds, and lanes move by load |
 | [slow-servers](decisions/slow-servers.md) | A slow relay or store says so itself |
 | [load-steps](decisions/load-steps.md) | A new load gets its segments and grants at once |
+| [delivery-costs](decisions/delivery-costs.md) | A worker checks only the signatures that an event rests on, and keeps one copy |
+| [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |
+| [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |
+| [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | **Consuming** | |
 | [lanes](decisions/lanes.md) | Execution assigns lanes, under a ceiling for each member |
 | [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
@@ -52,6 +58,9 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [seals](decisions/seals.md) | Running hashes cover heights, and seals are numbered trees |
 | [lost-data](decisions/lost-data.md) | Members vote a payload lost, and its digest stands for it |
 | [reading-history](decisions/reading-history.md) | The scrub follows the writes |
+| [archive](decisions/archive.md) | An archive keeps each topic's sealed steps under one attested head |
+| [buckets](decisions/buckets.md) | A bucket is a folder, or S3 with keys from settings alone |
+| [archives-in-the-cluster](decisions/archives-in-the-cluster.md) | Retention waits for archives' claims, and brokers serve from them |
 | **Trust** | |
 | [participants](decisions/participants.md) | A participant has an allowance, and counts toward no threshold |
 | [trust](decisions/trust.md) | Each member has its own CA, and shared changes take a vote |
@@ -66,6 +75,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [lab](decisions/lab.md) | Two independent checkers judge real processes |
 | [lab-network](decisions/lab-network.md) | The lab plays sites and slow machines on one machine |
 | [quick-ci](decisions/quick-ci.md) | CI runs its steps side by side, and clusters in made-up time |
+| [smaller-code](decisions/smaller-code.md) | What was cut, and what further cuts would cost |
 | [limits](decisions/limits.md) | What no design can promise, and who checked each argument |
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |
