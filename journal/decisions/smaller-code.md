@@ -8,7 +8,7 @@ The goal is at most 125,000 lines of Go, without tests and generated files. Befo
 git ls-files '*.go' | grep -v '_test.go\|pb.go' | xargs cat | wc -l
 ```
 
-No feature, check or promise was to go, no test was to get weaker, and lines were not to be joined or renamed into tests. **On those terms the goal was missed by far.** The rest takes one of [the decisions below](#cuts-that-need-a-decision).
+No feature, check or promise was to go, no test was to get weaker, and lines were not to be joined or renamed into tests. **On those terms about 2,100 lines went, and the goal was missed by far.** With other changes, 138,400 were left. The rest takes one of [the decisions below](#cuts-that-need-a-decision).
 
 ## Where I looked
 
@@ -32,7 +32,7 @@ The rest was searched by those tools, and not read whole. At that rate, reading 
 |---|---|---|
 | `peers/jetstream`, which is in `b1603dcb` | 675 | Its one comparison is [recorded](measurement.md#beside-nats-jetstream), the manual does not use it, and it had to follow every change to six of the lab's packages |
 | Two clients built by hand, two dials to see who answers, three loads of settings, seven sleeps, and a fixture of one test | 60 | Each is now written once |
-| Some 150 small files, merged into the file of their subject | 1,100 | There were 1,164 files, and many held one function of a job that another did. **These lines were only package clauses and imports, so no logic went.** A small file with a job of its own stays, and no merge gave over 350 lines |
+| 212 small files, merged into the file of their subject | 1,400 | There were 1,164 files, and many held one function of a job that another did. **These lines were only package clauses and imports, so no logic went.** A small file with a job of its own stays, and no merge gave over 350 lines |
 
 ## What stays
 

@@ -10,7 +10,7 @@ At 0.5 or 1 MB/s, 5 of 5 runs failed. At 2 MB/s, 1 of 3 failed, and at 4 MB/s ne
 |---|---|
 | A leaving session ends in good order once it has no lane, even if they were taken at the deadline, and the holder looked only at how the session ended | A lane that is taken after `Leave` makes the holder stop with an error that matches `ErrUnknown` and `ErrFenced`. `Run`, `Close` and `consume` all pass that on |
 | A new source must send the finished events again in order to vouch, which was 320 KB. It got each lane's whole share as credit, which was 4 MB | While a voucher is awaited, it gets about what the finished events cost, and twice what it has spent if that was too little. It then gets nothing until the voucher has come |
-| A released lane went on fetching its backlog, only to discard it | Each of its subscriptions ends as soon as that source can vouch (`client/fetch/ending.go`) |
+| A released lane went on fetching its backlog, only to discard it | Each of its subscriptions ends as soon as that source can vouch (`client/fetch/track.go`) |
 
 The Kafka gateway did not have the mistake. It answers a commit only once the group has accepted it, and promises nothing when a consumer leaves.
 

@@ -42,7 +42,7 @@ The cost is one more ordered read as a worker starts, unless it knows that the f
 
 At first the client looked for a move in the group's ledger, and took the group for begun once retention had removed the start of that. A moved group of a used name could then be joined, which `TestNoWorkerJoinsAMovedGroupOfAUsedNameWhoseLedgerIsGone` shows. To refuse every such group would have stopped those that had worked and then been idle (`TestAGroupOfAUsedNameThatHasWorkedCanBeJoinedThoughItsLedgerIsGone`).
 
-The state always knew, since a lane's first grant starts a clock, but the third rules' descriptions cannot show that. So each block's outcome now lists the groups whose start was moved and which have granted no lane (`core/group/moved_start.go`), and it is used in three places:
+The state always knew, since a lane's first grant starts a clock, but the third rules' descriptions cannot show that. So each block's outcome now lists the groups whose start was moved and which have granted no lane (`core/group/configure.go`), and it is used in three places:
 
 - Brokers answer the query `start_of` from it. If f+1 of an earlier release say that they do not know that query, the client needs a kept move, and otherwise refuses the group and says to upgrade the brokers.
 - Before the vote, a broker passes on no join of such a group, whatever the worker's release. That also covers a group that is made again between a worker's look and its join. Only execution can sign a refusal, so the worker waits, and `tallylog group describe` gives the cause.
