@@ -110,9 +110,8 @@ func (k *keeper) fromBackup(d download, done func(ok bool)) {
 			for v == askAgain {
 				ask, r := d.next(), &reply{}
 				r.addIndex(backup, ask)
-				if len(ask.Bundles) > 0 {
-					names, _ := backup.NamesIn(ask.Height, ask.Bundles) // whatever the error, they cannot be had there
-					for _, name := range names {
+				if bundles, ok := d.(*bundlesDownload); ok {
+					for _, name := range bundles.wanted { // by name, since a backup's last blocks are in no chapter
 						r.head.Sizes = append(r.head.Sizes, uint32(r.add(backup.Bundles.PeekBundle(name), nil)))
 					}
 				}
