@@ -58,3 +58,19 @@ A model that did not write the code found no hole in the argument. It asked whet
 | 108/145, 377, 0.1 | 97/132, 484, 0.1 |
 
 The first run shows only a busy host. So it gains 10 ms at the median and 13 at p99, for 30% more processor time. That is the price of blocks at the pace of one site, and the pace still slows when processors are short.
+
+## Other cases, with both changes
+
+Each is p50/p99 in ms on the same machine, with the stolen cores in brackets where there was one or more.
+
+| Scenario | Runs | Goal |
+|---|---|---|
+| `faults/near-voters-dead.toml`, 12 s | 134/174, 136/184, 134/174 | 145/190 |
+| The same for 20 s, on a later commit and a busy host | 200/358 (13), 174/333 (12), 150/256 (6) | |
+| `liars/liars-at-sites.toml`, 20 s, on that commit | 108/164, 108/152, 119/218 (5) | p99 200 |
+| `with-stores.toml` before both, 12 s | 29/51, 27/43, 28/46, at 409, 366 and 380 core-µs an event | |
+| The same after both, in turn | 29/47, 27/44, 28/44, at 389, 368 and 375 | 25/40, missed |
+
+Neither change acts on one site. There the wait for a block is 8 ms, of which the pace accounts for 5.5, so eager bundles could gain 2 ms at most. That was not tried on this machine.
+
+A failed leader was timed once, on a crowded machine at 5,000 to 10,000 events/s. In `faults/leader-at-sites.toml`, acknowledgements paused for 323 ms when it was killed and 368 when it was frozen. On one site, in `faults/leader.toml`, they paused for 60 and 199 ms, and for 37 when it was stopped in good order, though one producer then waited 530.
