@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: packaging/release.sh [FOLDER]
-# Builds the release archives and Debian packages of this checkout, into dist/ by default.
+# Builds the release archives, Debian packages, OCI image and Helm chart of this checkout, into dist/ by default.
 set -euo pipefail
 umask 022
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -47,5 +47,7 @@ for os in linux darwin; do
     fi
   done
 done
+packaging/containers.sh "$out" "$VERSION" "$work"/*_linux_*/tallylog
+files+=("tallylog_$VERSION.oci.tar" "tallylog-$VERSION.tgz")
 cd "$out"
 shasum -a 256 "${files[@]}" | tee SHA256SUMS

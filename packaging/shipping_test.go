@@ -107,6 +107,16 @@ func TestRelease(t *testing.T) {
 		s.job("main-job.sh", "linux_$ARCH")
 	})
 
+	t.Run("image", func(t *testing.T) {
+		// The chart's tag must find each architecture's own program.
+		with(t).do(`tag=$(tar -xzOf "$DIST"/tallylog-*.tgz tallylog/Chart.yaml | sed -n 's/^appVersion: //p')
+			for arch in amd64 arm64; do
+				skopeo --insecure-policy --override-arch $arch copy "oci-archive:$(echo "$DIST"/*.oci.tar):${tag:?}" oci:image:$arch
+				umoci raw unpack --rootless --image image:$arch $arch
+				tar -xzOf "$DIST"/*_linux_$arch.tar.gz --wildcards '*/tallylog' | cmp - $arch/usr/bin/tallylog
+			done`)
+	})
+
 	t.Run("package", func(t *testing.T) {
 		s := with(t)
 		s.do(`dpkg-deb --raw-extract "$DIST"/*_linux_$ARCH.deb root; test -s root/usr/share/doc/tallylog/monitoring/alerts.yml`)
