@@ -1,6 +1,6 @@
 # Lifting the voter's ceiling
 
-The voter still chains and indexes every event, but in flat rows, and it makes checkpoints off its loop. That takes a third off its work for each event and halves what it allocates, and changes no root, format or frame. Our own assembly for SHA-256 saved another third, and was taken out again. Moving the chains to the stores was weighed, and not built.
+The voter still chains and indexes every event, but in flat rows, and it makes checkpoints off its loop. That takes a quarter to a third off its work for each event and halves what it allocates, and changes no root, format or frame. Our own assembly for SHA-256 saved another third, and was taken out again. Moving the chains to the stores was weighed, and not built.
 
 ## The problem
 
@@ -29,7 +29,7 @@ So no link or disk binds, and the hashes are small. What we had was far above th
 | Stores keep the chains and rows, and the voter only counts | Execution at 56 ns an event in a prototype, and a tenth of the bytes | New rules. Roots, checkpoints, seals, extracts and the archive all rest on the lanes' heads. A store's loss would take a part of the index with it, and an acknowledgement that covers heads would wait for a round trip to the slowest of 16 stores |
 | The same work with less memory (chosen) | Below | About 250 lines |
 
-The first saves at most two cores of eight on a machine that has them to spare, and nothing for each batch. It becomes worth its price at about 3 million events a second, where I estimate that the loop of execution would fill on the slow machines.
+The first saves at most two cores of eight on a machine that has them to spare, and nothing for each batch.
 
 ## Many hashes at once, built and removed
 
@@ -81,6 +81,17 @@ A checkpoint made the loop wait for the index, and then copy every lane for the 
 With 256 topics of 256 lanes and 200 MiB of retention, each 25 MB of events brings a checkpoint and a summary of about 17 MB. They were made and written one after another, and execution stops when three wait. So the state is now encoded, and the chapter laid out and hashed, while the one before is written. Only the hash of the last chapter is filled in afterwards. The summary is no longer parsed and hashed a second time.
 
 On the quiet machine, `BenchmarkTopics` kept 47 to 51% of one topic's rate before, or 41 to 49% where every event changes the topic. With the state encoded early it kept 54 to 60%, and 50 to 59%. One topic's own rate was 392,000 to 413,000 events a second before, and 359,000 to 406,000 after, so a part of that gain is noise in the divisor.
+
+## On real machines
+
+These are single runs of `width/two-million.toml`, with 16 stores a member and without the assembly. The goal of a p99 of 100 ms at 2 million was missed.
+
+| Offered a second | Carried | p50 / p99, ms | Each voter's cores | The loop of execution, in the last part of the run |
+|---|---|---|---|---|
+| 1.2 million | All | 60 / 99 | 1.9 to 2.6 | 16 to 30% busy on six, and 85% on one whose host took 4 of its 8 cores |
+| 2 million | 1.95 million | 110 / 1,004 | 2.1 to 2.9 | 19 to 35% on five, and 54 and 59% on two whose hosts took 3.3 and 1.8 cores |
+
+So a voter that has its processors has room for about three times the rate, and the loop that feeds homes was at most 14% busy. A voter whose host stops its processors is much slower, I think because a block waits for every piece that a stopped processor has begun. At 2 million, the mean event waited 47 ms for its block, 42 in its producer's buffer and 17 for execution. Blocks came only 40 times a second, so each took long to execute. I did not trace why they were so far apart.
 
 ## What did not pay
 
