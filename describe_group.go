@@ -62,6 +62,11 @@ type GroupLane struct {
 	PauseAskedBy []string
 }
 
+// Late reports whether an event has waited so long in a lane that is neither paused nor waiting for its parent.
+func (l GroupLane) Late(age time.Duration) bool {
+	return l.Lag >= age && !l.Paused && l.WaitsFor == nil
+}
+
 // GroupWorker is one session in a group.
 type GroupWorker struct {
 	ID      uint64

@@ -3,6 +3,7 @@ package broker
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -95,6 +96,33 @@ func (b *Broker) Figures() *state.Figures {
 	f, self := *o.latest, b.cfg.Trust.Cluster().Member(b.cfg.Notary.Member).GetName()
 	f.Groups = slices.DeleteFunc(slices.Clone(f.Groups), func(g group.Figures) bool { return cmp.Or(identity.OwnerOf(g.Name), self) != self })
 	return &f
+}
+
+// Rejections counts the events that a group has rejected while this broker served.
+func (b *Broker) Rejections(group string) uint64 {
+	stored, _ := b.rejections.Load(group)
+	count, _ := stored.(uint64)
+	return count
+}
+
+// countRejections leaves out the blocks that a start replays, which would look like a burst.
+func (b *Broker) countRejections(o *state.Outcome) {
+	for _, r := range o.Records {
+		if r.Kind == wire.GroupRecord_REJECTION && b.serving.Load() {
+			count := b.Rejections(r.Group) + 1
+			for _, more := range r.More {
+				count += uint64(bits.OnesCount8(more))
+			}
+			b.rejections.Store(r.Group, count)
+		}
+	}
+	if o.Checkpoint {
+		for key := range b.rejections.Range {
+			if name, _ := key.(string); o.Cluster.Group(name) == nil {
+				b.rejections.Delete(key)
+			}
+		}
+	}
 }
 
 // Relay returns the embedded relay.

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -80,6 +81,9 @@ func (m *Monitor) collect(s scrape) {
 		s.peers(status, m.cluster())
 		if figures := b.Figures(); figures != nil {
 			s.state(figures, m.cluster())
+			for _, g := range figures.Groups {
+				s.of("group", g.Name).group(g, b.Rejections(g.Name), m.cluster(), m.id.Credential.Member)
+			}
 		}
 	}
 }
@@ -162,14 +166,25 @@ func (s scrape) state(f *state.Figures, cluster *identity.Cluster) {
 			add("archive_behind_seconds", seconds(a.Behind), "The age of the oldest step that the member has not claimed.")
 	}
 	s.add("archives_behind", behind, "Listed archives that hold retention, or are over five minutes behind.")
-	for _, g := range f.Groups {
-		group := s.of("group", g.Name)
-		group.add("group_lag_events", float64(g.Lag), "Events not yet committed.")
-		group.add("group_lag_seconds", g.Oldest.Seconds(), "How long the oldest of them has waited.")
-		group.add("group_workers", float64(g.Workers), "Workers in the group.")
-		group.add("group_unowned_lanes", float64(g.Unowned), "Lanes with no owner.")
-		group.add("group_troubled_lanes", float64(g.Troubled), "Lanes whose handler keeps failing.")
-		group.add("group_holds_retention", measure.Flag(g.Holding), "1 if its uncommitted events keep old history on the disks.")
+}
+
+func (s scrape) group(g group.Figures, rejections uint64, cluster *identity.Cluster, self wire.MemberID) {
+	s.add("group_lag_events", float64(g.Lag), "Events not yet committed.")
+	s.add("group_lag_seconds", g.Oldest.Seconds(), "How long the oldest of them has waited.")
+	s.add("group_workers", float64(g.Workers), "Workers in the group.")
+	s.add("group_unowned_lanes", float64(g.Unowned), "Lanes with no owner.")
+	s.add("group_troubled_lanes", float64(g.Troubled), "Lanes whose handler keeps failing.")
+	s.add("group_holds_retention", measure.Flag(g.Holding), "1 if its uncommitted events keep old history on the disks.")
+	s.add("group_rejected_events_total", float64(rejections), "Events that handlers or votes have rejected.")
+	for id := range cluster.Members() {
+		// An autoscaler needs its own member's zeros too.
+		if f, works := g.Members[id]; works || id == self {
+			member := s.of("member", cluster.Member(id).GetName())
+			member.add("group_member_workers", float64(f.Workers), "The member's workers in the group.")
+			member.add("group_member_lanes", float64(f.Lanes), "Lanes that they own.")
+			member.add("group_member_lag_events", float64(f.Lag), "Events not yet committed in those lanes.")
+			member.add("group_member_lag_seconds", f.Oldest.Seconds(), "How long the oldest of them has waited.")
+		}
 	}
 }
 

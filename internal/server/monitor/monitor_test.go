@@ -192,6 +192,7 @@ func TestMetricsFollowEventsAndMatchTheRulesAndDocs(t *testing.T) {
 	c.startStore()
 	c.startRelay()
 	c.await(relay, "/ready", "200 ")
+	c.await(2, "/ready", "200 ")
 	client, err := tallylog.Dial(t.Context(), c.dir.Profile())
 	check(t, err)
 	defer func() { _ = client.Close() }()
@@ -207,6 +208,19 @@ func TestMetricsFollowEventsAndMatchTheRulesAndDocs(t *testing.T) {
 	check(t, err)
 	c.await(2, "/metrics", `tallylog_archive_behind_seconds{member="bank-1",topic="payments"} `)
 	served := c.await(2, "/metrics", `tallylog_group_lag_events{group="settlement"} 3`)
+	c.await(2, "/metrics", `tallylog_group_member_lag_events{group="settlement",member="bank-2"} 0`)
+
+	worker, err := client.NewWorker(tallylog.WorkerConfig{Group: devnet.Group}, func(_ context.Context, b tallylog.Batch) error {
+		return tallylog.Reject(b.Events[0].Offset, "no such account")
+	})
+	check(t, err)
+	working, leave := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = worker.Run(working) })
+	defer running.Wait()
+	defer leave()
+	c.await(2, "/metrics", `tallylog_group_member_lanes{group="settlement",member="bank-0"} 4`)
+	c.await(2, "/metrics", `tallylog_group_rejected_events_total{group="settlement"} 3`)
 
 	for _, name := range regexp.MustCompile(`tallylog_\w+`).FindAllString(read(t, "monitoring/alerts.yml"), -1) {
 		if !strings.Contains(served, "# TYPE "+name+" ") {

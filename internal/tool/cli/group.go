@@ -64,10 +64,11 @@ func summariseGroups(ctx context.Context, c *tallylog.Client) ([]groupSummary, e
 }
 
 func (a *app) groupDescribe() *cobra.Command {
-	return &cobra.Command{
+	var late bool
+	cmd := &cobra.Command{
 		Use:     "describe GROUP",
 		Short:   "Show each lane's owner, offsets and lag, and the workers",
-		Example: "  tallylog group describe settlement",
+		Example: "  tallylog group describe settlement\n  tallylog group describe settlement --late",
 		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			info, err := c.DescribeGroup(ctx, args[0])
@@ -75,7 +76,18 @@ func (a *app) groupDescribe() *cobra.Command {
 				return err
 			}
 			v := newGroupView(info)
+			if late {
+				_, group, err := groups.fetch(ctx, c, args[0])
+				if err != nil {
+					return err
+				}
+				v.keepLate(info, group.StallAge.Duration)
+			}
 			return a.print(v, v.print)
 		}),
 	}
+	// It picks the few lanes that matter out of hundreds (gain not measured). It is off, since scripts expect
+	// every lane. Turn it on when status calls a group late. See journal/decisions/oversight.md.
+	cmd.Flags().BoolVar(&late, "late", false, "list only the lanes that are past the group's stall age, and their owners")
+	return cmd
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ type groupView struct {
 	Lanes     []groupLaneView `json:"lanes"`
 	Workers   []workerView    `json:"workers"`
 	Penalties []penaltyView   `json:"penalties"`
+	Members   []memberLagView `json:"members"`
 
 	ArrivalRate float64 `json:"arrivals_per_second"`
 	CommitRate  float64 `json:"commits_per_second"`
@@ -86,6 +88,28 @@ type workerView struct {
 	lagView
 }
 
+// memberLagView sums up one member's workers.
+type memberLagView struct {
+	Member  string `json:"member"`
+	Workers int    `json:"workers"`
+	Lanes   int    `json:"lanes"`
+	lagView
+}
+
+func sumByMember(workers []workerView) []memberLagView {
+	all := []memberLagView{}
+	for _, w := range workers {
+		i, found := slices.BinarySearchFunc(all, w.Member, func(m memberLagView, name string) int { return cmp.Compare(m.Member, name) })
+		if !found {
+			all = slices.Insert(all, i, memberLagView{Member: w.Member})
+		}
+		all[i].Workers++
+		all[i].Lanes += w.Lanes
+		all[i].add(w.lagView)
+	}
+	return all
+}
+
 type penaltyView struct {
 	Member  string  `json:"member"`
 	Lanes   int     `json:"lanes"`
@@ -114,11 +138,22 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	for _, p := range info.Penalties {
 		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Lanes, p.Strikes, seconds(p.Wait), p.Reason})
 	}
+	v.Members = sumByMember(v.Workers)
 	v.ArrivalRate, v.CommitRate, v.Overtaken = info.ArrivalRate, info.CommitRate, info.Overtaken
 	if left, gaining := info.CatchesUpIn(); gaining && v.LagSeconds > backlogAge {
 		v.CatchesUpIn = new(seconds(left.Truncate(time.Second) + time.Second))
 	}
 	return v
+}
+
+// keepLate drops the lanes that are not late, and the workers that own no late one. The sums stay whole.
+func (v *groupView) keepLate(info *tallylog.GroupInfo, stallAge time.Duration) {
+	owners := map[uint64]bool{}
+	for _, l := range info.Lanes {
+		owners[l.Owner] = owners[l.Owner] || l.Late(stallAge)
+	}
+	v.Lanes = slices.DeleteFunc(v.Lanes, func(l groupLaneView) bool { return !info.Lanes[l.Lane].Late(stallAge) })
+	v.Workers = slices.DeleteFunc(v.Workers, func(w workerView) bool { return !owners[w.ID] })
 }
 
 // print puts the summary last, where it stays on the screen.
@@ -137,6 +172,14 @@ func (v groupView) print(t *table) {
 		}
 		t.row(w.ID, w.Member, w.Name, w.Lanes, w.Lag, w.LagSeconds, cmp.Or(when(w.Unheard, "unheard"), when(w.Leaving, "leaving")))
 	}
+	workers := 0
+	for i, m := range v.Members {
+		workers += m.Workers
+		if i == 0 {
+			t.section("MEMBER", "WORKERS", "LANES", "LAG", "OLDEST")
+		}
+		t.row(m.Member, m.Workers, m.Lanes, m.Lag, m.LagSeconds)
+	}
 	for i, p := range v.Penalties {
 		if i == 0 {
 			t.section("PENALISED", "MOST LANES", "FOR", "REASON")
@@ -152,5 +195,5 @@ func (v groupView) print(t *table) {
 		left = v.CatchesUpIn.String()
 	}
 	t.section("VERSION", "WORKERS", "LAG", "OLDEST", "ARRIVING", "COMMITTING", "CATCHES UP IN")
-	t.row(v.Version, len(v.Workers), v.Lag, v.LagSeconds, fmt.Sprintf("%.0f/s", v.ArrivalRate), fmt.Sprintf("%.0f/s", v.CommitRate), cmp.Or(left, "-"))
+	t.row(v.Version, workers, v.Lag, v.LagSeconds, fmt.Sprintf("%.0f/s", v.ArrivalRate), fmt.Sprintf("%.0f/s", v.CommitRate), cmp.Or(left, "-"))
 }

@@ -107,15 +107,10 @@ func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 	g.Samples = withSample(g.Samples, info, g.Lanes.At)
 }
 
-// isLate is false for a lane that waits, since no worker may have it.
-func isLate(l tallylog.GroupLane, lateAge time.Duration) bool {
-	return l.Lag >= lateAge && !l.Paused && l.WaitsFor == nil
-}
-
 func newLane(l tallylog.GroupLane, lateAge time.Duration) lane {
 	return lane{
 		Lane: l.Lane, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, Lag: l.End - l.Committed, Moving: l.Moving, Trouble: l.Trouble,
-		Oldest: l.Lag.Seconds(), Late: isLate(l, lateAge), Own: l.Lag.Seconds(), OwnLate: isLate(l, lateAge),
+		Oldest: l.Lag.Seconds(), Late: l.Late(lateAge), Own: l.Lag.Seconds(), OwnLate: l.Late(lateAge),
 	}
 }
 

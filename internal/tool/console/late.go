@@ -40,7 +40,7 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 	}
 	late, lateAge := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, c.lateAge(name)
 	for _, l := range info.Lanes {
-		if !isLate(l, lateAge) {
+		if !l.Late(lateAge) {
 			continue
 		}
 		if late.Lanes++; l.Owner != 0 {

@@ -1,0 +1,9 @@
+# Showing a member what concerns it
+
+A bank's trial of the product found that its figures were all the whole cluster's, and that simple questions took several commands. Nothing here changes execution or a stored format, and no cost was measured.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| Which members get series of lag? | All that may work in the group | Groups times participants is too many series | Those with workers, and the broker's own, whose autoscaler needs zeros |
+| Where are rejections counted? | In the group's state | It would change snapshots, or else count replayed blocks again after each start | At the broker, while it serves |
+| What does `--late` call late? | An age of its own | `status` sends the operator here, and goes by the stall age | The stall age |
