@@ -16,7 +16,7 @@ An admin may archive too. The last release cannot read a certificate with the ne
 
 ### What it costs new events
 
-The goal was under a tenth more at p99, and it is missed. The scenario was `width/payments.toml` on 24 cores of a quiet machine, with an archiver for each of the seven members on its other eight. All 21 servers shared one disk. The runs alternated, and each cell is p50/p99 in ms.
+The goal was under a tenth more at p99, and only one of the last three pairs of runs met it. The scenario was `width/payments.toml` on 24 cores of a quiet machine, with an archiver for each of the seven members on its other eight. All 21 servers shared one disk. The runs alternated, and each cell is p50/p99 in ms.
 
 | Events a second | Archivers | First | Second | Third |
 |---|---|---|---|---|
@@ -28,7 +28,14 @@ The goal was under a tenth more at p99, and it is missed. The scenario was `widt
 
 All archivers start on a step at the same checkpoint, so no quorum escapes their reads. They now spread those over the time that the step took to fill. That was better in each pair, but the ranges overlap. The mean sync of a bundle went from 1.4 ms to 2.6, and with pacing to 2.2.
 
-So while archivers call, a server now keeps new bundles in memory for a few seconds. In one run, that answered 9,660 of their 10,498 reads. Its effect on p99 was not measured.
+So while archivers call, a server now keeps new bundles in memory for a few seconds. In one run, that answered 9,660 of their 10,498 reads. It was timed on another machine, at 20,000 events a second. The seconds that its host took from it are in brackets.
+
+| Archivers | First | Second | Third |
+|---|---|---|---|
+| None | 29/46 (10) | 26/41 (1) | 25/40 (0) |
+| Writing to memory | 31/55 (12) | 28/52 (7) | 26/40 (0) |
+
+That is 19%, 28% and nothing. Only the last pair was undisturbed, and one pair proves little. The higher rate was not run again.
 
 ## Claims
 
