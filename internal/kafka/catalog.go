@@ -3,16 +3,18 @@ package kafka
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -54,6 +56,7 @@ func rangeOf[N int | int32](ranges []tallylog.LaneRange, lane N) tallylog.LaneRa
 // view is the cluster's configuration at one time. It is never changed.
 type view struct {
 	*tallylog.ClusterInfo
+	member   string // the gateway's
 	recovery string // the last one
 	topics   map[string]*topic
 }
@@ -65,6 +68,8 @@ type catalog struct {
 	log           *slog.Logger
 	afterRecovery string
 	info          cached[*view]
+	voted         sync.Map // its keys are all the names that it has seen groups have by vote
+	making        singleflight.Group
 }
 
 func newCatalog(config Config) *catalog {
@@ -77,7 +82,7 @@ func newCatalog(config Config) *catalog {
 func (c *catalog) describe(ctx context.Context) (*view, error) {
 	v, _, err := blocking.InOneHistory(ctx, blocking.Of(c.client), func(ctx context.Context) (*view, error) {
 		info, err := c.client.DescribeCluster(ctx)
-		return &view{info, pool.RecoveryOf(c.client), map[string]*topic{}}, err
+		return &view{info, c.client.Member(), pool.RecoveryOf(c.client), map[string]*topic{}}, err
 	})
 	if err != nil {
 		return nil, err
@@ -93,6 +98,11 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 			v.topics[config.Name] = c.newTopic(v, config)
 		}
 		v.topics[config.Name].count(config.Lanes, blocking.Of(c.client).Cluster().TopicNamed(config.Name).GetFirstLanes())
+	}
+	for _, g := range v.Groups {
+		if identity.OwnerOf(g.Name) == "" {
+			c.voted.LoadOrStore(g.Name, nil)
+		}
 	}
 	return v, c.clients.CatchUp(ctx, v.recovery)
 }
@@ -150,34 +160,42 @@ func (c *catalog) lane(ctx context.Context, name string, number int32) (*topic, 
 	return t, c.accepted()
 }
 
-// topicOf returns a group's topic.
-func (c *catalog) topicOf(ctx context.Context, group string) (*topic, error) {
+// group is what a group.id stands for.
+type group struct {
+	*tallylog.GroupConfig
+	topic *topic
+}
+
+// group asks the cluster what a group.id stands for.
+func (c *catalog) group(ctx context.Context, id string) (group, error) {
 	v, err := c.cluster(ctx)
 	if err != nil {
-		return nil, err
+		return group{}, err
 	}
-	return c.topicIn(ctx, v, group)
+	return c.groupIn(ctx, v, id)
 }
 
-// topicIn is topicOf, given what may be only the last configuration known. Clients
+// groupIn is group, given what may be only the last configuration known. Clients
 // stop at a group that is not found, so that is said only of a recent one.
-func (c *catalog) topicIn(ctx context.Context, v *view, group string) (*topic, error) {
-	t, err := v.topicOf(group)
-	if !errors.Is(err, tallylog.ErrNotFound) {
-		return t, err
+func (c *catalog) groupIn(ctx context.Context, v *view, id string) (group, error) {
+	g, err := v.group(id)
+	if err == nil {
+		return g, nil
 	}
 	if v, err = c.info.since(ctx, time.Now().Add(-configMaxAge)); err != nil {
-		return nil, err
+		return g, err
 	}
-	return v.topicOf(group)
+	return v.group(id)
 }
 
-func (v *view) topicOf(group string) (*topic, error) {
-	i := slices.IndexFunc(v.Groups, func(g tallylog.GroupConfig) bool { return g.Name == group })
-	if i < 0 {
-		return nil, fmt.Errorf("group %.64q %w: groups are made with 'tallylog group create'", group, tallylog.ErrNotFound)
+// group returns the one of just that name, or else the member's own.
+func (v *view) group(id string) (group, error) {
+	for _, name := range []string{id, v.member + "/" + id} {
+		if i := slices.IndexFunc(v.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name }); i >= 0 {
+			return group{&v.Groups[i], v.topics[v.Groups[i].Topic]}, nil
+		}
 	}
-	return v.topics[v.Groups[i].Topic], nil
+	return group{}, fmt.Errorf("group %.64q %w: groups are made with 'tallylog group create'", id, tallylog.ErrNotFound)
 }
 
 // allowsSkips answers from what is known, and asks the cluster for next time.

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -358,4 +359,19 @@ func kafkaJSStoresOnce(t *testing.T, args ...string) {
 		}
 		p.finish(r)
 	})
+}
+
+func TestKcatReadsUnderAnUnknownGroup(t *testing.T) {
+	r := newRig(t, tallytest.Config{Lanes: 1}, makingGroups)
+	r.fill(0, tallylog.Event{Value: []byte("a")})
+	reader := r.beside(func(r *rig) { r.roles = identity.Reader })
+	assigned := must(exec.CommandContext(t.Context(), "/usr/bin/python3", "-c", `import sys, confluent_kafka as k
+c = k.Consumer({"bootstrap.servers": sys.argv[1], "group.id": "any", "auto.offset.reset": "earliest"})
+c.assign([k.TopicPartition(sys.argv[2], 0)])
+print(c.poll().value().decode())
+c.close()`, reader.address, topic).Output())(t)
+	subscribed := must(r.kcat("-c", "1", "-G", "fraud", topic).Output())(t)
+	if string(assigned) != "a\n" || string(subscribed) != "a\n" {
+		t.Errorf("it read %q by assignment, and %q by subscription", assigned, subscribed)
+	}
 }

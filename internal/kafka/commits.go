@@ -52,7 +52,7 @@ func (c call) startCommit(member *consumer.Consumer, generation int32, topic str
 	case p.Offset < 0:
 		return nil, fmt.Errorf("%d is no offset: %w", p.Offset, kerr.PolicyViolation)
 	}
-	commit, err := member.Commit(generation, p.Partition, uint64(p.Offset), c.catalog.allowsSkips(member.Group))
+	commit, err := member.Commit(generation, p.Partition, uint64(p.Offset), c.catalog.allowsSkips(member.GroupName))
 	switch {
 	case errors.Is(err, groups.ErrSentBack):
 		c.warn("refused a commit", "client", c.caller.ClientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset, "error", err)
@@ -98,13 +98,19 @@ func (c call) offsetFetchOfOne(ctx context.Context, q *kmsg.OffsetFetchRequest, 
 	return err
 }
 
-// committed gives every lane an offset or an error, since "no offset" makes a client reset.
+// committed gives every lane of a group an offset or an error, since "no offset" makes a client reset.
 func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) (topics []kmsg.OffsetFetchResponseGroupTopic, err error) {
 	own, offsets, err := c.groupOffsets(ctx, asked)
+	// Many clients need a group.id even to read lanes of their own choice.
+	_, voted := c.catalog.voted.Load(asked.Group)
+	ungrouped := errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups != Refuse && !voted && c.member == nil
+	if ungrouped {
+		err = nil
+	}
 	if err = cmp.Or(err, c.catalog.follow(ctx)); err != nil {
 		return nil, err
 	}
-	if asked.Topics == nil {
+	if asked.Topics == nil && !ungrouped {
 		asked.Topics = []kmsg.OffsetFetchRequestGroupTopic{{Topic: own.name}}
 		for lane := range own.lanes() {
 			asked.Topics[0].Partitions = append(asked.Topics[0].Partitions, lane)
@@ -116,7 +122,7 @@ func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup)
 			a := kmsg.OffsetFetchResponseGroupTopicPartition{Partition: lane, Offset: -1, LeaderEpoch: -1, Metadata: new("")}
 			if offset, ok := offsets[lane]; ok && t.Topic == own.name {
 				a.Offset = int64(offset)
-			} else {
+			} else if !ungrouped {
 				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
 			}
 			answers.Partitions = append(answers.Partitions, a)
@@ -151,10 +157,10 @@ func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGro
 }
 
 func (c call) describeGroup(ctx context.Context, info *view, name string) (*topic, *tallylog.GroupInfo, error) {
-	t, err := c.catalog.topicIn(ctx, info, name)
+	g, err := c.catalog.groupIn(ctx, info, name)
 	if err != nil {
 		return nil, nil, err
 	}
-	group, err := c.catalog.client.DescribeGroup(ctx, name)
-	return t, group, err
+	described, err := c.catalog.client.DescribeGroup(ctx, g.Name)
+	return g.topic, described, err
 }

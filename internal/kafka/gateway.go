@@ -51,7 +51,8 @@ type Config struct {
 	// Partitions hides some topics' splits from clients, so that no producer has a key's records queued in two partitions.
 	// It is off, since those topics cannot then be read here. Turn it on for producers that are not idempotent,
 	// or that must not pause as they learn of a split. See journal/decisions/splits.md.
-	Partitions map[string]int
+	Partitions    map[string]int
+	UnknownGroups UnknownGroups
 	// Timeout bounds each wait for the cluster, and that for the last answers at a stop.
 	Timeout time.Duration
 	Log     *slog.Logger

@@ -3,12 +3,14 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
@@ -27,14 +29,18 @@ func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*c
 	if err := c.catalog.follow(ctx); err != nil {
 		return nil, err
 	}
-	t, err := c.catalog.info.peek().topicOf(spec.Group)
-	if err != nil || !slices.Equal(topics, []string{t.name}) {
-		if t, err = c.catalog.topicOf(ctx, spec.Group); err != nil {
-			return nil, err
-		}
+	g, err := c.catalog.info.peek().group(spec.Group)
+	if err != nil || !slices.Equal(topics, []string{g.Topic}) {
+		g, err = c.catalog.group(ctx, spec.Group)
 	}
-	spec.Topic = t.name
-	if err := cmp.Or(checkSubscription(spec, topics), c.mayRead(t.name)); err != nil {
+	if errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups != Refuse {
+		g, err = c.makeGroup(spec.Group, topics)
+	}
+	if err != nil {
+		return nil, err
+	}
+	spec.GroupName, spec.Topic = g.Name, g.Topic
+	if err := cmp.Or(checkSubscription(spec, topics), c.mayRead(g.Topic)); err != nil {
 		return nil, err
 	}
 	return c.consumers.Join(spec)

@@ -107,7 +107,7 @@ func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorReques
 		return errTransactions
 	}
 	// Of a classic consumer's requests, only this one's answer has room for a reason.
-	if _, err := c.catalog.topicOf(ctx, q.CoordinatorKey); errors.Is(err, tallylog.ErrNotFound) {
+	if _, err := c.catalog.group(ctx, q.CoordinatorKey); errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups == Refuse {
 		return err
 	}
 	r.NodeID, r.Host, r.Port = nodeID, c.self.host, c.self.port

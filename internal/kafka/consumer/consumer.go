@@ -42,7 +42,7 @@ type Consumer struct {
 // work runs the worker until ctx ends.
 func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
-	holder, err := client.Hold(ctx, tallylog.HolderConfig{Group: c.Group, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
+	holder, err := client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
 	if errors.Is(err, tallylog.ErrLimit) {
 		err = fmt.Errorf("%w: %w", err, kerr.GroupMaxSizeReached)
 	}

@@ -32,7 +32,8 @@ type Key struct {
 type Spec struct {
 	Key
 	groups.Timeouts
-	Topic string
+	// GroupName is the cluster's name for the client's Group.
+	GroupName, Topic string
 	// Lost is the answer to a commit of a lane that is not its own, which differs by protocol.
 	Lost *kerr.Error
 }

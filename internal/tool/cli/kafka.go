@@ -18,7 +18,7 @@ import (
 
 func (a *app) kafka() *cobra.Command {
 	var config kafka.Config
-	var address, metrics string
+	var address, metrics, unknownGroups string
 	var files kafka.TLSFiles
 	cmd := &cobra.Command{
 		Use:   "kafka --listen ADDR",
@@ -32,6 +32,10 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
   kcat -b 127.0.0.1:9092 -G settlement payments`,
 		Args: arguments(0),
 		RunE: a.run(func(ctx context.Context, _ []string) error {
+			var ok bool
+			if config.UnknownGroups, ok = map[string]kafka.UnknownGroups{"oldest": kafka.FromOldest, "end": kafka.FromEnd, "refuse": kafka.Refuse}[unknownGroups]; !ok {
+				return badInputf("--unknown-groups must be oldest, end or refuse, not %q", unknownGroups)
+			}
 			clients, err := pool.Dial(func() (*tallylog.Client, error) { return a.connect(ctx) })
 			if err != nil {
 				return err
@@ -50,6 +54,7 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	flags := cmd.Flags()
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
 	flags.StringVar(&config.AfterRecovery, "after-recovery", "", "the `ID` of the last recovery whose losses the Kafka programs have been checked for, as the gateway logs it")
+	flags.StringVar(&unknownGroups, "unknown-groups", "oldest", "`WHERE` the group starts that a profile with the role admin makes for an unknown group.id: oldest or end, or refuse such an id")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
 	// has no order. Turn it on only if that order does not matter. No journal entry covers it.

@@ -1,0 +1,74 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+)
+
+// UnknownGroups says what comes of a group.id that names no group.
+type UnknownGroups int
+
+// Unless it is refused, a subscriber makes it one of the member's own groups, which starts at one of two places.
+const (
+	Refuse UnknownGroups = iota
+	FromOldest
+	FromEnd
+)
+
+// makeGroup makes the member's own group for a group.id, unless someone else just has.
+func (c call) makeGroup(id string, topics []string) (group, error) {
+	if _, deleted := c.catalog.voted.Load(id); deleted {
+		return group{}, fmt.Errorf("the members deleted group %s, and a new one would repeat its events: %w", id, kerr.InvalidGroupID)
+	} else if len(topics) != 1 {
+		return group{}, fmt.Errorf("a group has just one topic: %w", kerr.InconsistentGroupProtocol)
+	} else if err := c.mayRead(topics[0]); err != nil {
+		return group{}, err
+	}
+	config := tallylog.GroupConfig{Name: id, Topic: topics[0]}
+	if identity.OwnerOf(id) == "" {
+		config.Name = c.catalog.client.Member() + "/" + id
+	}
+	// A program's consumers come together, and a member may make only so many changes.
+	made, err, _ := c.catalog.making.Do(id, func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.stopping, c.Timeout) // librdkafka may hang up sooner
+		defer cancel()
+		failure := c.createGroup(ctx, config)
+		v, err := c.catalog.info.since(ctx, time.Now())
+		if err != nil {
+			return group{}, err
+		}
+		switch g, err := v.group(id); {
+		case err == nil || failure == nil:
+			return g, err
+		case errors.Is(failure, tallylog.ErrRefused), errors.Is(failure, tallylog.ErrInvalid):
+			return g, fmt.Errorf("there is no group %.140q, and the gateway cannot make it as 'tallylog group create --own' would: %w: %w", config.Name, failure, kerr.InvalidGroupID)
+		}
+		return group{}, failure
+	})
+	return made.(group), err
+}
+
+func (c call) createGroup(ctx context.Context, config tallylog.GroupConfig) error {
+	var start []uint64
+	if c.UnknownGroups == FromEnd {
+		lanes, err := c.catalog.client.DescribeTopic(ctx, config.Topic)
+		if err != nil {
+			return err
+		}
+		for _, l := range lanes {
+			start = append(start, l.End)
+		}
+	}
+	err := c.catalog.client.Admin().ApplyOwn(ctx, tallylog.CreateGroup(config, start))
+	if err == nil {
+		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", config.Topic, "client", c.caller.ClientID, "from", c.origin)
+	}
+	return err
+}

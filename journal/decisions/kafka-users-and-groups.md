@@ -1,0 +1,19 @@
+# Unknown groups, users and consoles in the Kafka gateway
+
+A trial as a bank would run it stopped at three things that Kafka programs take for granted. Nothing here was timed.
+
+## An unknown `group.id`
+
+| Option | Verdict |
+|---|---|
+| Coordinate such groups in the gateway's memory | No. It is a second coordinator, and it would acknowledge commits that a restart forgets |
+| Let the role `worker` make own groups | It changes execution, and any worker could use up its member's eight |
+| Make the member's own group, if the profile has the role `admin` | Chosen. Commits, handoffs and several gateways work as in any group |
+
+A join does not carry `auto.offset.reset`, and a group's start is fixed when it is made. Answering "no offset" and following the client would turn its first commit into a skip, of which only 16,384 events are allowed. So the gateway's flag chooses, and its default skips nothing.
+
+The price is that a mistyped id is no longer refused where the profile is an admin's. Consumers that outlive a group which was deleted by vote would at once make another and handle everything again, so the gateway refuses the names that it has seen. It keeps no files, and so forgets them at a restart.
+
+`FindCoordinator` cannot tell a subscriber from a program that assigns itself partitions, so it now succeeds. Its answer was the only one with room for a reason, which is therefore only in the gateway's log.
+
+`kcat -C -o stored` with librdkafka 2.0.2 aborts on an assertion of its own when it commits. It does so with a group that exists too, so the test uses `assign` from Python.
