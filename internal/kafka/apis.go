@@ -28,6 +28,8 @@ var apis = map[kmsg.Key]api{
 	kmsg.ApiVersions: {newest: 3},
 	kmsg.Produce:     {newest: 9},
 
+	kmsg.SASLHandshake:          offer(1, call.saslHandshake),
+	kmsg.SASLAuthenticate:       offer(2, call.saslAuthenticate),
 	kmsg.Metadata:               offer(12, call.metadata),
 	kmsg.FindCoordinator:        offer(2, call.findCoordinator),
 	kmsg.InitProducerID:         offer(4, call.initProducerID),

@@ -375,3 +375,17 @@ c.close()`, reader.address, topic).Output())(t)
 		t.Errorf("it read %q by assignment, and %q by subscription", assigned, subscribed)
 	}
 }
+
+func TestKcatSignsInAsAUser(t *testing.T) {
+	r := newRig(t, tallytest.Config{Lanes: 1}, withUsers)
+	r.fill(0, tallylog.Event{Value: []byte("a")})
+	with := func(password string, args ...string) *exec.Cmd {
+		return r.kcat(append([]string{"-Xsecurity.protocol=SASL_PLAINTEXT", "-Xsasl.mechanism=PLAIN", "-Xsasl.username=settler", "-Xsasl.password=" + password}, args...)...)
+	}
+	if got := must(with("settler-secret", "-c", "1", "-G", group, topic).Output())(t); string(got) != "a\n" {
+		t.Errorf("it read %q", got)
+	}
+	if out, err := with("wrong", "-C", "-t", topic, "-e").CombinedOutput(); err == nil || !strings.Contains(string(out), "another password") {
+		t.Errorf("kcat ended with %v: %s", err, out)
+	}
+}

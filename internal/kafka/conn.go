@@ -51,9 +51,10 @@ type conn struct {
 	orderly  atomic.Bool     // its end is not to be a reset
 
 	// These belong to the reading goroutine.
-	appends *appender.Conn
-	sarama  bool // it has given that name
-	warned  bool // of keys with acks=0
+	appends    *appender.Conn
+	sarama     bool // it has given that name
+	warned     bool // of keys with acks=0
+	turnedAway bool // it has failed to sign in
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.
@@ -78,7 +79,7 @@ type turn struct {
 func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined), appends: g.appender.NewConn()}
+	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
 	if err := c.greet(); err != nil {
@@ -96,6 +97,7 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	defer g.connections.Release(1)
 	g.metrics.connections.Inc()
 	defer g.metrics.connections.Dec()
+	c.appends = c.appender.NewConn()
 	go func() {
 		defer hangUp()
 		// A client that wants no acknowledgements may be gone before its batches are sent.
@@ -108,7 +110,7 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 		close(c.turns)
 		c.ignoreRequests()
 	}()
-	c.fetches = newFetches(g.Clients, g.backlogs)
+	c.fetches = newFetches(c.Clients, g.backlogs)
 	defer c.fetches.close()
 	c.answerRequests(hangUp)
 	c.tellOfHangUp()
@@ -136,10 +138,17 @@ func (c *conn) greet() error {
 			return err
 		}
 		secure.lift()
-		c.origin += " " + secure.ConnectionState().PeerCertificates[0].Subject.String()
+		if shown := secure.ConnectionState().PeerCertificates; len(shown) > 0 {
+			c.origin += " " + shown[0].Subject.String()
+		} else if c.Users == nil {
+			return errors.New("the gateway has neither a CA for clients nor users")
+		}
 		reached.host = secure.hostFor(reached.host)
 	} else if err := account.Check(ctx, c.socket); err != nil {
 		return fmt.Errorf("without TLS, only programs of the gateway's own user get in: %w", err)
+	}
+	if err := c.signIn(ctx); err != nil {
+		return err
 	}
 	c.lobby.Admitted(c.socket)
 	c.self = cmp.Or(c.advertised, reached)
@@ -149,27 +158,36 @@ func (c *conn) greet() error {
 func (c *conn) readRequests(ctx context.Context) error {
 	r := bufio.NewReader(c.socket)
 	for {
-		if err := c.readFor(idleTimeout); err != nil {
-			return err
-		}
-		var head [6]byte
-		if _, err := io.ReadFull(r, head[:]); err != nil {
-			return err
-		}
-		size, key := int64(binary.BigEndian.Uint32(head[:]))-2, kmsg.Key(binary.BigEndian.Uint16(head[4:]))
-		limit := int64(maxRequestBytes)
-		if key == kmsg.Produce {
-			limit = maxProduceBytes
-		}
-		if size < 0 || size > limit {
-			return fmt.Errorf("%w: it has %d bytes, and the most is %d", errProtocol, size, limit)
-		}
-		t, err := c.readRequest(ctx, r, key, size)
+		t, err := c.nextRequest(ctx, r)
 		if err != nil {
 			return err
 		}
 		c.turns <- t
 	}
+}
+
+func (c *conn) nextRequest(ctx context.Context, r io.Reader) (turn, error) {
+	if err := c.readFor(idleTimeout); err != nil {
+		return turn{}, err
+	}
+	var head [6]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return turn{}, err
+	}
+	size, key := int64(binary.BigEndian.Uint32(head[:]))-2, kmsg.Key(binary.BigEndian.Uint16(head[4:]))
+	limit := int64(maxRequestBytes)
+	switch {
+	case c.Users != nil && key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate:
+		return turn{}, errSignIn
+	case c.Users != nil:
+		limit = maxSignInBytes
+	case key == kmsg.Produce:
+		limit = maxProduceBytes
+	}
+	if size < 0 || size > limit {
+		return turn{}, fmt.Errorf("%w: it has %d bytes, and the most is %d", errProtocol, size, limit)
+	}
+	return c.readRequest(ctx, r, key, size)
 }
 
 func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size int64) (turn, error) {

@@ -38,6 +38,8 @@ const (
 // Config is what a gateway needs.
 type Config struct {
 	Clients *pool.Pool
+	// Users makes every client sign in as one of them, unless it is nil. Clients then only tells whether the gateway is ready.
+	Users map[string]User
 	// AfterRecovery is the id of the last recovery that the operator has dealt with, or is empty.
 	// While the cluster's last is any other, all producing, fetching and joining is refused.
 	AfterRecovery string
@@ -58,14 +60,20 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// Gateway serves Kafka clients.
+// Gateway serves Kafka clients under one profile. It passes a connection that signs in to its user's Gateway.
 type Gateway struct {
 	Config
+	*shared
+	onlyWorks bool // its certificate has the role worker, and not reader
+	catalog   *catalog
+	appender  *appender.Appender
+	consumers *consumer.Registry
+}
+
+// shared is what the Gateways of one listener have in common.
+type shared struct {
+	asUser     map[string]*Gateway // the one from New has no name
 	advertised address
-	onlyWorks  bool // its certificate has the role worker, and not reader
-	catalog    *catalog
-	appender   *appender.Appender
-	consumers  *consumer.Registry
 	metrics    metrics
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
@@ -75,20 +83,34 @@ type Gateway struct {
 	warnings                                                    *rate.Limiter
 }
 
+func (s *shared) add(user string, config Config) *Gateway {
+	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config), consumers: consumer.NewRegistry(config.Clients)}
+	g.appender = appender.New(config.Clients, g.catalog.accepted)
+	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
+	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)
+	s.asUser[user] = g
+	return g
+}
+
 // New checks a configuration. It does not need the cluster to be up.
 func New(config Config) (*Gateway, error) {
-	g := &Gateway{
-		Config: config, consumers: consumer.NewRegistry(config.Clients),
-		lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
+	s := &shared{
+		asUser: map[string]*Gateway{}, lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
 		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory), heldMemory: semaphore.NewWeighted(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}
-	g.catalog = newCatalog(config)
-	g.appender = appender.New(config.Clients, g.catalog.accepted)
-	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
-	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)
-	g.metrics = newMetrics(func() int { return len(g.consumers.All()) })
+	g := s.add("", config)
+	for name, user := range g.Users {
+		config.Clients, config.Users = user.Clients, nil
+		s.add(name, config)
+	}
+	s.metrics = newMetrics(func() (consumers int) {
+		for _, g := range s.asUser {
+			consumers += len(g.consumers.All())
+		}
+		return consumers
+	})
 	for name, partitions := range config.Partitions {
 		if partitions < 1 {
 			return nil, fmt.Errorf("topic %.80q must show at least 1 partition, not %d", name, partitions)
@@ -121,8 +143,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	defer time.AfterFunc(g.Timeout, giveUp).Stop()
 	connections.Wait()
 
-	upkeep.Go(g.appender.Close)
-	g.consumers.Close()
+	for _, g := range g.asUser {
+		upkeep.Go(g.appender.Close)
+		upkeep.Go(g.consumers.Close)
+	}
 	upkeep.Wait()
 }
 

@@ -16,10 +16,11 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// TLSFiles are PEM files. Clients need a certificate from ClientCA. The zero value is no TLS.
+// TLSFiles are PEM files. Clients need a certificate from ClientCA, which only a gateway with users can do without.
+// The zero value is no TLS.
 type TLSFiles struct{ Certificate, Key, ClientCA string }
 
-// Listen opens a gateway's port. Without mutual TLS it refuses any address but loopback.
+// Listen opens a gateway's port. Without TLS it refuses any address but loopback.
 func Listen(address string, files TLSFiles) (net.Listener, error) {
 	if files != (TLSFiles{}) {
 		secure, err := files.load()
@@ -38,7 +39,7 @@ func Listen(address string, files TLSFiles) (net.Listener, error) {
 	}
 	if !resolved.IP.IsLoopback() {
 		return nil, fmt.Errorf("%s is not a loopback address, and the gateway holds the member's key: "+
-			"listen on 127.0.0.1, or pass --tls-cert, --tls-key and --tls-client-ca", address)
+			"listen on 127.0.0.1, or pass --tls-cert and --tls-key, with --tls-client-ca or --users", address)
 	}
 	return net.Listen("tcp", resolved.String())
 }
@@ -46,18 +47,22 @@ func Listen(address string, files TLSFiles) (net.Listener, error) {
 func (f TLSFiles) load() (*tls.Config, error) {
 	certificate, certificateErr := config.ReadPEM(f.Certificate)
 	key, keyErr := config.ReadPEM(f.Key)
-	pool, poolErr := config.ReadAuthorities(f.ClientCA)
-	if err := cmp.Or(certificateErr, keyErr, poolErr); err != nil {
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return nil, err
 	}
 	own, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
 		return nil, fmt.Errorf("the gateway's certificate: %w", err)
 	}
-	return &tls.Config{
-		Certificates: []tls.Certificate{own}, ClientCAs: pool,
-		ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13,
-	}, nil
+	secure := &tls.Config{Certificates: []tls.Certificate{own}, MinVersion: tls.VersionTLS13}
+	if f.ClientCA != "" {
+		secure.ClientAuth = tls.RequireAndVerifyClientCert
+		secure.ClientCAs, err = config.ReadAuthorities(f.ClientCA)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return secure, nil
 }
 
 // reloadEvery is the least time between readings of the files, so that they can be renewed while running.

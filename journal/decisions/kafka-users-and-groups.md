@@ -17,3 +17,9 @@ The price is that a mistyped id is no longer refused where the profile is an adm
 `FindCoordinator` cannot tell a subscriber from a program that assigns itself partitions, so it now succeeds. Its answer was the only one with room for a reason, which is therefore only in the gateway's log.
 
 `kcat -C -o stored` with librdkafka 2.0.2 aborts on an assertion of its own when it commits. It does so with a group that exists too, so the test uses `assign` from Python.
+
+## Users
+
+The gateway could have kept one profile and a list of rights for each user. That would be a second set of rules beside the certificates', and brokers would see one name for everyone. So each user has its own clients, catalog, appender and consumers, and brokers judge it as any other program. Memory, connections and metrics are shared. A connection changes to its user's `Gateway` before its two goroutines start, and waits in the lobby until then, so that strangers take no client's place.
+
+Only PLAIN is offered. Every client has it, and off loopback it is always inside TLS. SCRAM would keep passwords out of the file, but the keys that they guard must be readable by the same process anyway.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os/signal"
 	"syscall"
@@ -18,7 +19,7 @@ import (
 
 func (a *app) kafka() *cobra.Command {
 	var config kafka.Config
-	var address, metrics, unknownGroups string
+	var address, metrics, unknownGroups, users string
 	var files kafka.TLSFiles
 	cmd := &cobra.Command{
 		Use:   "kafka --listen ADDR",
@@ -26,7 +27,8 @@ func (a *app) kafka() *cobra.Command {
 		Long: `Let Kafka clients produce and consume, through a verifying gateway.
 
 Its clients act as the profile's member. So it admits only programs of its own user, on
-loopback, unless it is given files for mutual TLS. It prints a line that starts with "ready".`,
+loopback, unless it is given files for TLS. With --users, each client signs in by SASL, and
+acts under its user's profile. It prints a line that starts with "ready".`,
 		Example: `  tallylog kafka --listen 127.0.0.1:9092 &
   echo 'acct-1:pay 10' | kcat -b 127.0.0.1:9092 -P -t payments -K : -X partitioner=murmur2_random
   kcat -b 127.0.0.1:9092 -G settlement payments`,
@@ -35,12 +37,23 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 			var ok bool
 			if config.UnknownGroups, ok = map[string]kafka.UnknownGroups{"oldest": kafka.FromOldest, "end": kafka.FromEnd, "refuse": kafka.Refuse}[unknownGroups]; !ok {
 				return badInputf("--unknown-groups must be oldest, end or refuse, not %q", unknownGroups)
+			} else if files != (kafka.TLSFiles{}) && (files.Certificate == "" || files.Key == "" || files.ClientCA+users == "") {
+				return badInputf("TLS takes --tls-cert and --tls-key, with --tls-client-ca or --users or both")
 			}
 			clients, err := pool.Dial(func() (*tallylog.Client, error) { return a.connect(ctx) })
 			if err != nil {
 				return err
 			}
 			defer clients.Close()
+			if users != "" {
+				config.Users, err = dialUsers(ctx, users)
+			}
+			for _, user := range config.Users {
+				defer user.Clients.Close()
+			}
+			if err != nil {
+				return err
+			}
 			listener, err := kafka.Listen(address, files)
 			if err != nil {
 				return badInput(err)
@@ -65,8 +78,24 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	flags.StringVar(&files.Certificate, "tls-cert", "", "the gateway's certificate, a PEM `FILE`")
 	flags.StringVar(&files.Key, "tls-key", "", "its key, a PEM `FILE`")
 	flags.StringVar(&files.ClientCA, "tls-client-ca", "", "the CA that must have signed each client's certificate, a PEM `FILE`")
-	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
+	// It lets programs with different rights share a gateway (gain not measured). It is off, since it needs passwords.
+	// Turn it on when one profile would give some program too much. See journal/decisions/kafka-users-and-groups.md.
+	flags.StringVar(&users, "users", "", "make clients sign in by SASL PLAIN, with a TOML `FILE` of each user's password and profile")
 	return cmd
+}
+
+// dialUsers returns those that it has dialled, even with an error.
+func dialUsers(ctx context.Context, path string) (map[string]kafka.User, error) {
+	listed, err := config.ReadUsers(path)
+	users := map[string]kafka.User{}
+	for name, user := range listed {
+		clients, err := pool.Dial(func() (*tallylog.Client, error) { return dial(ctx, user.Profile) })
+		if err != nil {
+			return users, fmt.Errorf("the profile of user %s: %w", name, err)
+		}
+		users[name] = kafka.User{Password: user.Password, Clients: clients}
+	}
+	return users, badInput(err)
 }
 
 func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener, metrics string) error {
