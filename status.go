@@ -32,6 +32,8 @@ type Status struct {
 	Late []LateGroup `json:"late"`
 	// Archives has each that a topic lists, by the word of f+1 brokers.
 	Archives []ArchiveStatus `json:"archives,omitempty"`
+	// Proposals has those that lack approvals, by the word of f+1 brokers.
+	Proposals []ProposalStatus `json:"proposals,omitempty"`
 	// Problems is empty for a healthy cluster.
 	Problems []Problem `json:"problems"`
 	// Brokers is in order of their members' ids, which are never used again.
@@ -56,6 +58,12 @@ type ArchiveStatus struct {
 	Behind Duration `json:"behind"`
 	// Holds is set if expired events stay on the brokers' disks for it.
 	Holds bool `json:"holds_retention"`
+}
+
+// ProposalStatus names the voters that have not approved an open proposal. [Admin.Proposal] gives its contents.
+type ProposalStatus struct {
+	ID     string   `json:"id"`
+	Awaits []string `json:"awaits"`
 }
 
 // ProblemKind is a stable name for scripts.
@@ -114,6 +122,9 @@ func newStatus(r *health.Report) Status {
 	}
 	for _, a := range r.Archives {
 		s.Archives = append(s.Archives, ArchiveStatus(a))
+	}
+	for _, p := range r.Proposals {
+		s.Proposals = append(s.Proposals, ProposalStatus(p))
 	}
 	for _, p := range r.Problems {
 		s.Problems = append(s.Problems, Problem{ProblemKind(p.Kind), p.Member, p.Text})

@@ -151,3 +151,10 @@ groups:
         annotations:
           summary: "Appends through {{ $labels.instance }} take {{ $value | humanizeDuration }}"
           runbook: docs/monitoring.md#tallylogrelayslow
+      - alert: TallylogProposalAwaits
+        expr: tallylog_proposals_awaiting > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} proposals await the member of {{ $labels.instance }}"
+          runbook: docs/monitoring.md#tallylogproposalawaits

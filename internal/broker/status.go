@@ -44,7 +44,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	status.Sealed, status.Awaited, status.Era, status.StuckAt = known.Sealed, known.Awaited, known.Era, b.intake.StuckAt()
 	if o := b.outlook.Load(); o != nil {
 		status.DiskFullIn = int64(o.fullIn(usage, b.cfg.Trust.Cluster().Config.GetSettings()))
-		status.Archives = o.latest.Archives
+		status.Archives, status.Proposals = o.latest.Archives, o.latest.Proposals
 		for _, g := range o.latest.Groups {
 			if g.Holding {
 				status.HeldBy = append(status.HeldBy, g.Name)

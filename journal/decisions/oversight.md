@@ -7,3 +7,5 @@ A bank's trial of the product found that its figures were all the whole cluster'
 | Which members get series of lag? | All that may work in the group | Groups times participants is too many series | Those with workers, and the broker's own, whose autoscaler needs zeros |
 | Where are rejections counted? | In the group's state | It would change snapshots, or else count replayed blocks again after each start | At the broker, while it serves |
 | What does `--late` call late? | An age of its own | `status` sends the operator here, and goes by the stall age | The stall age |
+| How does `status` learn of proposals? | The ordered request that lists them | `status` needs no quorum, and that request weighs a member's whole share of a block | Brokers' answers carry ids and approvers, and f+1 must agree |
+| Is an open proposal a problem? | Yes | One member could then fail everyone's `status --check`, on which upgrades wait | It is listed apart |

@@ -235,6 +235,17 @@ func (p *proposal) signed() *wire.MembersChange {
 	return signed
 }
 
+// OpenProposals is for operators, so unlike listProposals it leaves those that have lapsed in the state.
+func (s *State) OpenProposals() (open []*wire.ProposalInfo) {
+	for _, p := range s.proposals {
+		if live := *p; !s.lapsed(p.Request) {
+			live.approvals = slices.DeleteFunc(slices.Clone(p.approvals), s.lapsed)
+			open = append(open, live.info())
+		}
+	}
+	return open
+}
+
 // listProposals names all that are open. Together they may be too large to send, so it has the
 // contents of the one that is wanted, and of others while they fit in a page.
 func (s *State) listProposals(wanted []byte) []*wire.ProposalInfo {

@@ -488,7 +488,8 @@ type BrokerStatus struct {
 	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`      // that its build has
 	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                     // that it knows to be in force
 	Late               []*LateGroup           `protobuf:"bytes,80,rep,name=late,proto3" json:"late,omitempty"`
-	Archives           []*ArchiveStanding     `protobuf:"bytes,140,rep,name=archives,proto3" json:"archives,omitempty"` // without their claims
+	Archives           []*ArchiveStanding     `protobuf:"bytes,140,rep,name=archives,proto3" json:"archives,omitempty"`   // without their claims
+	Proposals          []*ProposalInfo        `protobuf:"bytes,150,rep,name=proposals,proto3" json:"proposals,omitempty"` // the open ones, without their contents
 	Stores             []*StoreCondition      `protobuf:"bytes,100,rep,name=stores,proto3" json:"stores,omitempty"`
 	FormerCa           bool                   `protobuf:"varint,101,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"` // its certificate is from its member's former CA
 	Sealed             bool                   `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`                     // it will never vote in its era again
@@ -776,6 +777,13 @@ func (x *BrokerStatus) GetLate() []*LateGroup {
 func (x *BrokerStatus) GetArchives() []*ArchiveStanding {
 	if x != nil {
 		return x.Archives
+	}
+	return nil
+}
+
+func (x *BrokerStatus) GetProposals() []*ProposalInfo {
+	if x != nil {
+		return x.Proposals
 	}
 	return nil
 }
@@ -1151,7 +1159,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xd2\v\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x89\f\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1194,7 +1202,8 @@ const file_front_proto_rawDesc = "" +
 	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05rules\x18H \x01(\rR\x05rules\x12'\n" +
 	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x126\n" +
-	"\barchives\x18\x8c\x01 \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x120\n" +
+	"\barchives\x18\x8c\x01 \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x125\n" +
+	"\tproposals\x18\x96\x01 \x03(\v2\x16.tallylog.ProposalInfoR\tproposals\x120\n" +
 	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1b\n" +
 	"\tformer_ca\x18e \x01(\bR\bformerCa\x12\x16\n" +
 	"\x06sealed\x18n \x01(\bR\x06sealed\x12\x18\n" +
@@ -1280,6 +1289,7 @@ var file_front_proto_goTypes = []any{
 	(*Recovery)(nil),          // 15: tallylog.Recovery
 	(*Link)(nil),              // 16: tallylog.Link
 	(*ArchiveStanding)(nil),   // 17: tallylog.ArchiveStanding
+	(*ProposalInfo)(nil),      // 18: tallylog.ProposalInfo
 }
 var file_front_proto_depIdxs = []int32{
 	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
@@ -1295,13 +1305,14 @@ var file_front_proto_depIdxs = []int32{
 	8,  // 10: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
 	7,  // 11: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
 	17, // 12: tallylog.BrokerStatus.archives:type_name -> tallylog.ArchiveStanding
-	6,  // 13: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
-	1,  // 14: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 13: tallylog.BrokerStatus.proposals:type_name -> tallylog.ProposalInfo
+	6,  // 14: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
+	1,  // 15: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }

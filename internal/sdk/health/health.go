@@ -27,6 +27,7 @@ type Report struct {
 	HeldBy               []string
 	Late                 []LateGroup
 	Archives             []Archive
+	Proposals            []Proposal
 	Problems             []Problem
 	Brokers              []Broker // by seat, with no Member where that does not vote
 	Attendee             *Broker
@@ -43,7 +44,7 @@ func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool,
 	s := &Report{Quorum: cluster.Quorum(), Faulty: cluster.Faulty(), witnesses: cluster.Witnesses()}
 	answers = s.setAside(cluster, answers)
 	s.Leader, s.Rules, s.HeldBy, s.Late = leader(cluster, answers), rulesInForce(cluster, answers), heldBy(cluster, answers), lateGroups(cluster, answers)
-	s.Archives = archives(cluster, answers)
+	s.Archives, s.Proposals = archives(cluster, answers), proposals(cluster, answers)
 	for id, a := range answers {
 		s.Brokers = append(s.Brokers, newBroker(cluster, id, a, lied[id]))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/release"
@@ -80,7 +81,7 @@ func (m *Monitor) collect(s scrape) {
 		s.stores(status.Stores)
 		s.peers(status, m.cluster())
 		if figures := b.Figures(); figures != nil {
-			s.state(figures, m.cluster())
+			s.state(figures, m.cluster(), m.id.Credential.Member)
 			for _, g := range figures.Groups {
 				s.of("group", g.Name).group(g, b.Rejections(g.Name), m.cluster(), m.id.Credential.Member)
 			}
@@ -154,7 +155,9 @@ func (s scrape) peers(b *wire.BrokerStatus, cluster *identity.Cluster) {
 	s.add("voters_with_room", withRoom, "Those of them that have room for new events.")
 }
 
-func (s scrape) state(f *state.Figures, cluster *identity.Cluster) {
+func (s scrape) state(f *state.Figures, cluster *identity.Cluster, self wire.MemberID) {
+	awaiting := quorum.Count(f.Proposals, func(p *wire.ProposalInfo) bool { return cluster.Awaits(p, self) })
+	s.add("proposals_awaiting", float64(awaiting), "Open proposals that lack approvals, this member's among them.")
 	s.add("ordered_bytes_total", float64(f.Bytes), "Bytes of bundles and requests that the cluster has ever ordered.")
 	for topic, events := range f.Events {
 		s.of("topic", topic).add("topic_events_total", float64(events), "Events ever appended.")

@@ -235,6 +235,20 @@ func TestMetricsFollowEventsAndMatchTheRulesAndDocs(t *testing.T) {
 	}
 }
 
+func TestAProposalAwaitsOnlyThoseWhoHaveNotApprovedIt(t *testing.T) {
+	c := lay(t)
+	c.startBrokers(0, 1, 2, 3)
+	client, err := tallylog.Dial(t.Context(), filepath.Join(filepath.Dir(c.dir.Broker(1)), "client.toml"))
+	check(t, err)
+	defer func() { _ = client.Close() }()
+	p, err := client.Admin().Propose(t.Context(), "", tallylog.DeleteGroup(devnet.Group))
+	check(t, err)
+	c.await(2, "/metrics", "\ntallylog_proposals_awaiting 1\n")
+	c.await(1, "/metrics", "\ntallylog_proposals_awaiting 0\n")
+	check(t, client.Admin().Withdraw(t.Context(), p.ID))
+	c.await(2, "/metrics", "\ntallylog_proposals_awaiting 0\n")
+}
+
 func TestEveryAlertHasARunbookEntry(t *testing.T) {
 	rules, page := strings.Split(read(t, "monitoring/alerts.yml"), "- alert: ")[1:], read(t, "docs/monitoring.md")
 	if entries := strings.Count(page, "\n### Tallylog"); entries != len(rules) {

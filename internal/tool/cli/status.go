@@ -35,6 +35,12 @@ signed evidence. A broker's word never counts against another by itself.`,
 				printBrokers(t, status)
 				printStores(t, status)
 				printArchives(t, status.Archives)
+				for i, p := range status.Proposals {
+					if i == 0 {
+						t.section("PROPOSAL", "AWAITS")
+					}
+					t.row(p.ID, p.Awaits)
+				}
 				printHealth(t, status)
 			})
 			if check {

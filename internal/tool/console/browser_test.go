@@ -99,6 +99,14 @@ func patientCluster(t *testing.T, lanes uint32) *tallytest.Cluster {
 	})
 }
 
+func TestAProposalInABrowser(t *testing.T) {
+	c := New(nil)
+	c.status.set(&tallylog.Status{Brokers: []tallylog.BrokerStatus{}, Problems: []tallylog.Problem{}, Proposals: []tallylog.ProposalStatus{{ID: "01ab", Awaits: []string{"bank-2", markupName}}}}, nil)
+	b := newTab(t)
+	b.do(chromedp.Navigate(serve(t, c)))
+	b.shows("#problems", "It awaits bank-2, "+markupName, "proposal show 01ab")
+}
+
 func succeed(context.Context, tallylog.Batch) error { return nil }
 
 func TestManyMovesAndAWorkerThatHasGoneInABrowser(t *testing.T) {

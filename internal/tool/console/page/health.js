@@ -52,6 +52,7 @@ export function showHealth(view) {
     ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").map((p) => brokerProblem(p, lies)),
     status.value?.change && problem("warn", "voters", status.value.change),
     ...late.map(lateProblem),
+    ...(status.value?.proposals ?? []).map((p) => problem("warn", "proposal", `It awaits ${p.awaits.join(", ")}: run tallylog proposal show ${p.id}`)),
     unanswered("brokers", status),
     unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),
     cluster.value && !group && problem("warn", "lanes", "There is no such group, so there are no rates or lanes to show."));
