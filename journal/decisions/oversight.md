@@ -9,3 +9,4 @@ A bank's trial of the product found that its figures were all the whole cluster'
 | What does `--late` call late? | An age of its own | `status` sends the operator here, and goes by the stall age | The stall age |
 | How does `status` learn of proposals? | The ordered request that lists them | `status` needs no quorum, and that request weighs a member's whole share of a block | Brokers' answers carry ids and approvers, and f+1 must agree |
 | Is an open proposal a problem? | Yes | One member could then fail everyone's `status --check`, on which upgrades wait | It is listed apart |
+| Who counts hot keys? | Brokers | It would cost every event, and they cannot read a private topic's keys | The command reads the lane's tail |

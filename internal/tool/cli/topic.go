@@ -18,7 +18,7 @@ import (
 
 func (a *app) topic() *cobra.Command {
 	return parent("topic", "List, describe, create and change topics",
-		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate(), a.topicDictionary(), a.topicCut(), a.topicDelete(), a.topicSplit())
+		topics.list(a, printTopics), a.topicDescribe(), a.topicKeys(), a.topicCreate(), a.topicUpdate(), a.topicDictionary(), a.topicCut(), a.topicDelete(), a.topicSplit())
 }
 
 func printTopics(t *table, all ...tallylog.TopicConfig) {
