@@ -10,3 +10,4 @@ A bank's trial of the product found that its figures were all the whole cluster'
 | How does `status` learn of proposals? | The ordered request that lists them | `status` needs no quorum, and that request weighs a member's whole share of a block | Brokers' answers carry ids and approvers, and f+1 must agree |
 | Is an open proposal a problem? | Yes | One member could then fail everyone's `status --check`, on which upgrades wait | It is listed apart |
 | Who counts hot keys? | Brokers | It would cost every event, and they cannot read a private topic's keys | The command reads the lane's tail |
+| Where does `trace` find the owner at the append? | The lane's last move before it | That searches the history from its start | The first move after it names the previous owner. With none, it is the last owner |

@@ -29,9 +29,13 @@ func (a *app) groupLedger() *cobra.Command {
 func (a *app) groupRejected() *cobra.Command {
 	return history[tallylog.RejectedEvent]{(*tallylog.Client).Rejected, []any{"OFFSET", "REASON"},
 		func(e tallylog.RejectedEvent) (tallylog.HistoryEntry, []any) {
-			return e.HistoryEntry, []any{e.Offset, e.Reason + when(e.Approvers != "", " (by the vote of "+e.Approvers+")")}
+			return e.HistoryEntry, []any{e.Offset, whyRejected(e)}
 		},
 	}.command(a, "rejected", "List the events that handlers passed over, and why", "--member bank-2")
+}
+
+func whyRejected(e tallylog.RejectedEvent) string {
+	return e.Reason + when(e.Approvers != "", " (by the vote of "+e.Approvers+")")
 }
 
 func (a *app) groupMoves() *cobra.Command {

@@ -28,13 +28,6 @@ func (a *app) proveEvent() *cobra.Command {
   tallylog prove event payments --key acct-1 --since 2d > payment.proof
   tallylog prove event payments --archive s3://bank-0/log --cluster cluster.toml --lane 7 --offset 1`,
 		Args: arguments(1),
-		PreRunE: func(cmd *cobra.Command, _ []string) error {
-			at.hasLane, at.hasOffset = cmd.Flags().Changed("lane"), cmd.Flags().Changed("offset")
-			if at.key == "" && (!at.hasLane || !at.hasOffset) {
-				return errors.New("give --key, or both --lane and --offset")
-			}
-			return nil
-		},
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			if at.key != "" {
 				if _, _, err := topics.fetch(ctx, c, args[0]); err != nil {
@@ -53,6 +46,17 @@ func (a *app) proveEvent() *cobra.Command {
 		}
 		return a.printProof(archive.Prove(ctx, args[0], at.lane, at.offset))
 	})
+	return at.addFlags(cmd)
+}
+
+func (at *eventPlace) addFlags(cmd *cobra.Command) *cobra.Command {
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		at.hasLane, at.hasOffset = cmd.Flags().Changed("lane"), cmd.Flags().Changed("offset")
+		if at.key == "" && (!at.hasLane || !at.hasOffset) {
+			return errors.New("give --key, or both --lane and --offset")
+		}
+		return nil
+	}
 	f := cmd.Flags()
 	f.StringVar(&at.key, "key", "", "the event's `KEY`; only the lanes that it has had are searched")
 	f.IntVar(&at.lane, "lane", 0, "the event's lane")

@@ -76,7 +76,7 @@ written), 4 outcome unknown.`
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print JSON, one value a line")
 	a.addClientFlags(root)
 
-	helpSection(root, "Events", a.produce(), a.consume())
+	helpSection(root, "Events", a.produce(), a.consume(), a.trace())
 	helpSection(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.console(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal(), a.backup(), a.archive(), a.recover())
 	helpSection(root, "Disputes", a.prove(), a.verify())
 	helpSection(root, "Servers", a.dev(), a.broker(), a.store(), a.relay(), a.kafka(), a.inspect())
