@@ -54,7 +54,8 @@ type archiverCall struct {
 
 // Serve is given the bytes that the machine can send in a second, and a test of whether new events are being held up.
 func (a *Archivers) Serve(network transport.Network, sendBytes int64, delayed func() bool) {
-	a.spare, a.allowance = pull.NewSpare(sendBytes, delayed), rate.NewLimiter(rate.Limit(sendBytes)/archiverShare, serveBurst)
+	// A Spare is half of what it is given. These are the member's own and must outrun its load, so they get all the rest.
+	a.spare, a.allowance = pull.NewSpare(2*(sendBytes-sendBytes/archiverShare), delayed), rate.NewLimiter(rate.Limit(sendBytes)/archiverShare, serveBurst)
 	network.Serve(a.Loop, ArchiverChannel, func(c transport.Conn) transport.Handler {
 		if peer := c.Peer(); peer.Member != a.Self || a.Trust.Cluster().ArchiverDenial(peer) != nil {
 			c.Close()
