@@ -43,6 +43,21 @@ Its signatures are stand-ins. If real ones compressed 64 bytes worse, the first 
 
 That is one for the head, one for each index, two for each step with a hit, and one for each tile above those. Those two sizes happen to have as many indexes: up to 1,200 steps there are at most 33. A large index takes up to three requests. So by arithmetic a year of full load, with about 900 indexes, takes 2,700 beside its hits. No archive of that size was made.
 
+`BenchmarkArchive` runs the real commands on a quiet machine of 32 cores. It has 4 GB of such payments in steps of 256 MiB, on four members with two stores each. Each archiver has one core and `--memory 1200MiB`, indexes keys and payees, and writes to a folder. Times are from start to exit, and each cell has three runs.
+
+| What | MB/s | MB for each second of a core | Peak MiB of one |
+|---|---|---|---|
+| One archiver | 131, 133, 127 | 134, 136, 130 | 1,520 |
+| Four, with five eighths of a server's `send_bytes` | 255, 306, 272 | 88, 124, 125 | 1,375 |
+| Eight, likewise | 276, 301, 302 | 82, 112, 110 | 970 |
+| Four, with all of it, as now | 268, 333, 328 | 98, 122, 125 | 1,323 |
+| Eight, likewise | 329, 374, 362 | 91, 122, 116 | 1,162 |
+| `consume --archive` | 1,128, 1,070, 1,044 | 301, 285, 285 | 517 |
+
+A proof with its commit took 0.41 to 0.44 s at 30 ms a request, in 41 requests for 15 MB. The bucket had no limit of bandwidth.
+
+The goal of over 400 MB/s was not shown. One relay carried the load, so one store had nearly all the bundles, and its budget was the limit. Archivers now get the whole of it while nothing is late. The two budgets were timed one after the other, and the effect on new events was not measured. At the default of 600 MiB a second, fetching alone takes about 7 of the 11 s, and the rest goes to the start, the last steps, a merge and the heads. A longer run, or a load on several stores, was not tried. The gain of the archiver's huge pages was not measured by itself.
+
 ## What went wrong
 
 - **A merge changed a page that the scan still compared with the next.** Where one term lay across two pages, a sound index passed for a damaged one, and was made again for ever, in silence. No test had such a term, and the first run with 2 GB hung. The test now has them, and a rebuilt index is logged.
@@ -50,7 +65,7 @@ That is one for the head, one for each index, two for each step with a hit, and 
 - **`--until-end` ended well** with an archive that it had refused to claim, since only the round that stored the head knew of that.
 - **A holder of only later topic keys could not search,** because an old cluster file cannot tell a former key from a missing one.
 
-Four archivers in three parts ran for two minutes under load, with a retention of two seconds. Each was killed every few seconds, and a third of the time frozen for 13 s first. All 26 runs of `verify` passed, and the archive had all 311,801 events. The kills left 43 notes and 12 small indexes that nothing names, and nothing removes those.
+Four archivers in three parts ran for two minutes under load, with a retention of two seconds. Each was killed every few seconds, and a third of the time frozen for 13 s first. All 25 runs of `verify` passed, and the archive had all 311,801 events. The kills left 43 notes and 12 small indexes that nothing names, and nothing removes those.
 
 ## Left undone
 
