@@ -68,3 +68,14 @@ func TestAWarmHeapIsInMemoryAndIsNotMultipliedOnceItFills(t *testing.T) {
 	}
 	runtime.KeepAlive(kept)
 }
+
+func TestAHeapThatIsPastItsWarmSizeGetsNoGarbage(t *testing.T) {
+	const allocated = "/gc/heap/allocs:bytes"
+	kept := make([]byte, 3*floor)
+	runtime.GC()
+	before := metric(allocated)
+	if fill(2 * floor); metric(allocated)-before > floor/2 {
+		t.Errorf("it touched %d MiB more", (metric(allocated)-before)>>20)
+	}
+	runtime.KeepAlive(kept)
+}

@@ -31,7 +31,7 @@ func KeepWarm(ctx context.Context, size uint64) {
 		}
 		// Go collects an idle heap after two minutes, and then gives back all that was not in use.
 		if time.Since(collected) > time.Minute {
-			fill()
+			fill(size + floor)
 		}
 		if now := metric(cycles); now != seen {
 			seen, collected = now, time.Now()
@@ -41,9 +41,9 @@ func KeepWarm(ctx context.Context, size uint64) {
 
 const cycles = "/gc/cycles/total:gc-cycles"
 
-// fill touches the heap up to where it is collected.
-func fill() {
-	for before := metric(cycles); metric(cycles) == before; {
+// fill touches the heap up to where it is collected, or to a size. A large heap is collected only once it has doubled.
+func fill(most uint64) {
+	for before := metric(cycles); metric(cycles) == before && metric("/memory/classes/heap/objects:bytes") < most; {
 		garbage := make([]byte, 1<<20)
 		for at := 0; at < len(garbage); at += os.Getpagesize() {
 			garbage[at] = 1
