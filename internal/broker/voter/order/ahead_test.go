@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // runFar starts a cluster whose brokers are all 30 ms apart.
@@ -191,6 +192,63 @@ func TestADiskThatLacksOneVoteOfSeveralHeightsIsNoticed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAWriteAheadOnAnOldDiskHidesNoAcceptBelowIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	leader, height := c.brokers[0], uint64(len(c.chain))+4
+	write, accept, sent := agree.Claim{Kind: agree.Write, Height: height + 1}, agree.Claim{Kind: agree.Accept, Height: height}, map[agree.Claim]bool{}
+	c.withhold(func(from, _ wire.Seat, claim agree.Claim) bool {
+		step := agree.Claim{Kind: claim.Kind, Height: claim.Height}
+		sent[step] = sent[step] || from == leader.id
+		return from != leader.id && (step == accept || step.Height > height) // so that the leader casts no later ACCEPT
+	})
+	c.await(time.Second, "the WRITE ahead", func() bool { return sent[write] })
+	old := leader.Disk.Snapshot()
+	if sent[accept] {
+		t.Fatal("the old disk has both votes")
+	}
+	c.await(time.Second, "the ACCEPT", func() bool { return sent[accept] })
+	c.RunFor(20 * time.Millisecond)
+	leader.process.Kill()
+	leader.Disk.Restore(old)
+	c.start(leader)
+	c.await(time.Second, "the mark", leader.votes.MustRejoin)
+}
+
+// A leader of the last release could forget its draft, and so write ahead on a block that was not decided.
+func TestALeaderGoesOnPastTheLastReleasesWriteAheadOfABlockThatDoesNotFit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1, underFourthRules)
+	c.runFar()
+	leader, height := c.brokers[0], uint64(len(c.chain))+3
+	locked, adopted := false, false
+	c.withhold(func(from, to wire.Seat, claim agree.Claim) bool {
+		last := claim.Kind == agree.Accept && claim.Height == height
+		locked = locked || last && from == leader.id
+		return last && to == leader.id
+	})
+	c.await(time.Second, "its lock", func() bool { return locked })
+	c.RunFor(20 * time.Millisecond)
+	orphan := wire.Encode(&wire.Block{Height: height + 1, Ahead: true})
+	vote := agree.Sign(c.keys.Notary(leader.id), agree.Claim{Kind: agree.Write, Height: height + 1, Block: control.HashOf(orphan)})
+	c.must(leader.votes.Append([]datadir.VoteRecord{{Height: height + 1, Data: wire.Encode(&wire.Agreement{Vote: vote.Signed, Block: orphan, Ahead: true})}}))
+	c.kill(leader, c.brokers[3]) // so that the others need the leader, and it does not resign
+	c.losingComplaints = true
+	c.withhold(func(_, _ wire.Seat, claim agree.Claim) bool {
+		adopted = adopted || claim == vote.Claim && leader.height == height
+		return false
+	})
+	c.start(leader)
+	c.await(10*time.Second, "that WRITE", func() bool { return adopted })
+	c.start(c.brokers[3])
+	c.RunFor(time.Second)
+	c.losingComplaints = false
+	if c.awaitProgress(10*time.Second, c.brokers...); c.chain[height].Hash == vote.Block || c.exposed[leader.id] {
+		t.Errorf("the block was decided, or the leader voted twice (%v)", c.exposed[leader.id])
 	}
 }
 
