@@ -60,7 +60,7 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 	case old.HandedOver:
 		j.violate(FewestMoves, twice, facts...)
 	case judged && !move.Orphaned():
-		j.suspect(FewestMoves, old.Group, old.Lane, twice, facts...)
+		j.suspect(FewestMoves, old.Group, old.Lane, twice+", and that owner was told of no move", facts...)
 	}
 	return move
 }
