@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/host/wait"
 )
 
@@ -24,6 +25,7 @@ var errCut = errors.New("the connection lost bytes while its cable was cut")
 
 // cable carries all of one process's sockets. While cut, it swallows bytes in silence.
 type cable struct {
+	sockets    transport.Sockets
 	deaf, mute atomic.Bool
 	apart      atomic.Value // a string
 }
@@ -33,7 +35,7 @@ func (p part) plugIn(ctx context.Context) *cable {
 		_, err := os.Stat(p.flag(suffix))
 		return err == nil
 	}
-	c := &cable{}
+	c := &cable{sockets: p.sockets()}
 	go func() {
 		for pause(ctx, 25*time.Millisecond) {
 			c.deaf.Store(exists(deaf))
@@ -46,7 +48,7 @@ func (p part) plugIn(ctx context.Context) *cable {
 }
 
 func (c *cable) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return c.carry(new(net.Dialer).DialContext(ctx, network, address))
+	return c.carry(c.sockets.DialContext(ctx, network, address))
 }
 
 func (c *cable) carry(conn net.Conn, err error) (net.Conn, error) {

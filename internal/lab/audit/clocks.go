@@ -97,6 +97,9 @@ func (j *judge) wellDated(proof Entry, sent int64) bool {
 			sent = s.Began - int64(time.Second)
 		}
 	}
+	if slices.ContainsFunc(j.of[Operated], func(e Entry) bool { return e.Note == string(Sites) }) {
+		sent -= int64(predating)
+	}
 	return sent <= date && date <= proof.At
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,6 +48,8 @@ type part struct {
 	// These are as in Config.
 	FullDisks  bool
 	Operations []Operation
+	// Servers has the member at each address, if members are at several sites.
+	Servers map[string]int
 	// Profile is a client's, if that is not its member's usual one. Args are an admin's command.
 	Profile string
 	Args    []string
@@ -138,7 +139,7 @@ func Play(ctx context.Context, encoded string) error {
 
 // serve runs a server with its sockets on the cable. Its own listener is moved aside, and stays idle.
 func (p part) serve(cable *cable, d diary, listen *string, folder string, run func(server.Option) error) error {
-	listener, err := net.Listen("tcp", *listen)
+	listener, err := cable.sockets.Listen("tcp", *listen)
 	if err != nil {
 		return err
 	}
@@ -149,6 +150,9 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
+		if p.Servers != nil && p.Lies == nil {
+			h.Network = p.watchHaste(h.Network)
+		}
 		if slices.Contains(p.Operations, Clocks) {
 			h.Loop = p.withCalendar(h.Loop)
 		}

@@ -41,6 +41,7 @@ const (
 	Backups    Operation = "backups"
 	Restore    Operation = "restore"
 	Holders    Operation = "holders"
+	Sites      Operation = "sites"
 	Split      Operation = "split"
 	Results    Operation = "results"
 	Voters     Operation = "voters"
@@ -56,8 +57,8 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Ledgers: asErrand(Ledgers, (*errand).searchLedgers), Commands: asErrand(Commands, (*errand).interruptCommands),
 	Pauses: inCalm((*run).pauseClients), Outages: inCalm((*run).weatherOutages), Siblings: inCalm((*run).partSiblings),
 	Backups: (*run).keepBackups, Holders: asErrand(Holders, (*errand).revokeHolders), Loss: lossBy((*run).fromCopies), Restore: lossBy((*run).fromBackup),
-	Split: asErrand(Split, (*errand).splitTopic),
-	Kcat:  inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
+	Split: asErrand(Split, (*errand).splitTopic), Sites: (*run).awaitHaste,
+	Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 	Results: asErrand(Results, (*errand).emitResults), Voters: (*run).changeVoters,
 	Closing: asErrand(Closing, (*errand).closeDay), Slow: inCalm(asErrand(Slow, (*errand).slowWorker)),
 	Archives: asErrand(Archives, (*errand).keepArchives),

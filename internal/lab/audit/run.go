@@ -35,6 +35,9 @@ const (
 // fatalLie is told by a member's stores to their own voter, which must stop once it sees that it has diverged.
 const fatalLie = "forge-manifests"
 
+// mutingLie makes a broker's WRITEs count for nothing, as if it had stopped.
+const mutingLie = "deny-eager"
+
 var relayLies = []string{"garble", "send-to-few", "send-gaps", "replay-batches", "skip-batches"}
 
 // Config describes one run.
@@ -175,7 +178,7 @@ func (r *run) lay(port int) error {
 		n.address = spec.Brokers[m].Address
 		if i < faulty {
 			// With both liars stopped, one lost disk would be a fault too many.
-			n.Lies = slices.DeleteFunc(shuffled(random, liar.Names()), func(lie string) bool { return i > 0 && lie == fatalLie })[:liesEach]
+			n.Lies = slices.DeleteFunc(shuffled(random, liar.Names()), func(lie string) bool { return i > 0 && (lie == fatalLie || lie == mutingLie) })[:liesEach]
 			r.liars = append(r.liars, n)
 		} else {
 			r.honest = append(r.honest, n)
@@ -191,6 +194,9 @@ func (r *run) lay(port int) error {
 	for i, server := range devnet.Loopback(port+devnet.ClaimedPorts-1-newcomers, newcomers) {
 		p := part{Dir: r.Dir, Role: broker, Index: members + i, Member: members + i}
 		r.newcomers = append(r.newcomers, &node{part: p, command: r.Command, address: server.Address})
+	}
+	if r.with(Sites) {
+		r.spread()
 	}
 	r.gateway = devnet.Loopback(port+devnet.ClaimedPorts-1, 1)[0].Address
 	if err := clusterDir(r.Dir).Lay(spec); err != nil {
