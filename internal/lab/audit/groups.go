@@ -194,9 +194,13 @@ func (j *judge) fewestMoves() {
 	lateSince, passed := lateEpochs{}, map[int]bool{}
 	unheard := map[uint64]bool{} // workers that were seen so, since before
 	heldBack := -afterPenalty    // the latest description that showed a penalty
+	var shedAt int64             // when a deaf worker was seen to have given lanes up, until the counts are even again
 	for i, d := range j.of[Described] {
 		if len(d.Group.Penalties) > 0 {
 			heldBack = i
+		}
+		if j.shedByTheDeaf(d) {
+			shedAt, before = d.At, Entry{}
 		}
 		passing := lateSince.follow(d.Group)
 		maps.Copy(passed, passing)
@@ -217,7 +221,12 @@ func (j *judge) fewestMoves() {
 		if len(counts) == 0 || !steady || len(passing) > 0 || i < heldBack+afterPenalty {
 			continue
 		}
-		if j.require(even(d.Group.Workers, counts, allHeard), "at rest, workers had %v lanes", counts); !allHeard {
+		isEven := even(d.Group.Workers, counts, allHeard)
+		if shedAt > 0 && d.At-shedAt < int64(patience) && (!isEven || !allHeard) {
+			continue
+		}
+		shedAt = 0
+		if j.require(isEven, "at rest, workers had %v lanes", counts); !allHeard {
 			continue // lanes may have passed some by, so the step is not over
 		}
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
@@ -227,6 +236,19 @@ func (j *judge) fewestMoves() {
 		clear(passed)
 		clear(unheard)
 	}
+}
+
+// shedByTheDeaf reports whether a worker that has just been cut off from its events has given a lane up for that. It then rests.
+func (j *judge) shedByTheDeaf(d Entry) bool {
+	return slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool {
+		move := j.grants[tenure{l.Lane, l.Epoch}]
+		return move.Cause == tallylog.CauseLoad && slices.ContainsFunc(j.of[Joined], func(joined Entry) bool {
+			process, _, _ := strings.Cut(joined.Who, ".")
+			return joined.Worker == move.Previous && slices.ContainsFunc(j.of[Fault], func(f Entry) bool {
+				return strings.Contains(f.Note, deaf) && strings.HasSuffix(f.Note, process) && f.At < d.At && d.At-f.At < int64(2*longestFault)
+			})
+		})
+	})
 }
 
 // even reports whether no worker has two lanes more than one that could take another. One that is

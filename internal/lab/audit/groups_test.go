@@ -105,3 +105,25 @@ func TestTheWaitAfterAPenaltyHidesNoMoveAndNoLastingImbalance(t *testing.T) {
 		}
 	}
 }
+
+// Worker 2 gives its lane up for load, and the group is described once a second.
+func TestOnlyItsOwnDeafnessExplainsThatAWorkerShedsAndOnlyForAWhile(t *testing.T) {
+	for _, c := range []struct {
+		fault   string
+		seconds int64
+		broken  bool
+	}{{"cut [.deaf] worker-2", 30, false}, {"cut [.deaf] worker-2", 120, true}, {"cut [.deaf] worker-1", 30, true}, {"freeze worker-2", 30, true}} {
+		j := &judge{
+			verdict: &Verdict{}, of: map[Kind][]Entry{Joined: {{Who: "worker-2.77", Worker: 2}}, Fault: {{Note: c.fault}}},
+			grants: map[tenure]tallylog.LaneMove{{1, 2}: {Previous: 2, Cause: tallylog.CauseLoad}},
+		}
+		g := &tallylog.GroupInfo{Workers: []tallylog.GroupWorker{{ID: 1}, {ID: 2}}, Lanes: []tallylog.GroupLane{{Owner: 1, Epoch: 1}, {Lane: 1, Owner: 1, Epoch: 2}}}
+		for second := range c.seconds {
+			at := (second + 1) * int64(time.Second)
+			j.of[Described] = append(j.of[Described], Entry{Began: at, At: at, Group: g})
+		}
+		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
+			t.Errorf("%+v: %+v", c, j.verdict.Violations)
+		}
+	}
+}

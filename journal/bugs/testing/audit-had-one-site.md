@@ -2,10 +2,12 @@
 
 **Cause.** Both need a quorum that is over 8 ms away, and the audit's processes had only loopback.
 
-**Fix.** `--with sites` puts its servers at four sites, and fails unless an honest leader is seen to use both. Two things showed at once.
+**Fix.** `--with sites` puts its servers at four sites, and fails unless an honest leader is seen to use both. Three things showed at once.
 
 **Early dates.** `proofs-hold` broke on 6 of the first 12 seeds, since events were dated up to 18 ms before their sends. That is [the design's price](../../decisions/eager-bundles.md#what-it-can-cost): no report that is later than the bundle can have reached the leader. Runs with `sites` allow the second that the manual states, and all others still allow nothing. The manual now says what that means for a cut, and that a lying leader can do it on one site too.
 
 **Two mute liars.** One run stood still for 84 s after an honest disk was wiped. Both liars had drawn `deny-eager`, which spoils every WRITE, even on one site. A lost disk beside f silent members rightly stops the cluster. So only one liar may now draw that lie, as with the one that stops its own voter.
+
+**A deaf worker shed its lanes.** One run broke `fewest-moves`. A worker that could send but not hear for 3.8 s said that it got no events, gave up its four lanes for load, and rested. Promise 6 allows that, and the check knew of no such cause, on one site either. It now waits for the counts to be even again, for 90 s at most, but only after that very worker was made deaf. Any other move for load still breaks it.
 
 **Found by** a model that did not write the code.
