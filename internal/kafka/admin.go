@@ -3,11 +3,16 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
 )
@@ -22,7 +27,7 @@ func (c call) describeCluster(ctx context.Context, _ *kmsg.DescribeClusterReques
 	return nil
 }
 
-// describeConfigs gives the settings that tools show beside a topic. Nothing else has any.
+// describeConfigs gives the settings that tools show beside a topic or a broker. Nothing else has any.
 func (c call) describeConfigs(ctx context.Context, q *kmsg.DescribeConfigsRequest, r *kmsg.DescribeConfigsResponse) error {
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
@@ -31,11 +36,18 @@ func (c call) describeConfigs(ctx context.Context, q *kmsg.DescribeConfigsReques
 	for _, asked := range q.Resources {
 		a := kmsg.DescribeConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
 		switch {
+		case asked.ResourceType == kmsg.ConfigResourceTypeBroker:
+			a.Configs = configs(asked.ConfigNames, map[string]any{
+				"auto.create.topics.enable": false, "delete.topic.enable": false,
+				"message.max.bytes": tallylog.MaxEventSize, "log.retention.ms": info.Settings.RetentionAge.Milliseconds(),
+			})
 		case asked.ResourceType != kmsg.ConfigResourceTypeTopic:
 		case info.topics[asked.ResourceName] == nil:
 			a.ErrorCode = kerr.UnknownTopicOrPartition.Code
 		default:
-			a.Configs = topicConfigs(retentionAge(info, asked.ResourceName), asked.ConfigNames)
+			a.Configs = configs(asked.ConfigNames, map[string]any{
+				"cleanup.policy": "delete", "max.message.bytes": tallylog.MaxEventSize, "retention.ms": retentionAge(info, asked.ResourceName).Milliseconds(),
+			})
 		}
 		r.Resources = append(r.Resources, a)
 	}
@@ -51,28 +63,66 @@ func retentionAge(info *view, name string) tallylog.Duration {
 	return info.Settings.RetentionAge
 }
 
-func topicConfigs(age tallylog.Duration, names []string) (configs []kmsg.DescribeConfigsResponseResourceConfig) {
-	for _, s := range []struct{ name, value string }{
-		{"cleanup.policy", "delete"},
-		{"max.message.bytes", strconv.Itoa(tallylog.MaxEventSize)},
-		{"retention.ms", strconv.FormatInt(age.Milliseconds(), 10)},
-	} {
-		if len(names) == 0 || slices.Contains(names, s.name) {
-			configs = append(configs, kmsg.DescribeConfigsResponseResourceConfig{Name: s.name, Value: &s.value, ReadOnly: true, Source: kmsg.ConfigSourceStaticBrokerConfig})
+func configs(asked []string, all map[string]any) (list []kmsg.DescribeConfigsResponseResourceConfig) {
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if len(asked) == 0 || slices.Contains(asked, name) {
+			list = append(list, kmsg.DescribeConfigsResponseResourceConfig{Name: name, Value: new(fmt.Sprint(all[name])), ReadOnly: true, Source: kmsg.ConfigSourceStaticBrokerConfig})
 		}
 	}
-	return configs
+	return list
 }
 
-func (c call) listGroups(ctx context.Context, _ *kmsg.ListGroupsRequest, r *kmsg.ListGroupsResponse) error {
+// describeLogDirs says that the gateway stores nothing. Java's client takes an answer with no folder for a refusal.
+func (call) describeLogDirs(_ context.Context, _ *kmsg.DescribeLogDirsRequest, r *kmsg.DescribeLogDirsResponse) error {
+	r.Dirs = []kmsg.DescribeLogDirsResponseDir{{Dir: "tallylog"}}
+	return nil
+}
+
+// describeACLs answers as a Kafka with no authorizer does, at which consoles hide their page of ACLs.
+func (call) describeACLs(_ context.Context, _ *kmsg.DescribeACLsRequest, r *kmsg.DescribeACLsResponse) error {
+	r.ErrorCode, r.ErrorMessage = kerr.SecurityDisabled.Code, new("Tallylog has no ACLs: a profile's certificate has its rights")
+	return nil
+}
+
+// listNone answers for the things that a gateway never has.
+func (call) listNone(context.Context, kmsg.Request, kmsg.Response) error { return nil }
+
+func (c call) listGroups(ctx context.Context, q *kmsg.ListGroupsRequest, r *kmsg.ListGroupsResponse) error {
+	const firstWithStates, atOnce, patience = 4, 8, 3 * time.Second
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
 		return err
 	}
-	for _, g := range info.Groups {
-		r.Groups = append(r.Groups, kmsg.ListGroupsResponseGroup{Group: g.Name, ProtocolType: consumerProtocol})
+	ctx, cancel := context.WithTimeout(ctx, patience) // an outage leaves only the states unknown
+	defer cancel()
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	r.Groups = make([]kmsg.ListGroupsResponseGroup, len(info.Groups))
+	for i, g := range info.Groups {
+		if r.Groups[i] = (kmsg.ListGroupsResponseGroup{Group: g.Name, ProtocolType: consumerProtocol, GroupState: "Unknown"}); q.Version >= firstWithStates {
+			asking.Go(func() error {
+				described, err := c.catalog.client.DescribeGroup(ctx, g.Name)
+				if err == nil {
+					r.Groups[i].GroupState = stateOf(described)
+				}
+				return ctx.Err()
+			})
+		}
 	}
-	return nil
+	if err = asking.Wait(); len(q.StatesFilter) == 0 {
+		return nil
+	}
+	r.Groups = slices.DeleteFunc(r.Groups, func(g kmsg.ListGroupsResponseGroup) bool {
+		return !slices.ContainsFunc(q.StatesFilter, func(state string) bool { return strings.EqualFold(state, g.GroupState) })
+	})
+	return err
+}
+
+func stateOf(group *tallylog.GroupInfo) string {
+	if len(group.Workers) == 0 {
+		return "Empty"
+	}
+	return "Stable"
 }
 
 func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest, r *kmsg.DescribeGroupsResponse) error {
@@ -85,10 +135,7 @@ func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest,
 		t, group, err := c.describeGroup(ctx, info, name)
 		a.Group, a.ErrorCode, a.State = name, c.code(ofGroups, err), "Dead"
 		if err == nil {
-			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, "Stable", membersOf(t, group)
-			if len(a.Members) == 0 {
-				a.State = "Empty"
-			}
+			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(t, group)
 		}
 		r.Groups = append(r.Groups, a)
 	}

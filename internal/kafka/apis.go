@@ -42,10 +42,16 @@ var apis = map[kmsg.Key]api{
 	kmsg.Heartbeat:              offer(3, call.heartbeat),
 	kmsg.LeaveGroup:             offer(3, call.leaveGroup),
 	kmsg.ConsumerGroupHeartbeat: offer(1, call.consumerGroupHeartbeat),
-	kmsg.ListGroups:             offer(3, call.listGroups),
+	kmsg.ListGroups:             offer(4, call.listGroups),
 	kmsg.DescribeGroups:         offer(5, call.describeGroups),
 	kmsg.DescribeCluster:        offer(0, call.describeCluster),
 	kmsg.DescribeConfigs:        offer(4, call.describeConfigs),
+	kmsg.DeleteGroups:           offer(2, call.deleteGroups),
+	kmsg.DescribeLogDirs:        offer(3, call.describeLogDirs),
+	kmsg.DescribeACLs:           offer(3, call.describeACLs),
+
+	kmsg.DescribeClientQuotas:       offer(1, call.listNone),
+	kmsg.ListPartitionReassignments: offer(0, call.listNone),
 }
 
 // begin does what must be done for a request before the next is read, and returns the rest.

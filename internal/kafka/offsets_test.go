@@ -1,11 +1,13 @@
 package kafka_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
@@ -38,6 +40,26 @@ func TestToolsListTopicsGroupsAndLag(t *testing.T) {
 		wantCode(t, c.commit(1), nil)
 		if lag := must(admin.Lag(ctx, group))(t)[group]; lag.Lag.Total() != 6 || lag.Lag[topic][0].Member.ClientID != "c" {
 			t.Errorf("with a consumer: %+v", lag)
+		}
+	})
+}
+
+func TestConsolesGetAnAnswerAboutTheBroker(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		admin, ctx := kadm.NewClient(newRig(t, tallytest.Config{}).franz()), t.Context()
+		if configs := must(admin.DescribeBrokerConfigs(ctx, 0))(t)[0].Configs; len(configs) != 4 || configs[1].Key != "delete.topic.enable" || *configs[1].Value != "false" {
+			t.Errorf("the settings are %v", configs)
+		}
+		if dirs := must(admin.DescribeBrokerLogDirs(ctx, 0, nil))(t); len(dirs) != 1 || dirs.Error() != nil {
+			t.Errorf("the folders are %v", dirs)
+		}
+		filter := kadm.NewACLs().AnyResource().ResourcePatternType(kadm.ACLPatternAny).Allow().AllowHosts().Operations()
+		if acls := must(admin.DescribeACLs(ctx, filter))(t); !errors.Is(acls[0].Err, kerr.SecurityDisabled) {
+			t.Errorf("the ACLs are %v", acls)
+		}
+		moves := must(admin.ListPartitionReassignments(ctx, kadm.TopicsSet{topic: {0: {}}}))(t)
+		if quotas := must(admin.DescribeClientQuotas(ctx, false, nil))(t); len(moves)+len(quotas) > 0 {
+			t.Errorf("it lists %v and %v", moves, quotas)
 		}
 	})
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -71,4 +73,31 @@ func (c call) createGroup(ctx context.Context, config tallylog.GroupConfig) erro
 		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", config.Topic, "client", c.caller.ClientID, "from", c.origin)
 	}
 	return err
+}
+
+func (c call) deleteGroups(ctx context.Context, q *kmsg.DeleteGroupsRequest, r *kmsg.DeleteGroupsResponse) error {
+	info, err := c.catalog.info.since(ctx, time.Now())
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(q.Groups))) {
+		r.Groups = append(r.Groups, kmsg.DeleteGroupsResponseGroup{Group: id, ErrorCode: c.code(ofGroups, c.deleteGroup(ctx, info, id))})
+	}
+	_, _ = c.catalog.cluster(ctx) // so that the next join does not go by a deleted group
+	return nil
+}
+
+func (c call) deleteGroup(ctx context.Context, info *view, id string) error {
+	g, err := info.group(id)
+	if err != nil {
+		return kerr.GroupIDNotFound
+	} else if identity.OwnerOf(g.Name) == "" {
+		return fmt.Errorf("deleting group %s takes a vote, by 'tallylog group delete': %w", id, kerr.GroupAuthorizationFailed)
+	}
+	if described, err := c.catalog.client.DescribeGroup(ctx, g.Name); err != nil {
+		return err
+	} else if len(described.Workers) > 0 {
+		return kerr.NonEmptyGroup
+	}
+	return c.catalog.client.Admin().ApplyOwn(ctx, tallylog.DeleteGroup(g.Name))
 }

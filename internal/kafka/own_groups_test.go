@@ -1,8 +1,12 @@
 package kafka_test
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -67,5 +71,31 @@ func TestUnknownGroupThatCannotBeMadeIsRefusedWithTheReason(t *testing.T) {
 		r.propose(tallylog.DeleteGroup(group))
 		r.dial("c").listGroups()
 		refused(r, group, topic, "the members deleted")
+	})
+}
+
+func TestToolsDeleteOnlyAnOwnGroupWithNoWorkers(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, makingGroups)
+		deleting := func(r *rig, id string, want error) {
+			t.Helper()
+			if got := must(kadm.NewClient(r.franz()).DeleteGroups(t.Context(), id))(t)[id]; got.Group != id || !errors.Is(got.Err, want) {
+				t.Errorf("deleting %s got %+v, want %v", id, got, want)
+			}
+		}
+		c := r.franz(kgo.ConsumerGroup("fraud"), kgo.ConsumeTopics(topic))
+		listed := func(want []string, states ...string) {
+			admin := kadm.NewClient(r.franz())
+			eventually(t, fmt.Sprint(states, " are ", want), func() bool { return slices.Equal(must(admin.ListGroups(t.Context(), states...))(t).Groups(), want) })
+		}
+		listed([]string{"bank-0/fraud"}, "stable")
+		deleting(r, "fraud", kerr.NonEmptyGroup)
+		deleting(r, group, kerr.GroupAuthorizationFailed)
+		deleting(r, "none", kerr.GroupIDNotFound)
+		c.Close()
+		listed([]string{"bank-0/fraud", group}, "Empty")
+		deleting(r.beside(func(r *rig) { r.roles = identity.Worker }), "fraud", kerr.GroupAuthorizationFailed)
+		deleting(r, "fraud", nil)
+		listed([]string{group})
 	})
 }

@@ -23,3 +23,7 @@ The price is that a mistyped id is no longer refused where the profile is an adm
 The gateway could have kept one profile and a list of rights for each user. That would be a second set of rules beside the certificates', and brokers would see one name for everyone. So each user has its own clients, catalog, appender and consumers, and brokers judge it as any other program. Memory, connections and metrics are shared. A connection changes to its user's `Gateway` before its two goroutines start, and waits in the lobby until then, so that strangers take no client's place.
 
 Only PLAIN is offered. Every client has it, and off loopback it is always inside TLS. SCRAM would keep passwords out of the file, but the keys that they guard must be readable by the same process anyway.
+
+## Consoles
+
+Consoles also ask for a broker's settings, log folders, ACLs, quotas, reassignments and groups' states. Each gets the answer that is true of a gateway, which is mostly that there are none. Sharing a topic's size among its partitions would fill a column with invented figures, so the folder is empty. Making topics and deleting other groups take a vote, which Kafka's requests cannot wait for.
