@@ -18,6 +18,9 @@ const lateAfter = 2500 * time.Millisecond
 // afterPenalty is a second's descriptions. One shows a penalty as over at once, and lanes come back at the group's next review.
 const afterPenalty = 10
 
+// afterShedding is how long a worker then rests, and one step in which it regains lanes.
+const afterShedding = 25 * time.Second
+
 // tenure is one epoch of one lane.
 type tenure struct {
 	lane  int
@@ -194,13 +197,15 @@ func (j *judge) fewestMoves() {
 	lateSince, passed := lateEpochs{}, map[int]bool{}
 	unheard := map[uint64]bool{} // workers that were seen so, since before
 	heldBack := -afterPenalty    // the latest description that showed a penalty
-	var shedAt int64             // when a deaf worker was seen to have given lanes up, until the counts are even again
+	var shed Entry               // the last deaf worker to give lanes up, until it has rested or gone, and the counts are even again
 	for i, d := range j.of[Described] {
 		if len(d.Group.Penalties) > 0 {
 			heldBack = i
 		}
-		if j.shedByTheDeaf(d) {
-			shedAt, before = d.At, Entry{}
+		for _, l := range d.Group.Lanes {
+			if move := j.grants[tenure{l.Lane, l.Epoch}]; move.Cause == tallylog.CauseLoad && j.justDeafened(move.Previous, d.At) {
+				shed, before = Entry{Worker: move.Previous, At: d.At}, Entry{}
+			}
 		}
 		passing := lateSince.follow(d.Group)
 		maps.Copy(passed, passing)
@@ -222,10 +227,11 @@ func (j *judge) fewestMoves() {
 			continue
 		}
 		isEven := even(d.Group.Workers, counts, allHeard)
-		if shedAt > 0 && d.At-shedAt < int64(patience) && (!isEven || !allHeard) {
+		_, stays := counts[shed.Worker]
+		if since := time.Duration(d.At - shed.At); shed.At > 0 && since < patience && (!isEven || !allHeard || stays && since < afterShedding) {
 			continue
 		}
-		shedAt = 0
+		shed = Entry{}
 		if j.require(isEven, "at rest, workers had %v lanes", counts); !allHeard {
 			continue // lanes may have passed some by, so the step is not over
 		}
@@ -238,15 +244,12 @@ func (j *judge) fewestMoves() {
 	}
 }
 
-// shedByTheDeaf reports whether a worker that has just been cut off from its events has given a lane up for that. It then rests.
-func (j *judge) shedByTheDeaf(d Entry) bool {
-	return slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool {
-		move := j.grants[tenure{l.Lane, l.Epoch}]
-		return move.Cause == tallylog.CauseLoad && slices.ContainsFunc(j.of[Joined], func(joined Entry) bool {
-			process, _, _ := strings.Cut(joined.Who, ".")
-			return joined.Worker == move.Previous && slices.ContainsFunc(j.of[Fault], func(f Entry) bool {
-				return strings.Contains(f.Note, deaf) && strings.HasSuffix(f.Note, process) && f.At < d.At && d.At-f.At < int64(2*longestFault)
-			})
+// justDeafened reports whether a fault had lately cut a worker off from its events.
+func (j *judge) justDeafened(worker uint64, at int64) bool {
+	return slices.ContainsFunc(j.of[Joined], func(joined Entry) bool {
+		process, _, _ := strings.Cut(joined.Who, ".")
+		return joined.Worker == worker && slices.ContainsFunc(j.of[Fault], func(f Entry) bool {
+			return strings.Contains(f.Note, deaf) && strings.HasSuffix(f.Note, process) && f.At < at && at-f.At < int64(2*longestFault)
 		})
 	})
 }

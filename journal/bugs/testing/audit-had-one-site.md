@@ -8,6 +8,6 @@
 
 **Two mute liars.** One run stood still for 84 s after an honest disk was wiped. Both liars had drawn `deny-eager`, which spoils every WRITE, even on one site. A lost disk beside f silent members rightly stops the cluster. So only one liar may now draw that lie, as with the one that stops its own voter.
 
-**A deaf worker shed its lanes.** One run broke `fewest-moves`. A worker that could send but not hear for 3.8 s said that it got no events, gave up its four lanes for load, and rested. Promise 6 allows that, and the check knew of no such cause, on one site either. It now waits for the counts to be even again, for 90 s at most, but only after that very worker was made deaf. Any other move for load still breaks it.
+**A deaf worker shed its lanes.** One run broke `fewest-moves`. A worker that could send but not hear for 3.8 s said that it got no events, gave up its four lanes for load, and rested. Promise 6 allows that, and the check knew of no such cause, on one site either. It now waits until that worker has rested or gone and the counts are even, for 90 s at most, but only if that very worker was made deaf. Even counts alone were not enough, since they can come by chance during the rest. Any other move for load still breaks it.
 
 **Found by** a model that did not write the code.
