@@ -96,6 +96,9 @@ type BrokerFile struct {
 	CacheBytes Size   `toml:"cache_bytes,omitempty"`
 	SendBytes  Size   `toml:"send_bytes,omitempty"`
 	Metrics    string `toml:"metrics,omitempty"`
+	// AuditLog gives a record of connections, reads and changes (cost not measured). It is off, since its
+	// file grows without bound. Turn it on where that is rotated. See journal/decisions/oversight.md.
+	AuditLog string `toml:"audit_log,omitempty"`
 
 	Archive          string `toml:"archive,omitempty"`
 	S3               string `toml:"s3,omitempty"`
@@ -112,6 +115,7 @@ type Broker struct {
 	CacheBytes        int
 	SendBytes         int64 // 0 for the default
 	Metrics           Metrics
+	AuditLog          string // a path, or empty
 	// Archive is a bucket's URL, a folder's whole path, or empty.
 	Archive          string
 	S3               S3
@@ -157,7 +161,7 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	metrics, err := MetricsAt(file.Metrics, listen)
 	b := &Broker{
 		Identity: id, Data: Beside(path, file.Data), State: file.stateFolder(path), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
-		Listen: listen, Advertise: advertise, Metrics: metrics,
+		Listen: listen, Advertise: advertise, Metrics: metrics, AuditLog: besideIfSet(path, file.AuditLog),
 	}
 	return b, in(path, cmp.Or(required("data", file.Data), err, file.loadArchive(path, b)))
 }
@@ -174,6 +178,13 @@ func (file BrokerFile) loadArchive(path string, b *Broker) (err error) {
 	return err
 }
 
+func besideIfSet(file, path string) string {
+	if path == "" {
+		return ""
+	}
+	return Beside(file, path)
+}
+
 // InUse reports whether a data folder has anything in it that the file system did not put there.
 func InUse(data string) bool {
 	entries, _ := os.ReadDir(data)
@@ -186,6 +197,7 @@ type RelayFile struct {
 	Advertise string `toml:"advertise"`
 	Listen    string `toml:"listen,omitempty"`
 	Metrics   string `toml:"metrics,omitempty"`
+	AuditLog  string `toml:"audit_log,omitempty"` // as in BrokerFile
 }
 
 // Relay is a loaded RelayFile, with its defaults.
@@ -193,6 +205,7 @@ type Relay struct {
 	Identity
 	Listen, Advertise string
 	Metrics           Metrics
+	AuditLog          string
 }
 
 // LoadRelay reads a relay's settings and all that they name.
@@ -210,7 +223,7 @@ func LoadRelay(path string) (*Relay, error) {
 	}
 	listen := cmp.Or(file.Listen, file.Advertise)
 	metrics, err := MetricsAt(file.Metrics, listen)
-	return &Relay{id, listen, file.Advertise, metrics}, in(path, err)
+	return &Relay{id, listen, file.Advertise, metrics, besideIfSet(path, file.AuditLog)}, in(path, err)
 }
 
 // StoreFile is a store's settings. Its certificate and key are its broker's.

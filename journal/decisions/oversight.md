@@ -11,3 +11,5 @@ A bank's trial of the product found that its figures were all the whole cluster'
 | Is an open proposal a problem? | Yes | One member could then fail everyone's `status --check`, on which upgrades wait | It is listed apart |
 | Who counts hot keys? | Brokers | It would cost every event, and they cannot read a private topic's keys | The command reads the lane's tail |
 | Where does `trace` find the owner at the append? | The lane's last move before it | That searches the history from its start | The first move after it names the previous owner. With none, it is the last owner |
+| Where is the audit log written? | In each part that serves | Voters and stores serve in a dozen places, and each would pay for it while it is off | A wrapper of the network, and one call after each block. So it shows what was asked, and not what was sent |
+| What if its disk is slow or full? | Stop serving | Any client could then stop a voter by filling the log | Lines are lost, and the server says so |

@@ -49,6 +49,9 @@ func New(genesis *identity.Cluster) *Machine {
 // Height returns the height of the last executed block, or 0.
 func (m *Machine) Height() uint64 { return m.control.Height() }
 
+// Cluster returns the configuration that the last executed block left.
+func (m *Machine) Cluster() *identity.Cluster { return m.control.Cluster() }
+
 // Era returns that of the last executed block.
 func (m *Machine) Era() *identity.Era { return m.control.Cluster().Era() }
 

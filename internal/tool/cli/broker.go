@@ -43,7 +43,7 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 	tie := addTiedFlag(cmd)
 	withSettings(a, cmd, "broker", config.LoadBroker, func(ctx context.Context, cfg *config.Broker) error {
 		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
-		return server.RunBroker(tie(ctx), cfg, a.logger())
+		return runServer(tie(ctx), a, server.RunBroker, cfg, cfg.AuditLog)
 	})
 	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())
 	return cmd

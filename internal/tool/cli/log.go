@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -8,6 +9,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/server"
 )
 
 // maxQueuedLines is how many lines of a log wait for its reader.
@@ -74,3 +79,38 @@ func (a *app) logger() *slog.Logger {
 
 // outliveReaders makes a write to a closed pipe an error. The signal is caught, since a child would inherit ignoring it.
 func outliveReaders() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
+// runServer runs one with its log, and with an audit log if that has a path.
+func runServer[T any](ctx context.Context, a *app, run func(context.Context, T, *slog.Logger, ...server.Option) error, cfg T, auditPath string) error {
+	log := a.logger()
+	if auditPath == "" {
+		return run(ctx, cfg, log)
+	}
+	file, err := os.OpenFile(auditPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return badInputf("audit_log: %v", err)
+	}
+	defer func() { _ = file.Close() }()
+	queue := newLogQueue(&auditFile{file, log, rate.Sometimes{Interval: time.Minute}})
+	defer queue.close()
+	queue.direct.Store(newLogger(queue.out, true))
+	audit := newLogger(queue, true)
+	audit.Info("started")
+	defer audit.Info("stopped")
+	return run(ctx, cfg, log, server.Audited(audit))
+}
+
+// auditFile tells the server's own log of writes that fail.
+type auditFile struct {
+	file    io.Writer
+	log     *slog.Logger
+	quietly rate.Sometimes
+}
+
+func (f *auditFile) Write(line []byte) (int, error) {
+	n, err := f.file.Write(line)
+	if err != nil {
+		f.quietly.Do(func() { f.log.Error("the audit log is losing lines", "error", err) })
+	}
+	return n, err
+}

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
@@ -26,4 +29,16 @@ func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
 			t.Errorf("it kept %d lines, and began %.200q", kept, log)
 		}
 	})
+}
+
+func TestAnAuditLogThatCannotBeWrittenIsReportedOnce(t *testing.T) {
+	var said strings.Builder
+	_, broken := io.Pipe()
+	_ = broken.Close()
+	audit := newLogger(&auditFile{broken, newLogger(&said, false), rate.Sometimes{Interval: time.Hour}}, true)
+	audit.Info("one")
+	audit.Info("two")
+	if strings.Count(said.String(), "losing lines") != 1 || !strings.Contains(said.String(), "closed pipe") {
+		t.Errorf("the server's log has %q", said.String())
+	}
 }

@@ -20,7 +20,7 @@ func (a *app) relay() *cobra.Command {
 	tie := addTiedFlag(cmd)
 	withSettings(a, cmd, "relay", config.LoadRelay, func(ctx context.Context, cfg *config.Relay) error {
 		prepareHeap(ctx, cfg.Advertise, gc.RelayHeap)
-		return server.RunRelay(tie(ctx), cfg, a.logger())
+		return runServer(tie(ctx), a, server.RunRelay, cfg, cfg.AuditLog)
 	})
 	cmd.AddCommand(
 		relays.list(a, printRelays),

@@ -25,7 +25,7 @@ votes. It gets no traffic until the cluster lists its address: see "tallylog mem
 	tie := addTiedFlag(cmd)
 	withSettings(a, cmd, "store", config.LoadStore, func(ctx context.Context, cfg *config.Store) error {
 		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
-		return server.RunStore(tie(ctx), cfg, a.logger())
+		return runServer(tie(ctx), a, server.RunStore, cfg, cfg.AuditLog)
 	})
 	return cmd
 }

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// Audited has a server log who connected, what they asked to read, and what was changed. The log must never block.
+func Audited(log *slog.Logger) Option {
+	return func(h *Host) {
+		a := auditor{h.Network, h.Trust, log}
+		h.Network, h.audit = a, a.executed
+	}
+}
+
+type auditor struct {
+	transport.Network
+	trust *identity.Trust
+	log   *slog.Logger
+}
+
+func (a auditor) about(c *identity.Cluster, p identity.Peer) *slog.Logger {
+	return a.log.With("member", c.Member(p.Member).GetName(), "name", p.Name, "serial", p.Serial.String())
+}
+
+func (a auditor) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	a.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
+		log := a.about(a.trust.Cluster(), c.Peer())
+		if socket, ok := c.(interface{ Remote() string }); ok {
+			log = log.With("address", socket.Remote())
+		}
+		log.Info("connected", "roles", c.Peer().Roles.String(), "channel", ch.Name)
+		handler := open(c)
+		if note, receive := a.reads(ch, log), handler.Receive; note != nil && receive != nil {
+			handler.Receive = func(f transport.Frame) (func(), error) {
+				_, _ = note(f) // the server itself judges a malformed frame
+				return receive(f)
+			}
+		}
+		return handler
+	})
+}
+
+// reads returns what logs the reads of one connection, if its channel has any.
+func (a auditor) reads(ch transport.Channel, log *slog.Logger) func(transport.Frame) (func(), error) {
+	switch ch.Name {
+	case channel.Query.Name:
+		return transport.Decoding(func(m *wire.QueryCall, _ []byte) (func(), error) {
+			if q := m.GetQuery().GetEvent(); q != nil {
+				log.Info("read", "topic", a.topic(q.Topic), "from", map[uint32]uint64{q.Lane: q.Offset})
+			} else if q := m.GetQuery().GetRecords(); q != nil {
+				log.Info("read history", "group", clipped(q.Group), "kind", q.Kind.String())
+			}
+			return nil, nil
+		})
+	case delivery.Channel.Name:
+		var hello *wire.FeedHello
+		lowest := map[uint32]uint64{} // by lane; a subscription comes again with each grant of credit
+		return transport.Decoding(func(m *wire.FeedUp, _ []byte) (func(), error) {
+			hello = cmp.Or(hello, m.Hello)
+			from := map[uint32]uint64{}
+			for _, s := range m.Subscriptions {
+				if before, known := lowest[s.Lane]; s.Id != 0 && s.Lane < identity.MaxLanes && (!known || s.From < before) {
+					lowest[s.Lane], from[s.Lane] = s.From, s.From
+				}
+			}
+			if len(from) > 0 {
+				log.Info("read", "topic", a.topic(hello.GetTopic()), "group", clipped(hello.GetGroup()), "from", from)
+			}
+			return nil, nil
+		})
+	}
+	return nil
+}
+
+func (a auditor) topic(id uint32) string {
+	return cmp.Or(a.trust.Cluster().Topic(wire.TopicID(id)).GetName(), fmt.Sprint("#", id))
+}
+
+// clipped bounds a name that nothing has checked yet.
+func clipped(name string) string { return fmt.Sprintf("%.140s", name) }
+
+func (a auditor) executed(before *identity.Cluster, block *control.Block, o *state.Outcome) {
+	for i, r := range block.Requests {
+		var result wire.Result
+		if what, details := adminRequest(r); what != "" && wire.Decode(o.Answers[i].Leaf, &result) == nil {
+			if result.Refusal != nil {
+				details = append(details, "refused", cmp.Or(o.Answers[i].Reason, result.Refusal.Code.String()))
+			}
+			a.about(before, r.Peer).With("height", o.Height).Info(what, details...)
+		}
+	}
+	if before.Version() != o.Cluster.Version() {
+		a.log.Info("changed", "height", o.Height, "version", o.Cluster.Version(), "changes", config.Differences(before.Config, o.Cluster.Config))
+	}
+}
+
+// adminRequest describes a request that would change the configuration, and no other.
+func adminRequest(r *identity.Request) (what string, details []any) {
+	switch op := r.Body.GetOp().(type) {
+	case *wire.Request_Propose:
+		return "propose", []any{"proposal", hex.EncodeToString(r.ID[:])}
+	case *wire.Request_Approve:
+		return "approve", []any{"proposal", clipped(hex.EncodeToString(op.Approve.GetProposal()))}
+	case *wire.Request_Withdraw:
+		return "withdraw", []any{"proposal", clipped(hex.EncodeToString(op.Withdraw.GetProposal()))}
+	case *wire.Request_Revoke:
+		var own wire.OwnGroupChange
+		if encoded := op.Revoke.GetOwnGroup(); len(encoded) > 0 && wire.Decode(encoded, &own) == nil {
+			return "own group", []any{"group", clipped(own.Group.GetName()), "delete", own.Delete}
+		} else if len(op.Revoke.GetPublication()) > 0 {
+			return "publish keys", nil
+		}
+		return "revoke", []any{"serials", fmt.Sprintf("%x", op.Revoke.GetSerials())}
+	}
+	return "", nil
+}
