@@ -121,6 +121,22 @@ A model that wrote none of these ran them on `tallylog dev` with four brokers, a
 
 Reading found [one more](bugs/groups/rejection-yet-to-come.md). A guess that a liar could pass its ceiling, by shedding lanes that it keeps while more of its workers join, was wrong in every pattern tried: a newcomer is given lanes that are already moving first.
 
+### Archives
+
+A model that did not write the code checked P167 to P175 on real processes, with four or seven members, with and without stores. The archives were folders, and SeaweedFS behind a proxy that made faults. It found [five bugs](bugs/archives/), which are fixed.
+
+| What was done | Result |
+|---|---|
+| The audit's `archives`, seeds 20 to 23 | Held. With planted faults it broke: where age spared f archives, and where proofs lost their commits |
+| 46 kinds of read of a compressed and a private topic, both split, with odd keys and headers | Both archives gave what the brokers did |
+| A bucket that was full, down, failing, slow, changing bits and refusing to delete, under two parts | Retention waited, and the archive had all 64,007 events |
+| 305 changes of one bit, in heads, steps and indexes | `verify` named each object, and no read or proof was wrong |
+| Objects of 20 GiB, and heads with two million fields | `verify` took at most 390 MB |
+| One of three archives emptied of steps each second, and one rolled back, under load | Two readers, two groups and two runs of kcat went from offset 0 into new events, and each got all 60,000 once. A copy mended both archives |
+| A folder from d94c1eb, a recovery that gave up a split, a dictionary and a topic, and then new keys for six of seven members | Archive and brokers gave the same 8,500 events. The head and a proof of the lost history were refused |
+
+Full disks, the console, the alerts and every speed but a proof's were not checked.
+
 ## Each promise
 
 A row's command is `.ci/promises` with its runs. "All" means that every run has the check, though `full-disks` lacks those that need the whole history. The last column says what a row that held in part covers or leaves out, or why a row was not exercised. Other tests cover many of those, and are not counted here.

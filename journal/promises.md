@@ -243,6 +243,20 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | P165 | Only a quorum deletes a topic, and only one that has no group. Its events go within a few minutes, and no other topic's do. Its name is never used again | commands.md, Proposing; `DeleteTopic` | A deletion under a group; an append after it; disks that stay held; another topic's loss | Part, `participants-are-named`: no append after it |
 | P166 | A member's own group needs no vote, voids no proposal and holds back no retention. No other member works in it or changes it. If retention overtakes it, it stops, and never skips | guarantees.md; operations.md, A member's own groups | A topic that it holds; a commit past a removed event; another member's join | Part, `own-groups-stop`: retention |
 
+## Archives
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P167 | An archive gets every event and commit from its listing on, though its archivers are killed, frozen, run twice or run in parts. After a recovery it goes on, and deletes no step that was given up | archives.md, Keeping one | An acknowledged event that it lacks, or has at another offset | Part, `archives-are-whole`: its recovery loses nothing |
+| P168 | Past its age, or in a deleted topic, an event waits for every listed archive. Past the size, it waits for all but f, and at least one. With 2f+1 listed, f that are dead or lie stop nobody (G26) | guarantees.md, Retention waits for archives | An event removed sooner; a topic that f archives hold past its size | Part, `archives-are-whole`: the age |
+| P169 | Whatever a bucket holds, a read gives the right events or an error, and never a gap. A search by key or header misses nothing (G27) | archives.md, Reading and proving | A false, missing or doubled event with exit code 0 | Part, `archives-are-whole`: whole reads of a sound folder |
+| P170 | `archive verify` names every object that is missing, changed or out of date, and passes a sound archive, also after keys, voters or the age have changed, and after a recovery (G28) | archives.md, Checking and mending | Exit code 0 with a step gone, or with a head short of `--through`; a fault in a sound one | Part, `archives-are-whole`: that a sound one passes |
+| P171 | With no cluster, an archive proves an event with its commits, and `prove --renew` takes that proof | archives.md, Reading and proving | A proof that does not hold, or lacks a commit that the archive has | Part, `archives-are-whole`: not its renewal |
+| P172 | While f+1 brokers can read an archive, readers, groups and Kafka clients start at any offset that it has, and go on into kept events | archives.md, Reading through the brokers | A gap or a double at the kept start; `ErrTrimmed` from a bucket that only fails | Part, `archives-are-whole`: a reader |
+| P173 | A bucket that is slow, full, down or refuses the key is reported and tried again, and loses nothing. `status` and the metrics show how far behind each archive is | archives.md; monitoring.md | A claim of what was not stored; a dead archive that nothing shows | none |
+| P174 | A private topic's keys, values and headers cannot be read in an archive or its index | archives.md, Reading and proving | Any of those in an object | none |
+| P175 | `archive copy` gives an archive what it lacks or has only damaged, and takes nothing away that has not expired | archives.md, Checking and mending | An event that could be read only before the copy | none |
+
 ## Where the docs promise less than the brief, or than their own headline
 
 | # | Row | The difference |
@@ -267,3 +281,6 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | G23 | P72 | A vote to delete a topic removes its events before their age (P165) |
 | G24 | P88 | A result's proof holds its whole commit, with the reasons for rejecting other events. Departures wear a proof out as replaced keys do (P161). One that rests on a participant's former CA needs a cluster file of its time |
 | G25 | P98 | After a split, the gateway moves a record that was placed by the old count, and gives its batch the offset -1. A producer that is not idempotent can have a key's records change places |
+| G26 | P168 | A claim is only its member's word, and an archiver goes on claiming if its bucket loses steps but keeps the head. `archive_age` waits for no group |
+| G27 | P169 | Until the archive is verified, an index rests on its archiver's word. A read ends where the head does, which may be an old one |
+| G28 | P170 | It reads no backup, and does not notice bytes that were added after an index's last page, which nothing reads |
