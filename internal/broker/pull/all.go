@@ -11,13 +11,13 @@ import (
 )
 
 // Join has a process supply other members, and returns its ends for pulling new bundles and history.
-func Join(cfg Config, source Source) (forNew, forHistory *Peers) {
+func Join(cfg Config, source Source) (forNew, forHistory *Peers, ofNew *Suppliers) {
 	old, followers := cfg, cfg
 	old.kind, followers.kind = history, follower
-	Supply(cfg, source)
+	ofNew = Supply(cfg, source)
 	Supply(old, source)
 	Supply(followers, source)
-	return NewPeers(cfg), NewPeers(old)
+	return NewPeers(cfg), NewPeers(old), ofNew
 }
 
 // AsFollower returns the end of a process that has no broker's key, and pulls from its own member too.

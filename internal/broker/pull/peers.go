@@ -33,6 +33,7 @@ type server struct {
 	mu sync.Mutex
 	// expected counts the answers that have yet to be read, so that nothing else costs a check.
 	expected map[batch.Ref]int
+	orders   []placed
 }
 
 type ask struct {
@@ -126,6 +127,9 @@ func (s *server) expects(ref batch.Ref) bool {
 }
 
 func (s *server) receive(cfg *Config, m *wire.Pull, body []byte) (func(), error) {
+	if m.Ahead > 0 {
+		return s.receiveForwarded(cfg, m, body)
+	}
 	ref, err := RefOf(m)
 	if err != nil || !s.expects(ref) {
 		return nil, errUnasked
@@ -151,6 +155,7 @@ func (s *server) receive(cfg *Config, m *wire.Pull, body []byte) (func(), error)
 func (s *server) closed(error) {
 	s.mu.Lock()
 	clear(s.expected)
+	s.orders = nil
 	s.mu.Unlock()
 	failed := s.asks
 	s.asks = nil

@@ -1,4 +1,4 @@
-// Package pull carries bundles from one member to another, by hash. Each end is the member's
+// Package pull carries bundles from one member to another, by hash or by a standing order. Each end is the member's
 // stores if it lists any, and otherwise its voter. What to pull, and from whom, is for the intake to say.
 package pull
 
@@ -42,6 +42,8 @@ type Config struct {
 	Self    wire.MemberID
 	// Spare is what it may supply of history beyond members' allowances.
 	Spare *Spare
+	// Lately returns some of the bundles that are in memory. Without it, standing orders are ignored.
+	Lately func(wanted func(batch.Ref) bool) []*batch.Bundle
 
 	kind kind
 }

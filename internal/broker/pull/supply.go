@@ -43,6 +43,7 @@ type supplier struct {
 	debt      loop.Timer // nil unless the allowance is overdrawn, and nothing is read or answered
 	allowance *rate.Limiter
 	asks      []asked
+	orders    []*standing
 	reading   int
 	chapter   uint64 // of the last pull
 }
@@ -53,14 +54,18 @@ type asked struct {
 	conn transport.Conn
 }
 
+// Suppliers is a process's answering end of one channel. It belongs to its loop.
+type Suppliers struct{ members wire.PerMember[supplier] }
+
 // Supply answers other members' pulls.
-func Supply(cfg Config, source Source) {
-	var suppliers wire.PerMember[supplier]
+func Supply(cfg Config, source Source) *Suppliers {
+	ss := &Suppliers{}
 	cfg.Network.Serve(cfg.Loop, cfg.channel(), func(c transport.Conn) transport.Handler {
-		return suppliers.OrNew(c.Peer().Member, func() *supplier {
+		return ss.members.OrNew(c.Peer().Member, func() *supplier {
 			return &supplier{cfg: cfg, source: source, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
 		}).open(c)
 	})
+	return ss
 }
 
 func (s *supplier) open(c transport.Conn) transport.Handler {
@@ -73,6 +78,11 @@ func (s *supplier) open(c transport.Conn) transport.Handler {
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.Pull, _ []byte) (func(), error) {
 			s.cfg.Loop.Post(func() { s.charge(askCost * s.servers()) })
+			if m.Ahead > MaxAhead || m.Ahead > 0 && s.cfg.kind != live {
+				return nil, errBadOrder
+			} else if m.Ahead > 0 {
+				return func() { s.stand(&standing{Pull: m, conn: c}) }, nil
+			}
 			ref, err := RefOf(m)
 			return func() { s.ask(asked{ref, m, c}) }, err
 		}),
@@ -83,6 +93,7 @@ func (s *supplier) open(c transport.Conn) transport.Handler {
 func (s *supplier) forget(c transport.Conn) {
 	s.valve.Remove(c)
 	s.asks = slices.DeleteFunc(s.asks, func(a asked) bool { return a.conn == c })
+	s.orders = slices.DeleteFunc(s.orders, func(o *standing) bool { return o.conn == c })
 }
 
 func (s *supplier) servers() int { return max(len(s.cfg.Trust.Cluster().Stores(s.cfg.Self)), 1) }

@@ -14,6 +14,8 @@ const (
 	// Longer would only grow the heap, whose new pages are dear just as load begins.
 	recentFor      = 2 * time.Second
 	maxRecentBytes = 512 << 20
+	// maxLately bounds the search that one standing order costs.
+	maxLately = 512
 )
 
 // recent remembers something of each of the latest bundles. It is safe from any goroutine.
@@ -69,6 +71,19 @@ func (r *recent[T]) expire() {
 		r.bytes -= r.order[0].bytes
 		delete(r.lists, r.order[0].ref)
 	}
+}
+
+// lately is that of pull.Config.
+func (s *Store) lately(wanted func(batch.Ref) bool) (found []*batch.Bundle) {
+	r := s.recent
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, a := range r.order[max(len(r.order)-maxLately, 0):] {
+		if wanted(a.ref) {
+			found = append(found, &batch.Bundle{Ref: a.ref, Bytes: r.lists[a.ref]})
+		}
+	}
+	return found
 }
 
 // readMemory returns the parts that are in this store's own bundles in memory, and nil for the others.

@@ -164,13 +164,17 @@ func (ss *siblings) outOfReach(serving bool) string {
 
 // pull leaves the bundle in memory, where an order to keep it finds it.
 func (v *voter) pull(e *wire.Errand) {
-	v.store.peers.Ask(wire.Seat(e.Broker), e.Pull, func(b *batch.Bundle) {
+	ask, standing := v.store.peers.Ask, e.Pull.GetAhead() > 0
+	if standing {
+		ask = v.store.peers.Order
+	}
+	ask(wire.Seat(e.Broker), e.Pull, func(b *batch.Bundle) {
 		var manifest []byte
 		if b != nil {
 			v.store.pulled.add(b.Ref, b, b.Size())
 			manifest = b.Manifest()
 		}
-		transport.Send(v.conn, &wire.ToVoter{Pulled: e.Number}, manifest)
+		transport.Send(v.conn, &wire.ToVoter{Pulled: e.Number, Forwarded: standing}, manifest)
 	})
 }
 

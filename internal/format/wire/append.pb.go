@@ -573,8 +573,11 @@ type Pull struct {
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Hash   []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// For history: the height of the chapter that names the bundle, and its place in the table.
-	Chapter       uint64 `protobuf:"varint,4,opt,name=chapter,proto3" json:"chapter,omitempty"`
-	Index         uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Chapter uint64 `protobuf:"varint,4,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Index   uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// A standing order has no hash, and asks for so many bundles from this number on, each as it comes.
+	// Each answer has its own number, and 1 here. There are none before version 5 of the rules.
+	Ahead         uint32 `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +647,13 @@ func (x *Pull) GetIndex() uint32 {
 	return 0
 }
 
+func (x *Pull) GetAhead() uint32 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
 var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
@@ -694,13 +704,14 @@ const file_append_proto_rawDesc = "" +
 	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
 	"\bcarry_on\x18\x14 \x01(\bR\acarryOn\x12\x12\n" +
 	"\x04beat\x18\x15 \x01(\x03R\x04beatB\t\n" +
-	"\a_resend\"z\n" +
+	"\a_resend\"\x90\x01\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
 	"\achapter\x18\x04 \x01(\x04R\achapter\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05indexB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x05index\x18\x05 \x01(\rR\x05index\x12\x14\n" +
+	"\x05ahead\x18\x06 \x01(\rR\x05aheadB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_append_proto_rawDescOnce sync.Once

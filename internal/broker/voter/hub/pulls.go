@@ -26,6 +26,16 @@ func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.Seat, ref batch.Ref, d
 	})
 }
 
+// PullAhead implements payloads.Stores.
+func (h *Hub) PullAhead(l loop.Loop, at payloads.ID, from wire.Seat, order *wire.Pull, came func(payloads.ID, *batch.Bundle)) {
+	h.cfg.Loop.Post(func() {
+		if r := h.find(at); r != nil {
+			r.forwarded = func(b *batch.Bundle) { h.deliver(l, func() { came(at, b) }) }
+			transport.Send(r.conn, &wire.ToStore{Pull: &wire.Errand{Broker: uint32(from), Pull: order}})
+		}
+	})
+}
+
 // Arriving reports whether the answers to pulls are coming from a peer, here or at a store. Call it on the hub's loop.
 func (h *Hub) Arriving(from wire.Seat) bool {
 	return slices.Contains(h.peers.Arriving(), uint32(from)) || slices.ContainsFunc(h.up, func(r *remote) bool {

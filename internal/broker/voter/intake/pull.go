@@ -68,10 +68,12 @@ type puller struct {
 	gaps     wire.PerMember[int] // pulls of unordered bundles, by member
 	store    func() *store       // for the next pull, or nil if there is none to keep what it would bring
 	arrived  func(payloads.ID, *batch.Bundle)
+	promised func(batch.Ref) *promise
 }
 
 func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batch.Bundle)) *puller {
 	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, store: store, arrived: arrived}
+	p.promised = func(batch.Ref) *promise { return nil }
 	transport.FollowSeats(cfg.Loop, cfg.Trust, func(id wire.Seat, changed bool) {
 		if !changed {
 			return
@@ -138,8 +140,18 @@ func (p *puller) mayOffer(member wire.MemberID, ref batch.Ref) bool {
 	return p.pulls[ref] == nil && *p.gaps.Of(member) < maxGapPulls
 }
 
+// start first gives a standing order as long as a pull would take.
 func (p *puller) start(s *search) {
 	p.pulls[s.ref] = s
+	if p.promised(s.ref) != nil {
+		s.timer = p.cfg.Loop.After(max(p.cfg.graces().ordered, p.quickest(), p.queueing), func() {
+			if promise := p.promised(s.ref); promise != nil {
+				promise.broken(p.cfg.Loop.Now())
+			}
+			p.start(s)
+		})
+		return
+	}
 	p.outwait(s, time.Time{}, func() { p.ask(s, 1) })
 }
 
