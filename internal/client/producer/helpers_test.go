@@ -34,6 +34,7 @@ type sender struct {
 	tickets []producer.Ticket
 	dials   int              // of relays
 	relay   transport.Target // the last of them
+	used    int              // connections that have brought a result
 	// longest is the longest time between two outcomes, and last the time of the latest.
 	longest, last time.Duration
 }
@@ -52,9 +53,13 @@ func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 	}
 	n.s.dials, n.s.relay = n.s.dials+1, to
 	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
-		h := open(c)
+		h, used := open(c), false
 		if receive := h.Receive; receive != nil {
 			h.Receive = transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+				if m.Result != nil && !used {
+					used = true
+					n.s.used++
+				}
 				for _, edit := range n.edits {
 					edit(m)
 				}

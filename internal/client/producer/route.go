@@ -244,6 +244,7 @@ const (
 	connectionFailed reason = "the connection failed, or the relay broke the protocol"
 	silent           reason = "the relay was silent while the cluster answered"
 	slowRelay        reason = "the relay was slow"
+	strainedRelay    reason = "the relay had more than it could carry"
 	betterRelay      reason = "a relay that it prefers is available"
 )
 

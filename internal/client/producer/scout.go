@@ -67,7 +67,9 @@ func (r *route) greeted(m *wire.ToProducer) {
 // worthMoving takes what the scout's relay says of itself.
 func (r *route) worthMoving(slowness stall.Slowness) bool {
 	if r.scout.why == betterRelay {
-		return slowness <= max(stall.Well, r.slowness)
+		// A member's backlog belongs at its own relays.
+		own := r.relays.rank(r.scout.line.to) <= ownEmbedded
+		return slowness <= max(stall.Well, r.slowness) || own && (slowness == stall.Busy || slowness == stall.Strained)
 	}
 	// Any relay is better than another member's that is far slower than the brokers explain, which may be on purpose.
 	return slowness <= stall.Well || r.guest() && r.watch.slow()
@@ -80,6 +82,9 @@ func (r *route) moveIfReady() {
 		return
 	}
 	r.noteLeaving(s.why, "next", s.line.to.Address)
+	if s.why == strainedRelay { // or a producer that would strain any relay would go to and fro
+		r.relays.blameSlow(r.current)
+	}
 	r.scout = scout{}
 	r.use(s.line)
 	r.obey(s.greeting, r.p.loop.Now())
@@ -117,6 +122,10 @@ func (r *route) review() {
 		return
 	}
 	home := !r.guest() && !r.current.Embedded
+	if home && r.slowness == stall.Strained {
+		r.shed(strainedRelay)
+		return
+	}
 	if home && r.watch.lag.Mean < slowAfter {
 		r.stayed = 0
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
@@ -125,8 +134,8 @@ func (r *route) review() {
 	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {
 		r.reviewed = r.p.loop.Now()
 		r.watch.ask()
-	} else if home {
-		r.shed()
+	} else if home && len(r.p.inFlight) > 0 && r.watch.slow() {
+		r.shed(slowRelay)
 	}
 }
 
@@ -141,10 +150,10 @@ func (r *route) reconsider(news client.RelayNews) {
 	}
 }
 
-// shed leaves a relay of the producer's own member that is slow only from here, as over a bad link.
-// The producer's own link or machine may be the cause, so it tries only its member's next.
-func (r *route) shed() {
-	if r.scout.line != nil || r.conn == nil || len(r.p.inFlight) == 0 || !r.watch.slow() {
+// shed leaves a relay of the producer's own member that is strained, or is slow only from here, as over a bad link.
+// The producer's own load, link or machine may be the cause, so it tries only its member's next.
+func (r *route) shed(why reason) {
+	if r.scout.line != nil || r.conn == nil {
 		return
 	}
 	if r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
@@ -154,6 +163,6 @@ func (r *route) shed() {
 	r.stayed = 0
 	r.relays.turn++
 	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.scout = scout{line: r.connect(next), why: slowRelay, since: r.p.loop.Now()}
+		r.scout = scout{line: r.connect(next), why: why, since: r.p.loop.Now()}
 	}
 }

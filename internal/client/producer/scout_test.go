@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/stall"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -106,4 +107,76 @@ func TestAStarvedProducerAllowsForItsOwnLateness(t *testing.T) {
 		t.Error("it never left")
 	}
 	s.expectAllOnceInOrder()
+}
+
+// startPair gives the first member two relays and eight producers, far from the brokers. Two more members have one producer each.
+func startPair(t *testing.T) (c *brokertest.Cluster, relays []*simhost.Process, senders []*sender) {
+	c = brokertest.Start(t, identitytest.New(4, 1).Cheap(), *seed)
+	for _, node := range c.Nodes {
+		node.Machine.Latency = 20 * time.Millisecond
+	}
+	relays = []*simhost.Process{c.Relay(0), c.Relay(0)}
+	c.Relay(1)
+	for _, member := range []wire.MemberID{0, 0, 0, 0, 0, 0, 0, 0, 1, 2} {
+		senders = append(senders, open(t, c, member, ""))
+	}
+	return c, relays, senders
+}
+
+// pairRate is MiB a second from all those, at which each of the pair sends 32 to the brokers.
+const pairRate = 20
+
+func moves(senders ...*sender) (n int) {
+	for _, s := range senders {
+		n += s.used - 1
+	}
+	return n
+}
+
+func TestARelayThatCannotCarryItsLoadShedsProducersToItsSibling(t *testing.T) {
+	t.Parallel()
+	c, relays, senders := startPair(t)
+	relays[0].Machine.Link = &simhost.Link{BytesPerSecond: 30 << 20}
+	offer(c, pairRate, 6*time.Second, senders)
+	var behind time.Duration
+	for _, s := range senders {
+		if behind = max(behind, time.Duration(len(s.waiting())*len(senders))*time.Second/(pairRate<<8)); s.relay.Member != s.core.Credential.Member {
+			t.Error("a producer dialled another member's relay")
+		}
+	}
+	if t.Logf("after %d moves, a producer is %v behind", moves(senders...), behind); behind > 500*time.Millisecond || moves(senders...) > 4 {
+		t.Fail()
+	}
+}
+
+func TestProducersStayWhileTheirRelaysAreEquallyHeld(t *testing.T) {
+	t.Parallel()
+	// The first is never enough, and the others are soon after the load begins.
+	for _, link := range []int{26 << 20, 40 << 20, 1 << 30} {
+		c, relays, senders := startPair(t)
+		for _, relay := range relays {
+			relay.Machine.Link = &simhost.Link{BytesPerSecond: link}
+		}
+		if offer(c, pairRate, 5*time.Second, senders); moves(senders...) > 0 {
+			t.Errorf("with links of %d MiB a second, there were %d moves", link>>20, moves(senders...))
+		}
+	}
+}
+
+func TestAGuestReturnsToItsOwnRelayThoughThatIsStrained(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.Relay(2)
+	c.Nodes[1].Kill()
+	var home *simhost.Process
+	s := open(t, c, 1, "", func(m *wire.ToProducer) {
+		if home != nil && m.Result == nil {
+			m.Slowness = uint32(stall.Strained)
+		}
+	})
+	load(c, 200*time.Millisecond, s)
+	home = c.Relay(1)
+	if load(c, 7*time.Second, s); s.batchesAt(home) == 0 {
+		t.Error("it stayed away")
+	}
 }
