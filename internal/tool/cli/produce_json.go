@@ -99,8 +99,8 @@ func parseEventLine(text []byte, e *tallylog.Event) error {
 	if !utf8.Valid(text) {
 		return errors.New("JSON must be UTF-8: save the input so, or use key_base64 and value_base64")
 	}
-	if text[0] != '{' {
-		return errors.New(`each line must be one JSON object, such as {"key":"k","value":"v"}`)
+	if text[0] != '{' || string(bytes.TrimSpace(text[1:])) == "}" {
+		return errors.New(`each line must be one JSON object, such as {"key":"k","value":"v"}, with at least one field`)
 	}
 	var line eventLine
 	if err := decodeStrictly(text, &line); err != nil {

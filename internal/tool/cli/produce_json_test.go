@@ -17,6 +17,7 @@ func TestJSONThatCannotBeKeptExactlyIsRefused(t *testing.T) {
 		`{"key":"a","KEY":"b"}`:                "given twice",
 		`{"headers":{"h":"1","h":"2"}}`:        `"h" is given twice`,
 		`{"timestamp":"0001-01-01T00:00:00Z"}`: "1678",
+		`{ }`:                                  "at least one field",
 		`{"lane":1.5}`:                         "whole number",
 		`{"headers":[{"title":"h"}]}`:          `unknown field "title"`,
 		`{"value_base64":"?"}`:                 "base64",

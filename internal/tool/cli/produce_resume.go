@@ -14,7 +14,9 @@ import (
 func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 
 // skips reports whether a line stands for no event.
-func (f produceFlags) skips(line []byte) bool { return f.format == "json" && isBlank(line) }
+func (f produceFlags) skips(line []byte) bool {
+	return isBlank(line) && (f.format == "json" || f.keySep != "" && !bytes.Contains(line, []byte(f.keySep)))
+}
 
 func (p *production) newSum() hash.Hash {
 	sum := sha256.New()
