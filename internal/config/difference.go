@@ -138,6 +138,9 @@ func fields(v any) map[string]string {
 	for name, value := range raw {
 		// No valid setting holds a quote of its own.
 		values[name] = strings.ReplaceAll(string(value), `"`, "")
+		if age, err := ParseDuration(values[name]); err == nil && strings.HasSuffix(name, "_age") {
+			values[name] = Duration{age}.String()
+		}
 	}
 	delete(values, "name")
 	return values

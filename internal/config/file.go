@@ -88,6 +88,11 @@ func Decode(path string, text []byte, into any) error {
 		if r := runeAt(text, line, column); r >= utf8.RuneSelf {
 			return fmt.Errorf("%s:%d:%d: %#U cannot stand here: if it is a pasted no-break space or curly quote, type a plain one", path, line, column, r)
 		}
+		// It would also name a field and a type of Go's.
+		if unfit, ok := strings.CutPrefix(err.Error(), "toml: cannot decode TOML "); ok {
+			kind, _, _ := strings.Cut(unfit, " into ")
+			return fmt.Errorf("%s:%d: the setting %q cannot be a TOML %s: text goes in quotes, lists in brackets, and numbers, true and false in neither", path, line, strings.Join(malformed.Key(), "."), kind)
+		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	return in(path, err)

@@ -15,8 +15,18 @@ import (
 // is refused and not taken for nanoseconds.
 type Duration struct{ time.Duration }
 
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+// String counts whole years or days, for more than a day.
+func (d Duration) String() string {
+	for _, unit := range []byte("yd") {
+		if one := time.Duration(hoursIn[unit]) * time.Hour; d.Hours() > 24 && d.Duration%one == 0 {
+			return fmt.Sprintf("%d%c", d.Duration/one, unit)
+		}
+	}
+	return d.Duration.String()
+}
+
+// MarshalText keeps to the units that time.ParseDuration reads.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.Duration.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
@@ -52,11 +62,15 @@ var sizePattern = regexp.MustCompile(`^[0-9]+(\.[0-9]+)? ?[A-Za-z]*$`)
 
 // String uses the largest unit that loses nothing.
 func (s Size) String() string {
-	n, units := uint64(s), []string{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"}
-	for n != 0 && n%1024 == 0 {
-		n, units = n/1024, units[1:]
+	n, unit, decimal, binary := s, "B", Size(1), Size(1)
+	for _, prefix := range "KMGTPE" {
+		if decimal, binary = decimal*1000, binary*1024; s != 0 && s%binary == 0 {
+			n, unit = s/binary, string(prefix)+"iB"
+		} else if s != 0 && s%decimal == 0 {
+			n, unit = s/decimal, string(prefix)+"B"
+		}
 	}
-	return fmt.Sprint(n, units[0])
+	return fmt.Sprint(uint64(n), unit)
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -31,3 +31,22 @@ func TestAPastedCharacterIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeValuesAreShownAsTheyWereWritten(t *testing.T) {
+	for size, age := range map[string]string{"90PB": "7y", "512MiB": "30d", "1500MB": "25h0m0s", "1001B": "1s", "0B": "0s"} {
+		var v struct {
+			Size config.Size
+			Age  config.Duration
+		}
+		if err := config.Decode("f", fmt.Appendf(nil, "size = %q\nage = %q", size, age), &v); err != nil || v.Size.String() != size || v.Age.String() != age {
+			t.Errorf("%s and %s gave %v, %v", size, age, v, err)
+		}
+	}
+}
+
+func TestAQuotedNumberIsNamedByItsSetting(t *testing.T) {
+	err := config.Decode("f", []byte("[topic]\nlanes = '8'"), new(struct{ Topic struct{ Lanes int } }))
+	if err == nil || !strings.HasPrefix(err.Error(), `f:2: the setting "topic.lanes" cannot be a TOML string`) {
+		t.Error(err)
+	}
+}
