@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"log"
 	"log/slog"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -323,4 +326,33 @@ func TestAHolderAndAStreamAreToldThatTheirClientClosed(t *testing.T) {
 			t.Error("the stream of a closed client says that more may come")
 		}
 	})
+}
+
+func TestAClientGivenNoLoggerLogsNothingRoutine(t *testing.T) {
+	logs := func(options ...tallylog.Option) bool {
+		file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		must(t, err)
+		defer func() { _ = file.Close() }()
+		defer log.SetOutput(log.Writer())
+		log.SetOutput(file)
+		cluster := tallytest.New(t, tallytest.Config{})
+		c := madeup.Dial(t, cluster.Profile(0), options...)
+		p, err := c.OpenProducer(t.Context(), "")
+		must(t, err)
+		for sent := range 2 {
+			if sent == 1 {
+				must(t, cluster.StopBroker(0))
+			}
+			pending, err := p.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic})
+			must(t, err)
+			must(t, errorOf(pending.Wait(t.Context())))
+		}
+		must(t, c.Close())
+		text, err := os.ReadFile(file.Name())
+		must(t, err)
+		return strings.Contains(string(text), "INFO the producer left its relay")
+	}
+	if unasked, asked := logs(), logs(tallylog.WithLogger(slog.Default())); unasked || !asked {
+		t.Errorf("routine lines are logged: %v unasked, and %v if asked", unasked, asked)
+	}
 }

@@ -77,7 +77,7 @@ func (f *clientFlags) checkClientFlags() error {
 }
 
 func dial(ctx context.Context, path string) (*tallylog.Client, error) {
-	c, err := tallylog.Dial(ctx, path)
+	c, err := tallylog.Dial(ctx, path, tallylog.WithLogger(slog.Default()))
 	return c, badInput(err)
 }
 
