@@ -21,6 +21,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 const (
@@ -252,7 +253,7 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 			return false, err
 		}
 		cluster, err := c.DescribeCluster(ctx)
-		return err == nil && lackingRelays(cluster) == nil, nil
+		return err == nil && operator.LackingRelays(cluster) == nil, nil
 	})
 	if err == nil {
 		err = upgradeDev(ctx, c)

@@ -102,21 +102,11 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 		}
 	}
 	all := together(dials)
-	for _, member := range lackingRelays(cluster) {
+	for _, member := range operator.LackingRelays(cluster) {
 		all = append(all, checkup{Check: "relay", Subject: member, Found: "it has stores and no standalone relay, so it can carry little for other members' producers"}.
 			passes(false, "run one, with a certificate from tallylog cert issue --roles relay"))
 	}
 	return all
-}
-
-// lackingRelays names the members that have stores and no standalone relay.
-func lackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
-	for _, m := range cluster.Members {
-		if len(m.Stores) > 0 && m.Standing == "voter" && !slices.ContainsFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Member == m.Name && !r.Embedded }) {
-			names = append(names, m.Name)
-		}
-	}
-	return names
 }
 
 // together runs checks side by side, since each may wait for a dial to time out.

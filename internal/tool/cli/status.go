@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) status() *cobra.Command {
@@ -30,6 +31,9 @@ signed evidence. A broker's word never counts against another by itself.`,
 			status, err := c.Status(ctx)
 			if err != nil {
 				return err
+			}
+			if status.Spare >= 0 { // only a quorum can list the relays
+				status.Problems = append(status.Problems, relayProblems(ctx, c)...)
 			}
 			err = a.print(status, func(t *table) {
 				printBrokers(t, status)
@@ -53,6 +57,17 @@ signed evidence. A broker's word never counts against another by itself.`,
 	// failure of the command. Turn it on in probes and scripts. No journal entry covers it.
 	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem")
 	return cmd
+}
+
+func relayProblems(ctx context.Context, c *tallylog.Client) []tallylog.Problem {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	cluster, err := c.DescribeCluster(ctx)
+	if err != nil {
+		note("the relays were not checked: %v", err)
+		return nil
+	}
+	return operator.RelayProblems(ctx, c, cluster)
 }
 
 // failIfAny is the error of a check that found so many problems.

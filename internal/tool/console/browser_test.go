@@ -120,7 +120,7 @@ func TestManyMovesAndAWorkerThatHasGoneInABrowser(t *testing.T) {
 	b.shows("#moves", "balance")
 	b.shows("#workers tbody tr:nth-child(2)", "512")
 	leave()
-	b.shows("#moves", "The newest 200", "tallylog group moves "+tallytest.Group)
+	b.shows("#moves", "The newest 200", "vacant 1,024", "leave 512", "tallylog group moves "+tallytest.Group)
 	b.shows("#moves tbody tr:first-child td:nth-child(5)", "leave")
 	b.holds("!(" + showing("#workers", "the first") + ")")
 	b.shows("#moves tbody tr:first-child td:nth-child(3)", "bank-1 #1", "the first")
@@ -153,6 +153,7 @@ func TestDeadAndWaitingBrokersDifferInABrowser(t *testing.T) {
 	cluster.StartBroker(1)
 	b.shows("#brokers .warn:nth-child(2)", "up, not yet voting", "waiting for peers")
 	b.shows("#brokers .bad:nth-child(3)", "down")
+	b.holds(`document.querySelector("#brokers .bad").offsetLeft < document.querySelector("#brokers article").offsetLeft`)
 }
 
 func TestUpdatesKeepSelectedTextAndTheMenuLoadsNoPageInABrowser(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 const (
@@ -36,6 +37,7 @@ type Console struct {
 	status  answer[tallylog.Status]
 	cluster answer[tallylog.ClusterInfo]
 	lies    []lie
+	relays  []tallylog.Problem
 	watched *simplelru.LRU[string, *group]
 	late    map[string]lateGroup // as each group was last described
 	// These go by the calendar, since the steady clock stops while a machine sleeps.
@@ -100,6 +102,7 @@ func (c *Console) Watch(ctx context.Context) {
 	rounds.Go(func() { every(ctx, period, c.askBrokers) })
 	rounds.Go(func() { every(ctx, historyPeriod, c.askEvidence) })
 	rounds.Go(func() { every(ctx, period, c.askCluster) })
+	rounds.Go(func() { every(ctx, patience, c.askRelays) })
 	rounds.Go(func() { every(ctx, period, c.forEachGroup(c.askLanes)) })
 	rounds.Go(func() { every(ctx, historyPeriod, c.forEachGroup(c.askHistory)) })
 	rounds.Go(func() { every(ctx, period, c.askUnwatched()) })
@@ -197,6 +200,19 @@ func (c *Console) askCluster(ctx context.Context) {
 			c.watched.Add(g.Name, &group{Name: g.Name})
 		}
 	}
+}
+
+func (c *Console) askRelays(ctx context.Context) {
+	c.mu.Lock()
+	cluster := c.cluster.Value
+	c.mu.Unlock()
+	if cluster == nil {
+		return
+	}
+	problems := operator.RelayProblems(ctx, c.client, cluster)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.relays = problems
 }
 
 func (c *Console) groupNames() (names []string) {

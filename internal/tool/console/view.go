@@ -28,6 +28,8 @@ type view struct {
 type lists struct {
 	Moves    list[move]                   `json:"moves"`
 	Rejected list[tallylog.RejectedEvent] `json:"rejected"`
+	// Causes counts the moves that were cut from the list too.
+	Causes map[tallylog.Cause]int `json:"causes"`
 }
 
 // list has the newest entries first, and says what it may lack.
@@ -55,6 +57,10 @@ func (c *Console) view(name string, picked pick) view {
 	c.noteRunning()
 	woke := c.woke
 	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
+	if s := v.Status.Value; s != nil {
+		v.Status.Value = new(*s)
+		v.Status.Value.Problems = append(slices.Clip(s.Problems), c.relays...)
+	}
 	c.mu.Unlock()
 	if g := v.Group; g != nil {
 		g.Lanes = g.Lanes.aged(woke)
@@ -84,11 +90,15 @@ func (c *Console) show(name string) *group {
 
 func newLists(moves recent[tallylog.LaneMove], rejected recent[tallylog.RejectedEvent], picked pick) lists {
 	// A move names only its new owner's member.
-	members := map[uint64]string{}
+	members, causes := map[uint64]string{}, map[tallylog.Cause]int{}
 	for _, m := range moves.entries {
 		members[m.Worker] = m.Member
+		if picked(m.Lane, m.Worker, m.Previous) {
+			causes[m.Cause]++
+		}
 	}
 	return lists{
+		Causes: causes,
 		Moves: newList(moves, func(m tallylog.LaneMove) (move, bool) {
 			return move{m, members[m.Previous]}, picked(m.Lane, m.Worker, m.Previous)
 		}),

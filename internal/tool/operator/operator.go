@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -42,6 +43,36 @@ func ReachRelay(ctx context.Context, client *tallylog.Client, relay tallylog.Rel
 		return err
 	}
 	return reach(ctx, c, channel.Produce, transport.Target{Member: member, Address: relay.Address})
+}
+
+// LackingRelays names the members that have stores and no standalone relay.
+func LackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
+	for _, m := range cluster.Members {
+		if len(m.Stores) > 0 && m.Standing == "voter" && !slices.ContainsFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Member == m.Name && !r.Embedded }) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// RelayProblems names the standalone relays that do not answer. The cluster soon
+// forgets those, so it also names the members that need one and have none.
+func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallylog.ClusterInfo) []tallylog.Problem {
+	const kind = "relay"
+	problems := make([]tallylog.Problem, len(cluster.Relays))
+	var dials sync.WaitGroup
+	for i, relay := range cluster.Relays {
+		dials.Go(func() {
+			if !relay.Embedded && ReachRelay(ctx, client, relay) != nil {
+				problems[i] = tallylog.Problem{Kind: kind, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
+			}
+		})
+	}
+	dials.Wait()
+	for _, member := range LackingRelays(cluster) {
+		problems = append(problems, tallylog.Problem{Kind: kind, Member: member, Text: "it has stores, and no standalone relay is running"})
+	}
+	return slices.DeleteFunc(problems, func(p tallylog.Problem) bool { return p.Kind == "" })
 }
 
 // ReachStore is like ReachRelay, and dials one of a member's stores as a consumer would.

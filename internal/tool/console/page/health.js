@@ -29,6 +29,8 @@ function verdictOf({ status: { value: status, problem: unheard }, cluster, group
 
 const problem = (level, subject, text, action) => html("li", { class: level }, html("b", {}, subject), chosen(text), action);
 
+const urgency = ({ kind, member }) => (member ? ["down", "lied"].indexOf(kind) : 2);
+
 function brokerProblem({ kind, member, text }, lies) {
   const lie = kind === "lied" && lies?.find((l) => l.member === member);
   if (lie) return problem("bad", member, `Evidence, checked here: broker ${lie.broker} ${lie.lie}.`, html("a", { href: `evidence/${lie.broker}` }, "Download the proof"));
@@ -49,7 +51,7 @@ export function showHealth(view) {
   const { status, cluster, group, lies, late } = view;
   showVerdict(...verdictOf(view));
   show($("problems"),
-    ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").map((p) => brokerProblem(p, lies)),
+    ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").sort((a, b) => urgency(b) - urgency(a)).map((p) => brokerProblem(p, lies)),
     status.value?.change && problem("warn", "voters", status.value.change),
     ...late.map(lateProblem),
     ...(status.value?.proposals ?? []).map((p) => problem("warn", "proposal", `It awaits ${p.awaits.join(", ")}: run tallylog proposal show ${p.id}`)),

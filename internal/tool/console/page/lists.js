@@ -58,10 +58,17 @@ function history({ entries, read, cut, from, problem }, command, columns, row) {
 
 const when = (time) => html("time", { title: moment(time) }, Date.now() - Date.parse(time) < 12 * 3600_000 ? clock(time) : moment(time));
 
+const causeOf = (cause) => html("span", { class: orderly.has(cause) ? "" : "trouble" }, cause);
+
+function causeSums(causes) {
+  const sums = Object.entries(causes ?? {}).sort((a, b) => b[1] - a[1]);
+  return sums.length > 0 && note(...sums.flatMap(([cause, moves], i) => [i ? ", " : "By cause: ", causeOf(cause), ` ${count(moves)}`]));
+}
+
 export const moveList = (group, moves, flag = "") =>
   history(moves, `moves ${group.name}${flag}`, { Time: "", Lane: "figure", From: "wide half", To: "wide half", Cause: "" }, (m) => [
     when(m.time), laneLink(m.lane), workerLink(group, m.previous, m.previous_member), workerLink(group, m.worker, m.member),
-    orderly.has(m.cause) ? m.cause : trouble(m.cause),
+    causeOf(m.cause),
   ]);
 
 export const rejectedList = (group, rejected, flag = "") =>
@@ -69,13 +76,13 @@ export const rejectedList = (group, rejected, flag = "") =>
     when(r.time), laneLink(r.lane), `${r.offset}`, html("span", {}, workerLink(group, r.worker, r.member), html("div", {}, chosen(r.reason))),
   ]);
 
-export function showLists(group, { moves, rejected }) {
+export function showLists(group, { moves, causes, rejected }) {
   const working = new Set([...group.workers.values()].map((w) => w.member));
   const members = group.members.filter((m) => group.members.length <= longestList || working.has(m) || penaltyOf(group, m));
   show($("members"), table({ Member: "wide", Workers: "figure", Lanes: "figure", Lag: "figure", Oldest: "figure" }, members.map((m) => memberRow(group, m))));
   show($("behind"), ...behindList(group));
   show($("workers"), ...workerList(group));
-  show($("moves"), ...moveList(group, moves));
+  show($("moves"), causeSums(causes), ...moveList(group, moves));
   show($("rejected"), ...rejectedList(group, rejected));
 }
 
