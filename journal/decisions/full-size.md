@@ -18,7 +18,9 @@ The third has 109 machines, with stores of 8 cores and 30 workers' machines. It 
 
 The fourth has 260, which is what 2 million events/s need: 112 stores, 56 relays, and 24 producers' and 60 workers' machines. It also gives the two large crowds enough machines.
 
-Each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
+The fifth has 395, since each worker gets a machine of one core, as in the main job. It also asks what a backlog adds at full load, what a lost site costs, and how 20,000 producers do with enough open files.
+
+Unless said, each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
 
 ## The first cluster: the pace was the latency
 
