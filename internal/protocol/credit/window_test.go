@@ -11,7 +11,7 @@ import (
 
 // overWindow has each member send so many MiB a second to a cluster that takes first one
 // time to execute them and then another. It returns those that end up past the window.
-func overWindow(rates []int, first, then time.Duration, lacking bool) (over []int, delayed bool) {
+func overWindow(rates []int, first, then time.Duration, lacking bool, expected ...time.Duration) (over []int, delayed bool) {
 	w, start := NewWindow(2), time.Unix(0, 0)
 	payload, now := make([]byte, 32<<20), start
 	const ticks = 200
@@ -26,6 +26,9 @@ func overWindow(rates []int, first, then time.Duration, lacking bool) (over []in
 			b := &batch.Bundle{Ref: ref, Bytes: payload[:rate<<20/int(time.Second/TickEvery)], Batches: make([]batch.Batch, 1)}
 			w.Add(wire.MemberID(member), b, now)
 			w.Executed(ref.Stream, max(tick+1, trip)-trip, now)
+		}
+		for _, delay := range expected {
+			w.Expect(delay)
 		}
 		w.Tick(now, 0)
 	}
@@ -54,6 +57,16 @@ func TestTheWindowHoldsFloodsAndNoOtherMember(t *testing.T) {
 				t.Errorf("%s: members %v are held, not %v; delayed is %v", name, over, c.over, delayed)
 			}
 		}
+	}
+}
+
+func TestALostSiteMakesNoFloodOfTheBusiestMembers(t *testing.T) {
+	const before, after = 50 * time.Millisecond, 200 * time.Millisecond
+	left := []int{0, 120, 90, 50, 0, 30, 20}
+	unaware, _ := overWindow(left, before, after, false)
+	aware, delayed := overWindow(left, before, after, false, 130*time.Millisecond)
+	if len(unaware) == 0 || len(aware) > 0 || delayed {
+		t.Errorf("members %v are held, or %v by a window that knows the distance; delayed is %v", unaware, aware, delayed)
 	}
 }
 

@@ -22,6 +22,8 @@ type Health struct {
 	Target uint64
 	// MustRejoin says that it cannot vote until n-f others order its return.
 	MustRejoin bool
+	// Distance is the round trip to the nearest quorum that answers, with no queue in it.
+	Distance time.Duration
 	// Sealed says that it will never vote in its era again, and Awaited which brokers hold up the next.
 	Sealed  bool
 	Awaited []uint32
@@ -37,6 +39,14 @@ func (o *Order) Health() *Health { return o.health.Load() }
 // BlockGap is the time that the leader leaves between blocks.
 func (o *Order) BlockGap() time.Duration {
 	return max(o.leastGap(), o.Shortage())
+}
+
+// LeastDelay is about what ordering a bundle takes for distance alone.
+func (o *Order) LeastDelay() time.Duration {
+	if h := o.Health(); h != nil {
+		return 2 * h.Distance
+	}
+	return 0
 }
 
 // Shortage is that of Health.
@@ -63,7 +73,7 @@ func (o *Order) publishHealth() {
 	if m, now := o.milestones, o.clock.now(); now-m.at >= maxDelay {
 		o.milestones = milestones{m.newer, o.height(), now}
 	}
-	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
+	h := &Health{SyncTime: o.log.syncTime(), Distance: o.liveDistance(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost, Unenrolled: o.unenrolled()}
 	h.Sealed, h.Awaited, h.Era = o.sealed(), o.awaited(), o.era().Serial
 	for _, p := range o.voters {
 		if p.id != o.self && o.isLive(p) {
