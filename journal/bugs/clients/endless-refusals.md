@@ -18,7 +18,7 @@
 
 **An option that lost, on paper.** The look could ask that the whole batch follows the stored events, and not only its first record. But a client leaves out a refused batch from what it repeats, so that would store copies.
 
-**Tests.** Those of `appender/renumbered_test.go`, each of which failed without its fix. `TestEqualPaymentsOfOneDateAreNeverRefusedWithinAnEpoch` held before too. The run with librdkafka was made by hand.
+**Tests.** Those of `appender/renumbered_test.go` (deleted in eb47632d), each of which failed without its fix. `TestEqualPaymentsOfOneDateAreNeverRefusedWithinAnEpoch` held before too. The run with librdkafka was made by hand.
 
 **Cost.** The look reads back to the producer's eleventh batch from the end, where it often stopped at the last. Speed was not measured.
 

@@ -8,7 +8,7 @@
 
 **An option that lost, on paper.** Going on from the horizon itself would give out the id of one of the other gateway's live producers.
 
-**Tests.** Those of `appender/producer_ids_test.go`.
+**Tests.** Those of `appender/producer_ids_test.go` (deleted in eb47632d).
 
 **A regression, and its fix.** A horizon then passed every older producer, at any gateway. After one post-dated record and a reuse of names, such a producer was refused in each stripe that it had not yet written, and librdkafka then in all. A second tester showed it on real processes. A gateway now takes a name last of all from an owner whose records are dated ahead, so its horizon stays in the past. Such owners keep at most half the names, or they would crowd out the running producers. The tests are `TestOlderProducerIsServedAfterAnotherGatewayForgetsPostdatedRecords` and `TestPostdatedRecordsKeepAtMostHalfTheNames`.
 

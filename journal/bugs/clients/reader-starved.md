@@ -6,7 +6,7 @@
 
 **The fix.** Only the topic's own groups count, and only requests that name a member. They extend the probation to at most 12 s of fetching, so a consumer that hears within 6 s still has 6 s to join. Time that is carried over never sets a connection back, and follows a reader that has been served committed events. The refusal of a commit now goes by when a connection began to ask, and not by when it was first served, so it covers a consumer that joins later still.
 
-**Tests.** Those of `consumer/probation_test.go`. On real processes, both readers had all 10 events in 7 s.
+**Tests.** Those of `consumer/probation_test.go` (deleted in 4db96d81). On real processes, both readers had all 10 events in 7 s.
 
 **Cost.** A consumer that hears only after 6 s has less than 6 s more in which to join.
 

@@ -16,7 +16,7 @@ A held lane goes back to its committed offset, since vouchers need receipts from
 
 **An attempt that failed.** At first a source that was behind always borrowed from the loans for waiting lanes. The lane's other sources could then not read ahead until it had repaid, and `TestEveryEventArrivesThroughRandomFaults` failed. Such a lane now takes a loan for reading ahead whenever one is free.
 
-**Two bugs of that fix.** A caller that visited 128 lanes in turn, 10 s a round, never got the events of 96. Each copy that was fetched again was dropped, unshown, before the caller came back. Such a copy is now kept until the caller has asked twice for a stream in line without asking for this one, which a caller that goes round never does. For callers with uneven paces, each copy that is dropped unshown doubles the next one's time. Never dropping them would let 16 abandoned streams stop all others. The tests are in `bridge_room_test.go`. The cost is that a slow caller needs more rounds than with unbounded memory, and that a slow lane which is then abandoned keeps its place for longer, once.
+**Two bugs of that fix.** A caller that visited 128 lanes in turn, 10 s a round, never got the events of 96. Each copy that was fetched again was dropped, unshown, before the caller came back. Such a copy is now kept until the caller has asked twice for a stream in line without asking for this one, which a caller that goes round never does. For callers with uneven paces, each copy that is dropped unshown doubles the next one's time. Never dropping them would let 16 abandoned streams stop all others. The tests are in the root's `internal_test.go`. The cost is that a slow caller needs more rounds than with unbounded memory, and that a slow lane which is then abandoned keeps its place for longer, once.
 
 Also, `Peek` below a held lane's commit, after a drop, returned nothing and fetched for ever, 921 MB in 15 s. The lane can go back only to its commit, so the stream always found events missing. `Start` now moves up to the commit, and such a `Peek` gives `ErrInvalid`. The test is `TestPeekBelowACommitGivesTheEventOrSaysThatItIsGone`.
 

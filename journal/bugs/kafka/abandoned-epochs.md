@@ -18,7 +18,7 @@
 
 **What is left.** The hashes are in memory, so a restart or a lost answer needs [a look in the lane](renumbered-records.md). That file also covers a client that starts afresh without naming its old id. [Two gateways](two-gateways.md) needed a fix of their own.
 
-**Tests.** `TestRecordsSentAgainUnderNewEpochsInAnOutageAreStoredOnce`, `TestBatchOfAnOlderProducerEpochNeverLandsBehindANewerOne`, `TestRetryThroughAGatewayThatWasAlreadyRunningIsStoredOnce`, those of `new_epoch_test.go`, and `TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout`.
+**Tests.** `TestRecordsSentAgainUnderNewEpochsInAnOutageAreStoredOnce`, `TestBatchOfAnOlderProducerEpochNeverLandsBehindANewerOne`, `TestRetryThroughAGatewayThatWasAlreadyRunningIsStoredOnce`, those of `new_epoch_test.go` (deleted in eb47632d), and `TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout`.
 
 **Cost.** One more ordered request for a producer's first batch in a stripe, a second hash of each idempotent record, and two system calls for each request. A gateway that lists names can fence a session that another has just opened, whose client then retries. Speed was not measured. The look at the socket is built for macOS, and has not run there.
 

@@ -14,7 +14,7 @@ The Java example commits only what it has settled.
 
 **Options that lost, on paper.** Ending the epoch at the first fetch does not help, since kafka-go's program can commit after any number of rebalances. Refusing all such commits for good would keep a consumer from committing an idle lane that a reader with its client id had read.
 
-**Tests.** `TestRecordThatCameWithNoEpochCannotBeCommitted`, `TestKafkaGoCannotCommitARecordThatARestartedGatewayGaveItWithNoEpoch`, `TestSaramaThatFencesLosesNoPaymentToAResetConnection` and those of `unfenced_test.go`.
+**Tests.** `TestRecordThatCameWithNoEpochCannotBeCommitted`, `TestKafkaGoCannotCommitARecordThatARestartedGatewayGaveItWithNoEpoch`, `TestSaramaThatFencesLosesNoPaymentToAResetConnection` and those of `unfenced_test.go` (deleted in 4db96d81).
 
 **Cost.** After a restart, a consumer that read before it heard of it may have one commit refused, one more rebalance, and those events repeated. Not measured.
 
@@ -42,7 +42,7 @@ The Java example commits only what it has settled.
 
 **An option that lost, on paper.** Serving the connection after the session timeout would spare readers, but Java's client need not drop its lanes then.
 
-**Tests.** Those of `unheard_consumer_test.go` and `consumer/roll_test.go`. Four older tests had a reader served beside a consumer with its client id that never sent a heartbeat, which is this bug. That consumer now sends one.
+**Tests.** Those of `unheard_consumer_test.go` and `consumer/roll_test.go` (both deleted in 4db96d81). Four older tests had a reader served beside a consumer with its client id that never sent a heartbeat, which is this bug. That consumer now sends one.
 
 **Cost.** A join and a leave each cost a sync. A consumer that ends without leaving can hold back readers with its client id and host, [until another like it joins](static-member.md).
 
@@ -56,7 +56,7 @@ The Java example commits only what it has settled.
 
 [Three ways by which a listed consumer could be taken for a reader](static-member.md#attempts-that-failed) were also removed.
 
-**Tests.** Those of `whose_epoch_test.go` and `unfenced_test.go`.
+**Tests.** Those of `whose_epoch_test.go` and `unfenced_test.go` (both deleted in 4db96d81).
 
 **Cost.** On an idle lane, such a consumer cannot commit those records until another event comes, or it has another client id, or another worker gets the lane. A program that retries one commit for ever needs one of the last two. This also befalls a consumer that skipped nothing, if a reader with its client id and host got the records. A tester, a model that did not write the code, showed on real processes that one `kcat -C` so kept a group from committing a backlog of 1,200. That is open: librdkafka fetches over a connection that carries no member id, so the reader's requests are also those of the consumer, and to bar less would lose what that one skipped. `TestReaderWithItsClientIDDoesNotKeepAConsumerFromCommitting` is marked, and the examples now set a client id.
 

@@ -12,7 +12,7 @@
 
 **An attempt that failed.** At first two dates could differ if each was within 15 minutes of its record's arrival. That spared KafkaJS's retries, and still lost an equal record of the present.
 
-**Tests.** Those of `appender/dated_retry_test.go`.
+**Tests.** Those of `appender/dated_retry_test.go` (deleted in eb47632d).
 
 **Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way, [as sarama 1.45 and 1.46 are](sarama-redated-retry.md).
 

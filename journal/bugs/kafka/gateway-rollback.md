@@ -8,7 +8,7 @@
 
 **The fix.** Cursors are of version 2 again, and both flags are worked out. A cursor may have had a lost forerunner if its own horizon covers its producer's id. A lane whose count is 0 was never written or has just wrapped, so a batch just behind 0 is acknowledged only if it is found in the lane. Version 3 was never released, and is not read.
 
-**Tests.** Those of `appender/released_cursor_test.go`. With real processes, on a cluster of 9d8c7ae, the gateway was killed and replaced six times, by this build, 4f05465 and 9d8c7ae in turn. Each retry got its true offset.
+**Tests.** Those of `appender/released_cursor_test.go` (deleted in eb47632d). With real processes, on a cluster of 9d8c7ae, the gateway was killed and replaced six times, by this build, 4f05465 and 9d8c7ae in turn. Each retry got its true offset.
 
 **Cost.** A gateway that may not read refuses the retry of a batch that ends just at a multiple of 2^24 records.
 

@@ -8,7 +8,7 @@
 
 A fetch whose time runs out gets -1. Once that fetch's question is answered, the cluster is known to be running, and the next fetch is held past its wait for its own answer. Otherwise a client that waits for less than a block would never be served. At first the next fetch took the earlier one's answer, and another tester got early ends in 16 of 20 rounds with distant brokers and a short wait. `TestAFetchWithAShortWaitIsServedAndNeverGivenAnEarlierEnd` fails with that version, and the tester's case now has no early end in 40 rounds. A third tester found that readers of several topics then starved on distant brokers, since each answer counted as too old by the next fetch. That test of age now applies only to lanes that a consumer holds, and `TestAFetchOfManyTopicsWithAShortWaitIsServed` fails otherwise.
 
-**Tests.** The two in `fresh_end_test.go` failed in 3 of 3 runs without the fix. The first case then had no early end in 36 rounds, and no low watermark in 40 tries.
+**Tests.** The two named `TestHighWatermark…CoversWhatWasJustAcknowledged` in `internal/kafka/fetch_test.go` failed in 3 of 3 runs without the fix. The first case then had no early end in 36 rounds, and no low watermark in 40 tries.
 
 **Cost.** A fetch outside groups takes a block or two longer, and the gateway asks the cluster about a topic as often as that allows. kafka-go hangs up on a late answer, so outside groups it gets nothing while the cluster takes longer than its `MaxWait`. A fetch asks about its topics in turn, so with 20 topics and brokers 50 ms away a record took 3.6 s, against 0.5 s. On three crowded cores, kcat read a backlog of 200 MB in 5.9, 6.0 and 7.2 s, against 4.2, 4.5 and 4.8.
 

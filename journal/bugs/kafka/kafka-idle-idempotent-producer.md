@@ -10,7 +10,7 @@
 
 **Cost.** These producers count towards the 65,536 that are remembered. One whose acknowledgement was sent and never arrived gets the error too, where its retry could have been stored.
 
-**A refusal that never arrived.** At first the error was sent once, and could be lost with its connection. Kafka's protocol has no receipt for an answer, but a connection's answers come in order. So the loss is now kept, and each connection of the producer is refused before it is served. franz-go ignores the answer to a batch behind one that it must retry, so such a batch is told to retry too, and the first gets the error. The tests are in `recovery_idempotent_test.go`. On real processes, with the first refusal dropped, franz-go, sarama, librdkafka, KafkaJS and kafka-go were all told. The cost is that a producer that goes on has a batch fail on each new connection.
+**A refusal that never arrived.** At first the error was sent once, and could be lost with its connection. Kafka's protocol has no receipt for an answer, but a connection's answers come in order. So the loss is now kept, and each connection of the producer is refused before it is served. franz-go ignores the answer to a batch behind one that it must retry, so such a batch is told to retry too, and the first gets the error. The tests were in `recovery_idempotent_test.go` (deleted in 27c97547). On real processes, with the first refusal dropped, franz-go, sarama, librdkafka, KafkaJS and kafka-go were all told. The cost is that a producer that goes on has a batch fail on each new connection.
 
 A gateway that starts after the loss [refuses the topic](kafka-untold-loss.md#a-gateway-that-started-after-the-loss).
 

@@ -12,7 +12,7 @@ An idempotent batch that succeeded across a recovery used to get that error even
 
 At first that let a batch which waited through a recovery be acknowledged though an earlier record of its producer was lost, so a program whose last send it was saw no error. Such a batch now gets `REQUEST_TIMED_OUT` too, and its retry gets the report.
 
-**Tests.** Those of `late_answer_test.go`.
+**Tests.** Those of `late_answer_test.go` (deleted in 27c97547).
 
 **Cost.** Before version 4 of the rules, brokers name no recovery in a result. A batch that waited through a recovery and was stored after it then looks like one that was given up. It gets the same error, so a producer that is not idempotent stores it twice, as after any timeout, and librdkafka may report it with no offset.
 

@@ -24,7 +24,7 @@ One error is not enough, since clients retry and then succeed. Nor can the refus
 
 **Options that lost, on paper.** Exact offsets on disk would cost a sync before every answer. Leader epochs reach only the clients that check their position by them, which the protocol leaves optional. A mark in the cluster could be given up by the same recovery, and a gateway may lack the role to write one.
 
-**Tests.** `TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning`, `TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning` and those of `missed_recovery_test.go`.
+**Tests.** `TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning`, `TestAGatewayThatStartsAfterALossTellsAPlainProducerThatKeptRunning` and those of `missed_recovery_test.go` (deleted in 27c97547).
 
 **Cost.** The gateway needs a folder that it can write and that lasts, and does not start without one. One that was down during a recovery needs one more restart, even if nothing was lost. Earlier releases wrote no such file, and a gateway whose file is lost starts as a new one.
 

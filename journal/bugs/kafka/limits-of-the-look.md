@@ -2,7 +2,7 @@
 
 **Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. Nothing looks in the lane. A client that leaves over five batches unanswered can have them stored again, as in Kafka.
 
-[The look in the lane](../clients/endless-refusals.md) took a record for new in several cases where it had not ruled out a copy. The tests give written batches to the appender, and are in `renumbered_limits_test.go` and `failed_send_test.go` of `internal/kafka/appender`. A client that came back from another gateway has [its own file](two-gateways.md).
+[The look in the lane](../clients/endless-refusals.md) took a record for new in several cases where it had not ruled out a copy. The tests give written batches to the appender, and are in `renumbered_limits_test.go` and `failed_send_test.go` (both deleted in eb47632d) of `internal/kafka/appender`. A client that came back from another gateway has [its own file](two-gateways.md).
 
 | How it showed | The cause | The fix |
 |---|---|---|
@@ -39,6 +39,6 @@ This stays open, and no change to this build can close it. A released gateway li
 
 ## Refusals that are open
 
-The batches of `false_refusals_test.go` are sound, and each is the same request as one that must be refused. They are a retry or a back-dated record whose forerunners are out of reach, a new epoch's first records at a gateway that may not read, another producer's equal of an abandoned record, and KafkaJS's next record under a failed send's sequence.
+The batches of `false_refusals_test.go` (deleted in eb47632d) are sound, and each is the same request as one that must be refused. They are a retry or a back-dated record whose forerunners are out of reach, a new epoch's first records at a gateway that may not read, another producer's equal of an abandoned record, and KafkaJS's next record under a failed send's sequence.
 
 **Found by** a model that tried to break an earlier fix. The model that was fixing them found the fourth by reading, and the fifth with a model client.

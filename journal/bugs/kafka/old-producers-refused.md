@@ -14,7 +14,7 @@ Both causes were fixes that ruled out a copy by refusing more. The rule for what
 
 **Options that lost, on paper.** A note of just which producers were forgotten has no room in a cursor, and released gateways would not write it. A name cannot be kept until its answers are known to be read, since a client that hangs up after its last answer looks like one that lost it.
 
-**Tests.** Those named `TestOldProducerThatMayDateAnew…` in `appender/forgotten_retry_test.go`, and `TestAiokafkaIsKnownToKeepItsDates`. On real processes both producers were served in empty lanes, in filled ones and on a topic that the gateway may not read.
+**Tests.** Those named `TestOldProducerThatMayDateAnew…` in `appender/forgotten_retry_test.go` (deleted in eb47632d), and `TestAiokafkaIsKnownToKeepItsDates`. On real processes both producers were served in empty lanes, in filled ones and on a topic that the gateway may not read.
 
 **Cost.** The look is made once for each lane of such a producer, and its speed was not measured. Two refusals are left. One is of a first record that equals an older one of the member's, which an id in each payment rules out. The other is of a producer that has stored nothing since the horizon, in a lane that cannot be read. It sends just what a retry would, and `TestQuietProducerThatMayDateAnewIsServedByAGatewayThatMayNotReadAfterNamesWereReused` is marked for it.
 
@@ -30,7 +30,7 @@ Both causes were fixes that ruled out a copy by refusing more. The rule for what
 
 **Fix.** A record that is dated after all of its producer's stored ones can be a copy only if it was dated anew. For that, the gateway counts on Kafka's window and on a released cursor's counts. Other records are judged as before.
 
-**Tests.** Those of `appender/redated_epoch_test.go`. On real processes none of the 40 was then refused on the trimmed topic, and ten on the other.
+**Tests.** Those of `appender/redated_epoch_test.go` (deleted in eb47632d). On real processes none of the 40 was then refused on the trimmed topic, and ten on the other.
 
 **Cost.** A client that dates a retry anew can get a copy if it also leaves over ten answers unread, where Kafka allows five, or if a released gateway's count passed a multiple of 16,777,216 within its window. `TestUnknownClientThatLeavesOverTenAnswersUnreadAndDatesAnewHasNothingStoredAgainInANewEpoch` is marked for the first.
 

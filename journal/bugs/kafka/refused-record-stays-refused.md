@@ -8,6 +8,6 @@
 
 **The fix.** It does now, by the rule that a new epoch uses. It looks at every abandoned batch with an equal record, since one that was refused may have come again and been stored.
 
-**Tests.** Those of `appender/abandoned_test.go`. With KafkaJS on real processes, the first new producer stored the payment.
+**Tests.** Those of `appender/abandoned_test.go` (deleted in eb47632d). With KafkaJS on real processes, the first new producer stored the payment.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -10,7 +10,7 @@
 
 **Options that lost, on paper.** A cursor has no room for the hashes of five batches in each of 57 lanes. Trusting the sequences of some clients by their names would rest on what their next versions do after an error. It is done only [for what a released gateway stored](upgrade-write-only.md).
 
-**Tests.** Those of `appender/reused_sequence_test.go`. With KafkaJS on real processes, the oversized send and a killed gateway each lost nothing, on readable and unreadable topics. Five tests had wanted an unreadable retry acknowledged. They now want it refused, and the three that kill the gateway want every acknowledged offset true.
+**Tests.** Those of `appender/reused_sequence_test.go` (deleted in eb47632d). With KafkaJS on real processes, the oversized send and a killed gateway each lost nothing, on readable and unreadable topics. Five tests had wanted an unreadable retry acknowledged. They now want it refused, and the three that kill the gateway want every acknowledged offset true.
 
 **Cost.** When a gateway that may not read is killed, the batches that it had stored and not answered fail, and clients fail others with them. Through three kills, franz-go failed 4,343 and 4,831 records in two runs, librdkafka 60 and 70, and sarama 133 in one run, where none had failed. Nothing was stored twice. A KafkaJS producer that has reused a stored sequence is refused in that lane until it is replaced.
 

@@ -23,6 +23,6 @@ The record that was stored twice was dated anew in a new epoch, and that is [men
 
 **Why no gateway can mend it.** A batch carries only its first record's sequence. The batch above is, byte for byte, that of a program which made its records in that order. Its dates prove nothing, since a program may date records as it likes. Refusing these versions altogether would stop their `SyncProducer`s too, and a later sarama with an old `Config.Version` can look the same.
 
-**Tests.** The three of `sarama_disorder_test.go` are marked as known bugs. The manual asks for sarama 1.49 or later.
+**Tests.** The three of `sarama_disorder_test.go` (deleted in eb47632d) were marked as known bugs. The manual asks for sarama 1.49 or later.
 
 **Found by** a tester, a model that did not write the code, on real processes. The model that was fixing the gateway traced it.

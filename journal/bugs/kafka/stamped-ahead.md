@@ -12,7 +12,7 @@
 
 **An option that lost, on paper.** Looking back a fixed time before the answer is quick, and wrong for any clock that is further ahead.
 
-**Tests.** `TestLookUpByTimeFindsARecordOfAProducerWhoseClockIsAhead`, `TestHighWatermarkAfterAPauseCoversWhatWasAcknowledgedLongBefore`, `TestGatewayThatStartsInAnOutageDoesNotSayThatThereAreNoTopics` and those of `stamps_test.go`. The tests named `OutlastsAnOutage` run sarama, kafka-go, kcat and KafkaJS through that answer.
+**Tests.** `TestLookUpByTimeFindsARecordOfAProducerWhoseClockIsAhead`, `TestHighWatermarkAfterAPauseCoversWhatWasAcknowledgedLongBefore`, `TestGatewayThatStartsInAnOutageDoesNotSayThatThereAreNoTopics`, `TestLookUpsByTimeStayExactAsTheyShareWhatTheyHaveRead` and `TestGroupThatMayBeNewIsNotCalledUnknownInAnOutage`. The tests named `OutlastsAnOutage` run sarama, kafka-go, kcat and KafkaJS through that answer.
 
 **Cost.** The first look-up by time after a gateway starts reads all that the topic keeps before that time, which is slow for a large topic. An index in the brokers would remove that. While the cluster orders nothing, Kafka readers no longer get the events that are already stored. Not measured.
 

@@ -13,7 +13,7 @@
 
 A reader that is still held gets its error after 12 s, which is the longest wait that readers are told to expect. Only a connection that has done nothing but go on as the consumer would gets the session timeout, since an error would stop a consumer with slow heartbeats.
 
-**Tests.** `TestReaderIsServedOnceALibrdkafkaConsumerThatNeverLeftHasOutlivedItsSession`, and those of `consumer/parting_test.go` and `consumer/roll_test.go`. On real processes, consumers with a heartbeat every 20 s got no record without its epoch through two restarts, and through two resets of all their connections.
+**Tests.** `TestReaderIsServedOnceALibrdkafkaConsumerThatNeverLeftHasOutlivedItsSession`, and those of `consumer/parting_test.go` and `consumer/roll_test.go` (both deleted in 4db96d81). On real processes, consumers with a heartbeat every 20 s got no record without its epoch through two restarts, and through two resets of all their connections.
 
 **Cost.** A consumer that sends no heartbeat for 12 s after a restart gets the error if it asks for offsets first, as kafka-go does, or trails its lane's next owner.
 
@@ -27,6 +27,6 @@ Next, it shortened only the wait of a connection that asked for offsets or began
 
 A reader with the client id and host of a consumer that ended without leaving gets only committed events, and then the error. For an eager consumer of librdkafka's that lasts for a session timeout, and for any other until another like it joins. Such a reader's requests are those of a consumer that has yet to hear, and serving that one could lose a record. A reader also waits in silence, as it always has, while a paused consumer with its client id still owns the lane.
 
-`TestReaderIsServedAfterAnyStaticMemberHasClosed` and the two tests of `consumer/killed_test.go` are marked for that.
+`TestReaderIsServedAfterAnyStaticMemberHasClosed` and the two tests of `consumer/killed_test.go` (deleted in 4db96d81) were marked for that.
 
 **Found by** a tester, a model that did not write the code, on real processes.

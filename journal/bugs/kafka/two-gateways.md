@@ -16,7 +16,7 @@
 
 **Options that lost, on paper.** A name made from the producer's id would let the cluster's fencing do it all. But such names must be forgotten and their horizon kept, and released gateways' names must still be listed, so no machinery would go. Listing before opening a second time, which was the first fix, only narrowed the race.
 
-**Tests.** Those of `appender/two_gateways_test.go` and `appender/returning_client_test.go`. A model client, which is not kept, sent distinct payments through two gateways. It lost answers, left batches on their way, let records expire and started gateways beside their forerunners. It found the fourth case above, and [a failed send that was counted](limits-of-the-look.md). With those mended, 32 runs of four producers each doubled, reordered and misplaced nothing.
+**Tests.** Those of `appender/two_gateways_test.go` and `appender/returning_client_test.go` (both deleted in eb47632d). A model client, which is not kept, sent distinct payments through two gateways. It lost answers, left batches on their way, let records expire and started gateways beside their forerunners. It found the fourth case above, and [a failed send that was counted](limits-of-the-look.md). With those mended, 32 runs of four producers each doubled, reordered and misplaced nothing.
 
 **Cost.** A producer's first batch in a stripe takes one more ordered request. Gateways that start producers at the same moment fence each other. On three cores, 64 loops made one producer for each record through two gateways for 2 s, in one run for each build. They finished 209 producers with 149 retries, against 391 with one retry before. Through one gateway the figures were 556 and 519, with no retries. Once any gateway of a member reuses names, the others may refuse a first batch that is dated no later than what it forgot.
 

@@ -8,7 +8,7 @@
 
 **The fix, in part.** The cursor's last three words now hold differences between sessions, once four no longer fit plainly. So it lists up to 23, or 11 if the cluster opens thousands of sessions between each two, and at least five. The fifth word also says which counts have wrapped, so only four are sure once one has, or once a released gateway has signed the cursor. The same holds if two sessions lie 2^49 apart. Its size and version are the same, and released gateways can still read and extend it. The refusal now says whether the records could not be read or could not be found.
 
-**Tests.** Those of `appender/many_sessions_test.go`.
+**Tests.** Those of `appender/many_sessions_test.go` (deleted in eb47632d).
 
 **Cost.** A released gateway that takes over a producer of more than five sessions may read only the last two. It answers a retry of an older one as it does any that it cannot find.
 

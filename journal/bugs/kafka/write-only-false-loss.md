@@ -17,7 +17,7 @@ It came with bbab6a06.
 
 **An option that lost, on paper.** The height of a batch's result would need no question. But one proof covers a run of results, so it is only an upper bound, and could still report a false loss.
 
-**Tests.** Those of `recovery_write_only_test.go`, and `TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom`.
+**Tests.** Those of `recovery_write_only_test.go` (deleted in 27c97547), and `TestAWriterThatMayNotReadLearnsOnlyTheEndsThatARecoveryWentOnFrom`.
 
 **Cost.** A writer can learn the lanes' ends at each recovery, much as it learns the present ones by appending. Each session's first batch after a recovery waits for one more ordered request. Until the vote for version 4, a retry from before a recovery still needs the right to read, and brokers of earlier releases do not answer the question.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The copy won whenever its version was higher.
 
-**Fix.** A copy that has a change which the file lacks is ranked by the recoveries that each tells of (`config/given_up.go`):
+**Fix.** A copy that has a change which the file lacks is ranked by the recoveries that each tells of (`config/given_up.go`, deleted in c72afcb4):
 
 - The file wins if the approvals of its last change name a later recovery than the copy knows of.
 - The copy wins if it knows of a later recovery than the file, or of the same one and it merely goes on from the file.
