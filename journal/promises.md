@@ -206,12 +206,12 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P122 | Each limit keeps its stated bound | guarantees.md, What no design can promise | A run past a bound | none |
 | P123 | Across a split, a group handles each key's events in order, and in a higher epoch in each new lane, with no client restarted and however far behind it is. A read of all lanes or of one key has them in order too | guarantees.md, A split; operations.md, Splitting a topic | A key's later event handled or read first; an event appended for an old count | `keys-keep-order` |
 | P124 | An idempotent Kafka producer's records are stored once, in their keys' lanes and in order across a split, or else refused | kafka.md, Splits | A record twice, or behind a later one of its key | none |
-| P125 | A paused lane has no owner and no commit, and skips nothing, but as P133 allows. No f members can pause a group that has another | guarantees.md, A paused lane | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
+| P125 | A paused lane has no owner and no commit, and skips nothing, but as P133 allows. No f members can pause a group that has another | guarantees.md, Pauses, cuts, votes and own groups | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
 | P126 | What a handler emits is appended if and only if its commit is accepted: once, in its lane's order, whichever members own the lane. A result's proof names its worker and inputs | guarantees.md, A result is appended exactly once; `Batch.Emit` | A committed event whose result is missing, doubled or out of order; a proof that names no commit of the ledger | `results-come-once` |
 | P127 | A topic with `only_from` takes only that group's results. Results that are too large get a smaller batch, or `ErrLimit` | guarantees.md, same; go-client.md, Emitting results | An event there with no inputs; a lane that stops though each event's results fit | Part, `results-come-once`: every event there is a result. Nobody tries to add another |
-| P131 | A cut divides every lane between the same two blocks, and is the same for every member. A later split only adds zeros | guarantees.md, A cut; `Client.Cut` | Two cuts for one time; an event on the wrong side | Part, `own-groups-stop`: no split |
+| P131 | A cut divides every lane between the same two blocks, and is the same for every member. A later split only adds zeros | guarantees.md, Pauses, cuts, votes and own groups; `Client.Cut` | Two cuts for one time; an event on the wrong side | Part, `own-groups-stop`: no split |
 | P132 | `group wait` succeeds only once the group has committed all before the cut. A read or group with `--until` gets all those events and no later one, and such a group holds no later one back from retention | guarantees.md, same; operations.md, The end of the day | Success with an event uncommitted; an event missing, or from after the cut | Part, `own-groups-stop`: a group with `--until` |
-| P133 | `group reject` needs a quorum, and passes only its event, even in a paused lane. No later owner is given it, and the ledger lists it with the approvers, unless the owner at the vote commits it first | guarantees.md, A vote passes only its event; `RejectEvent` | A neighbour skipped, or its result missing; the event in a later epoch's call; no entry | Part, `only-the-barred-is-passed`: no pause |
+| P133 | `group reject` needs a quorum, and passes only its event, even in a paused lane. No later owner is given it, and the ledger lists it with the approvers, unless the owner at the vote commits it first | guarantees.md, Pauses, cuts, votes and own groups; `RejectEvent` | A neighbour skipped, or its result missing; the event in a later epoch's call; no entry | Part, `only-the-barred-is-passed`: no pause |
 | P134 | With a dictionary, every reader, Kafka client, proof and export has the value that was sent, through splits, restarts and recoveries. A damaged value is unreadable for all, and listed as rejected | guarantees.md, Compression; go-client.md, Compression | Another value; a sound one called damaged; readers that differ | Part, `participants-are-named`: readers, workers and a proof |
 | P135 | No value is compressed while its topic is private, and none unpacks to over 16 times its size or 1 MiB | The same | A private event whose length shows packing; a larger value | none |
 | P140 | Across a change of voters or of f, every other promise holds, no append fails, and no client of a remaining member restarts or needs a file | guarantees.md, Changes of voters | Any broken check in a run with `voters` | Part: every ordinary check, but no founder leaves |
