@@ -41,10 +41,11 @@ func (o *Order) BlockGap() time.Duration {
 	return max(o.leastGap(), o.Shortage())
 }
 
-// LeastDelay is about what ordering a bundle takes for distance alone.
+// LeastDelay is about what ordering a bundle takes for distance alone. It is capped, since liars
+// are in every quorum while an honest broker is silent, and could open the window as wide as they liked.
 func (o *Order) LeastDelay() time.Duration {
 	if h := o.Health(); h != nil {
-		return 2 * h.Distance
+		return min(2*h.Distance, time.Second)
 	}
 	return 0
 }
