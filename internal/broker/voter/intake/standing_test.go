@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // passingOver is a rogue with a steady stream, in a cluster whose hops take a millisecond.
@@ -216,4 +217,38 @@ func TestStandingOrdersGetNoMoreThanPullsWould(t *testing.T) {
 	if read := traffic(r.Cluster, 6, pull.Channel.Name, false).Read; read < 50<<20 || read > 120<<20 {
 		t.Errorf("it was sent %d MiB in a second", read>>20)
 	}
+}
+
+// A member's relay passes another over by fits. Its store saves up the orders that are left open, and fills them with junk.
+func TestJunkForStandingOrdersCostsNoMoreThanARelaysWould(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	r := startPassingOver(t, 100, identitytest.Stores(1))
+	junk, saving := r.batch(1<<20), false
+	var saved []func()
+	r.forwardBy(func(c transport.Conn, m *wire.Pull, body [][]byte) {
+		if saving {
+			saved = append(saved, func() {
+				transport.Send(c, m, batchtest.Bundle(r.Keys.Cluster, r.core.Credential, r.stream, m.Number, junk, junk, junk).Bytes)
+			})
+		} else {
+			transport.Send(c, m, body...)
+		}
+	}, 3)
+	for range 12 {
+		saving = false
+		r.flow(everyone[:6])
+		saving = true
+		r.flow(everyone)
+	}
+	before := traffic(r.Cluster, 6, pull.Channel.Name, false).Read
+	for _, send := range saved {
+		send()
+		r.RunFor(time.Second / time.Duration(len(saved)))
+	}
+	// A relay may waste 64 MiB at once, and 16 more in a second.
+	if read := traffic(r.Cluster, 6, pull.Channel.Name, false).Read - before; read > 84<<20 {
+		t.Errorf("it read %d MiB of junk in a second, for %d orders", read>>20, len(saved))
+	}
+	r.flow(everyone)
 }
