@@ -68,12 +68,12 @@ type catalog struct {
 	log           *slog.Logger
 	afterRecovery string
 	info          cached[*view]
-	voted         sync.Map // its keys are all the names that it has seen groups have by vote
+	voted         *sync.Map // its keys are all the names that any user's catalog has seen groups have by vote
 	making        singleflight.Group
 }
 
-func newCatalog(config Config) *catalog {
-	c := &catalog{clients: config.Clients, client: config.Clients.Next(), log: config.Log, afterRecovery: config.AfterRecovery}
+func newCatalog(config Config, voted *sync.Map) *catalog {
+	c := &catalog{clients: config.Clients, client: config.Clients.Next(), log: config.Log, afterRecovery: config.AfterRecovery, voted: voted}
 	c.info.ask, c.info.timeout = c.describe, config.Timeout
 	return c
 }

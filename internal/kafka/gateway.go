@@ -78,13 +78,14 @@ type shared struct {
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
 	accepted   atomic.Uint64 // connections
+	voted      sync.Map      // for the catalogs
 
 	connections, requestMemory, heldMemory, producing, decoding *semaphore.Weighted
 	warnings                                                    *rate.Limiter
 }
 
 func (s *shared) add(user string, config Config) *Gateway {
-	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config), consumers: consumer.NewRegistry(config.Clients)}
+	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config, &s.voted), consumers: consumer.NewRegistry(config.Clients)}
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
 	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
@@ -24,7 +25,7 @@ import (
 // withUsers gives each the password NAME-secret.
 func withUsers(r *rig) {
 	r.config.Users = map[string]kafka.User{}
-	for name, roles := range map[string]identity.Roles{"sender": identity.Producer, "settler": identity.Worker} {
+	for name, roles := range map[string]identity.Roles{"sender": identity.Producer, "settler": identity.Worker, "admin": identity.Worker | identity.Admin} {
 		as := *r
 		as.roles = roles
 		clients := must(pool.Dial(as.connect))(r)
@@ -108,4 +109,19 @@ func TestUsersOverTLSNeedNoCertificate(t *testing.T) {
 	if r.beside(func(r *rig) { r.tls.ClientCA = files.Certificate }).franz(kgo.DialTLSConfig(secure), signedInAs("sender")).Ping(t.Context()) == nil {
 		t.Error("a password stood in for a certificate")
 	}
+}
+
+func TestUserWhoNeverSawADeletedGroupDoesNotMakeItAgain(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{}, withUsers, makingGroups)
+		as := func(name string) *wire {
+			w := r.dial("c")
+			signIn := &kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00" + name + "\x00" + name + "-secret")}
+			wantCode(t, ask[*kmsg.SASLAuthenticateResponse](w, signIn).ErrorCode, nil)
+			return w
+		}
+		as("settler").listGroups()
+		r.propose(tallylog.DeleteGroup(group))
+		wantCode(t, ask[*kmsg.JoinGroupResponse](as("admin"), joinRequest(group, "", topic, nil)).ErrorCode, kerr.InvalidGroupID)
+	})
 }
