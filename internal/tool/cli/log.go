@@ -91,7 +91,7 @@ func runServer[T any](ctx context.Context, a *app, run func(context.Context, T, 
 		return badInputf("audit_log: %v", err)
 	}
 	defer func() { _ = file.Close() }()
-	queue := newLogQueue(&auditFile{file, log, rate.Sometimes{Interval: time.Minute}})
+	queue := newLogQueue(&auditFile{file: file, log: log, quietly: rate.Sometimes{Interval: time.Minute}})
 	defer queue.close()
 	queue.direct.Store(newLogger(queue.out, true))
 	audit := newLogger(queue, true)
@@ -105,10 +105,17 @@ type auditFile struct {
 	file    io.Writer
 	log     *slog.Logger
 	quietly rate.Sometimes
+	torn    bool // the file ends in part of a line, which must not spoil the next
 }
 
-func (f *auditFile) Write(line []byte) (int, error) {
-	n, err := f.file.Write(line)
+func (f *auditFile) Write(line []byte) (n int, err error) {
+	if f.torn {
+		_, err = io.WriteString(f.file, "\n")
+	}
+	if err == nil {
+		n, err = f.file.Write(line)
+		f.torn = n > 0 && n < len(line)
+	}
 	if err != nil {
 		f.quietly.Do(func() { f.log.Error("the audit log is losing lines", "error", err) })
 	}

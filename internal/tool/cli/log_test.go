@@ -35,10 +35,37 @@ func TestAnAuditLogThatCannotBeWrittenIsReportedOnce(t *testing.T) {
 	var said strings.Builder
 	_, broken := io.Pipe()
 	_ = broken.Close()
-	audit := newLogger(&auditFile{broken, newLogger(&said, false), rate.Sometimes{Interval: time.Hour}}, true)
+	audit := newLogger(&auditFile{file: broken, log: newLogger(&said, false), quietly: rate.Sometimes{Interval: time.Hour}}, true)
 	audit.Info("one")
 	audit.Info("two")
 	if strings.Count(said.String(), "losing lines") != 1 || !strings.Contains(said.String(), "closed pipe") {
 		t.Errorf("the server's log has %q", said.String())
+	}
+}
+
+type smallDisk struct {
+	text []byte
+	size int
+}
+
+func (d *smallDisk) Write(b []byte) (int, error) {
+	n := min(len(b), d.size-len(d.text))
+	if d.text = append(d.text, b[:n]...); n < len(b) {
+		return n, io.ErrShortWrite
+	}
+	return n, nil
+}
+
+func TestAnAuditLineThatAFullDiskCutDoesNotSpoilTheNext(t *testing.T) {
+	disk := &smallDisk{size: 2}
+	file := &auditFile{file: disk, log: newLogger(io.Discard, false)}
+	for i, line := range []string{"one\n", "two\n", "three\n", "four\n"} {
+		if i == 2 {
+			disk.size = 100
+		}
+		_, _ = io.WriteString(file, line)
+	}
+	if string(disk.text) != "on\nthree\nfour\n" {
+		t.Errorf("the file has %q", disk.text)
 	}
 }
