@@ -32,6 +32,8 @@ signed evidence. A broker's word never counts against another by itself.`,
 			if err != nil {
 				return err
 			}
+			// Relays do not fail the check: they may be stopped at will, and only producers need reach them.
+			faults := len(status.Problems)
 			if status.Spare >= 0 { // only a quorum can list the relays
 				status.Problems = append(status.Problems, relayProblems(ctx, c)...)
 			}
@@ -48,14 +50,14 @@ signed evidence. A broker's word never counts against another by itself.`,
 				printHealth(t, status)
 			})
 			if check {
-				return cmp.Or(err, failIfAny(len(status.Problems)))
+				return cmp.Or(err, failIfAny(faults))
 			}
 			return err
 		}),
 	}
 	// It puts health into the exit code (gain not measured). It is off, since a report of problems is no
 	// failure of the command. Turn it on in probes and scripts. No journal entry covers it.
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem but a relay's")
 	return cmd
 }
 
