@@ -36,6 +36,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [many-producers](decisions/many-producers.md) | The budget of batches grows for a crowd |
 | [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
+| [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
 | **Consuming** | |
 | [lanes](decisions/lanes.md) | Execution assigns lanes, under a ceiling for each member |
 | [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
@@ -43,6 +44,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [kafka](decisions/kafka.md) | The gateway keeps no event or offset on disk |
 | [kafka-runs](decisions/kafka-runs.md) | Execution numbers Kafka's batches, and a gateway remembers nothing |
 | [kafka-callers](decisions/kafka-callers.md) | A fetch counts for its caller, records have no epoch, and the operator accepts each recovery |
+| [kafka-users-and-groups](decisions/kafka-users-and-groups.md) | An unknown group is the member's own, and each user has a profile |
 | [exactly-once](decisions/exactly-once.md) | A commit rides in the batch of its results |
 | [splits](decisions/splits.md) | A split's new lanes wait for their parents |
 | [cuts-and-poison](decisions/cuts-and-poison.md) | A grant stops at a group's end, or before an event that a vote rejected |
@@ -71,6 +73,8 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [upgrades](decisions/upgrades.md) | New rules take force by a vote, once every broker has them |
 | **Knowing that it works** | |
 | [monitoring](decisions/monitoring.md) | A broker's word counts only against itself |
+| [oversight](decisions/oversight.md) | Lag for each member, traces, and an audit log |
+| [containers](decisions/containers.md) | A voter's state has a volume of its own |
 | [simulator](decisions/simulator.md) | All code runs on loops, so that a seed replays exactly |
 | [lab](decisions/lab.md) | Two independent checkers judge real processes |
 | [lab-network](decisions/lab-network.md) | The lab plays sites and slow machines on one machine |

@@ -20,6 +20,8 @@ The fourth has 260, which is what 2 million events/s need: 112 stores, 56 relays
 
 The fifth has 395, since each worker gets a machine of one core, as in the main job. It also asks what a backlog adds at full load, what a lost site costs, and how 20,000 producers do with enough open files.
 
+The sixth has 379, with fewer producers' machines. It asks the first two questions again, of the last changes and three times in turn. I wrote this down only afterwards.
+
 Unless said, each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
 
 ## The first cluster: the pace was the latency
@@ -63,7 +65,7 @@ No option did better than its stolen time explains, so none was kept. The quiet 
 
 A store's machine was two thirds busy, though the store took one core of four. The tunnel took the rest, for 22,000 packets and 50,000 switches a second. So fewer packets is what would shorten both the cost and the tail here.
 
-Beside liars, the two members that a relay passed over waited 13 ms a block for its bundles. A standing order for such a stream, in place of a pull for each bundle, should end that. It is not built.
+Beside liars, the two members that a relay passed over waited 13 ms a block for its bundles. [Standing orders](standing-orders.md) later ended that.
 
 Across sites the p99 settled near 220, but the step from no load left a backlog that lasted 12 to 17 s.
 
@@ -107,3 +109,56 @@ Most of the gain over `d94c1eb` is in the first seven seconds. After those, its 
 At 2 million/s the seconds had 118 to 435 until the leader's host became crowded, four seconds before the end. It delivered 1,945,000/s, and the rest in the drain. [A crowded leader now resigns](placing-the-leader.md#a-crowded-machine-counts-as-far).
 
 The 20,000 producers were more than the voters' limit on open files. That was my mistake, but its cost was the product's. Each refused client called again five times a second, a refusal takes a whole handshake, and those took 70% of the voters' time. Blocks fell to four a second. A caller that is refused for want of room now backs off to 8 s.
+
+## The fifth cluster: the main job's own shape
+
+The build was `b72bcbf`.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 400,000/s for 20 s, and for 90 s | 37 / 58, 36 / 60 | 54, 54 | 28, 29 |
+| Four sites, for 35 s | 120 / 189 | 53 | 26 |
+| The leader's site is silent for 10 s of 38 | 152 / 3,932, and 0.7% were never acknowledged | 46 | 28 |
+| 20,000 producers | A median of 160. Some never began, and 64 lanes were lost | 78 | 26 |
+| A second group of 32 starts 6 s late | A median near 100. It was cut off before all records were saved, and so not judged | 72 | 29 |
+
+In the long run, the mean event spent 5.6 ms before it left its relay, 2.9 at a store, 9.8 waiting for a block, 5.1 in agreement, 1.8 until it was executed, and 4.4 on delivery. The rest is hops.
+
+Across sites, the step's backlog now lasted 3 s, and later seconds had 146 to 266. That is partly the quieter hosts.
+
+These machines refused to raise their limit of 20,000 open files, so that crowd cannot be judged on them while every producer calls every voter. With the longer back-off, voters kept 63 blocks a second beside the refused callers. I did not trace the lost lanes.
+
+The late group's workers had too few processors, and fell further behind. Its reads still took the stores' mean sync from 2.5 ms to 20, so a backlog adds far more than a quarter.
+
+With a site lost, bundles took 150 ms at brokers whose least delay dated from before. The two busiest members that were left passed for floods, and stayed 2 to 3 s behind. The least delay is now at least twice the round trip to the quorum that answers.
+
+## The sixth cluster
+
+The build was `8f6d909`, which has that rule, standing orders, and relays that shed producers.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 400,000/s | 42 / 122, 38 / 91, 42 / 109 | 56, 55, 56 | 32, 29, 31 |
+| `d94c1eb`, in turn | 56 / 152, 54 / 127, 54 / 102 | 74, 73, 71 | |
+| Two liars | 40 / 72, 57 / 101 | 56, 55 | 29, 35 |
+| The leader's site is silent for 12 s of 36 | 220 / 5,980, and 0.5% were never acknowledged | 45 | 23 |
+
+One member's events set the p99 of the first row, with 128 to 169, where most others had 54 to 101. One of its relays often had a queue on its links, but seldom for the second that makes it shed. So producers should choose among their relays by the time that results take.
+
+Beside liars, the mean wait for payloads was 1 ms, where it had been 6.
+
+While the site was lost, the seconds' p99 now fell from 2.7 s to 0.4 within seven seconds. Three pairs on one machine at 110,000/s showed no clear gain from that rule, and ended too soon after the silence to be judged. **The site's return is the open problem.** Its producers' backlog, which is 38% of 12 s of load, competes on equal terms, partly as guests of other members' relays. The others' events then waited up to 8 s.
+
+## Against the goals
+
+| Goal | Result |
+|---|---|
+| A p99 of 40 on quiet hosts | Missed: 58 at best, and no cluster was quiet |
+| A quarter of `d94c1eb`'s on crowded ones | Missed: from a half to about the same |
+| 32 cores of servers | Missed: 54 to 56, against 71 to 74 |
+| 100 beside liars | Met in one run of two |
+| 150 at four sites, and 200 with one lost | Missed |
+| 2 million/s, and 3,000 workers, at 100 | Missed: 1,004 and 156 |
+| 20,000 producers | Not judged |
+
+A last comparison with `d94c1eb` on one machine lost 4 to 19 cores in each run, and shows nothing.

@@ -85,7 +85,7 @@ The slow handoffs were [new owners that started on liars](choosing-sources.md#ha
 | The same with 60,000 | 42.9 / 69.1 | 12.9; 6.7 |
 | `8cffc05` again | 47.4 / 207 | 13.6; 6.5 |
 
-The median was 7 ms worse than on the first cluster, and I feared a regression. But the older build's agreement was just as slow here, so the machines were slower, and the newer build has the shorter tail. [Performance](../../docs/performance.md) has its long runs.
+The median was 7 ms worse than on the first cluster, and I feared a regression. But the older build's agreement was just as slow here, so the machines were slower, and the newer build has the shorter tail. Its long runs are [below](#figures-of-the-third-release).
 
 ## What is left
 
@@ -111,3 +111,61 @@ These had one machine of 8 cores for each member, picked as the faster 7 of 12 o
 | A group 2.1 million events behind | Caught up in 16.2 s, with acknowledgements' p99 at 476 |
 | Four sites at 50,000; 200,000; 300,000 events/s | 163 / 213; 213 / 305; 259 / 481 |
 | The first working version, `853549b`, at 200,000; 400,000 | 63 / 105; fell behind |
+
+## Figures of the third release
+
+### Every worker on its own machine
+
+These runs used 376 shared AMD EPYC virtual machines, whose speed changed between runs. Each of the seven members had a voter of 8 cores, six stores of 4 and two relays of 4. Producers shared ten machines of 4 cores, and each worker had one core. The lab corrects their clocks to within about 2 ms. The build was `ab363bc`. The third release's later changes to agreement, flow and delivery were [compared with it only on one machine](measurement.md#the-third-release-with-stores).
+
+```sh
+tallylab plan scenarios/clearing.toml --dir plan --set cluster.stores=6 --set setup=16s --set drain=4s \
+    --store-hosts 42 --relay-hosts 14 --producer-hosts 10 --watch-host --hosts ...   # then role and judge
+```
+
+For the liars, plan `scenarios/liars/two-liars.toml`. For the dead voters, add `--duration 60s --set 'faults=[{at="6s",do="kill",targets=["broker-5","broker-6"]}]'`. In every run, all events were delivered, every promise held, and no healthy worker lost a lane.
+
+| Run | p50 | p99 | Acknowledgements' p99 | Worst lane's p99 | Longest stall | Handoffs' p99 | Longest takeover |
+|---|---|---|---|---|---|---|---|
+| *Goal* | | *50, or 100 with faults* | *65 when healthy* | *100* | *100* | *100* | *1,000* |
+| Healthy, 3 minutes | 39.7 | **58.2** | **67.2** | 60 | 76 | 91 | 501 |
+| Healthy, 3 minutes | 39.0 | **58.9** | **70.4** | 61 | 59 | 83 | 483 |
+| Healthy, 3 minutes | 33.9 | 47.4 | 54.4 | 49 | **101** | 79 | 487 |
+| Two liars, 3 minutes | 42.2 | 74.9 | 69.1 | 91 | **261** | **118** | 497 |
+| Two liars, 3 minutes | 41.6 | 84.5 | 71.0 | **114** | **425** | **150** | 549 |
+| Two dead voters, 1 minute | 41.0 | 73.0 | 84.5 | 77 | **152** | **106** | 488 |
+
+#### Where the time goes
+
+These are the means of [the stages](../../docs/monitoring.md#where-the-time-goes) in the first run. Ordering is the largest part, because a height takes the leader 9.6 ms and an event waits for the height before its own. A voter used 2.3 to 2.8 cores, a store at most 1.4, and a relay about 1.
+
+| Stage | ms |
+|---|---|
+| Waiting in the producer and the relay | 4.9 |
+| Checking and syncing at a store | 2.5 |
+| Waiting for a block | 11.5 |
+| Agreement | 6.4 |
+| Execution, and waiting for payloads | 2.8 |
+| Gathering, delivery, and the slowest of three copies | 3.7 |
+| The rest, which is mostly network hops | 8.8 |
+
+### Other rates and shapes
+
+Each row is one run of 15 to 66 s on such machines, except that workers shared theirs. The clusters' speeds differ by up to twice. They came before the third release's changes against these misses, which were measured only in simulation. The last column gives the scenario under `scenarios/`, or the flags, to use in the command above. The rows with ten or more stores also had `--set cluster.relays=56`.
+
+| Shape | Goal | Result | Scenario or flags |
+|---|---|---|---|
+| 1,000,000 events/s, 16 stores | p99 100 | p50 60, p99 99.8 | `--rate 1e6 --set cluster.stores=16` |
+| The same with 10 stores | | **Fell behind** at 750,000/s, and workers lost 18 lanes | `--rate 1e6 --set cluster.stores=10` |
+| 1,500,000 events/s, 16 stores | | p50 197, p99 1,823 | `--rate 1.5e6 --set cluster.stores=16` |
+| 2,000,000 events/s, 16 stores | Holds | **Fell behind** at 1,120,000/s | `--rate 2e6 --set cluster.stores=16` |
+| A burst of 1,400,000 events/s | No lane is lost | 750,000/s were carried, and workers **lost 11 lanes** | `--set overload=true --set 'load.bursts=[{at="5s",for="12s",factor=3.5}]'` |
+| 5,000 producers, short of processors | p99 100 | p50 86, p99 **241** | `width/many-producers.toml` |
+| 3,000 workers on 4,096 lanes | p99 100 | p50 108, p99 **223** | `width/many-workers.toml` |
+| A group 2.3 million events behind | Catches up in 5 s | **15.1 s** | `width/lagging-group.toml` |
+| Four sites, 20 to 65 ms apart | p50 130, p99 200 | p50 **142**, p99 172 | None; delay the links yourself |
+| One store is killed, and one frozen | Stalls under 500 | 48 | `faults/store-at-full-load.toml` |
+| The leader loses power, beside two liars | Normal within 3 s | 2 s | `outside-faults.toml` |
+| All servers lose power for 4 s, beside two liars | | No event was lost, but **deliveries stayed 6 to 14 s late** and workers **lost 103 lanes** | `outside-faults.toml` |
+
+The run with 10 stores and the burst each lack one host's record, so their promises could not be judged.
