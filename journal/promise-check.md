@@ -1,41 +1,45 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 155 promises](promises.md) on real processes. In its last runs 15 held, 87 held in the part that a check judges, none broke, and 53 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 165 promises](promises.md) on real processes. In its last runs 15 held, 103 held in the part that a check judges, none broke, and 47 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
 
-A model that did not write the code ran `JOBS=5 .ci/promises` once at 6d6f4d5b, with its default seeds and rates. All 18 runs held, in 408 s on 32 cores. The load average was 440 to 590 whenever it was read.
+A model that did not write the code ran `JOBS=5 .ci/promises` once at c4d6bea6, with its default seeds and rates. All 22 runs held, in 428 s on 32 cores. CI shared those for the first six minutes, and the load average was 69 to 318 whenever it was read.
 
 | Run | Seed | Seconds | Result | Had nothing to judge |
 |---|---|---|---|---|
-| `keys` | 1 | 74 | held |  |
-| `upgrade` | 2 | 36 | held | `no-quorum-no-write` |
-| `recovery` | 3 | 50 | held |  |
-| `kafka` | 4 | 70 | held | `only-liars-accused` |
-| `outages` | 5 | 161 | held |  |
-| `readers` | 6 | 95 | held |  |
-| `commands` | 7 | 117 | held | `only-liars-accused` |
-| `kcat` | 8 | 145 | held | `catch-up-first` |
-| `voters` | 9 | 123 | held | `only-liars-accused` |
-| `split` | 10 | 77 | held |  |
-| `loss` | 11 | 97 | held | `only-liars-accused` |
-| `retention` | 12 | 138 | held | `only-liars-accused` |
-| `full-disks` | 13 | 76 | held |  |
-| `stores` | 14 | 86 | held |  |
-| `no-stores` | 15 | 75 | held |  |
-| `siblings` | 16 | 87 | held | `catch-up-first` |
-| `backups` | 17 | 131 | held |  |
-| `results` | 18 | 93 | held |  |
+| `keys` | 1 | 95 | held |  |
+| `upgrade` | 2 | 51 | held | `no-quorum-no-write`, `only-liars-accused` |
+| `recovery` | 3 | 62 | held | `only-liars-accused` |
+| `kafka` | 4 | 89 | held | `only-liars-accused` |
+| `outages` | 5 | 139 | held | `only-liars-accused` |
+| `readers` | 6 | 125 | held | `only-liars-accused` |
+| `commands` | 7 | 111 | held |  |
+| `kcat` | 8 | 127 | held | `catch-up-first` |
+| `voters` | 9 | 99 | held |  |
+| `split` | 10 | 38 | held |  |
+| `loss` | 11 | 67 | held | `only-liars-accused` |
+| `retention` | 12 | 59 | held | `only-liars-accused` |
+| `full-disks` | 13 | 32 | held |  |
+| `stores` | 14 | 61 | held |  |
+| `no-stores` | 15 | 64 | held |  |
+| `siblings` | 16 | 93 | held | `catch-up-first` |
+| `backups` | 17 | 85 | held | `only-liars-accused` |
+| `results` | 18 | 81 | held | `only-liars-accused` |
+| `closing` | 19 | 78 | held | `only-liars-accused` |
+| `archives` | 20 | 89 | held | `only-liars-accused` |
+| `sites` | 21 | 114 | held | `only-liars-accused` |
+| `far-voters` | 22 | 98 | held |  |
 
-These rows were not exercised: P11, P19, P33, P38, P40, P42, P43, P44, P45, P56, P58, P82, P84, P86, P87, P91, P93, P101, P102, P103, P104, P105, P111, P114, P117, P118, P119, P120, P121, P122, P124, P128, P130, P131, P132, P133, P134, P135, P141, P142, P150, P151, P152, P154, P155, P157, P158, P159, P160, P161, P162, P164 and P165. So the audit says nothing of participants, dictionaries, cuts, rejections by vote, slow workers, renewed proofs or deleted topics. [The table](#each-promise) gives each reason. Its rows up to P122 were carried over, since their checks all held again.
+These rows were not exercised: P11, P19, P33, P38, P40, P42, P43, P44, P45, P56, P58, P82, P84, P86, P87, P91, P93, P101, P102, P103, P104, P105, P111, P114, P117, P118, P119, P120, P121, P122, P124, P130, P135, P141, P142, P151, P152, P154, P155, P157, P159, P160, P162, P164, P173, P174 and P175. So the audit says nothing of overload, mixed releases, hostile participants, failing buckets or private topics in archives. [The table](#each-promise) gives each reason. Rows that the four new runs do not bear on were carried over, since their checks all held again.
 
-The same model read twelve late changes that only their authors had seen, and found none unsafe: 0993540a, fa81311c, 7230c87a, 1057dcf9, 92a3e904, 29a0bede, cf74d22e, b050dea1, aff9e895, 0247deb1, 1b7eb908 and d008727f.
+Two checks [allow more](bugs/testing/audit-had-one-site.md) than at 6d6f4d5b. `fewest-moves` judges nothing for up to 90 s after a worker that was made deaf sheds lanes. In runs across sites, `proofs-hold` lets an event be dated a second before its send.
 
 ## Earlier runs
 
-They were made by a model that did not write the code. All but the last ran at most two at a time on 9 cores, at the default 1,000 events a second (9,000 for `full-disks`). CI and other tests shared those cores, and the machine's load average was 85 to 460.
+They were made by a model that did not write the code. All but the last two ran at most two at a time on 9 cores, at the default 1,000 events a second (9,000 for `full-disks`). CI and other tests shared those cores, and the machine's load average was 85 to 460.
 
 | Commit | Command | Result |
 |---|---|---|
@@ -44,6 +48,7 @@ They were made by a model that did not write the code. All but the last ran at m
 | 8d364da1 | `SEED=100 .ci/promises recovery loss backups`, 236 s | All held |
 | 34483675 | `JOBS=2 SEED=200 .ci/promises recovery loss stores backups`, 216 s | All held |
 | 6853ffb4 | `JOBS=5 .ci/promises`, 256 s | All 15 held |
+| 6d6f4d5b | `JOBS=5 .ci/promises`, 408 s on 32 cores at a load average of 440 to 590 | All 18 held |
 
 `readers` waited in vain to delete a group whose worker it had left running, which `group delete` now refuses without `--force`. No other run was repeated with its seed until 6853ffb4. The later ones followed changes to recovery and storage.
 
@@ -52,6 +57,8 @@ The 15 runs of 710f136d add up to 1,675 s, so four at a time should take about s
 Three checks had nothing to judge in some runs of 710f136d, and held in the others that have them: `only-liars-accused` in `kafka`, `commands`, `kcat`, `loss`, `full-disks` and `stores`, `catch-up-first` in `kcat` and `loss`, and `no-quorum-no-write` in `upgrade` and `siblings`.
 
 At 6853ffb4 the whole script ran once, five at a time on 32 cores, with its default seeds and rates. `keys`, `upgrade`, `recovery`, `kafka`, `outages`, `readers`, `commands`, `kcat`, `loss`, `retention`, `full-disks`, `stores`, `no-stores`, `siblings` and `backups` all held, with no breach. Three checks had nothing to judge in some runs: `only-liars-accused` in `kafka`, `commands`, `loss`, `full-disks`, `stores` and `siblings`, `catch-up-first` in `kcat` and `loss`, and `no-quorum-no-write` in `upgrade`.
+
+The model that ran it at 6d6f4d5b also read twelve late changes that only their authors had seen, and found none unsafe: 0993540a, fa81311c, 7230c87a, 1057dcf9, 92a3e904, 29a0bede, cf74d22e, b050dea1, aff9e895, 0247deb1, 1b7eb908 and d008727f.
 
 At fefa3e6 the `kafka` run, with the same seed, broke `stored-once-in-order` and `refused-is-final`, and so P4, P5, P7, P13 and P99. At the third kill of the gateway, franz-go failed all 2,401 records that it had been given, and its next record was the first to be stored. `acknowledged-is-stored` held. [That bug](bugs/kafka/franz-first-read.md) is fixed. It depended on timing, so its tests are better evidence than a run that holds.
 
@@ -178,7 +185,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P33 | not exercised | | | There is no database |
 | P34 | held in part | `clients-go-on`, `clients-come-back`, `remade-group-is-another` | all, `outages`, `recovery` | Not `LeaveTimeout` |
 | P35 | held in part | `lanes-keep-flowing` | `outages` | One worker's lanes wait under 2.5 s while the lanes of three others move |
-| P36 | held in part | `fewest-moves` | all | Single steps, with twice as many allowed after a stall |
+| P36 | held in part | `fewest-moves` | all | Single steps, with twice as many allowed after a stall. Nothing for up to 90 s after a deaf worker sheds lanes |
 | P37 | held | `clean-handoff` | all |  |
 | P38 | not exercised | | | Four workers and 16 lanes |
 | P39 | held in part | `silent-owners-lose-lanes` | `outages` | Only that frozen workers' lanes have moved after 15 s |
@@ -218,7 +225,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P73 | held in part | `topics-kept-apart`, `sends-span-topics` | `retention`, `commands` | The stuck group holds one event, and fills no disk |
 | P74 | held in part | `topics-kept-apart` | `retention` | By the topic's count of kept bytes, and not the folders' sizes |
 | P75 | held in part | `clocks-remove-nothing` | `kafka` | Events, but not deadlines |
-| P76 | held in part | `proofs-hold` | all, `kafka` | Dates. TLS has the true time throughout |
+| P76 | held in part | `proofs-hold` | all, `kafka` | Dates, which may be a second early across sites. TLS has the true time throughout |
 | P77 | held in part | `only-readers-read`, `readers-skip-nothing` | `keys`, `readers` | Only a topic's list of readers |
 | P78 | held in part | `revoked-is-shut-out` | `upgrade` | The thief does not try to keep the revocation out |
 | P79 | held in part | `readers-skip-nothing` | `readers` | Only that a banned member's producer is refused, and its broker goes on |
@@ -234,7 +241,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P89 | held in part | `proofs-hold`, `rejections-stay-proved`, `only-liars-accused` | all | Proofs with a flipped bit or without their rejection |
 | P90 | held in part | `only-liars-accused` | all | That evidence holds, but not that every caught lie leaves some |
 | P91 | not exercised | | | Only the problem `recovery` is looked for, under P66 |
-| P92 | held in part | `upgrade-carries-over` | `upgrade` | One build, from the fourth rules to the fifth |
+| P92 | held in part | `upgrade-carries-over` | `upgrade`, `sites` | One build, from the fourth rules to the fifth |
 | P93 | not exercised | | | One build only |
 | P94 | held in part | `commands-keep-lines-whole` | `commands` | Exit code 0, order and acknowledgements. Not 3 and 4 |
 | P95 | held in part | `commands-keep-lines-whole` | `commands` | Each line once across kills. Not other input, or JSON |
@@ -270,34 +277,44 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P125 | held in part | `paused-lanes-stand` | `split` | Not who may ask |
 | P126 | held in part | `results-come-once` | `results` | Honest workers only |
 | P127 | held in part | `results-come-once` | `results` | That every event there is a result. Nobody tries to add another, and none is too large |
-| P128 | not exercised | | | No worker is slow on purpose |
+| P128 | held in part | `slow-workers-shed` | `closing` | One slow handler among one member's workers. Not the lanes' return |
 | P129 | held in part | `outages-cost-no-lane` | `outages` | Only after an outage |
 | P130 | not exercised | | | No bound is judged |
-| P131 | not exercised | | | No cut |
-| P132 | not exercised | | | No `group wait`, and no group with an end |
-| P133 | not exercised | | | No rejection by vote |
-| P134 | not exercised | | | No dictionary |
-| P135 | not exercised | | | No dictionary |
-| P140 | held in part | Every ordinary check | `voters` | From seven voters to ten and back. No founder leaves |
+| P131 | held in part | `own-groups-stop` | `closing` | One cut, asked for by two members. No split |
+| P132 | held in part | `own-groups-stop` | `closing` | A group with `--until`, but not `group wait` or a read |
+| P133 | held in part | `only-the-barred-is-passed` | `closing` | One event, and no pause |
+| P134 | held in part | `participants-are-named` | `closing` | Readers, workers and a proof. No Kafka client, split, recovery or damaged value |
+| P135 | not exercised | | | No private topic has a dictionary, and no value unpacks too far |
+| P140 | held in part | Every ordinary check | `voters`, `far-voters` | From seven voters to ten and back. No founder leaves |
 | P141 | not exercised | | | Moves and waits at a change are not judged |
 | P142 | not exercised | | | No unsafe change is tried, and a candidate's history is not judged |
 | P143 | held in part | `leavers-are-shut-out` | `voters` | Only that a leaver's certificate opens nothing |
-| P150 | not exercised | | | No worker is slow on purpose |
+| P150 | held in part | `slow-workers-shed` | `closing` | That events are on time after 15 s, and not after 2 s |
 | P151 | not exercised | | | No choice of relay or store is judged |
-| P152 | not exercised | | | No distant leader |
+| P152 | not exercised | | | No choice of leader is judged |
 | P153 | held in part | `progress`, `clients-go-on` | `voters` | The voters of the clients' first file all stay |
 | P154 | not exercised | | | No change is cancelled |
 | P155 | not exercised | | | No check judges a leaver's broker |
 | P156 | held in part | `leavers-are-shut-out` | `voters` | One expulsion, and only that its certificate opens nothing |
-| P157 | not exercised | | | No participant |
-| P158 | not exercised | | | No participant |
-| P159 | not exercised | | | No participant |
-| P160 | not exercised | | | No participant |
-| P161 | not exercised | | | No proof is renewed |
+| P157 | not exercised | | | No hostile participant |
+| P158 | held in part | `participants-are-named`, `leavers-are-shut-out` | `closing` | One participant |
+| P159 | not exercised | | | No flood by participants |
+| P160 | not exercised | | | No participant passes its allowance |
+| P161 | held in part | `participants-are-named` | `closing` | A renewal after the topic's deletion. No false or lapsed proof |
 | P162 | not exercised | | | The scrub's pace is not judged |
 | P163 | held in part | `acknowledged-is-stored` | all | That refills end, but not their pace |
 | P164 | not exercised | | | No rate of reading is judged |
-| P165 | not exercised | | | No topic is deleted |
+| P165 | held in part | `participants-are-named` | `closing` | Only that a deleted topic takes no append |
+| P166 | held in part | `own-groups-stop` | `closing` | Only that it holds back no retention, and then stops |
+| P167 | held in part | `archives-are-whole` | `archives` | Two archives in folders. The recovery gives up nothing |
+| P168 | held in part | `archives-are-whole` | `archives` | The age, but not the size or a deleted topic |
+| P169 | held in part | `archives-are-whole` | `archives` | Whole reads of sound folders. No search |
+| P170 | held in part | `archives-are-whole` | `archives` | Only that a sound archive passes. A known issue breaks this row |
+| P171 | held in part | `archives-are-whole` | `archives` | Not the renewal |
+| P172 | held in part | `archives-are-whole` | `archives` | A reader, but no group or Kafka client |
+| P173 | not exercised | | | No bucket fails |
+| P174 | not exercised | | | The archived topic is not private |
+| P175 | not exercised | | | No archive is copied |
 
 ## What the check found
 
@@ -317,7 +334,7 @@ Each was judged again against the wording of its row. None of the three rows was
   - Until the vote for rules 4, freezing a store at each of five members at once still pauses lanes for 1.5 s. That is beyond the row's one store, and no marked test shows it.
 - **P70: the excuse stays, but is narrower.** The row says "anything that was lost", and its source, the comment on `ErrHistoryLost`, says blocks, as it did at 4f05465. So a reader that was told of a lost block may stop, though its topic lost no event. But the check excused every reader that ended after such a recovery, even one that began later and saw nothing. It now excuses only a process that had read before the recovery ended, which `TestOnlyAReaderThatRanBeforeALossMayBeToldOfIt` shows. Seed 8 of `--with loss --duration 20s --rate 500` held with it, and its one excused reader had seen block 202 where the cluster went on from 189. The check does not require such a reader to stop.
 
-## The edits since d94c1eb loosened no check
+## The edits from d94c1eb to 6d6f4d5b loosened no check
 
 A model that did not make them read them all.
 
