@@ -29,6 +29,7 @@ type arena struct {
 	members      []*client.Client
 	hostile      wire.Seat
 	sessions     []*modelled
+	writer       *client.Client
 	producer     *producer.Producer
 	rates        []int // events a step, by lane
 	info         *wire.GroupInfo
@@ -59,8 +60,10 @@ func (r *run) newArena(lanes int) *arena {
 		c.Topics = append(c.Topics, &wire.Topic{Id: uint32(a.topic), Name: arenaName, Lanes: uint32(lanes), Writers: all, Readers: all})
 		a.addGroup(c, a.topic)
 	})
-	a.await("opening a producer", a.members[0], func(done func(error)) {
-		producer.Open(producer.Config{Client: a.members[0]}, calmLimit, func(p *producer.Producer, err error) {
+	// The checks rely on a steady load, and a liar's relay may slow its own member's producers at will.
+	a.writer = a.members[slices.IndexFunc(r.plan.characters, func(c character) bool { return c != lying })]
+	a.await("opening a producer", a.writer, func(done func(error)) {
+		producer.Open(producer.Config{Client: a.writer}, calmLimit, func(p *producer.Producer, err error) {
 			a.producer = p
 			done(err)
 		})
@@ -159,7 +162,7 @@ func (a *arena) step() {
 		events = append(events, slices.Repeat([]lane.Fields{{Lane: lane.ID{Topic: a.topic, Number: uint32(number)}}}, rate)...)
 	}
 	if len(events) > 0 && a.producer != nil {
-		a.members[0].Loop.Post(func() { _, _, _ = a.producer.Add(nil, events) })
+		a.writer.Loop.Post(func() { _, _, _ = a.producer.Add(nil, events) })
 	}
 	for _, s := range a.sessions {
 		a.act(s)
