@@ -161,4 +161,4 @@ While the site was lost, the seconds' p99 now fell from 2.7 s to 0.4 within seve
 | 2 million/s, and 3,000 workers, at 100 | Missed: 1,004 and 156 |
 | 20,000 producers | Not judged |
 
-A last comparison with `d94c1eb` on one machine lost 4 to 19 cores in each run, and shows nothing.
+One comparison with `d94c1eb` on one machine lost 4 to 19 cores in each run, and shows nothing. It was repeated on a quiet machine, and the manual has those figures. At 100,000 events/s, the first working version, `853549b`, had a p99 of 3,072 and 2,703 ms and did not finish a third run, while this build had 99, 105 and 95.
