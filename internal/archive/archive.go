@@ -1,11 +1,3 @@
-// Package archive keeps topics' history in a bucket, and reads and proves it with no cluster.
-//
-// A step is one topic's extract of one chapter, compressed lane by lane. Tiles hold the tree over the steps'
-// seals, and indexes say which steps and lanes have a key. The head ties them to one seal that f+1 present voters
-// have attested, and no byte from a bucket is used before it leads there. docs/storage.md has the formats.
-//
-// Every object but the head is named by a hash of what it holds. So writing one twice is harmless, and
-// a recovery, which uses steps' numbers again, overwrites nothing that it gave up.
 package archive
 
 import (

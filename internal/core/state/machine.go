@@ -1,10 +1,3 @@
-// Package state executes decided blocks: it appends batches to lanes, answers requests,
-// and yields one Merkle root a block. It is a pure core, so brokers that execute the
-// same blocks get the same roots and the same snapshots.
-//
-// The caller passes each decided block to Execute once and in order, with the bundles
-// that it orders, whose signatures the caller has checked. After an outcome that is a
-// checkpoint, it calls Snapshot before the next Execute. A Machine belongs to one loop.
 package state
 
 import (

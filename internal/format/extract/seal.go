@@ -1,12 +1,3 @@
-// Package extract hashes what each topic gets between two checkpoints. A broker can then
-// keep a topic's part of a chapter, its extract, when the rest expires, and another can
-// check a copy. Each seal names the topic's previous one, and every chapter has them all.
-//
-// From the fifth rules a seal's batches and records are trees, and it has the root of a tree over its
-// topic's earlier seals. So the newest seal proves any event of the topic's history with a few paths.
-//
-// Execution and the builder of an extract both call AddBatch and AddRecord, each in
-// order. No payload is hashed, since a batch's hash already covers its events.
 package extract
 
 import (

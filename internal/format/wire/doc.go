@@ -3,6 +3,14 @@
 // as bytes inside their envelopes. Whatever else is hashed goes through Encode.
 //
 // Times are Unix nanoseconds and durations are nanoseconds.
+//
+// # Blocks and votes
+//
+// A block or vote is valid only in its one encoding. Before the fifth rules, a block's hash is that of its
+// bytes, and from then on that of its BlockHeader. The first block's parent is the cluster's fingerprint.
+//
+// Each later era begins with a block that holds only its height and an Opening, whose hash is the block's and
+// the era's id. The vote log keeps it, and each block that it carries, with that opening in place of votes.
 package wire
 
 //go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --go_out=. --go_opt=paths=source_relative *.proto"

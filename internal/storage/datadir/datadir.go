@@ -1,7 +1,3 @@
-// Package datadir keeps a broker's votes, bundles, history and checkpoints in one
-// folder, and the bundles of each of its stores in another. Its calls are safe for
-// concurrent use and, unless they say otherwise, block: make them off any loop. It starts
-// no goroutine, so the caller must call Tend and Extract every TendPeriod.
 package datadir
 
 import (
