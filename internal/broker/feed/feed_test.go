@@ -27,7 +27,7 @@ func TestALoneConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) {
 
 func TestTurnsSpreadEvenlyOverBlocksAndAfterEach(t *testing.T) {
 	const workers = 600
-	turns := turnsFor(workers, 12*ms, 0)
+	turns := audience{busy: workers, blockGap: 12 * ms}.turnsFor(0)
 	served := map[uint64]int{}
 	for height := range turns.every {
 		perMillisecond := make([]int, turns.spread/ms)
@@ -374,7 +374,7 @@ func TestEveryBlockIsSentUnlessThatTakesTooManyFrames(t *testing.T) {
 		{1200, 40 * ms, turns{5, 12 * ms, 200 * ms}},
 		{10_000, 10 * ms, turns{20, 10 * ms, 200 * ms}},
 	} {
-		if got := turnsFor(c.busy, c.blockGap, 0); got != c.want {
+		if got := (audience{busy: c.busy, blockGap: c.blockGap}).turnsFor(0); got != c.want {
 			t.Errorf("%d consumers and blocks %v apart get %+v, want %+v", c.busy, c.blockGap, got, c.want)
 		}
 	}
@@ -392,7 +392,7 @@ func TestAPauseThatAConsumerAsksForIsGrantedInWholeBlocksAndWithinBounds(t *test
 		{120, 14 * ms, -time.Hour, turns{1, 6 * ms, 14 * ms}},
 		{4, 5 * ms, 128 * ms, turns{1, 0, 4 * tickPerConsumer}},
 	} {
-		if got := turnsFor(c.busy, c.blockGap, c.pause); got != c.want {
+		if got := (audience{busy: c.busy, blockGap: c.blockGap}).turnsFor(c.pause); got != c.want {
 			t.Errorf("%+v gets %+v", c, got)
 		}
 	}

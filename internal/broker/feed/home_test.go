@@ -102,3 +102,11 @@ func firstLanes(count uint32) (lanes []uint32) {
 	}
 	return lanes
 }
+
+func TestAHomeSkipsTurnsOnlyForWantOfTime(t *testing.T) {
+	for gap, every := range map[time.Duration]uint64{24 * ms: 1, 10 * ms: 2} {
+		if got := (audience{300, gap, true}).turnsFor(0); got.every != every || got.spread != 0 {
+			t.Errorf("blocks %v apart give %+v", gap, got)
+		}
+	}
+}

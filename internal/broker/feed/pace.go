@@ -19,11 +19,10 @@ const (
 // pace spreads deliveries in time.
 type pace struct {
 	turns
-	busy int // consumers
+	audience
 
-	window   int64 // the number of the latest block's gapWindow
-	blocks   int   // in that window
-	blockGap time.Duration
+	window int64 // the number of the latest block's gapWindow
+	blocks int   // in that window
 
 	appended, sent traffic
 	live, catchUp  traffic // what allowances covered of sent: new events, and old ones
@@ -48,7 +47,7 @@ func (c *consumer) turns() turns {
 	if c.pause <= 0 {
 		return p.turns
 	}
-	return turnsFor(p.busy, p.blockGap, c.pause)
+	return p.turnsFor(c.pause)
 }
 
 // count takes a block's time. That is the same at every broker, so all find the same gap.
@@ -56,7 +55,7 @@ func (p *pace) count(blockTime int64) {
 	if window := blockTime / int64(gapWindow); window != p.window {
 		p.blockGap = gapWindow / time.Duration(max(p.blocks, 1))
 		p.window, p.blocks = window, 0
-		p.turns = turnsFor(p.busy, p.blockGap, 0)
+		p.turns = p.turnsFor(0)
 	}
 	p.blocks++
 }
@@ -73,7 +72,7 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 		}
 	}
 	p.busy = owners + min(others, maxOthers)
-	p.turns = turnsFor(p.busy, p.blockGap, 0)
+	p.turns = p.turnsFor(0)
 	p.appended.measure()
 	p.sent.measure()
 	p.live.measure()
@@ -108,16 +107,25 @@ type turns struct {
 	tick   time.Duration // how far apart sources may send an event, through no fault of theirs
 }
 
-// turnsFor is the pacing rule for a consumer that wants a pause between frames, among so many that are receiving.
-func turnsFor(busy int, blockGap, pause time.Duration) turns {
-	n, gap := time.Duration(max(busy, 1)), max(blockGap, minWait)
-	round := min(n*min(max(gap/framesPerBlock, minMeanSpacing), maxMeanSpacing), delivery.MaxTick)
-	every := (round + gap - 1) / gap
+// audience is what turns follow.
+type audience struct {
+	busy     int // consumers that are receiving
+	blockGap time.Duration
+	atHome   bool // where no vote waits behind a burst
+}
+
+// turnsFor is the pacing rule for a consumer that wants a pause between frames.
+func (a audience) turnsFor(pause time.Duration) turns {
+	n, gap, mean := time.Duration(max(a.busy, 1)), max(a.blockGap, minWait), minMeanSpacing
+	if !a.atHome {
+		mean = min(max(gap/framesPerBlock, mean), maxMeanSpacing)
+	}
+	every := (min(n*mean, delivery.MaxTick) + gap - 1) / gap
 	t := turns{
 		every: uint64(every), spread: min(n*spacing/every, gap),
 		tick: min(max(min(every*gap, n*tickPerConsumer), minWait), delivery.MaxTick),
 	}
-	if t.spread < gap/burstParts {
+	if a.atHome || t.spread < gap/burstParts {
 		t.spread = 0
 	}
 	if rarer := min(pause, n*pausePerConsumer, delivery.MaxTick) / gap; rarer > every {
@@ -126,10 +134,12 @@ func turnsFor(busy int, blockGap, pause time.Duration) turns {
 	return t
 }
 
+func (t turns) falls(number, height uint64) bool { return (number+height)%t.every == 0 }
+
 // until returns the wait for a consumer's turn, and whether this block has it. If not, the
 // wait is a last resort, for when no more blocks come.
 func (t turns) until(number, height uint64) (wait time.Duration, now bool) {
-	if (number+height)%t.every != 0 {
+	if !t.falls(number, height) {
 		return 2 * t.tick, false
 	}
 	return spreadOver(t.spread, number/t.every), true

@@ -23,6 +23,7 @@ func TestSchedule(t *testing.T) {
 		"a hundred workers":    {conditions{0, 2 * ms, ms, 2 * ms, 2, 100}, schedule{17 * ms, 5 * ms / 2, 20 * ms, 0}},
 		"and five stores":      {conditions{0, 2 * ms, ms, 2 * ms, 5, 100}, schedule{2 * ms, 5 * ms / 2, 5 * ms, 0}},
 		"thousands of workers": {conditions{0, 2 * ms, ms, 2 * ms, 0, 3000}, schedule{29 * ms, 5 * ms, 32 * ms, 0}},
+		"and six stores":       {conditions{0, 2 * ms, ms, 2 * ms, 6, 3000}, schedule{66 * ms / 10, 5 * ms / 2, 96 * ms / 10, 0}},
 		"strict followers":     {conditions{ms, ms, ms, 4 * ms, 0, 0}, schedule{12 * ms, 5 * ms, 14 * ms, 0}},
 	} {
 		if got := c.schedule(); got != c.want {
