@@ -31,10 +31,15 @@ type ToProducer struct {
 	Earlier [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	Grant   int64    `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
 	// Only a relay of the producer's own member is believed about this.
-	Wait          int64  `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                         // it waits for the brokers' credit, and will speak again this soon
-	Beat          int64  `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                         // the time between the small batches of a producer that does not wait for results
-	NextBeat      int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"` // how soon one is due, or 0 if that does not matter
-	Slowness      uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                 // of the relay itself, as a stall.Slowness
+	Wait     int64  `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`                         // it waits for the brokers' credit, and will speak again this soon
+	Beat     int64  `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`                         // the time between the small batches of a producer that does not wait for results
+	NextBeat int64  `protobuf:"varint,7,opt,name=next_beat,json=nextBeat,proto3" json:"next_beat,omitempty"` // how soon one is due, or 0 if that does not matter
+	Slowness uint32 `protobuf:"varint,8,opt,name=slowness,proto3" json:"slowness,omitempty"`                 // of the relay itself, as a stall.Slowness
+	// Only a standalone relay of the producer's own member is believed about the rest.
+	MoveTo        *StreamInfo `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"` // another such relay, which the producer should use
+	Era           uint64      `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"`                   // the serial of the relay's
+	Version       uint64      `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`           // of its configuration. It speaks whenever that changes
+	Turn          int64       `protobuf:"varint,12,opt,name=turn,proto3" json:"turn,omitempty"`                 // how long to wait before asking the brokers for it, so that a crowd asks by degrees
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +130,111 @@ func (x *ToProducer) GetSlowness() uint32 {
 	return 0
 }
 
+func (x *ToProducer) GetMoveTo() *StreamInfo {
+	if x != nil {
+		return x.MoveTo
+	}
+	return nil
+}
+
+func (x *ToProducer) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ToProducer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ToProducer) GetTurn() int64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+// RelayReport is what a standalone relay tells its member's others of the time since its last report.
+type RelayReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trip          int64                  `protobuf:"varint,1,opt,name=trip,proto3" json:"trip,omitempty"`           // the longest from sending a bundle to its result, or 0 if there was none
+	Stall         int64                  `protobuf:"varint,2,opt,name=stall,proto3" json:"stall,omitempty"`         // the most that one of its timers was late
+	Behind        bool                   `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`       // it had more than it could send
+	Producers     uint32                 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"` // of the member's own, that are sending
+	Resting       bool                   `protobuf:"varint,5,opt,name=resting,proto3" json:"resting,omitempty"`     // it has lately sent producers away for being slow
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayReport) Reset() {
+	*x = RelayReport{}
+	mi := &file_append_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayReport) ProtoMessage() {}
+
+func (x *RelayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_append_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
+func (*RelayReport) Descriptor() ([]byte, []int) {
+	return file_append_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayReport) GetTrip() int64 {
+	if x != nil {
+		return x.Trip
+	}
+	return 0
+}
+
+func (x *RelayReport) GetStall() int64 {
+	if x != nil {
+		return x.Stall
+	}
+	return 0
+}
+
+func (x *RelayReport) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
+func (x *RelayReport) GetProducers() uint32 {
+	if x != nil {
+		return x.Producers
+	}
+	return 0
+}
+
+func (x *RelayReport) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
+}
+
 // RelayQuery names the relay that a producer uses. It is not ordered. A broker answers at once
 // if none of that relay's bundles wait there, and otherwise when it next executes a block.
 type RelayQuery struct {
@@ -138,7 +248,7 @@ type RelayQuery struct {
 
 func (x *RelayQuery) Reset() {
 	*x = RelayQuery{}
-	mi := &file_append_proto_msgTypes[1]
+	mi := &file_append_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +260,7 @@ func (x *RelayQuery) String() string {
 func (*RelayQuery) ProtoMessage() {}
 
 func (x *RelayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[1]
+	mi := &file_append_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +273,7 @@ func (x *RelayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayQuery.ProtoReflect.Descriptor instead.
 func (*RelayQuery) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{1}
+	return file_append_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayQuery) GetNumber() uint64 {
@@ -199,7 +309,7 @@ type RelayNews struct {
 
 func (x *RelayNews) Reset() {
 	*x = RelayNews{}
-	mi := &file_append_proto_msgTypes[2]
+	mi := &file_append_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +321,7 @@ func (x *RelayNews) String() string {
 func (*RelayNews) ProtoMessage() {}
 
 func (x *RelayNews) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[2]
+	mi := &file_append_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +334,7 @@ func (x *RelayNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayNews.ProtoReflect.Descriptor instead.
 func (*RelayNews) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{2}
+	return file_append_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayNews) GetNumber() uint64 {
@@ -258,7 +368,7 @@ type ToIntake struct {
 
 func (x *ToIntake) Reset() {
 	*x = ToIntake{}
-	mi := &file_append_proto_msgTypes[3]
+	mi := &file_append_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +380,7 @@ func (x *ToIntake) String() string {
 func (*ToIntake) ProtoMessage() {}
 
 func (x *ToIntake) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[3]
+	mi := &file_append_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +393,7 @@ func (x *ToIntake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToIntake.ProtoReflect.Descriptor instead.
 func (*ToIntake) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{3}
+	return file_append_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ToIntake) GetStream() uint64 {
@@ -306,7 +416,7 @@ type ToRelay struct {
 
 func (x *ToRelay) Reset() {
 	*x = ToRelay{}
-	mi := &file_append_proto_msgTypes[4]
+	mi := &file_append_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +428,7 @@ func (x *ToRelay) String() string {
 func (*ToRelay) ProtoMessage() {}
 
 func (x *ToRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[4]
+	mi := &file_append_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +441,7 @@ func (x *ToRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToRelay.ProtoReflect.Descriptor instead.
 func (*ToRelay) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{4}
+	return file_append_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ToRelay) GetRoot() *Signed {
@@ -373,7 +483,7 @@ type BundleOutcome struct {
 
 func (x *BundleOutcome) Reset() {
 	*x = BundleOutcome{}
-	mi := &file_append_proto_msgTypes[5]
+	mi := &file_append_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +495,7 @@ func (x *BundleOutcome) String() string {
 func (*BundleOutcome) ProtoMessage() {}
 
 func (x *BundleOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[5]
+	mi := &file_append_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +508,7 @@ func (x *BundleOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleOutcome.ProtoReflect.Descriptor instead.
 func (*BundleOutcome) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{5}
+	return file_append_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BundleOutcome) GetNumber() uint64 {
@@ -446,7 +556,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_append_proto_msgTypes[6]
+	mi := &file_append_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +568,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[6]
+	mi := &file_append_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +581,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{6}
+	return file_append_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamStatus) GetClosed() bool {
@@ -584,7 +694,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_append_proto_msgTypes[7]
+	mi := &file_append_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +706,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[7]
+	mi := &file_append_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +719,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{7}
+	return file_append_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pull) GetStream() uint64 {
@@ -658,7 +768,7 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xdb\x01\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xca\x02\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
@@ -668,7 +778,18 @@ const file_append_proto_rawDesc = "" +
 	"\x04wait\x18\x05 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04beat\x18\x06 \x01(\x03R\x04beat\x12\x1b\n" +
 	"\tnext_beat\x18\a \x01(\x03R\bnextBeat\x12\x1a\n" +
-	"\bslowness\x18\b \x01(\rR\bslowness\"V\n" +
+	"\bslowness\x18\b \x01(\rR\bslowness\x12-\n" +
+	"\amove_to\x18\t \x01(\v2\x14.tallylog.StreamInfoR\x06moveTo\x12\x10\n" +
+	"\x03era\x18\n" +
+	" \x01(\x04R\x03era\x12\x18\n" +
+	"\aversion\x18\v \x01(\x04R\aversion\x12\x12\n" +
+	"\x04turn\x18\f \x01(\x03R\x04turn\"\x87\x01\n" +
+	"\vRelayReport\x12\x12\n" +
+	"\x04trip\x18\x01 \x01(\x03R\x04trip\x12\x14\n" +
+	"\x05stall\x18\x02 \x01(\x03R\x05stall\x12\x16\n" +
+	"\x06behind\x18\x03 \x01(\bR\x06behind\x12\x1c\n" +
+	"\tproducers\x18\x04 \x01(\rR\tproducers\x12\x18\n" +
+	"\aresting\x18\x05 \x01(\bR\aresting\"V\n" +
 	"\n" +
 	"RelayQuery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -725,33 +846,35 @@ func file_append_proto_rawDescGZIP() []byte {
 	return file_append_proto_rawDescData
 }
 
-var file_append_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_append_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_append_proto_goTypes = []any{
 	(*ToProducer)(nil),    // 0: tallylog.ToProducer
-	(*RelayQuery)(nil),    // 1: tallylog.RelayQuery
-	(*RelayNews)(nil),     // 2: tallylog.RelayNews
-	(*ToIntake)(nil),      // 3: tallylog.ToIntake
-	(*ToRelay)(nil),       // 4: tallylog.ToRelay
-	(*BundleOutcome)(nil), // 5: tallylog.BundleOutcome
-	(*StreamStatus)(nil),  // 6: tallylog.StreamStatus
-	(*Pull)(nil),          // 7: tallylog.Pull
-	(*Proven)(nil),        // 8: tallylog.Proven
-	(*StreamInfo)(nil),    // 9: tallylog.StreamInfo
-	(*Signed)(nil),        // 10: tallylog.Signed
-	(*Path)(nil),          // 11: tallylog.Path
+	(*RelayReport)(nil),   // 1: tallylog.RelayReport
+	(*RelayQuery)(nil),    // 2: tallylog.RelayQuery
+	(*RelayNews)(nil),     // 3: tallylog.RelayNews
+	(*ToIntake)(nil),      // 4: tallylog.ToIntake
+	(*ToRelay)(nil),       // 5: tallylog.ToRelay
+	(*BundleOutcome)(nil), // 6: tallylog.BundleOutcome
+	(*StreamStatus)(nil),  // 7: tallylog.StreamStatus
+	(*Pull)(nil),          // 8: tallylog.Pull
+	(*Proven)(nil),        // 9: tallylog.Proven
+	(*StreamInfo)(nil),    // 10: tallylog.StreamInfo
+	(*Signed)(nil),        // 11: tallylog.Signed
+	(*Path)(nil),          // 12: tallylog.Path
 }
 var file_append_proto_depIdxs = []int32{
-	8,  // 0: tallylog.ToProducer.result:type_name -> tallylog.Proven
-	9,  // 1: tallylog.RelayNews.streams:type_name -> tallylog.StreamInfo
-	10, // 2: tallylog.ToRelay.root:type_name -> tallylog.Signed
-	5,  // 3: tallylog.ToRelay.bundles:type_name -> tallylog.BundleOutcome
-	6,  // 4: tallylog.ToRelay.status:type_name -> tallylog.StreamStatus
-	11, // 5: tallylog.BundleOutcome.path:type_name -> tallylog.Path
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 0: tallylog.ToProducer.result:type_name -> tallylog.Proven
+	10, // 1: tallylog.ToProducer.move_to:type_name -> tallylog.StreamInfo
+	10, // 2: tallylog.RelayNews.streams:type_name -> tallylog.StreamInfo
+	11, // 3: tallylog.ToRelay.root:type_name -> tallylog.Signed
+	6,  // 4: tallylog.ToRelay.bundles:type_name -> tallylog.BundleOutcome
+	7,  // 5: tallylog.ToRelay.status:type_name -> tallylog.StreamStatus
+	12, // 6: tallylog.BundleOutcome.path:type_name -> tallylog.Path
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_append_proto_init() }
@@ -761,14 +884,14 @@ func file_append_proto_init() {
 	}
 	file_request_proto_init()
 	file_signed_proto_init()
-	file_append_proto_msgTypes[6].OneofWrappers = []any{}
+	file_append_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_append_proto_rawDesc), len(file_append_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
