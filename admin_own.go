@@ -16,6 +16,10 @@ import (
 // MEMBER/NAME, such as [CreateGroup], [UpdateGroup], [RejectEvent] or [DeleteGroup]. Members may be left empty,
 // since no other can work in it. Retention does not wait for it, so its workers get ErrTrimmed if it is overtaken.
 // Past the member's quota the error is ErrLimit, and beside another change of the group it may be ErrConflict.
+//
+// Only the member's own proofs list the group's commits. A search of its ledger from before the member last deleted any
+// such group must give [HistoryFilter.GroupID]. A limited certificate cannot name one, but the pattern MEMBER* covers
+// them all. The group is deleted with its topic, or when the member may no longer read that.
 func (a Admin) ApplyOwn(ctx context.Context, change Change) error {
 	conn := a.client.conn
 	if _, err := conn.Describe(ctx); err != nil {

@@ -30,6 +30,9 @@ type feed interface {
 // Stream is one lane's verified events, for a caller that pulls them at its own pace.
 // A lane that nobody pulls holds up no other: if it has large events and others need the room,
 // it drops them, and fetches them again when Peek next asks for them. It is safe for concurrent use.
+//
+// Only 48 streams of one holder or reader have large events at hand. To pause a lane, stop calling Peek on it. What
+// Peek has returned stays valid, and can still be committed.
 type Stream struct {
 	client *Client
 	lane   uint32

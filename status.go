@@ -71,28 +71,28 @@ type ProblemKind string
 
 // Those before ProblemLied are the cluster's, and the rest one broker's.
 const (
-	ProblemQuorum        ProblemKind = health.ProblemQuorum
-	ProblemRecovery      ProblemKind = health.ProblemRecovery
-	ProblemLeader        ProblemKind = health.ProblemLeader
-	ProblemRetention     ProblemKind = health.ProblemRetention
-	ProblemArchive       ProblemKind = health.ProblemArchive
-	ProblemLost          ProblemKind = health.ProblemLost
-	ProblemRules         ProblemKind = health.ProblemRules
-	ProblemReadingKey    ProblemKind = health.ProblemReadingKey
-	ProblemLate          ProblemKind = health.ProblemLate
-	ProblemConfiguration ProblemKind = health.ProblemConfiguration
-	ProblemSeat          ProblemKind = health.ProblemSeat
-	ProblemLied          ProblemKind = health.ProblemLied
-	ProblemDown          ProblemKind = health.ProblemDown
-	ProblemUnready       ProblemKind = health.ProblemUnready
-	ProblemUnheard       ProblemKind = health.ProblemUnheard
-	ProblemNoStore       ProblemKind = health.ProblemNoStore
-	ProblemBehind        ProblemKind = health.ProblemBehind
-	ProblemDisk          ProblemKind = health.ProblemDisk
-	ProblemLink          ProblemKind = health.ProblemLink
-	ProblemStore         ProblemKind = health.ProblemStore
-	ProblemHistory       ProblemKind = health.ProblemHistory
-	ProblemCertificate   ProblemKind = health.ProblemCertificate
+	ProblemQuorum        ProblemKind = health.ProblemQuorum        // fewer than a quorum of brokers are sound and hear each other
+	ProblemRecovery      ProblemKind = health.ProblemRecovery      // the cluster needs a recovery, or has not finished one
+	ProblemLeader        ProblemKind = health.ProblemLeader        // no f+1 brokers name the same leader
+	ProblemRetention     ProblemKind = health.ProblemRetention     // a group's uncommitted events keep expired history on the disks
+	ProblemArchive       ProblemKind = health.ProblemArchive       // an archive does that, or is over five minutes behind
+	ProblemLost          ProblemKind = health.ProblemLost          // a quorum lack the same events; only an admin is shown this
+	ProblemRules         ProblemKind = health.ProblemRules         // the cluster or this program is due for an upgrade
+	ProblemReadingKey    ProblemKind = health.ProblemReadingKey    // writes to a private topic wait for a reader's key
+	ProblemLate          ProblemKind = health.ProblemLate          // a group has owned lanes that are past its stall age
+	ProblemConfiguration ProblemKind = health.ProblemConfiguration // this client judged the brokers by an older configuration
+	ProblemSeat          ProblemKind = health.ProblemSeat          // a seat is empty, which counts as a fault
+	ProblemLied          ProblemKind = health.ProblemLied          // there is signed evidence against the broker
+	ProblemDown          ProblemKind = health.ProblemDown          // it did not answer within 2 s
+	ProblemUnready       ProblemKind = health.ProblemUnready       // it is starting, catching up or stopping
+	ProblemUnheard       ProblemKind = health.ProblemUnheard       // it answers clients, but a quorum of brokers do not hear it
+	ProblemNoStore       ProblemKind = health.ProblemNoStore       // each of its stores is full, hung or not connected
+	ProblemBehind        ProblemKind = health.ProblemBehind        // its last executed block is over 5 s old
+	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full, or will fill within a day
+	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers
+	ProblemStore         ProblemKind = health.ProblemStore         // one of its stores is not connected, or is slow or full
+	ProblemHistory       ProblemKind = health.ProblemHistory       // it has yet to fetch part of the kept history
+	ProblemCertificate   ProblemKind = health.ProblemCertificate   // its certificate ends within 30 days
 	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
 	ProblemClock ProblemKind = health.ProblemClock
 )

@@ -25,6 +25,9 @@ var errTooManyResults = fmt.Errorf("%w: %w: one call may emit at most %d events 
 // One call may emit 65,536 events and about 3.5 MiB. Past that, Emit fails with [ErrLimit], and the batch comes
 // again with fewer events. Once Emit has failed, for whatever cause, the batch is not committed even if the handler
 // returns nil. To pass an event whose own results are too large, reject it.
+//
+// Results go out 15 times a second, or less often in a group of over 200 workers. No call starts while 7 MiB of them
+// wait, as when their topic takes no events.
 func (b Batch) Emit(events ...Event) error {
 	if b.results == nil {
 		return invalid(errors.New("only a batch that a worker gave to its handler can emit"))

@@ -3,6 +3,30 @@
 // broker. Each family of requests has a file.
 //
 // Whoever is let in acts as the member, so callers get the listener from Listen.
+//
+// # Answers to producers
+//
+// An idempotent producer's batch that is not its next gets one of these:
+//
+//   - The offset of one of the last five, if it has that one's sequences, keys, values and headers.
+//   - NOT_ENOUGH_REPLICAS, which clients retry, if it follows one that must be retried.
+//   - OUT_OF_ORDER_SEQUENCE_NUMBER, if it has used sequences otherwise, or leaves a gap.
+//   - INVALID_PRODUCER_EPOCH, if it is of an earlier epoch.
+//   - UNKNOWN_SERVER_ERROR, if it opens an epoch with the last record of one of the five, to the millisecond. Any other
+//     that opens an epoch is stored, as is that of an unknown producer.
+//
+// After a split, the first batch in a new partition gets NOT_ENOUGH_REPLICAS while the client seems to have older ones
+// queued, for at most 30 s after the last. Of a private topic's producer, brokers see the sequences, a slow hash of its
+// id, and eight bytes of each batch's digest under a key from that id.
+//
+// A batch with acks=0 may have 16 MiB decompressed, and may be stored in parts. Without TLS, such a client must wait
+// for some answer before it closes its socket.
+//
+// # Limits
+//
+// A produce request may have 100 MiB, or 256 MiB decompressed, counting 96 bytes for each record and header. A fetch's
+// answer has about 4 MiB. Backlogs are read outside groups in 128 lanes at once, of which one connection counts for at
+// most 32, and further readers take turns of 2 s.
 package kafka
 
 import (

@@ -18,6 +18,19 @@ import (
 )
 
 // Audited has a server log who connected, what they asked to read, and what was changed. The log must never block.
+//
+// Each line's msg is one of these:
+//
+//   - "connected": a caller was admitted. Backups, archivers and servers copy whole history, so only their channel says
+//     what they read.
+//   - "read": it asked for a topic, from these offsets, and may have been refused. On one stream, a lane is logged
+//     again only for an earlier offset.
+//   - "read history": it asked for a group's commits, rejections or moves.
+//   - "propose", "approve", "withdraw", "revoke", "publish keys" or "own group": the broker executed an admin's
+//     request.
+//   - "changed": a new configuration took force. A restart may repeat this line, and a jump to a peer's checkpoint
+//     skips it.
+//   - "started" or "stopped": the server did.
 func Audited(log *slog.Logger) Option {
 	return func(h *Host) {
 		a := auditor{h.Network, h.Trust, log}

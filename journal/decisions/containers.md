@@ -39,3 +39,5 @@ These were settled by reasoning, and none was measured.
 No container engine runs on the test machine. A script takes each pod from a real API server, and runs it with `unshare` and `chroot`. Each claim is an ext4 disk in a file, so a move really mounts it anew, and a snapshot really keeps births. Plain folders could show neither.
 
 It took 97 s, or 152 on a crowded machine, and a minute of processor time. About 55 s are an idle wait for the checkpoint that archives need. Idle voters and stores held 511 to 538 MiB, the relay 167, and the gateway and archivers about 40. It builds only the machine's own image. The tests of the whole release took 646 s in a crowded run of CI, so waiting for that would have made this the last step.
+
+It installs four members under the `restricted` standard for pods, sends payments through a gateway to both kinds of archive, evicts pods, and restores volumes. No kubelet, registry, storage driver, load balancer or Velero was run, so the seccomp profile too is only known to be valid. XFS and Helm 3 were not tried.

@@ -181,3 +181,14 @@ has room for 128 of 16 MiB. It now keeps a root of bounded size and one hash. Th
 
 A member's share of requests is for each block. By the measured 2 ms a share, two members could outrun execution at over 250 blocks a second. I did not reproduce that.
 A budget by elapsed time would close it, but it would be a rule of validity that locks honest members out whenever elapsed time stands still.
+
+## Looser bounds
+
+[The manual](../../docs/costs.md#what-is-not-bounded-tightly) has those that an operator may meet. These remain too:
+
+- Grants count bytes, and a byte of the smallest events costs over ten times as much to hash as a byte of large ones.
+- A member's results, names, cursors and workers each have a bound, and their sum in a checkpoint has no tighter one.
+- A relay can have each store write 1 MiB a second that its broker then turns away, and one read of such a bundle may be answered by every store.
+- Workers that send few heartbeats make every broker list them in a request twice a second, at a few bytes each.
+- With the help of f brokers, a member can get nearly twice its budget of signatures ordered.
+- A member's joins and commits can take half of what is left in the reserve of [disks that are already full](../../docs/operations.md#a-full-disk).

@@ -395,3 +395,7 @@ Two of my expectations were wrong. A proof lacks the worker's key once its membe
 
 On 32 cores at a load of 500 to 800, three runs outlasted the audit's patience while a broker refilled. In the two that I followed chapter by chapter, it never stopped: one fetched 104 chapters in 100 s, and lacked about as many more.
 A refill takes one chapter at a time, and the audit's are of 1 MiB. I left the limit as it is.
+
+## The last run of a crowd
+
+The scenarios have not been run as a whole under version 5 of the rules. When it was last run, `crowd-without-quorum` took about 8 s to bring its p99 back, against a goal of 5.

@@ -1,6 +1,28 @@
 # Which known issues are limits
 
-The README listed as bugs some things that no design avoids. They moved to [the guarantees](../../docs/guarantees.md#what-no-design-can-promise), each with an argument and a bound. A model that wrote neither then asked three questions of each. Is it truly impossible, is the bound true, and does a test hold it?
+The README listed as bugs some things that no design avoids. They moved to [the guarantees](../../docs/guarantees.md#what-no-design-can-promise), each with a bound, and the argument below. A model that wrote neither then asked three questions of each. Is it truly impossible, is the bound true, and does a test hold it?
+
+## The arguments
+
+In each case, the harmless run and the harmful one look the same to whoever must decide.
+
+| Limit | Why |
+|---|---|
+| A machine that is rolled back may vote twice | A broker that has only restarted beside f silent ones has the same disks and messages, and must vote |
+| A client that has never seen a change of keys can be misled by a thief of f+1 replaced ones | The thief cuts it off from the other brokers, and sends exactly what the old brokers would |
+| A revoked reader can open the private events that were sent before their producer heard of the new keys, if it gets a copy | Nothing makes it forget a key, and stored events never change |
+| `produce` appends UTF-16 with no byte-order mark, if it has few ASCII characters and either has no line ending or is also valid UTF-8 | The same bytes are sound text of another kind |
+| A Kafka producer's retry is stored again once the producer has been idle for a day, or for 15 minutes if its member's 131,072 pairs of producer and partition are all taken | Kafka's protocol never says that a producer has gone, so either memory grows for ever or a late retry looks like a new batch. Kafka forgets after a day too |
+| A Kafka batch that opens an epoch is refused if it has a twin, to the millisecond, of the last record of one of its partition's last five batches | librdkafka sends just that after some records have expired, and it would be stored twice |
+| A Kafka consumer that commits only between polls can lose its lanes, and have records repeated, if a poll's records take long | It sends the same requests as an owner that stalls on purpose. Smaller answers cannot prevent it, since one record can take that long |
+| Kafka programs with one certificate, host and client id count as one caller. So a consumer can commit past events that another fetched, and a reader that goes on in a consumer's lanes can get ends that are a second old | A fetch names no consumer |
+| A lane that is flooded for long moves, though its owner is honest, and a wide flood can have an honest member held back | A hostile owner can pad its own lanes and then hold them back, with the same offsets |
+| A worker that is very short of processors, or gets no events from its sources, can lose lanes | Its offsets are those of an owner that stalls on purpose |
+| Once slow handler calls hold 32 MiB of large events, 32 more such calls stop that worker's other lanes with large events | A call keeps its events, so either memory grows or lanes wait |
+| Each topic can keep one event beyond its size | An event is removed only as a whole |
+| An outsider with many networks and thousands of handshakes a second can delay a new host's first connection | Nothing tells an honest handshake from the others until it ends |
+| A connection through a proxy that passes nothing on lasts about 10 s, or 35 s if it is idle | For the first seconds, such a proxy looks like a full link, and to hang up on that would cost lanes |
+| A folder that one of the first three releases wrote last may be marked though it is sound, or pass unmarked after a restore | Those releases kept no record outside the folder, so a hard link, a new owner or an old restore leaves the same files as a fresh restore, and a snapshot leaves the same as none |
 
 ## Arguments that hold
 

@@ -37,3 +37,5 @@ A deleted group leaves its highest epoch under its name, so that a successor's f
 - One group for each of 1,000 participants would be 512,000 lanes, and a common pool would go to whoever took it first. So a participant's quota is in its allowance, is 0 by default, and all together have 64.
 - Commits of own groups free no disk, so they have no workers while the disks are down to their reserve. The moves that end their sessions are still recorded, once.
 - Certificates' limits cannot hold a `/`, since the last release would refuse a block with such a certificate. A prefix does the job coarsely.
+- A voter's groups may have 48 KiB of settings and offsets in all, and a participant gets an eighth of a voter's quota for each group in its allowance.
+- Their ledgers count toward the topic's size. So a topic's own groups can neither join nor commit while they have added more to it than all else has, by a quarter of its size and at least 1 MiB.

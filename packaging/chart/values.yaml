@@ -27,6 +27,8 @@ stores: {}    # a: {address: "store-a.bank-0.example:7400"}
 relays: {}    # a: {address: "relay-a.bank-0.example:7400", secret: relay-a}
 gateways: {}  # a: {address: "kafka.bank-0.example:9092", secret: gateway, tlsSecret: kafka-tls}
 archivers: {} # a: {to: "s3://bank-0/log", secret: archiver}, or {secret: archiver, volumes: {archive: {size: 1Ti}}}
+# A gateway's tlsSecret has tls.crt, tls.key and clients-ca.crt. Behind a load balancer, its service needs
+# externalTrafficPolicy: Local. Each relay needs its own certificate. An archiver has no probes, so watch the alerts.
 
 # A secret with s3.toml and, for HTTPS, the service's CA as ca.crt. Archivers get it, as do the voter and stores if
 # the voter's settings name an archive.

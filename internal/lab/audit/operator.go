@@ -18,36 +18,36 @@ type Operation string
 
 // The operations.
 const (
-	Upgrade    Operation = "upgrade"
-	Recovery   Operation = "recovery"
-	Retention  Operation = "retention"
-	Revocation Operation = "revocation"
-	Remake     Operation = "remake"
-	Forgery    Operation = "forgery"
-	Clocks     Operation = "clocks"
-	Privacy    Operation = "privacy"
-	Keys       Operation = "keys"
-	Kafka      Operation = "kafka"
-	Readers    Operation = "readers"
-	Topics     Operation = "topics"
-	Ledgers    Operation = "ledgers"
-	Pauses     Operation = "pauses"
-	Loss       Operation = "loss"
-	Outages    Operation = "outages"
-	Commands   Operation = "commands"
-	Kcat       Operation = "kcat"
-	Siblings   Operation = "siblings"
-	Narrow     Operation = "narrow"
-	Backups    Operation = "backups"
-	Restore    Operation = "restore"
-	Holders    Operation = "holders"
-	Sites      Operation = "sites"
-	Split      Operation = "split"
-	Results    Operation = "results"
-	Voters     Operation = "voters"
-	Closing    Operation = "closing"
-	Slow       Operation = "slow"
-	Archives   Operation = "archives"
+	Upgrade    Operation = "upgrade"    // the rules are upgraded
+	Recovery   Operation = "recovery"   // f+1 disks are lost, and nothing else may be
+	Retention  Operation = "retention"  // a busy topic overflows beside a held one
+	Revocation Operation = "revocation" // a key is revoked
+	Remake     Operation = "remake"     // a group is deleted and made again
+	Forgery    Operation = "forgery"    // a hostile worker forges commits
+	Clocks     Operation = "clocks"     // clocks are stepped
+	Privacy    Operation = "privacy"    // a topic becomes private
+	Keys       Operation = "keys"       // members change their keys
+	Kafka      Operation = "kafka"      // the gateway works through signals
+	Readers    Operation = "readers"    // a private topic's readers change
+	Topics     Operation = "topics"     // sends span two topics, or pass the limits
+	Ledgers    Operation = "ledgers"    // ledgers are searched across a deletion and retention
+	Pauses     Operation = "pauses"     // clients are frozen
+	Loss       Operation = "loss"       // every voter goes back to a copy, so that a recovery gives up events
+	Outages    Operation = "outages"    // servers are frozen and killed
+	Commands   Operation = "commands"   // produce and consume work through signals
+	Kcat       Operation = "kcat"       // librdkafka sends through a long outage
+	Siblings   Operation = "siblings"   // two members die, and the others' stores are cut off from their siblings
+	Narrow     Operation = "narrow"     // large events pass narrow links
+	Backups    Operation = "backups"    // backups are taken and killed
+	Restore    Operation = "restore"    // as Loss, but from a backup, and the stores' disks are lost too
+	Holders    Operation = "holders"    // limited and revoked readers try their keys on a backup
+	Sites      Operation = "sites"      // servers are at four sites for the whole run
+	Split      Operation = "split"      // a topic is split
+	Results    Operation = "results"    // consume --emit works through signals
+	Voters     Operation = "voters"     // voters join and leave
+	Closing    Operation = "closing"    // a participant uses compression, own groups and a cut, and votes reject an event and delete the topic
+	Slow       Operation = "slow"       // one worker cannot keep up
+	Archives   Operation = "archives"   // archivers work through signals
 )
 
 var operations = map[Operation]func(*run, context.Context) error{

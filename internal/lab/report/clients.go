@@ -27,10 +27,13 @@ type Group struct {
 	P99  Millis `json:"p99_ms"`
 	P999 Millis `json:"p999_ms"`
 	// WorstLane leaves out the lanes whose owners were killed, frozen or cut off: those are in WorstOrphan.
-	WorstLane    Millis `json:"worst_lane_p99_ms"`
-	WorstOrphan  Millis `json:"worst_orphaned_lane_p99_ms"`
+	WorstLane   Millis `json:"worst_lane_p99_ms"`
+	WorstOrphan Millis `json:"worst_orphaned_lane_p99_ms"`
+	// UnmovedStall is the longest that a lane had an event due and no handler call, under one owner.
 	UnmovedStall Millis `json:"unmoved_stall_ms"`
 
+	// A handoff lasts from the old owner's last call to the new one's first, while an event is due. A takeover
+	// lasts from a worker's kill or freeze, or its site's silence, to the next owner's first call.
 	Handoffs    int    `json:"handoffs"`
 	HandoffP99  Millis `json:"handoff_p99_ms"`
 	Takeovers   int    `json:"takeovers"`

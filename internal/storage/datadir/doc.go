@@ -9,6 +9,10 @@
 //
 //	places-*, incomplete-*    where the folder has a chapter's bundles, and whether it lacks some; a store's
 //	                          also have the start of each bundle's hash, so that its scrub can tell them apart
+//	chain                     the signed chain, up to the era that the broker is in or heading for
+//	evidence-*                proof that a broker lied
+//	given-up-*                a bundle that a recovery left out
+//	must-rejoin               the mark that the vote log is not to be trusted
 //	pledge                    the last recovery plan taken, the last block to execute, and any locked opening
 //	recoveries, blocks-aside  what earlier releases kept of their recoveries; both are still read
 //	anchor, born-*            what lets a broker see that the folder is a copy

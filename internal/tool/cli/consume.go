@@ -44,7 +44,10 @@ takes a share of the group's lanes, commits what its reader has taken, and hands
 lanes over when interrupted. With --exec too, it gives each batch of lines to a run of
 a shell command, and commits the batch only if that exits with 0. With --emit too,
 each line that the command prints becomes an event of that topic, if and only if the
-batch is committed.`,
+batch is committed.
+
+A signal gives exit code 0, or 1 if --until-end, --count or a batch is left undone. In a group,
+a line that is longer than the pipe holds needs Linux, and a pipe of the same user.`,
 		Example: `  tallylog consume payments --until-end
   tallylog consume payments --lanes 3,7 --offset -10 --json
   tallylog consume payments --since 15m

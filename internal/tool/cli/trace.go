@@ -30,8 +30,13 @@ type traceStep struct {
 func (a *app) trace() *cobra.Command {
 	var at eventPlace
 	cmd := &cobra.Command{
-		Use:     "trace TOPIC (--key KEY | --lane N --offset N)",
-		Short:   "Tell one event's story: when it was appended, and who owned and committed it in each group",
+		Use:   "trace TOPIC (--key KEY | --lane N --offset N)",
+		Short: "Tell one event's story: when it was appended, and who owned and committed it in each group",
+		Long: `Tell one event's story: when it was appended, and who owned and committed it in each group.
+
+A step "delayed" says that the event passed the group's stall age, "waiting" that it is not yet
+committed, and "outside" that the group began after it or ends before it. The search runs through
+the group's history from the append on, so an old event may need a longer --timeout.`,
 		Example: "  tallylog trace payments --key pay-1041 --since 1h\n  tallylog trace payments --lane 7 --offset 1041 --group settlement",
 		Args:    arguments(1), ValidArgsFunction: topics.complete(a),
 	}

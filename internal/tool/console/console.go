@@ -3,6 +3,9 @@
 //
 // The caller runs Watch, and serves Handler. The page has no login, so the caller must
 // listen only where every visitor may see what the client's profile can.
+//
+// It watches 8 groups at once, and checks one other each second for late lanes. It keeps a group's newest 16,384 moves
+// and rejected events, and lists 200 of each. Its requests count toward the member's share.
 package console
 
 import (
