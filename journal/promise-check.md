@@ -2,7 +2,7 @@
 
 [The audit](../docs/testing.md#the-audit) judges [the 165 promises](promises.md) on real processes. In its last runs 15 held, 103 held in the part that a check judges, none broke, and 47 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
-**A promise that one of [the known issues](../README.md#known-issues) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
+**A promise that one of [the known issues](../docs/known-issues.md) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
 ## The last runs
 

@@ -13,7 +13,7 @@
 | | A begun handoff is never called off, and a silent worker counts as gone | Cannot be closed | The owner may already have let go, with its release on the way. A worker that sends nothing looks just like a dead one, whose lanes must move |
 | G5 | Healthy workers lose lanes in outages and overloads | Open | `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes` ([the bug](bugs/groups/lanes-lost-with-stores.md)) and `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` ([the bug](bugs/brokers/burst-at-stores-feeds-itself.md)). Other causes are fixed: `TestAPowerLossOnSlowLinksCostsNoLane`, `TestTheBacklogOfAnOutageEndsNoSessionThatOutlastedIt` ([the bug](bugs/groups/workers-behind-a-crowd.md)), `TestAnOutageCostsNoLaneWhereHandlersDifferInSpeed` ([the bug](bugs/disks/catching-up.md)). `crowd-without-quorum` passed in one run, and the large runs were not repeated |
 | G6 | Hostile owners could delay events with no bound | Closed | [The bug](bugs/groups/tied-members.md), `TestTwoSlowMembersBesideFewHonestOnesCannotDelayEventsWithoutBound` |
-| | They can still delay one by [up to 20 stall ages](../docs/go-client.md#stalling-and-flapping), or more while most are behind | Cannot be wholly closed | Brokers see only offsets, so an owner that holds back looks like an honest one with a slow call or a burst. Any shorter bound takes more lanes from honest owners, against G4 and G5. These figures are a choice, and not proved to be the least |
+| | They can still delay one by [up to 20 stall ages](../docs/groups.md#stalling-and-flapping), or more while most are behind | Cannot be wholly closed | Brokers see only offsets, so an owner that holds back looks like an honest one with a slow call or a burst. Any shorter bound takes more lanes from honest owners, against G4 and G5. These figures are a choice, and not proved to be the least |
 | G7 | A group went on falling behind after a power loss | Closed in the simulator | [The bug](bugs/brokers/burst-at-stores-feeds-itself.md), `TestAGroupGainsAfterAPowerLossOnSlowLinks`. `TestOverloadPasses` still excuses the missed goals of speed, and real machines were not measured again |
 | G8 | Without a quorum, a write that has left the client is unknown, and not refused | Cannot be closed | A client that hears nothing cannot tell a lost write from a lost answer, so to say "refused" could be false. It can only wait, or say that it does not know. What has not left is refused: `TestAbandoningLeavesTheSentUnknownAndTheUnsentRefused` |
 | G9 | An old disk that nobody marked counts as a fault | Closed, where the restore leaves a trace | [The bug](bugs/recovery/unmarked-disk-fork.md), `TestAnAnchoredLogMarksItselfOnlyIfItMayBeOld` |

@@ -3,6 +3,7 @@
 One checkable promise a row, from the brief (the requirements that the project began with), README.md, SECURITY.md, CHANGELOG.md, docs/ and the public package's comments.
 "Audit" names the check of `tallylab audit` (docs/testing.md, `internal/lab/audit`) that would see a breach, or "none".
 "Part" means that the check covers only what follows it. That column is as of 4f05465, or of a row's adding, and [the results](promise-check.md) have today's checks.
+The manual leaves some thresholds to the code, and the changelog only sums up old fixes. A row binds in full even where its source now says less.
 
 Unless a row says otherwise, it holds with default settings, with or without stores, while up to f of the n members are wholly
 hostile (brokers, stores, relays and clients together) and any other process is killed, paused or cut off at any moment. Rows on
@@ -14,7 +15,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 
 | # | Promise | Source | A record that breaks it | Audit |
 |---|---|---|---|---|
-| P1 | "An append is acknowledged only after 2f+1 brokers have stored it." Stored means synced; with stores, synced by a store of that member | The brief, Promises; guarantees.md 1; protocol.md, Between a voter and its stores; `Pending.Wait` | An acknowledgement of an event that fewer than 2f+1 members, hostile ones included, could have synced | Part, `no-quorum-no-write`: dead voters only. It cannot see a missing sync |
+| P1 | "An append is acknowledged only after 2f+1 brokers have stored it." Stored means synced; with stores, synced by a store of that member | The brief, Promises; guarantees.md 1; protocol.md, Between a broker and its stores; `Pending.Wait` | An acknowledgement of an event that fewer than 2f+1 members, hostile ones included, could have synced | Part, `no-quorum-no-write`: dead voters only. It cannot see a missing sync |
 | P2 | An acknowledged append "survives any f lying brokers plus crashes and restarts of the rest", power loss at all the rest included (G1) | The brief, Promises; guarantees.md 1 | An acknowledged event that a later full read lacks, or has at another lane or offset or with other bytes, before retention may take it | `acknowledged-is-stored`. No power cuts |
 | P3 | Payloads "are stored on every broker": each honest member with room ends up holding every event, unaided | The brief, design; guarantees.md 1 | After healing, f+1 honest members alone cannot serve some kept event; `MissingBlocks` never reaches 0 | `acknowledged-is-stored`, `enough-copies` |
 | P4 | One producer's sends are appended in the order made, with no gap and never twice, through any retry, change of relay, outage or restart. When a send succeeds, all earlier ones have; `Flush` waits for them all | guarantees.md 2; go-client.md, Producing; `Producer` | An event at two offsets; a later send stored without, or ahead of, an earlier one | `stored-once-in-order` |
@@ -65,19 +66,19 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 |---|---|---|---|---|
 | P35 | "Lanes that are not being moved keep flowing during a reassignment" | The brief, Promises; guarantees.md 6 | A lane that keeps a healthy owner, has an event waiting, and gets no call while others move | none |
 | P36 | Reassignment moves "only the lanes that must move": the fewest that keep workers' counts within one of each other (G4) | The brief, design; guarantees.md 6 | More moves than the minimum; a lane that leaves a healthy owner who keeps up, with no join or departure to call for it | Part, `fewest-moves`: single steps, and it allows twice as many after a stall |
-| P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `load`, `stall`) repeats no event | guarantees.md 6; go-client.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
+| P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `load`, `stall`) repeats no event | guarantees.md 6; groups.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
 | P38 | The group keeps up while it "grows and shrinks by dozens every minute": 300 workers, 512 lanes, and no stop of the whole group | The brief, first paragraph and Failures | Lag that trends upward under churn; a time with no call in any lane | none |
-| P39 | A dead worker's lanes move after `session_timeout` (3 s), or 400 ms after its connection closed. It gets up to four timeouts while it or the brokers are slow. An owner that will not let go loses the lane at `handoff_deadline` (10 s) | go-client.md, How lanes move; settings.md, Group | A dead or deaf owner that keeps a lane for longer | none |
+| P39 | A dead worker's lanes move after `session_timeout` (3 s), or 400 ms after its connection closed. It gets up to four timeouts while it or the brokers are slow. An owner that will not let go loses the lane at `handoff_deadline` (10 s) | groups.md, How lanes move; settings.md, Group | A dead or deaf owner that keeps a lane for longer | none |
 | P40 | However many workers have died, a lane that changes hands waits about one timeout at most for a live owner. A worker unheard for half a timeout is chosen for no more lanes | guarantees.md 6; CHANGELOG.md, Fixed | A lane that passes through several dead workers, or stays vacant beside live ones | none |
-| P41 | "An outage costs no worker a lane", and "a slow call does not end a session" (both go-client.md). No f brokers can expire a worker, and a broker's or leader's failure takes no lane (G5) | go-client.md, How lanes move; guarantees.md, Faults cost only time | A move for `silence`, `deadline` or `stall` from a live, connected worker, during or after an outage | none |
-| P42 | A backlog at most members moves no lanes, but one that gets next to no work | go-client.md, Stalling and flapping 3; CHANGELOG.md, Fixed | Moves for `stall`, or penalties, after a burst or an outage that put all behind | none |
-| P43 | No "one bad broker or worker can reorder, drop or skip a payment" or stall the stream. A lane past `stall_age` (5 s) and not catching up goes to another member. One hostile owner delays an event by about the stall age; by 8 if it keeps to one lane in 64; by 16 in a busy lane; two by 12, and over twice that while most are behind (G6) | The brief, first paragraph; go-client.md, Stalling and flapping | A hostile owner, idle or committing just enough, that delays events for longer | none |
-| P44 | In a group of over 8 workers no member gets over twice the others' average of lanes, while theirs can take the rest: a quarter with seven at work, or a third while others are held back | go-client.md, Stalling and flapping 1 | A description with a larger share | none |
-| P45 | Only a member whose lanes fall behind, or whose workers keep ending soon after they join, is held back, and for a minute | go-client.md, Stalling and flapping 4 | A penalty for a member whose workers keep up; one that lasts longer after its cause | none |
+| P41 | An outage costs no worker a lane, and a slow call does not end a session. No f brokers can expire a worker, and a broker's or leader's failure takes no lane (G5) | groups.md, How lanes move; guarantees.md, Faults cost only time | A move for `silence`, `deadline` or `stall` from a live, connected worker, during or after an outage | none |
+| P42 | A backlog at most members moves no lanes, but one that gets next to no work | groups.md, Stalling and flapping 3; CHANGELOG.md, Fixed | Moves for `stall`, or penalties, after a burst or an outage that put all behind | none |
+| P43 | No "one bad broker or worker can reorder, drop or skip a payment" or stall the stream. A lane past `stall_age` (5 s) and not catching up goes to another member. One hostile owner delays an event by about the stall age; by 8 if it keeps to one lane in 64; by 16 in a busy lane; two by 12, and over twice that while most are behind (G6) | The brief, first paragraph; groups.md, Stalling and flapping | A hostile owner, idle or committing just enough, that delays events for longer | none |
+| P44 | In a group of over 8 workers no member gets over twice the others' average of lanes, while theirs can take the rest: a quarter with seven at work, or a third while others are held back | groups.md, Stalling and flapping 1 | A description with a larger share | none |
+| P45 | Only a member whose lanes fall behind, or whose workers keep ending soon after they join, is held back, and for a minute | groups.md, Stalling and flapping 4 | A penalty for a member whose workers keep up; one that lasts longer after its cause | none |
 | P46 | A group that is behind, after an outage, a burst or a late start, catches up under live load if its handlers can (G7) | The brief, Failures ("the group never catches up"); guarantees.md, Faults cost only time | Lag that stays or grows after the fault has ended | Part, `progress`: only after the load stops |
-| P128 | A worker whose handler, link or processor is too slow keeps only the lanes that it can handle, in one member or several, if others have room. No event is repeated, and lanes return gradually | go-client.md, Slow workers | Lag that grows at one worker beside idle ones; lanes that keep coming back | none. The simulator has `lanes-on-time` |
-| P129 | No lane moves for load from a worker that is on time, in an overloaded group, or after an outage. A stated speed wins no lane past the ceiling or out of turn, and excuses no stall | go-client.md, Slow workers | Such a move; a larger share; a late lane that a worker keeps by saying that it is slow | Part, `outages-cost-no-lane`. The lab has `fewest-moves` |
-| P130 | Workers that fall silent with their member's broker lose their lanes after half the timeout, and after their leases have ended. A worker that reads its answers seconds late goes on working | go-client.md, How lanes move | A lost site's lanes that wait over 2 s; a call that starts after its session has ended; a late worker that stops | none |
+| P128 | A worker whose handler, link or processor is too slow keeps only the lanes that it can handle, in one member or several, if others have room. No event is repeated, and lanes return gradually | groups.md, Slow workers | Lag that grows at one worker beside idle ones; lanes that keep coming back | none. The simulator has `lanes-on-time` |
+| P129 | No lane moves for load from a worker that is on time, in an overloaded group, or after an outage. A stated speed wins no lane past the ceiling or out of turn, and excuses no stall | groups.md, Slow workers | Such a move; a larger share; a late lane that a worker keeps by saying that it is slow | Part, `outages-cost-no-lane`. The lab has `fewest-moves` |
+| P130 | Workers that fall silent with their member's broker lose their lanes after half the timeout, and after their leases have ended. A worker that reads its answers seconds late goes on working | groups.md, How lanes move | A lost site's lanes that wait over 2 s; a call that starts after its session has ended; a late worker that stops | none |
 | P47 | A group that is made again is another group: own id, offsets and ledger. The old one's workers stop | go-client.md, Fencing | An old worker that works in the new group | `remade-group-is-another` |
 
 ## Quorum and faults
@@ -103,10 +104,10 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P59 | Each member chooses 0 to 16 stores. Clients find them by themselves, and every other promise holds in any mix | stores.md, opening | Any breach that needs stores or a mix | All checks, with 0 to 4 stores |
 | P60 | "A dead, frozen or full store that has a sibling costs under a second" (guarantees.md). That includes one cut off from its siblings: clients move within about a second | guarantees.md, Faults; stores.md, Faults | Acknowledgements or deliveries that wait longer for one such store, also where its member is needed for the quorum or as a source | none |
 | P61 | A member that has lost all its stores, or its voter, is just one of the f faults. With no store its voter still votes. All resumes when the process is back | stores.md, Faults; guarantees.md, Faults | Writes, reads or producers held up by at most f such members (G10) | Part, `progress` |
-| P62 | A store may come back on an empty or old folder, and a voter on an empty or marked one beside its stores' folders. The member fetches its history from the others | stores.md, Faults; Restarts, keys and backups | History that never fills; a member that reports or signs what it lacks | `acknowledged-is-stored`, `catch-up-first` |
+| P62 | A store may come back on an empty or old folder, and a voter on an empty or marked one beside its stores' folders. The member fetches its history from the others | stores.md, Faults; operations.md, Restoring from a backup | History that never fills; a member that reports or signs what it lacks | `acknowledged-is-stored`, `catch-up-first` |
 | P63 | Adding a store, or changing its address, restarts nothing, and clients go on. Earlier history stays readable | stores.md, Adding stores | A stall, error or lost lane at the change | Part, `progress` |
 | P64 | Draining loses nothing. Once the list is applied and `store safe-to-stop` says yes, the folder may be deleted. With an empty list all goes back to the broker | stores.md, Draining a store | The member lacks events after that; the drain never ends | Part, `acknowledged-is-stored`: repair from peers would hide it |
-| P65 | A store writes only what its voter admits, and deletes only on its word. A damaged store cannot make its member look like a liar. Only the member's broker key gets onto their inner channels | protocol.md, Between a voter and its stores; costs.md | Evidence against an honest member; another member that passes for a store | `only-liars-accused` |
+| P65 | A store writes only what its voter admits, and deletes only on its word. A damaged store cannot make its member look like a liar. Only the member's broker key gets onto their inner channels | protocol.md, Between a broker and its stores; costs.md | Evidence against an honest member; another member that passes for a store | `only-liars-accused` |
 
 ## Recovery
 
@@ -135,15 +136,15 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 |---|---|---|---|---|
 | P77 | Every link is mutual TLS 1.3. Nobody outside the cluster can break a guarantee. A certificate can do only what its roles, its limits and the access lists allow, and only for its own member | SECURITY.md; protocol.md, Connections; keys.md, Certificates | An append, read, join, history or proposal beyond them | Part, `only-readers-read` |
 | P78 | Once a revocation is acknowledged, nothing begun under that key is appended or committed, its workers lose their lanes, and honest servers close its connections. It is for good, and a thief cannot keep it out | guarantees.md, A revoked key is shut out; keys.md; costs.md | Any later effect under that key | `revoked-is-shut-out` |
-| P79 | A ban shuts out a member's clients and relays, gives its lanes to others, and leaves its broker running. At most f are banned at once | operations.md, A compromised member; setup.md | A banned client that still acts; f+1 bans | none |
+| P79 | A ban shuts out a member's clients and relays, gives its lanes to others, and leaves its broker running. At most f are banned at once | operations.md, A compromised member; members.md, Expelling | A banned client that still acts; f+1 bans | none |
 | P80 | A running process takes up a renewed certificate within seconds. An expired one is refused. A member changes its CA while all goes on | keys.md | A stop at renewal; use past expiry | Part, `old-keys-are-shut-out` |
-| P81 | After a CA is retired or keys are replaced, the old certificates open nothing. A client or empty broker with only the first cluster file follows every change, given one honest broker at a known address | setup.md, Replacing a member's keys; protocol.md, Changing the configuration | An old key that works; a client that is stranded or misled by f members | `old-keys-are-shut-out` |
+| P81 | After a CA is retired or keys are replaced, the old certificates open nothing. A client or empty broker with only the first cluster file follows every change, given one honest broker at a known address | setup.md, Replacing a member's keys; keys.md, Keeping the cluster file current; protocol.md, Changing the configuration | An old key that works; a client that is stranded or misled by f members | `old-keys-are-shut-out` |
 | P82 | Shared configuration changes only by 2f+1 members' approval of those very changes. Founding takes every member's signature, and no secret passes between members. Hostile members cannot block proposals | setup.md; `Proposal`; CHANGELOG.md, Fixed | A change with fewer approvals, or other than its table showed | none |
 | P83 | A private topic's keys, headers and values are closed to every member that is not a reader: on disks and the wire, and in errors, descriptions and proofs of other events | guarantees.md, Only readers can read; private-topics.md | Such bytes within a non-reader's reach | Part, `only-readers-read`: reads and disks |
 | P84 | All the readers that an event is for find the same contents, or none can open it. An unopenable event keeps its offset, names its writer, holds up no lane beyond half a second, and is listed as rejected | private-topics.md, Events that cannot be opened, Cost | Readers that differ; a silent skip; a stuck lane | none |
 | P85 | A change of readers or reading keys closes later events to the old ones (for certain after `DescribeCluster`), and alters no earlier event. With a key missing, writes and reads wait or fail with `ErrNoReadingKey`, and nothing goes in the clear or is skipped | private-topics.md, Reading keys, When the readers change | A removed key that opens a later event; clear text; a skip | Part, `only-readers-read` |
 | P86 | What a member can make others spend is bounded as listed, and while it is in debt other members do not wait. Its limits on workers, joins, producers and streams hold | costs.md; SECURITY.md; settings.md | A flood that delays, starves or fills honest members, or moves their lanes | none |
-| P87 | Without TLS the gateway, and by default the console, admit only their own user or root, on loopback. So do Go's profiles. The console is read-only, fetches no payload, and is closed to other web sites. A key file that others can read is refused, unless root owns it with mode 0440 | kafka.md, Running it; console.md; monitoring.md; keys.md | Access by another user or site | none |
+| P87 | Without TLS the gateway, and by default the console, admit only their own user or root, on loopback. So do Go's profiles. The console is read-only, fetches no payload, and is closed to other web sites. A key file that others can read is refused, unless root owns it with mode 0440 | kafka.md, Running it; monitoring.md, The console, Probes and logs; keys.md | Access by another user or site | none |
 
 ## Proofs and status
 
@@ -197,20 +198,20 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P113 | A Kafka commit comes from the lane's owner, and passes only events that were sent to its caller (certificate, host and client id) while it held the lane. One below the group's offset is logged and counted | kafka.md, Groups | A commit of what only another caller was sent | Part, `kafka-gets-the-log` |
 | P114 | A high watermark covers all that was acknowledged before the fetch, or a second before in lanes that its caller holds | kafka.md, Reading | An older end | none |
 | P115 | One era has one block at a height. Nothing that was signed in one era counts in the next, and a broker that has taken a plan never votes in the old one | protocol.md, Eras; recovery.md | A vote, request, batch or root that crosses eras | none |
-| P116 | A client enters an era only on a quorum's certificate, and never goes back. It signs unanswered work again, and none is executed twice | guarantees.md, More than f lost disks; go-client.md | A client in an abandoned era; a doubled send | Part, `loss-is-told` |
+| P116 | A client enters an era only on a quorum's certificate, and never goes back. It signs unanswered work again, and none is executed twice | guarantees.md, More than f lost disks; recovery.md, Clients that were left running | A client in an abandoned era; a doubled send | Part, `loss-is-told` |
 | P117 | A later recovery outranks an earlier one, even from the same backups or with wrong clocks. None gives up a change of keys that its plan's file or a broker has. A stalled plan names who holds it up, and another can follow | recovery.md | A repeated id or epoch; a replaced key that works again | none |
 | P118 | With a later export, `verify` refuses a lost event's proof and takes that of a decided one, through any recoveries. Evidence of a lie outlasts them | disputes.md, After a recovery | A wrong verdict; an honest broker accused | none |
 | P119 | After any recovery a gateway refuses all Kafka programs, until it is started with that recovery's id | kafka.md, After a recovery | A record served or stored before that | none |
 | P120 | If every copy of an ordered bundle is lost, a recovery goes on from the block before it. It warns, and sets aside the later bundles that are in no chapter | recovery.md, Reading a plan, Events that were given up | A cluster that cannot go on; a loss with no warning | none |
 | P121 | Only a quorum can declare events lost. Every reader then gets the true event or `ErrLost` at each offset, and no f members can make it skip another. No offset moves, the ledger lists them, and retention and backups go on | guarantees.md 1; operations.md, Events that no broker has | A silent gap; `ErrLost` outside the vote; disks that stay held | none |
 | P122 | Each limit keeps its stated bound | guarantees.md, What no design can promise | A run past a bound | none |
-| P123 | Across a split, a group handles each key's events in order, and in a higher epoch in each new lane, with no client restarted and however far behind it is. A read of all lanes or of one key has them in order too | guarantees.md, A split; operations.md, Splitting a topic | A key's later event handled or read first; an event appended for an old count | `keys-keep-order` |
+| P123 | Across a split, a group handles each key's events in order, and in a higher epoch in each new lane, with no client restarted and however far behind it is. A read of all lanes or of one key has them in order too | guarantees.md, A split; groups.md, Splitting a topic | A key's later event handled or read first; an event appended for an old count | `keys-keep-order` |
 | P124 | An idempotent Kafka producer's records are stored once, in their keys' lanes and in order across a split, or else refused | kafka.md, Splits | A record twice, or behind a later one of its key | none |
 | P125 | A paused lane has no owner and no commit, and skips nothing, but as P133 allows. No f members can pause a group that has another | guarantees.md, Pauses, cuts, votes and own groups | A commit or grant during a pause; a pause on f members' word | Part, `paused-lanes-stand`: not who may ask |
 | P126 | What a handler emits is appended if and only if its commit is accepted: once, in its lane's order, whichever members own the lane. A result's proof names its worker and inputs | guarantees.md, A result is appended exactly once; `Batch.Emit` | A committed event whose result is missing, doubled or out of order; a proof that names no commit of the ledger | `results-come-once` |
 | P127 | A topic with `only_from` takes only that group's results. Results that are too large get a smaller batch, or `ErrLimit` | guarantees.md, same; go-client.md, Emitting results | An event there with no inputs; a lane that stops though each event's results fit | Part, `results-come-once`: every event there is a result. Nobody tries to add another |
 | P131 | A cut divides every lane between the same two blocks, and is the same for every member. A later split only adds zeros | guarantees.md, Pauses, cuts, votes and own groups; `Client.Cut` | Two cuts for one time; an event on the wrong side | Part, `own-groups-stop`: no split |
-| P132 | `group wait` succeeds only once the group has committed all before the cut. A read or group with `--until` gets all those events and no later one, and such a group holds no later one back from retention | guarantees.md, same; operations.md, The end of the day | Success with an event uncommitted; an event missing, or from after the cut | Part, `own-groups-stop`: a group with `--until` |
+| P132 | `group wait` succeeds only once the group has committed all before the cut. A read or group with `--until` gets all those events and no later one, and such a group holds no later one back from retention | guarantees.md, same; groups.md, The end of the day | Success with an event uncommitted; an event missing, or from after the cut | Part, `own-groups-stop`: a group with `--until` |
 | P133 | `group reject` needs a quorum, and passes only its event, even in a paused lane. No later owner is given it, and the ledger lists it with the approvers, unless the owner at the vote commits it first | guarantees.md, Pauses, cuts, votes and own groups; `RejectEvent` | A neighbour skipped, or its result missing; the event in a later epoch's call; no entry | Part, `only-the-barred-is-passed`: no pause |
 | P134 | With a dictionary, every reader, Kafka client, proof and export has the value that was sent, through splits, restarts and recoveries. A damaged value is unreadable for all, and listed as rejected | guarantees.md, Compression; go-client.md, Compression | Another value; a sound one called damaged; readers that differ | Part, `participants-are-named`: readers, workers and a proof |
 | P135 | No value is compressed while its topic is private, and none unpacks to over 16 times its size or 1 MiB | The same | A private event whose length shows packing; a larger value | none |
@@ -225,8 +226,8 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 
 | # | Promise | Source | A record that breaks it | Audit |
 |---|---|---|---|---|
-| P150 | A worker that is behind sheds its busiest lanes within about 2 s, until it is two thirds full. Nobody is blamed, and no call is cut off. Lanes begin to return after 20 s to 5 minutes. A holder sheds none | go-client.md, Slow workers | A later move; a penalty or cancelled call for load; a recovered worker that stays idle | Part, `slow-workers-shed`: within 15 s |
-| P151 | Producers leave a slow relay for one that is well, and stay if all are slow. A voter moves streams off a store that is much slower than a sibling | protocol.md, Streams, Between a voter and its stores | Acknowledgements that stay late for one such machine; producers that keep moving | none |
+| P150 | A worker that is behind sheds its busiest lanes within about 2 s, until it is two thirds full. Nobody is blamed, and no call is cut off. Lanes begin to return after 20 s to 5 minutes. A holder sheds none | groups.md, Slow workers | A later move; a penalty or cancelled call for load; a recovered worker that stays idle | Part, `slow-workers-shed`: within 15 s |
+| P151 | Producers leave a slow relay for one that is well, and stay if all are slow. A voter moves streams off a store that is much slower than a sibling | protocol.md, Streams, Between a broker and its stores | Acknowledgements that stay late for one such machine; producers that keep moving | none |
 | P152 | A leader makes way after a minute if a quorum find f+1 others at least 5 ms nearer. An heir must have voted for a minute, and twice as long for each term that it has lost | protocol.md, Changing the leader; sizing.md | A far leader that stays; a resignation on f brokers' word; a lead that keeps changing hands | none |
 | P153 | A client follows any number of changes of voters from its first file, given one honest broker at a known address, and at most f hostile among the voters that it knows | guarantees.md, Changes of voters | A stranded or misled client | none |
 | P154 | f changes only by vote. There is one change at a time, which `status` explains and `member cancel` gives up. A candidate may fail at no cost. A name or id is never used again | members.md | Another f; a stop for a dead candidate; a cancelled change that takes force | none |
@@ -241,7 +242,7 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | P163 | A broker serves while it refills, and `status` gives the time left. Refills and backups get at most half of a server's `send_bytes`, and less while new events are held up | operations.md; monitoring.md; settings.md | A refill that never ends, or makes new events late | Part, `acknowledged-is-stored`: not its pace |
 | P164 | An owner that is behind gets at least twice what is appended. Other reading starts at 8 MiB/s a server, and rises only while new events take under a quarter longer than usual | protocol.md, Delivery | A backlog that sources keep from shrinking; a replay that makes a group late | none |
 | P165 | Only a quorum deletes a topic, and only one that has no group. Its events go within a few minutes, and no other topic's do. Its name is never used again | commands.md, Proposing; `DeleteTopic` | A deletion under a group; an append after it; disks that stay held; another topic's loss | Part, `participants-are-named`: no append after it |
-| P166 | A member's own group needs no vote, voids no proposal and holds back no retention. No other member works in it or changes it. If retention overtakes it, it stops, and never skips | guarantees.md; operations.md, A member's own groups | A topic that it holds; a commit past a removed event; another member's join | Part, `own-groups-stop`: retention |
+| P166 | A member's own group needs no vote, voids no proposal and holds back no retention. No other member works in it or changes it. If retention overtakes it, it stops, and never skips | guarantees.md; groups.md, A member's own groups | A topic that it holds; a commit past a removed event; another member's join | Part, `own-groups-stop`: retention |
 
 ## Archives
 
@@ -273,7 +274,7 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | G10 | P61 | stores.md says that a member with stores needs a standalone relay, since the embedded one then carries only its own member's producers. Nothing enforces that, and without such relays a member's producers depend on its own voter, against P9 |
 | G11 | P66 | recovery.md: recovery fails if no checkpoint is proved and the first blocks are gone. A lost bundle costs its block and all later ones |
 | G12 | P88, P93 | disputes.md: the proof of an event in a block that a recovery carried from a lock, or from before an earlier release's recovery, must be made again |
-| G13 | P70 | go-client.md: what cannot be compared within 10 s counts as lost. kafka.md: the gateway stops after any recovery (P119) |
+| G13 | P70 | recovery.md: what cannot be compared within 10 s counts as lost. kafka.md: the gateway stops after any recovery (P119) |
 | G14 | P26, P27, P29 | Beside the exceptions of G3, a quorum can vote a group past an event that no owner received (P133). A group with an end is given no later event (P132) |
 | G20 | P39, P40, P41 | Since the fourth release, a worker that falls silent with its member's broker loses its session after half the timeout (P130). So while that broker is down, a pause of 1.5 to 3 s can cost a worker its lanes, which it did not before |
 | G21 | P45, P122 | The fourth release's docs let a flooded lane move once in eight stall ages, and held nobody back for it. Now it may also be shed as often, and its honest owner's member is held back while it is taken |

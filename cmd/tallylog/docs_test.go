@@ -24,7 +24,7 @@ const blockEnd = "--- end of block ---"
 
 // TestDocs runs each page as one shell session, on free ports and in a scratch folder.
 func TestDocs(t *testing.T) {
-	for page, needsCluster := range map[string]bool{"getting-started.md": false, "setup.md": false, "commands.md": true, "disputes.md": true, "keys.md": true, "members.md": true, "private-topics.md": true, "monitoring.md": true, "operations.md": true, "stores.md": true} {
+	for page, needsCluster := range map[string]bool{"getting-started.md": false, "setup.md": false, "commands.md": true, "disputes.md": true, "groups.md": true, "keys.md": true, "members.md": true, "private-topics.md": true, "monitoring.md": true, "operations.md": true, "stores.md": true} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			commands, outputs := blocksOf(t, page)

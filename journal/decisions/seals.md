@@ -1,6 +1,6 @@
 # Running hashes and seals of the fifth rules
 
-[The manual](../../docs/storage.md#running-hashes-and-seals) has the formats.
+[The manual](../../internal/format/extract/doc.go) has the formats.
 
 ## Heights in running hashes
 

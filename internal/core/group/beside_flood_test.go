@@ -12,7 +12,7 @@ import (
 )
 
 // Member 6 floods one lane of each of its own workers, and one of each worker of some other members, which keep up with
-// the rest. docs/go-client.md gives it one stall age in lanes that are no busier than most, and one for the handoff.
+// the rest. docs/groups.md gives it one stall age in lanes that are no busier than most, and one for the handoff.
 func TestFloodsBuyAHostileOwnerNoTimeInItsOtherLanes(t *testing.T) {
 	t.Parallel()
 	for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {

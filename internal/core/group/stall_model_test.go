@@ -124,7 +124,7 @@ func (c *contest) blamesAnHonestMember() bool {
 	return slices.ContainsFunc(c.groups.groups[0].Standings[:5], func(s *wire.GroupStanding) bool { return s.Offence == wire.Offence_OFFENCE_BEHIND })
 }
 
-// The bounds are those of docs/go-client.md, with a stall age for the last handoff and a little for reviews.
+// The bounds are those of docs/groups.md, with a stall age for the last handoff and a little for reviews.
 func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
