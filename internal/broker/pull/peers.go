@@ -29,6 +29,7 @@ type server struct {
 	asks     []*ask    // on its connection, oldest first
 	heard    time.Time // its last answer, or when it began to owe one
 	supplied time.Time // its last answer, if it has owed another ever since
+	waste    waste
 
 	mu sync.Mutex
 	// expected counts the answers that have yet to be read, so that nothing else costs a check.

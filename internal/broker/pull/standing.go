@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/link/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -19,6 +20,8 @@ const (
 	MaxAhead = 8
 	// maxStanding is how many of a member's latest orders a store remembers.
 	maxStanding = 256
+	// A member may forward as many useless bytes as a relay may send: wasteBurst at once, and wasteRate a second.
+	wasteRate, wasteBurst = 16 << 20, 64 << 20
 )
 
 var errBadOrder = errors.New("a standing order is too long, or is for history")
@@ -29,6 +32,7 @@ type standing struct {
 	filled atomic.Uint32       // a bit for each number
 	conn   transport.Conn      // at the supplier
 	came   func(*batch.Bundle) // at the asker
+	wasted func(bytes int)     // likewise
 }
 
 func (o *standing) covers(stream, number uint64) bool {
@@ -51,13 +55,32 @@ type placed struct{ here, anywhere *standing }
 // Order places a standing order with a broker. came gets at most one bundle of each
 // number, whose signatures are good. It must see that the key is the stream's.
 func (p *Peers) Order(from wire.Seat, m *wire.Pull, came func(*batch.Bundle)) {
-	o := &standing{Pull: m, came: came}
+	o := &standing{Pull: m, came: came, wasted: func(bytes int) { p.Waste(from, bytes) }}
 	for _, s := range p.servers {
-		if conn := s.link.Conn(); s.Member == p.follows.Roster().RunnerAt(from) && conn != nil {
+		if conn := s.link.Conn(); s.Member == p.follows.Roster().RunnerAt(from) && conn != nil && p.cfg.Loop.Now().After(s.waste.barred) {
 			s.mu.Lock()
 			s.orders = appendLatest(s.orders, placed{&standing{Pull: m}, o}, 2*maxStanding)
 			s.mu.Unlock()
 			transport.Send(conn, m)
+		}
+	}
+}
+
+// waste is a member's account of useless bundles. Each of its servers has a copy.
+type waste struct{ paid, barred time.Time }
+
+// Waste charges a broker for bytes that it forwarded in vain. Past its allowance it loses the orders that it has, and gets
+// none until it has paid. Its pulls are not held meanwhile, since a hostile relay can make honest forwarding useless.
+func (p *Peers) Waste(from wire.Seat, bytes int) {
+	now := p.cfg.Loop.Now()
+	for _, s := range p.servers {
+		if w := &s.waste; s.Member == p.follows.Roster().RunnerAt(from) && now.After(w.barred) {
+			owed := max(w.paid.Sub(now), 0) + time.Duration(bytes)*time.Second/wasteRate
+			if w.paid = now.Add(owed); owed > wasteBurst/wasteRate*time.Second {
+				if w.barred = w.paid; s.link.Conn() != nil {
+					s.link.Conn().Close()
+				}
+			}
 		}
 	}
 }
@@ -75,7 +98,7 @@ func (s *server) receiveForwarded(cfg *Config, m *wire.Pull, body []byte) (func(
 	if o == nil {
 		return nil, errUnasked
 	} else if !o.fill(m.Stream, m.Number) { // its relay brought it to two stores
-		return nil, nil
+		return func() { o.wasted(len(body)) }, nil
 	}
 	b, err := pass.OpenBundle(cfg.Trust.Cluster(), body)
 	if err == nil && (uint64(b.Stream) != m.Stream || b.Number != m.Number) {

@@ -164,9 +164,12 @@ func (ss *siblings) outOfReach(serving bool) string {
 
 // pull leaves the bundle in memory, where an order to keep it finds it.
 func (v *voter) pull(e *wire.Errand) {
-	ask, standing := v.store.peers.Ask, e.Pull.GetAhead() > 0
-	if standing {
-		ask = v.store.peers.Order
+	ask, answer := v.store.peers.Ask, &wire.ToVoter{Pulled: e.Number}
+	if e.Wasted > 0 {
+		v.store.peers.Waste(wire.Seat(e.Broker), int(e.Wasted))
+		return
+	} else if e.Pull.GetAhead() > 0 {
+		ask, answer.Forwarder = v.store.peers.Order, &e.Broker
 	}
 	ask(wire.Seat(e.Broker), e.Pull, func(b *batch.Bundle) {
 		var manifest []byte
@@ -174,7 +177,7 @@ func (v *voter) pull(e *wire.Errand) {
 			v.store.pulled.add(b.Ref, b, b.Size())
 			manifest = b.Manifest()
 		}
-		transport.Send(v.conn, &wire.ToVoter{Pulled: e.Number, Forwarded: standing}, manifest)
+		transport.Send(v.conn, answer, manifest)
 	})
 }
 

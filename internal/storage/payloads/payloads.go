@@ -107,8 +107,8 @@ type Stores interface {
 	// that the store passed, or all of it at Own, or nil. It never runs if that member stays silent.
 	Pull(l loop.Loop, at ID, from wire.Seat, ref batch.Ref, done func(*batch.Bundle))
 	// PullAhead has a store other than Own place a standing order. came, which must be the same in every
-	// call, gets the manifest of each bundle that comes. Any key may have signed it.
-	PullAhead(l loop.Loop, at ID, from wire.Seat, order *wire.Pull, came func(ID, *batch.Bundle))
+	// call, gets the manifest of each bundle that comes, which any key may have signed, and says whether it was of use.
+	PullAhead(l loop.Loop, at ID, from wire.Seat, order *wire.Pull, came func(ID, *batch.Bundle) bool)
 	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
 	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
 	// Refill is Mend for filed bundles that a store first pulls from a member, who has a time to supply them.

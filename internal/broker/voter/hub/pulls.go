@@ -27,10 +27,18 @@ func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.Seat, ref batch.Ref, d
 }
 
 // PullAhead implements payloads.Stores.
-func (h *Hub) PullAhead(l loop.Loop, at payloads.ID, from wire.Seat, order *wire.Pull, came func(payloads.ID, *batch.Bundle)) {
+func (h *Hub) PullAhead(l loop.Loop, at payloads.ID, from wire.Seat, order *wire.Pull, came func(payloads.ID, *batch.Bundle) bool) {
 	h.cfg.Loop.Post(func() {
 		if r := h.find(at); r != nil {
-			r.forwarded = func(b *batch.Bundle) { h.deliver(l, func() { came(at, b) }) }
+			r.forwarded = func(from uint32, b *batch.Bundle) {
+				h.deliver(l, func() {
+					if !came(at, b) {
+						h.cfg.Loop.Post(func() {
+							transport.Send(r.conn, &wire.ToStore{Pull: &wire.Errand{Broker: from, Wasted: uint32(b.Size())}})
+						})
+					}
+				})
+			}
 			transport.Send(r.conn, &wire.ToStore{Pull: &wire.Errand{Broker: uint32(from), Pull: order}})
 		}
 	})

@@ -113,16 +113,18 @@ func (in *Intake) nextForwarder(o *standing) *holder {
 	return nil
 }
 
-// forwarded takes what a standing order brought. The stream's member pays only for a bundle of its own that was lacking.
-func (in *Intake) forwarded(at payloads.ID, b *batch.Bundle) {
+// forwarded takes what a standing order brought. The stream's member pays only for a bundle of its own that was
+// lacking, or a peer could put it in debt. The peer pays for any other.
+func (in *Intake) forwarded(at payloads.ID, b *batch.Bundle) (lacking bool) {
 	s := in.streams.open[b.Stream]
 	if s == nil || b.Key != s.Key || !in.stores.get(at).takes() {
-		return
+		return false
 	}
 	if p := in.promised(b.Ref); p != nil {
 		p.came, p.by.proven, p.by.span = true, true, 0
 	}
-	if in.backlog.wants(b.Ref) || b.Number >= s.Next && s.slots[b.Number] == nil {
+	if lacking = in.backlog.wants(b.Ref) || b.Number >= s.Next && s.slots[b.Number] == nil; lacking {
 		in.pulled(at, b)
 	}
+	return lacking
 }

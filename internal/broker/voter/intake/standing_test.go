@@ -13,7 +13,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // passingOver is a rogue with a steady stream, in a cluster whose hops take a millisecond.
@@ -221,7 +220,6 @@ func TestStandingOrdersGetNoMoreThanPullsWould(t *testing.T) {
 
 // A member's relay passes another over by fits. Its store saves up the orders that are left open, and fills them with junk.
 func TestJunkForStandingOrdersCostsNoMoreThanARelaysWould(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	r := startPassingOver(t, 100, identitytest.Stores(1))
 	junk, saving := r.batch(1<<20), false
