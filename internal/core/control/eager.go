@@ -39,8 +39,8 @@ func (s *State) checkEager(b *Block) error {
 	return nil
 }
 
-// orderedBy returns all the bundles of a valid next block.
-func (s *State) orderedBy(b *Block) []batch.Ref {
+// OrderedBy returns all the bundles of a valid next block.
+func (s *State) OrderedBy(b *Block) []batch.Ref {
 	refs := append(s.bundlesIn(b.Reports), b.Eager...)
 	slices.SortFunc(refs, batch.Ref.Compare)
 	return refs

@@ -51,6 +51,9 @@ func (m *Machine) Era() *identity.Era { return m.control.Cluster().Era() }
 // Streams returns the streams as of the last block executed.
 func (m *Machine) Streams() control.Streams { return m.control.Streams() }
 
+// IsParentOf is that of control.State.
+func (m *Machine) IsParentOf(block *control.Block) bool { return m.control.IsParentOf(block) }
+
 // Execute runs the next block: its batches, then its requests, all under the
 // configuration that held before it. The bundles are those of the block's
 // control.Decided, and Execute panics if they are not.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -77,11 +78,11 @@ func (cs *checkpoints) noteWhole(broker wire.Seat, height uint64, lacksChapters 
 func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritten }
 
 // take queues a checkpoint of the block just executed. It is made ready while those before it are written.
-func (cs *checkpoints) take() {
-	encoded, streams, cut := sync.OnceValue(cs.cfg.Machine.Snapshot().Encode), cs.cfg.Machine.Streams(), cs.cfg.Store.History.CutLater()
+func (cs *checkpoints) take(machine *state.Machine) {
+	encoded, streams, cut := sync.OnceValue(machine.Snapshot().Encode), machine.Streams(), cs.cfg.Store.History.CutLater()
 	cs.cfg.Loop.Go(func() { cut().Prepare(); encoded() }, func() {})
 	var filing datadir.Filing
-	cs.add(&job{after: cs.cfg.Machine.Height(), write: func() error {
+	cs.add(&job{after: machine.Height(), write: func() error {
 		chapter := cut()
 		_, err := cs.cfg.Store.WriteCheckpoint(chapter, encoded())
 		filing = cs.cfg.Store.FilingOf(chapter)

@@ -98,6 +98,8 @@ var (
 	blockPaceGauge = &measure.Gauge{Name: "order_block_pace_seconds", Help: "The least time that a leader leaves between blocks."}
 	latenessGauge  = &measure.Gauge{Name: "order_timer_lateness_seconds", Help: "How late this broker's timers are, which lengthens that time."}
 	reportsGauge   = &measure.Gauge{Name: "order_needs_reports", Help: "1 if the member's bundles have been too late or too many to be proposed as they arrive."}
+	tripGauge      = &measure.Gauge{Name: "order_round_trip_seconds", Help: "The usual round trip to a quorum, with its queues."}
+	syncGauge      = &measure.Gauge{Name: "order_sync_seconds", Help: "What a sync of the vote log takes."}
 	timeoutGauge   = &measure.Gauge{Name: "order_timeout_seconds", Help: "How long this broker now waits for the leader."}
 )
 
@@ -106,6 +108,8 @@ func (o *Order) showControls(timeout time.Duration) {
 	m := o.cfg.Loop.Measures()
 	m.Show(blockPaceGauge, o.pace.propose.Seconds())
 	m.Show(latenessGauge, o.lateness.Mean.Seconds())
+	m.Show(tripGauge, o.conditions().lead.Seconds())
+	m.Show(syncGauge, o.log.syncTime().Seconds())
 	m.Show(timeoutGauge, timeout.Seconds())
 	for _, p := range o.voters {
 		m.ShowFor(reportsGauge, p.member, measure.Flag(o.needsReports(p.member)))
