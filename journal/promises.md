@@ -25,7 +25,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P8 | Opening a name fences its last session (`ErrFenced`) and gives the exact cursor of the last appended send. The old session's sends are settled for good by then. Names are kept until forgotten, and no session id is used twice | go-client.md, Resuming after a crash; `OpenProducer`, `Cursor`, `Session` | Any other cursor; an old session's send appended after the opening returned; a repeated id | `exact-cursor` |
 | P9 | A producer retries by itself, through other members' relays if need be, until the outcome is certain. A frozen or hostile relay or leader can delay an honest producer, but cannot shut it out (G2) | The brief, first paragraph; go-client.md, Failures; protocol.md, Streams, Changing the leader | With a quorum, an honest send that is never answered, or one member's or lane's sends that starve | Part, `progress`: all work ends once faults stop |
 | P10 | Sends within the limits are taken, and those beyond are refused with no harm: 1 MiB an event, 65,536 events and just under 4 MiB a send, 256 bytes a cursor, years 1678 to 2262, `max_producers` (a dead one counts 10 minutes) | go-client.md, Limits | A legal send that fails or hangs; an illegal one that is stored or ends the session | none |
-| P11 | Under overload a backlog waits in the producer's 16 MiB buffer. Servers' memory stays bounded, the cluster keeps its peak rate, grants are fair among members, and all returns to normal afterwards | protocol.md, Flow control; CHANGELOG.md, Changed | A server that grows without bound or dies; throughput that collapses; a starved member; delay that stays after the load has gone | none |
+| P11 | Under overload a backlog waits in the producer's 16 MiB buffer. Servers' memory stays bounded, the cluster keeps its peak rate, grants are fair among members, and all returns to normal afterwards | protocol.md, Flow control; CHANGELOG.md as of 4f05465 | A server that grows without bound or dies; throughput that collapses; a starved member; delay that stays after the load has gone | none |
 
 ## Order and delivery
 
@@ -69,9 +69,9 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `load`, `stall`) repeats no event | guarantees.md 6; groups.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
 | P38 | The group keeps up while it "grows and shrinks by dozens every minute": 300 workers, 512 lanes, and no stop of the whole group | The brief, first paragraph and Failures | Lag that trends upward under churn; a time with no call in any lane | none |
 | P39 | A dead worker's lanes move after `session_timeout` (3 s), or 400 ms after its connection closed. It gets up to four timeouts while it or the brokers are slow. An owner that will not let go loses the lane at `handoff_deadline` (10 s) | groups.md, How lanes move; settings.md, Group | A dead or deaf owner that keeps a lane for longer | none |
-| P40 | However many workers have died, a lane that changes hands waits about one timeout at most for a live owner. A worker unheard for half a timeout is chosen for no more lanes | guarantees.md 6; CHANGELOG.md, Fixed | A lane that passes through several dead workers, or stays vacant beside live ones | none |
+| P40 | However many workers have died, a lane that changes hands waits about one timeout at most for a live owner. A worker unheard for half a timeout is chosen for no more lanes | guarantees.md 6; CHANGELOG.md as of 4f05465 | A lane that passes through several dead workers, or stays vacant beside live ones | none |
 | P41 | An outage costs no worker a lane, and a slow call does not end a session. No f brokers can expire a worker, and a broker's or leader's failure takes no lane (G5) | groups.md, How lanes move; guarantees.md, Faults cost only time | A move for `silence`, `deadline` or `stall` from a live, connected worker, during or after an outage | none |
-| P42 | A backlog at most members moves no lanes, but one that gets next to no work | groups.md, Stalling and flapping 3; CHANGELOG.md, Fixed | Moves for `stall`, or penalties, after a burst or an outage that put all behind | none |
+| P42 | A backlog at most members moves no lanes, but one that gets next to no work | groups.md, Stalling and flapping 3; CHANGELOG.md as of 4f05465 | Moves for `stall`, or penalties, after a burst or an outage that put all behind | none |
 | P43 | No "one bad broker or worker can reorder, drop or skip a payment" or stall the stream. A lane past `stall_age` (5 s) and not catching up goes to another member. One hostile owner delays an event by about the stall age; by 8 if it keeps to one lane in 64; by 16 in a busy lane; two by 12, and over twice that while most are behind (G6) | The brief, first paragraph; groups.md, Stalling and flapping | A hostile owner, idle or committing just enough, that delays events for longer | none |
 | P44 | In a group of over 8 workers no member gets over twice the others' average of lanes, while theirs can take the rest: a quarter with seven at work, or a third while others are held back | groups.md, Stalling and flapping 1 | A description with a larger share | none |
 | P45 | Only a member whose lanes fall behind, or whose workers keep ending soon after they join, is held back, and for a minute | groups.md, Stalling and flapping 4 | A penalty for a member whose workers keep up; one that lasts longer after its cause | none |
@@ -94,7 +94,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P54 | Damage on disk is found, never served, and mended from peers. A failed sync stops the server. A foreign or later folder is refused and left alone | storage.md | Wrong bytes served; damage that stays; an honest broker shown as a liar | Part, `one-order`, `acknowledged-is-stored`, after its damage |
 | P55 | A full broker votes and serves. With more than f full, appends fail while reads and commits go on. Space comes back within about a minute of the remedy, and the broker fetches what it missed | operations.md, A full disk; storage.md | A crash, a loss, or a cluster that cannot free space | `full-disks-drain`. The minute: none |
 | P56 | A rolling restart by `safe-to-stop` never stops the cluster. On SIGTERM a leader hands over, and a kill loses nothing | operations.md, Stopping a broker; `SafeToStop` | "Safe" for a stop that then halts writes or strands data | none |
-| P57 | A connection whose peer is silent for 3 s is closed and dialled again, and what matters is sent again. One lost packet closes no idle one | protocol.md, Connections; CHANGELOG.md, Fixed | A silent link that holds anything up for longer, or is never replaced | Part, `progress` |
+| P57 | A connection whose peer is silent for 3 s is closed and dialled again, and what matters is sent again. One lost packet closes no idle one | protocol.md, Connections; CHANGELOG.md as of 4f05465 | A silent link that holds anything up for longer, or is never replaced | Part, `progress` |
 | P58 | A request executes at most once, however often it is sent or replayed | protocol.md, Blocks | Two joins, sessions or approvals from one request | none |
 
 ## Stores
@@ -115,7 +115,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 |---|---|---|---|---|
 | P66 | With more than f brokers marked, the cluster stops and `status` shows `recovery`. The admins of 2f+1 members can bring it back, and no fewer. Making a plan changes nothing | guarantees.md, More than f lost disks; recovery.md | Writes go on; fewer signers succeed; the documented steps do not bring it back (G11) | Part, `recovery-is-called-for` |
 | P67 | Nothing acknowledged is lost if hostile, lost and unheard brokers number at most 2f. Where more may be lost, the plan warns | guarantees.md, same; recovery.md, Reading a plan | A lost event or commit within that bound; a loss with no warning | `recovery-is-called-for` with the ordinary checks |
-| P68 | A recovery never forks the log, and no second plan, laggard or liar brings back what it gave up. A broker that holds such blocks stops and says so. One that restarts before it has taken a plan refuses it | recovery.md; CHANGELOG.md, Fixed | Two histories served; a left-out broker that serves or votes on given-up blocks | none |
+| P68 | A recovery never forks the log, and no second plan, laggard or liar brings back what it gave up. A broker that holds such blocks stops and says so. One that restarts before it has taken a plan refuses it | recovery.md; CHANGELOG.md as of 4f05465 | Two histories served; a left-out broker that serves or votes on given-up blocks | none |
 | P69 | Workers and relays that were left running come back by themselves. No worker id or epoch is used again | recovery.md, Clients that were left running | A client that hangs; a repeated id or epoch | Part, `one-owner`, `progress`: with no loss |
 | P70 | A reader, worker or producer that saw anything that was lost stops with `ErrHistoryLost`, and no other does (G13) | guarantees.md, same; `ErrHistoryLost` | A client that goes on over offsets that are used again | none |
 | P71 | `recover export` prints the verified events of stopped folders, in a form that `produce` reads | recovery.md, When recovery cannot work | Missing, reordered or false events | none |
@@ -139,7 +139,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P79 | A ban shuts out a member's clients and relays, gives its lanes to others, and leaves its broker running. At most f are banned at once | operations.md, A compromised member; members.md, Expelling | A banned client that still acts; f+1 bans | none |
 | P80 | A running process takes up a renewed certificate within seconds. An expired one is refused. A member changes its CA while all goes on | keys.md | A stop at renewal; use past expiry | Part, `old-keys-are-shut-out` |
 | P81 | After a CA is retired or keys are replaced, the old certificates open nothing. A client or empty broker with only the first cluster file follows every change, given one honest broker at a known address | setup.md, Replacing a member's keys; keys.md, Keeping the cluster file current; protocol.md, Changing the configuration | An old key that works; a client that is stranded or misled by f members | `old-keys-are-shut-out` |
-| P82 | Shared configuration changes only by 2f+1 members' approval of those very changes. Founding takes every member's signature, and no secret passes between members. Hostile members cannot block proposals | setup.md; `Proposal`; CHANGELOG.md, Fixed | A change with fewer approvals, or other than its table showed | none |
+| P82 | Shared configuration changes only by 2f+1 members' approval of those very changes. Founding takes every member's signature, and no secret passes between members. Hostile members cannot block proposals | setup.md; `Proposal`; CHANGELOG.md as of 4f05465 | A change with fewer approvals, or other than its table showed | none |
 | P83 | A private topic's keys, headers and values are closed to every member that is not a reader: on disks and the wire, and in errors, descriptions and proofs of other events | guarantees.md, Only readers can read; private-topics.md | Such bytes within a non-reader's reach | Part, `only-readers-read`: reads and disks |
 | P84 | All the readers that an event is for find the same contents, or none can open it. An unopenable event keeps its offset, names its writer, holds up no lane beyond half a second, and is listed as rejected | private-topics.md, Events that cannot be opened, Cost | Readers that differ; a silent skip; a stuck lane | none |
 | P85 | A change of readers or reading keys closes later events to the old ones (for certain after `DescribeCluster`), and alters no earlier event. With a key missing, writes and reads wait or fail with `ErrNoReadingKey`, and nothing goes in the clear or is skipped | private-topics.md, Reading keys, When the readers change | A removed key that opens a later event; clear text; a skip | Part, `only-readers-read` |
@@ -171,7 +171,7 @@ less than the brief, the brief's version is the promise,** and a note G at the e
 | P96 | `consume --group` commits only what has left the pipe, or with `--exec` only after exit 0. SIGTERM hands over in good order | commands.md, consume | A commit of lines that were never taken | none |
 | P97 | The documented commands and recipes (set-up, stores, backups, keys, the outbox) work as written | docs/, each page | A step that fails, or that loses data when followed | Part: it follows those for stores, recovery and keys |
 | P98 | Kafka clients get the log's events at their true offsets, and an acknowledged record has P1 and P2 (`acks=1` too). A keyed record outside its lane is refused. The `tallylog-` headers cannot be forged | kafka.md, Client settings, What is supported, Groups | Another event or offset; a lost record; a forged header | `kafka-gets-the-log` |
-| P99 | An idempotent Kafka producer's retry is stored once and in order, even after an outage or a kill of the gateway | kafka.md, Retries; CHANGELOG.md, Fixed | A doubled, lost or reordered record | none |
+| P99 | An idempotent Kafka producer's retry is stored once and in order, even after an outage or a kill of the gateway | kafka.md, Retries; CHANGELOG.md as of 4f05465 | A doubled, lost or reordered record | none |
 | P100 | A Kafka consumer cannot commit past what it fetched, nor skip without `allow_skips`, and skips are listed. No answer makes it reset its offset. Either recipe settles each payment once, with no epoch (G3) | kafka.md, Groups, Settling each payment once | A silent skip; a recipe, followed as written, that doubles or misses a payment | Part, `kafka-gets-the-log` |
 
 ## Scale and design
@@ -266,12 +266,12 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | G2 | P9 | guarantees.md 2 lets a leader or relay delay one producer and favour another, with no bound |
 | G3 | P27, P100 | The brief has no exception. The docs make three: `allow_skips`; `copies = digest`; and Kafka consumers, whose commit shows only that the gateway sent the events to their caller (on SIGTERM kcat can commit one that it never printed). The last needs no setting. A hostile worker may also fetch, commit and do nothing, or reject; the ledger then names it |
 | G4 | P36 | guarantees.md 6 adds that slow workers and the rules against stalling also move lanes and can leave counts uneven, that a begun handoff is never called off, and that a worker short of processors counts as gone |
-| G5 | P41 | testing.md says that `crowd-without-quorum` has never passed, as healthy workers lose lanes. performance.md has 103 lanes lost after a power loss, and 11 and 18 under overload |
+| G5 | P41 | decisions/lab.md has runs of `crowd-without-quorum` in which healthy workers lost lanes. performance.md has 103 lanes lost after a power loss, and 11 and 18 under overload |
 | G6 | P43 | The brief says that the network fails if a bad worker can stall or skip. The docs allow delays of 5 s, 40 s, 80 s, 60 s and over 120 s at the default stall age |
 | G7 | P46 | performance.md has deliveries that stayed 6 to 14 s late after a power loss, a simulated group that was still falling behind after 22 s, and 15.1 s to catch up against a goal of 5 |
 | G8 | P48 | The brief says "refused". In the docs, a write that had left the client fails as unknown and may be appended later, and `Wait`, `Flush` and `Close` wait until their context ends |
 | G9 | P53 | A rollback that leaves no trace may vote twice, which is [a limit](decisions/limits.md). P105 is its bound |
-| G10 | P61 | stores.md says that a member with stores needs a standalone relay, since the embedded one then carries only its own member's producers. Nothing enforces that, and without such relays a member's producers depend on its own voter, against P9 |
+| G10 | P61 | stores.md says that a member with stores needs a standalone relay, since the embedded one then takes other members' producers only as a last resort, at about 2.5 MB a second for each member. Nothing enforces that, and without such relays a member's producers depend on its own voter, against P9 |
 | G11 | P66 | recovery.md: recovery fails if no checkpoint is proved and the first blocks are gone. A lost bundle costs its block and all later ones |
 | G12 | P88, P93 | disputes.md: the proof of an event in a block that a recovery carried from a lock, or from before an earlier release's recovery, must be made again |
 | G13 | P70 | recovery.md: what cannot be compared within 10 s counts as lost. kafka.md: the gateway stops after any recovery (P119) |

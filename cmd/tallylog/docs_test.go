@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -41,6 +43,38 @@ func TestDocs(t *testing.T) {
 			}
 		})
 	}
+}
+
+var (
+	link    = regexp.MustCompile(`\]\(([^)#]*)#?([^)]*)\)`)
+	heading = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	unslug  = regexp.MustCompile(`[^\w -]`)
+)
+
+func TestTheManualsLinksLeadSomewhere(t *testing.T) {
+	pages, _ := filepath.Glob("../../docs/*.md")
+	for _, page := range append(pages, "../../README.md", "../../CHANGELOG.md", "../../SECURITY.md") {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, to := range link.FindAllStringSubmatch(string(text), -1) {
+			if strings.Contains(to[1], "://") {
+				continue
+			}
+			target := filepath.Join(filepath.Dir(page), cmp.Or(to[1], filepath.Base(page)))
+			if _, err := os.Stat(target); err != nil || to[2] != "" && !hasAnchor(target, to[2]) {
+				t.Errorf("%s has a broken link to %s#%s", page, to[1], to[2])
+			}
+		}
+	}
+}
+
+func hasAnchor(page, anchor string) bool {
+	text, _ := os.ReadFile(page)
+	return slices.ContainsFunc(heading.FindAllStringSubmatch(string(text), -1), func(h []string) bool {
+		return strings.ReplaceAll(unslug.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == anchor
+	})
 }
 
 func blocksOf(t *testing.T, page string) (commands, outputs []string) {
