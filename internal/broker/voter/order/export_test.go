@@ -27,6 +27,9 @@ func (o *Order) SkipPause() { o.pace.propose = 0 }
 // Dawdle has a leader leave that long between its last proposal and its next.
 func (o *Order) Dawdle(gap time.Duration) { o.pace.propose, o.pace.ahead = gap, 0 }
 
+// Endure has a broker go on leading though its machine is crowded, as one does that has resigned for that lately.
+func (o *Order) Endure() { o.succession.endurance = maxEndurance }
+
 // Trust returns the configuration by which the broker admits its peers.
 func (o *Order) Trust() *identity.Trust { return o.cfg.Trust }
 

@@ -146,11 +146,16 @@ func (l *lateness) add(late time.Duration) {
 func (o *Order) medianLateness() time.Duration {
 	all := make([]time.Duration, len(o.peers))
 	for i, p := range o.peers {
-		if p.id == o.self {
-			all[i] = o.lateness.Mean
-		} else if p.link != nil {
-			all[i] = min(max(p.link.lateness, 0), maxSample)
-		}
+		all[i] = o.latenessOf(p)
 	}
 	return quorum.Median(identity.Counted(o.seating, all))
+}
+
+func (o *Order) latenessOf(p *peer) time.Duration {
+	if p.id == o.self {
+		return o.lateness.Mean
+	} else if p.link == nil {
+		return 0
+	}
+	return min(max(p.link.lateness, 0), maxSample)
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 // A leader that is badly placed resigns to an heir, which a quorum of brokers find clearly nearer.
@@ -16,6 +18,12 @@ const (
 	maxTermsLost = 10
 	// nearerBy is more than round trips differ by within a site.
 	nearerBy = 5 * time.Millisecond
+	// A machine that keeps stopping its broker delays each block by about delayPerLateness times the lateness of its timers.
+	delayPerLateness = 25
+	// A leader is crowded if its timers are crowdedLateness late, and quieterBy times as late as those of f+1 others.
+	// It resigns once crowded beats lead by crowdedBeats, and then waits longer each time, up to maxEndurance, before it does so again.
+	crowdedLateness, quieterBy = 100 * time.Microsecond, 4
+	crowdedBeats, maxEndurance = 15, 16 * tenure
 )
 
 // succession is what a broker knows of terms, for the choice of a better leader.
@@ -24,6 +32,9 @@ type succession struct {
 	heirs uint64        // the term of the last heir that was named
 	// A liar can always seem near. So until the last leader to name an heir has its turn again, leaders must be quicker than others.
 	strictUntil uint64
+
+	crowded             int           // beats
+	resigned, endurance time.Duration // when it last did so for that, and for how long it will not again
 }
 
 // noteNewTerm takes the leader of the last.
@@ -32,8 +43,8 @@ func (o *Order) noteNewTerm(last *peer) {
 	last.steadySince, last.termsLost = o.clock.now(), min(last.termsLost+1, maxTermsLost)
 }
 
-// distances returns the usual round trip to each broker that is fit to lead or does so, and 0 for the others.
-// A crowded machine delays every block as much as a far one.
+// distances returns the quickest round trip to each broker that is fit to lead or does so, and 0 for the others.
+// Liars can put queues on a leader's links, but cannot lengthen that.
 func (o *Order) distances() []int64 {
 	all := make([]int64, len(o.peers))
 	for i, p := range o.peers {
@@ -41,7 +52,7 @@ func (o *Order) distances() []int64 {
 			p.steadySince = o.clock.now()
 		} else if p.id == o.core.Leader() || o.steadyFor(p, tenure) {
 			if all[i] = 1; p.link != nil {
-				all[i] += int64(p.link.delays.usual.Mean)
+				all[i] += int64(p.link.delays.quickest)
 			}
 		}
 	}
@@ -61,7 +72,7 @@ func (o *Order) steadyFor(p *peer, least time.Duration) bool {
 // There must be f+1, so that one of them really is nearer.
 func (o *Order) considerHeir() {
 	cluster, term := o.state.Cluster(), o.core.Stage().Term
-	if o.core.Leader() != o.self || o.core.Complained() || !o.mayNameHeir(tenure) {
+	if o.core.Leader() != o.self || o.core.Complained() || !o.mayNameHeir(tenure) || o.distance() < nearerBy {
 		return
 	}
 	rows := [][]int64{o.distances()}
@@ -76,6 +87,7 @@ func (o *Order) considerHeir() {
 		for _, row := range rows {
 			if min(row[heir], row[o.self]) > 0 {
 				gain := min(max(time.Duration(row[o.self]-row[heir]), -maxDelay), maxDelay)
+				gain += delayPerLateness * (o.lateness.Mean - o.latenessOf(o.peers[heir]))
 				if total += gain; gain >= nearerBy {
 					backers++
 				}
@@ -93,6 +105,23 @@ func (o *Order) considerHeir() {
 		frame.GetPing().HeirsTerm = best
 		o.ping(frame)
 		o.makeWay(best)
+	}
+}
+
+// leaveCrowding passes the lead to whoever has the next turn, so liars gain nothing by claiming to be quiet.
+// Across sites that one may be far, so the leader waits until it may name an heir.
+func (o *Order) leaveCrowding() {
+	s, now, own := &o.succession, o.clock.now(), o.lateness.Mean
+	quieter := quorum.Count(o.voters, func(p *peer) bool { return o.isVoting(p) && !o.isLate(p) && o.latenessOf(p) < own/quieterBy })
+	if own < crowdedLateness || quieter < o.state.Cluster().Witnesses() || !o.ticker.worked {
+		s.crowded = max(s.crowded-1, 0)
+		return
+	}
+	s.crowded = min(s.crowded+1, crowdedBeats)
+	if s.crowded == crowdedBeats && o.core.Leader() == o.self && !o.core.Complained() && o.distance() < nearerBy && now-s.resigned >= s.endurance {
+		o.cfg.Log.Info("resigning, since this machine is short of processors and others are not")
+		s.resigned, s.endurance = now, loop.Backoff(s.endurance, tenure, maxEndurance)
+		o.core.Complain()
 	}
 }
 

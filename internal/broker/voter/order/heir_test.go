@@ -54,10 +54,43 @@ func TestALeaderOnACrowdedMachineResigns(t *testing.T) {
 			c.RunFor(23 * time.Millisecond)
 		}
 	}
-	stutter(55 * time.Second)
-	c.wantTerm(c.brokers[1], 0)
+	stutter(3 * time.Second)
+	c.wantTerm(c.brokers[1], 1)
 	stutter(70 * time.Second)
 	c.wantTerm(c.brokers[1], 1)
+}
+
+func TestCrowdingThatFollowsTheLeadMovesItOnceRound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.start(c.brokers...)
+	c.awaitProgress(3*time.Second, c.brokers...)
+	c.load(20 * time.Millisecond)
+	c.measure()
+	for c.Elapsed() < time.Minute {
+		for _, b := range c.brokers {
+			if b.TimerLag = 0; b.term()%4 == uint64(b.id) {
+				b.TimerLag = 4 * time.Millisecond
+			}
+		}
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.wantTerm(c.brokers[1], 4)
+	c.atMost("stall", c.stall(), 50*time.Millisecond)
+}
+
+// Liars that flood its links can do that much.
+func TestQueuesOnALeadersLinksDoNotMakeItResign(t *testing.T) {
+	t.Parallel()
+	c := atFourSites(t, 1, 0, 2, 3, 1, 0, 2)
+	c.RunFor(time.Second)
+	c.edit = func(from, to wire.Seat, frame *wire.OrderFrame) {
+		if pong := frame.GetPong(); pong != nil && (from == 0 || to == 0) {
+			pong.Nonce -= uint64(40 * time.Millisecond)
+		}
+	}
+	c.RunFor(65 * time.Second)
+	c.wantTerm(c.brokers[2], 0)
 }
 
 // The liars forge their pongs to seem near to all, and say that the leader is far. Each also claims to resign.

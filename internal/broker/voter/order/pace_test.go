@@ -54,6 +54,7 @@ func starved(t *testing.T, brokers int, prepare func(*cluster)) *cluster {
 	}
 	prepare(c)
 	c.run()
+	c.brokers[0].order.Endure()
 	c.load(2 * time.Millisecond)
 	return c
 }

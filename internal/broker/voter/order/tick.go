@@ -87,6 +87,7 @@ func (o *Order) beat() {
 	o.closeSilent()
 	o.dialBack()
 	o.considerHeir()
+	o.leaveCrowding()
 	o.publishHealth()
 	o.showControls(timeout)
 	if now-o.stirred >= timeout {
