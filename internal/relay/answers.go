@@ -72,7 +72,7 @@ func (r *Relay) tell(p *producerConn) {
 	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slownessFor(p.member))}
 	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
 	if p.member.own {
-		m.Wait = int64(r.nextWord())
+		m.Wait, m.MoveTo, p.moveTo = int64(r.nextWord()), p.moveTo, nil
 	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)

@@ -131,6 +131,7 @@ func (r *route) heard(from *line, m *wire.ToProducer, arrived time.Time, results
 		}
 	}
 	if from == r.line { // a result may have ended the session
+		r.goOn(m.MoveTo)
 		r.noteSlowness(stall.Slowness(m.Slowness))
 		r.moveIfReady()
 	}
@@ -244,7 +245,7 @@ const (
 	connectionFailed reason = "the connection failed, or the relay broke the protocol"
 	silent           reason = "the relay was silent while the cluster answered"
 	slowRelay        reason = "the relay was slow"
-	strainedRelay    reason = "the relay had more than it could carry"
+	sentOn           reason = "the relay sent it to a quicker or less busy one"
 	betterRelay      reason = "a relay that it prefers is available"
 )
 

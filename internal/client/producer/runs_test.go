@@ -88,6 +88,7 @@ func TestTheRestOfALargeRequestDoesNotWaitForThePace(t *testing.T) {
 	s.addRun(1, 0, lane.Fields{Lane: lane.ID{Topic: 1, Number: 10}, Value: make([]byte, 130<<10)})
 	rest := s.addRun(1, 0, lane.Fields{Lane: lane.ID{Topic: 1, Number: 11}})
 	s.wantOffset(rest, 0)
+	c.RunFor(100 * time.Millisecond) // the figures are a tick old
 	if waited := rest.Batch.Waited(); waited > time.Millisecond/2 || r.Figures().Batches != before+2 {
 		t.Errorf("the last of %d batches waited %v", r.Figures().Batches-before, waited)
 	}

@@ -69,20 +69,23 @@ func (r *route) worthMoving(slowness stall.Slowness) bool {
 	if r.scout.why == betterRelay {
 		// A member's backlog belongs at its own relays.
 		own := r.relays.rank(r.scout.line.to) <= ownEmbedded
-		return slowness <= max(stall.Well, r.slowness) || own && (slowness == stall.Busy || slowness == stall.Strained)
+		return slowness <= max(stall.Well, r.slowness) || own && slowness < stall.Slow
+	}
+	if r.scout.why == sentOn {
+		return slowness < stall.Slow
 	}
 	// Any relay is better than another member's that is far slower than the brokers explain, which may be on purpose.
 	return slowness <= stall.Well || r.guest() && r.watch.slow()
 }
 
-// moveIfReady waits until nothing is in flight, so that nothing is sent twice. Another member's slow relay might never get there.
+// moveIfReady waits until little is in flight, since that is sent twice. Another member's slow relay might never get there.
 func (r *route) moveIfReady() {
 	s := r.scout
-	if !r.moving() || len(r.p.inFlight) > 0 && (s.why != slowRelay || !r.guest()) {
+	if !r.moving() || r.bytes > fullBytes && (s.why != slowRelay || !r.guest()) {
 		return
 	}
 	r.noteLeaving(s.why, "next", s.line.to.Address)
-	if s.why == strainedRelay { // or a producer that would strain any relay would go to and fro
+	if s.why == sentOn { // or a producer that would strain any relay would go to and fro
 		r.relays.blameSlow(r.current)
 	}
 	r.scout = scout{}
@@ -90,6 +93,16 @@ func (r *route) moveIfReady() {
 	r.obey(s.greeting, r.p.loop.Now())
 	r.opened()
 }
+
+// goOn follows the advice, if any, of a relay of the producer's own member. That can lead only to another such relay.
+func (r *route) goOn(to *wire.StreamInfo) {
+	if to != nil && r.home() && r.scout.line == nil && r.relays.rank(to) == ownStandalone {
+		r.scout = scout{line: r.connect(to), why: sentOn, since: r.p.loop.Now()}
+	}
+}
+
+// home reports whether the relay is a standalone one of the producer's own member.
+func (r *route) home() bool { return !r.guest() && !r.current.Embedded }
 
 // flee looks for a way off a slow relay.
 func (r *route) flee() {
@@ -106,7 +119,7 @@ func (r *route) noteSlowness(said stall.Slowness) {
 	case said < stall.Slow:
 		r.slowUntil = time.Time{}
 	case r.slowUntil.IsZero():
-		r.slowUntil = now.Add(time.Duration(r.p.loop.Rand().Int64N(int64(reviewEvery))))
+		r.slowUntil = now.Add(time.Duration(r.p.loop.Rand().Int64N(int64(reviewEvery / 4))))
 	case now.After(r.slowUntil):
 		r.slowUntil = now.Add(reviewEvery)
 		r.flee()
@@ -121,11 +134,7 @@ func (r *route) review() {
 	if r.current == nil || r.watch.judging() {
 		return
 	}
-	home := !r.guest() && !r.current.Embedded
-	if home && r.slowness == stall.Strained {
-		r.shed(strainedRelay)
-		return
-	}
+	home := r.home()
 	if home && r.watch.lag.Mean < slowAfter {
 		r.stayed = 0
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
@@ -135,7 +144,7 @@ func (r *route) review() {
 		r.reviewed = r.p.loop.Now()
 		r.watch.ask()
 	} else if home && len(r.p.inFlight) > 0 && r.watch.slow() {
-		r.shed(slowRelay)
+		r.shed()
 	}
 }
 
@@ -150,9 +159,9 @@ func (r *route) reconsider(news client.RelayNews) {
 	}
 }
 
-// shed leaves a relay of the producer's own member that is strained, or is slow only from here, as over a bad link.
+// shed leaves a relay of the producer's own member that is slow only from here, as over a bad link.
 // The producer's own load, link or machine may be the cause, so it tries only its member's next.
-func (r *route) shed(why reason) {
+func (r *route) shed() {
 	if r.scout.line != nil || r.conn == nil {
 		return
 	}
@@ -163,6 +172,6 @@ func (r *route) shed(why reason) {
 	r.stayed = 0
 	r.relays.turn++
 	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.scout = scout{line: r.connect(next), why: why, since: r.p.loop.Now()}
+		r.scout = scout{line: r.connect(next), why: slowRelay, since: r.p.loop.Now()}
 	}
 }

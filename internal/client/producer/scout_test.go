@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/stall"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -171,12 +172,87 @@ func TestAGuestReturnsToItsOwnRelayThoughThatIsStrained(t *testing.T) {
 	var home *simhost.Process
 	s := open(t, c, 1, "", func(m *wire.ToProducer) {
 		if home != nil && m.Result == nil {
-			m.Slowness = uint32(stall.Strained)
+			m.Slowness = uint32(stall.Slow - 1)
 		}
 	})
 	load(c, 200*time.Millisecond, s)
 	home = c.Relay(1)
 	if load(c, 7*time.Second, s); s.batchesAt(home) == 0 {
 		t.Error("it stayed away")
+	}
+}
+
+// startTrio gives the first member three relays, with four producers at each.
+func startTrio(t *testing.T) (c *brokertest.Cluster, relays []*simhost.Process, senders []*sender) {
+	c = brokertest.Start(t, identitytest.New(4, 1).Cheap(), *seed)
+	for _, node := range c.Nodes {
+		node.Machine.Latency = 2 * time.Millisecond
+	}
+	relays = []*simhost.Process{c.Relay(0), c.Relay(0), c.Relay(0)}
+	for i := range 12 {
+		senders = append(senders, open(t, c, 0, ""))
+		senders[i].lane = uint32(i)
+	}
+	load(c, time.Second, senders...)
+	return c, relays, senders
+}
+
+func at(relay *simhost.Process, senders []*sender) int {
+	return quorum.Count(senders, func(s *sender) bool { return s.relay.Address == relay.Machine.Address })
+}
+
+func TestARelayThatAddsToTheTailSoonLosesItsProducersToBothSiblings(t *testing.T) {
+	t.Parallel()
+	for _, shape := range [][2]time.Duration{{20, 80}, {20, 280}, {40, 60}, {40, 260}} {
+		c, relays, senders := startTrio(t)
+		frozen, thawed := shape[0]*time.Millisecond, shape[1]*time.Millisecond
+		if stutter(c, 2100*time.Millisecond, frozen, thawed, relays[:1], senders...); at(relays[0], senders) > 1 {
+			t.Errorf("%v: it kept %d of its four", shape, at(relays[0], senders))
+		}
+		if most := max(at(relays[1], senders), at(relays[2], senders)); most > 7 || moves(senders...) > 4 {
+			t.Errorf("%v: after %d moves, one sibling has %d producers", shape, moves(senders...), most)
+		}
+		for _, s := range senders {
+			s.expectAllOnceInOrder()
+		}
+	}
+}
+
+func TestProducersReturnToARelayOnlyOnceItIsQuickAgain(t *testing.T) {
+	t.Parallel()
+	c, relays, senders := startTrio(t)
+	senders = senders[:6]
+	if stutter(c, 20*time.Second, 40*time.Millisecond, 160*time.Millisecond, relays[:1], senders...); moves(senders...) != 2 {
+		t.Errorf("its two producers made %d moves", moves(senders...))
+	}
+	if load(c, 8*time.Second, senders...); at(relays[0], senders) == 0 || moves(senders...) > 4 {
+		t.Errorf("after %d moves, it has %d producers", moves(senders...), at(relays[0], senders))
+	}
+}
+
+func TestStallsThatAllRelaysShareMoveNoProducer(t *testing.T) {
+	t.Parallel()
+	c, relays, senders := startTrio(t)
+	stutter(c, 2*time.Second, 40*time.Millisecond, 160*time.Millisecond, []*simhost.Process{c.Nodes[1].Process, c.Nodes[2].Process}, senders...)
+	for i := range 40 {
+		stutter(c, 70*time.Millisecond, 30*time.Millisecond, 40*time.Millisecond, relays[i%3:][:1], senders...)
+	}
+	if moves(senders...) > 0 {
+		t.Errorf("there were %d moves", moves(senders...))
+	}
+}
+
+func TestNoRelayCanSendAProducerToAnotherMemberOrMoveAGuest(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.Relay(1)
+	c.Nodes[3].Kill()
+	for _, tc := range []struct{ member, claimed uint32 }{{1, 2}, {3, 3}} {
+		s := open(t, c, wire.MemberID(tc.member), "", func(m *wire.ToProducer) {
+			m.MoveTo = &wire.StreamInfo{Id: 99, Member: tc.claimed, Address: "elsewhere:1"}
+		})
+		if load(c, 300*time.Millisecond, s); s.used == 0 || s.relay.Address == "elsewhere:1" {
+			t.Errorf("a producer of member %d used %d relays, and last dialled %s", tc.member, s.used, s.relay.Address)
+		}
 	}
 }

@@ -18,12 +18,8 @@ const (
 	Well Slowness = 40
 )
 
-// A relay that works may say that it is Busy, and wants no more producers, or that it is
-// Strained, so that some should go to its member's other relays.
-const (
-	Busy     = Well + 1
-	Strained = Slow - 1
-)
+// Busy is what a relay says that works, but wants no more producers.
+const Busy = Well + 1
 
 const (
 	// Timers are set at random, so that no rhythm of stalls can miss them.

@@ -59,6 +59,13 @@ var Produce = transport.Channel{
 	Down:    transport.Limits{Head: 128<<10 + batch.MaxEvents*binary.MaxVarintLen64, Queue: 8 << 20},
 }
 
+// Siblings carries wire.RelayReport from a relay to its member's others. An empty frame up is echoed by one with a body.
+var Siblings = transport.Channel{
+	Name: "tallylog/siblings/1", Callers: identity.Relay, Server: identity.Relay, Conns: 2 * identity.MaxStreams,
+	Up:   transport.Limits{Queue: 1},
+	Down: transport.Limits{Head: 256, Body: 1, Queue: 4 << 10},
+}
+
 // Stream carries bundles to a broker, and results back.
 var Stream = transport.Channel{
 	Name:     "tallylog/stream/2",
