@@ -96,7 +96,7 @@ func WriteFile(folder FS, name string, parts ...[]byte) error {
 func Resync(folder FS, name string, mode Mode, from, to int64) error {
 	from -= from % Align
 	return With(folder, name, mode, func(f File) error {
-		refusal := rewrite(f, Buffer(writeStep), from, to)
+		refusal := rewrite(f, Buffer(min(max(to-from, 0), writeStep)), from, to)
 		if refusal != nil && !IsFull(refusal) {
 			return refusal
 		}

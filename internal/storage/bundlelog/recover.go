@@ -110,7 +110,7 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 				p := Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)}
 				l.hold(chapter.RefAt(frame.Body[1:]), p)
 				if l.warmed += frame.End() - frame.Offset; l.warmed <= maxWarm {
-					l.warm[p] = frame.Body[labelSize:]
+					l.warm[p] = slices.Clone(frame.Body[labelSize:])
 				}
 			}
 		}

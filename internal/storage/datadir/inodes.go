@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -81,10 +82,15 @@ func (b *ballast) inodesLeft() int64 {
 
 func (b *ballast) spareName(n int) string { return fmt.Sprintf("%s.%02d", b.name, n) }
 
-// findSpares looks in a folder's sorted names for those that an earlier run left.
+// findSpares looks in a folder's names for those that an earlier run left.
 func (b *ballast) findSpares(names []string) {
-	for n := range b.spare {
-		_, b.spare[n] = slices.BinarySearch(names, b.spareName(n))
+	clear(b.spare[:])
+	for _, name := range names {
+		if number, ok := strings.CutPrefix(name, b.name+"."); ok {
+			if n, _ := strconv.Atoi(number); 0 <= n && n < len(b.spare) && name == b.spareName(n) {
+				b.spare[n] = true
+			}
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"sync"
 	"syscall"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -31,7 +32,7 @@ const (
 	tagSize = 8
 	// maxGap is how far past a frame Scan looks for the next.
 	maxGap = 32 << 20
-	// A scan's reads double in size between these.
+	// A scan's reads double in size between these, for as long as they find frames.
 	scanStep, maxScanStep = 256 << 10, 8 << 20
 )
 
@@ -64,7 +65,8 @@ func checksum(frame []byte) uint32 {
 
 // Begun reports whether a frame, sound or not, starts at an offset.
 func (s Segment) Begun(f io.ReaderAt, offset int64) bool {
-	w := window{file: f, end: offset + tagSize}
+	w := openWindow(f, offset+tagSize)
+	defer w.close()
 	return le.Uint64(w.from(offset, tagSize)) == s.tag
 }
 
@@ -78,10 +80,11 @@ type Frame struct {
 func (f Frame) End() int64 { return f.Offset + Overhead + int64(len(f.Body)) }
 
 // Scan yields the sound frames of a file between two offsets, and passes
-// over all else, unreadable sectors included. A body is the caller's to keep.
+// over all else, unreadable sectors included. A body is valid only until the next is asked for, or the scan ends.
 func (s Segment) Scan(f io.ReaderAt, from, to int64) iter.Seq2[Frame, error] {
 	return func(yield func(Frame, error) bool) {
-		w := window{file: f, end: to}
+		w := openWindow(f, to)
+		defer w.close()
 		tag := le.AppendUint64(nil, s.tag)
 		for at, last := from, from; at+Overhead <= to && at-last < maxGap && w.err == nil; {
 			ahead := w.from(at, Overhead)
@@ -95,7 +98,7 @@ func (s Segment) Scan(f io.ReaderAt, from, to int64) iter.Seq2[Frame, error] {
 			size := Overhead + int64(le.Uint32(ahead[tagSize:]))
 			if size <= min(to-at, Overhead+MaxBody) {
 				if body, ok := s.Body(w.from(at, size)[:size:size]); ok {
-					if !yield(Frame{at, body}, nil) {
+					if w.found = true; !yield(Frame{at, body}, nil) {
 						return
 					}
 					at, last = at+size, at+size
@@ -115,22 +118,49 @@ type window struct {
 	file       io.ReaderAt
 	start, end int64
 	bytes      []byte
+	found      bool // a frame in bytes
 	err        error
+}
+
+var windows = sync.Pool{New: func() any { return new(window) }}
+
+func openWindow(f io.ReaderAt, end int64) *window {
+	w := windows.Get().(*window)
+	w.file, w.end = f, end
+	return w
+}
+
+func (w *window) close() {
+	*w = window{bytes: w.bytes[:0]}
+	windows.Put(w)
 }
 
 // from returns at least n bytes that start at an offset.
 func (w *window) from(at, n int64) []byte {
 	if at+n > w.start+int64(len(w.bytes)) {
-		step := min(max(2*int64(len(w.bytes)), scanStep), maxScanStep)
-		w.start = at - at%disk.Align
-		w.bytes = disk.Buffer(disk.RoundUp(min(at+max(n, step), w.end)) - w.start)
-		if err := disk.ReadFull(w.file, w.bytes, w.start); errors.Is(err, syscall.EIO) {
-			w.salvage()
-		} else if !errors.Is(err, io.ErrUnexpectedEOF) {
-			w.err = errors.Join(w.err, err)
-		}
+		w.move(at, n)
 	}
 	return w.bytes[at-w.start:]
+}
+
+func (w *window) move(at, n int64) {
+	step := int64(len(w.bytes))
+	if w.found {
+		step, w.found = 2*step, false
+	}
+	w.start = at - at%disk.Align
+	to := max(at+n, w.start+min(max(step, scanStep), maxScanStep))
+	size := disk.RoundUp(min(to, w.end)) - w.start
+	if size > int64(cap(w.bytes)) {
+		w.bytes = disk.Buffer(size)
+	}
+	w.bytes = w.bytes[:size]
+	read, err := w.file.ReadAt(w.bytes, w.start)
+	if clear(w.bytes[read:]); errors.Is(err, syscall.EIO) {
+		w.salvage()
+	} else if !errors.Is(err, io.EOF) {
+		w.err = errors.Join(w.err, err)
+	}
 }
 
 func (w *window) salvage() {

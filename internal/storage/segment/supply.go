@@ -129,9 +129,10 @@ func (s *Series) make(need, size int64) (Segment, error) {
 	return seg, disk.Publish(s.cfg.FS, seg.Name(), func(f disk.File) error { return s.cfg.Shape(f, seg.Size) })
 }
 
+var zeros = disk.Buffer(scanStep)
+
 // Prewrite is a Shape that writes zeros, so that later syncs change no metadata.
 func Prewrite(f disk.File, size int64) error {
-	zeros := disk.Buffer(min(size, scanStep))
 	err := f.Allocate(size)
 	for at := int64(0); at < size && err == nil; at += scanStep {
 		_, err = f.WriteAt(zeros[:min(size-at, scanStep)], at)

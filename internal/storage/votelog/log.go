@@ -280,7 +280,7 @@ func (l *Log) Scan(fromHeight uint64) iter.Seq2[Record, error] {
 			more := true
 			err := l.frames(f.Segment, f.seek(fromHeight), f.end, func(_ header, records []Record, _ int64) bool {
 				for _, r := range records {
-					more = more && (r.Height < fromHeight || yield(r, nil))
+					more = more && (r.Height < fromHeight || yield(Record{Height: r.Height, Data: slices.Clone(r.Data)}, nil))
 				}
 				return more
 			})
@@ -295,7 +295,7 @@ func (l *Log) Scan(fromHeight uint64) iter.Seq2[Record, error] {
 	}
 }
 
-// frames visits the sound frames in part of a segment, until visit returns false.
+// frames visits the sound frames in part of a segment, until visit returns false. It must keep no record's data.
 func (l *Log) frames(seg segment.Segment, from, to int64, visit func(h header, records []Record, end int64) bool) error {
 	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
 		for frame, err := range seg.Scan(f, from, to) {
