@@ -26,7 +26,7 @@ import (
 func Encode(m proto.Message) []byte {
 	scratch := scratches.Get().(*[]byte)
 	defer scratches.Put(scratch)
-	*scratch = appendMessage((*scratch)[:0], reflect.ValueOf(m))
+	*scratch = layoutOf(reflect.TypeOf(m)).appendMessage((*scratch)[:0], reflect.ValueOf(m))
 	return slices.Clone(*scratch)
 }
 
@@ -45,18 +45,24 @@ func Marshal(m proto.Message) []byte {
 // field is a descriptor with the answers that Encode needs of it.
 type field struct {
 	protoreflect.FieldDescriptor
-	list, packed bool
-	tag          []byte
+	list, packed, optional bool
+	tag                    []byte
 	// Encode reads the generated struct, since protoreflect takes several times as long.
 	index   int
-	wrapper reflect.Type // that holds it in a oneof
+	wrapper reflect.Type   // that holds it in a oneof
+	message func() *layout // nil for other kinds, and lazy since a type may contain itself
 }
 
-var layouts sync.Map // of messages' types to their fields, in the order of Encode
+type layout struct {
+	fields  []field // in the order of Encode
+	unknown int     // the index of the bytes that no field took
+}
 
-func layoutOf(message reflect.Type) []field {
+var layouts sync.Map // by a message's type
+
+func layoutOf(message reflect.Type) *layout {
 	if known, ok := layouts.Load(message); ok {
-		return known.([]field)
+		return known.(*layout)
 	}
 	all := reflect.Zero(message).Interface().(proto.Message).ProtoReflect().Descriptor().Fields()
 	fields := make([]field, all.Len())
@@ -66,14 +72,16 @@ func layoutOf(message reflect.Type) []field {
 		if isNumber(d.Kind()) && !d.IsList() {
 			form = protowire.VarintType
 		}
-		fields[i] = field{FieldDescriptor: d, list: d.IsList(), packed: isNumber(d.Kind()), tag: protowire.AppendTag(nil, d.Number(), form)}
+		fields[i] = field{FieldDescriptor: d, list: d.IsList(), packed: isNumber(d.Kind()), optional: d.HasPresence(), tag: protowire.AppendTag(nil, d.Number(), form)}
 		fields[i].locate(reflect.New(message.Elem()))
 	}
 	slices.SortFunc(fields, func(a, b field) int {
 		return cmp.Or(cmp.Compare(oneofIndex(a), oneofIndex(b)), cmp.Compare(a.Number(), b.Number()))
 	})
-	layouts.Store(message, fields)
-	return fields
+	unknown, _ := message.Elem().FieldByName("unknownFields")
+	l := &layout{fields, unknown.Index[0]}
+	layouts.Store(message, l)
+	return l
 }
 
 // locate finds the field in an empty message.
@@ -88,6 +96,15 @@ func (f *field) locate(message reflect.Value) {
 			f.index = i
 		}
 	}
+	if f.Kind() == protoreflect.MessageKind {
+		held := message.Elem().Field(f.index).Type()
+		if f.list {
+			held = held.Elem()
+		} else if f.wrapper != nil {
+			held = f.wrapper.Elem().Field(0).Type
+		}
+		f.message = sync.OnceValue(func() *layout { return layoutOf(held) })
+	}
 }
 
 func oneofIndex(f field) int {
@@ -101,32 +118,29 @@ func isNumber(kind protoreflect.Kind) bool {
 	return kind != protoreflect.StringKind && kind != protoreflect.BytesKind && kind != protoreflect.MessageKind
 }
 
-func appendMessage(b []byte, pointer reflect.Value) []byte {
+func (l *layout) appendMessage(b []byte, pointer reflect.Value) []byte {
 	if pointer.IsNil() {
 		return b
 	}
 	if cap(b)-len(b) < len(b)/8 { // append would grow a snapshot's megabytes by only a quarter at a time
 		b = slices.Grow(b, 2*len(b))
 	}
-	fields, m := layoutOf(pointer.Type()), pointer.Elem()
+	fields, m := l.fields, pointer.Elem()
 	for i := range fields {
 		switch f, v := &fields[i], m.Field(fields[i].index); {
+		case v.IsZero():
 		case f.list:
 			b = f.appendList(b, v)
 		case f.wrapper != nil:
-			if !v.IsNil() && v.Elem().Type() == f.wrapper && !v.Elem().IsNil() {
+			if v.Elem().Type() == f.wrapper && !v.Elem().IsNil() {
 				b = f.appendValue(append(b, f.tag...), v.Elem().Elem().Field(0))
 			}
-		case !f.HasPresence():
-			// A zero number and an empty string are both one zero byte.
-			if with := f.appendValue(append(b, f.tag...), v); with[len(b)+len(f.tag)] != 0 {
-				b = with
-			}
-		case !v.IsNil():
+		case !f.optional && v.Kind() == reflect.Slice && v.Len() == 0:
+		default:
 			b = f.appendValue(append(b, f.tag...), v)
 		}
 	}
-	return append(b, pointer.Interface().(proto.Message).ProtoReflect().GetUnknown()...)
+	return append(b, m.Field(l.unknown).Bytes()...)
 }
 
 func (f *field) appendList(b []byte, list reflect.Value) []byte {
@@ -161,10 +175,10 @@ func (f *field) appendValue(b []byte, v reflect.Value) []byte {
 	case reflect.Slice:
 		return protowire.AppendBytes(b, v.Bytes())
 	case reflect.Pointer:
-		if f.Kind() != protoreflect.MessageKind {
+		if f.message == nil {
 			return f.appendValue(b, v.Elem())
 		}
-		return insertLength(appendMessage(b, v), len(b))
+		return insertLength(f.message().appendMessage(b, v), len(b))
 	case reflect.String:
 		// Decode lets no invalid UTF-8 in, and could not read it back.
 		if utf8.ValidString(v.String()) {
