@@ -57,7 +57,7 @@ func (n *node) start() {
 	n.trust = identity.TrustChain(n.chain)
 	n.trust.Set(n.cluster)
 	n.process, n.leave = n.Start(n.trust, n.credential), nil
-	n.usages = append(n.usages, &n.process.Usage)
+	n.usages = append(n.usages, n.process.Usage)
 	n.program(n.process, n.trust)
 }
 

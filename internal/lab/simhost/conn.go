@@ -40,10 +40,11 @@ type conn struct {
 	unread   int    // bytes in backlog and inbox
 	taken    uint64 // bytes that have passed the links
 	strain   transport.Strain
-	next     *event // the pending call of deliver
+	delivery event
 	watchdog *event // pending while the peer gets nothing through
 
 	opened, held bool
+	delivering   bool // delivery is pending
 	closed       bool
 	halfOpen     bool // its peer has vanished, and nothing is looking
 	dropSteps    bool // Close was called
@@ -81,6 +82,8 @@ func (c *conn) admit() error {
 
 func (c *conn) start(open transport.Opener) {
 	c.network.conns = append(c.network.conns, c)
+	process, read, delivered := c.network.process, c.read, c.delivered
+	c.delivery = event{process, func() { process.compute(read, delivered) }}
 	c.loop.Post(func() {
 		c.handler, c.opened = open(c), true
 		c.wake()
@@ -256,8 +259,9 @@ func (c *conn) wake() {
 		c.watchdog.run, c.watchdog = nil, nil
 	}
 	c.transmit()
-	if c.next == nil && len(c.inbox) > 0 && !cut && c.reading() {
-		c.next = w.schedule(c.network.process, c.inbox[0].due-w.now, c.deliver)
+	if !c.delivering && len(c.inbox) > 0 && !cut && c.reading() {
+		c.delivering = true
+		w.enqueue(&c.delivery, c.inbox[0].due-w.now)
 	}
 }
 
@@ -268,18 +272,20 @@ func (c *conn) timeOut() {
 	}
 }
 
-func (c *conn) deliver() {
-	c.network.process.compute(c.read, func() {
-		c.next = nil
-		c.wake()
-	})
+func (c *conn) delivered() {
+	c.delivering = false
+	c.wake()
 }
 
 func (c *conn) read() {
 	w := c.network.world
 	for len(c.inbox) > 0 && c.inbox[0].due <= w.now && c.reading() && !c.isCut() && w.spent < timeSlice {
 		p := c.inbox[0]
-		c.inbox[0], c.inbox = packet{}, c.inbox[1:]
+		if c.inbox[0] = (packet{}); len(c.inbox) > 1 {
+			c.inbox = c.inbox[1:]
+		} else {
+			c.inbox = c.inbox[:0] // which keeps its memory for the next
+		}
 		if p.end != nil {
 			c.finish(p.end)
 		} else if err := c.receive(p.frame); err != nil {

@@ -18,11 +18,21 @@ type page [pageSize]byte
 
 // image is a file's bytes. Missing pages, and bytes past size, are zero.
 type image struct {
-	size  int64
-	pages []*page // nil where nothing was written
+	size   int64
+	pages  []*page // nil where nothing was written
+	shared bool    // with a clone, so pages must be copied before a change
 }
 
-func (m *image) clone() image { return image{m.size, slices.Clone(m.pages)} }
+func (m *image) clone() image {
+	m.shared = true
+	return *m
+}
+
+func (m *image) unshare() {
+	if m.shared {
+		m.pages, m.shared = slices.Clone(m.pages), false
+	}
+}
 
 func (m *image) page(index int64) *page {
 	if index < int64(len(m.pages)) {
@@ -42,6 +52,10 @@ func (m *image) written() (indexes []int64) {
 }
 
 func (m *image) set(index int64, p *page) {
+	if m.page(index) == p {
+		return
+	}
+	m.unshare()
 	for int64(len(m.pages)) <= index {
 		m.pages = append(m.pages, nil)
 	}
@@ -50,11 +64,7 @@ func (m *image) set(index int64, p *page) {
 
 // copyOf returns a page that the caller may change.
 func (m *image) copyOf(index int64) *page {
-	p := new(page)
-	if old := m.page(index); old != nil {
-		*p = *old
-	}
-	return p
+	return (*page)(bytes.Clone(cmp.Or(m.page(index), &zeros)[:]))
 }
 
 // zeros is shared by all pages that have been written with nothing else.
@@ -90,6 +100,7 @@ func (m *image) read(b []byte, offset int64) int {
 
 func (m *image) resize(size int64) {
 	if size < m.size {
+		m.unshare()
 		kept := min(int((size+pageSize-1)/pageSize), len(m.pages))
 		m.pages = slices.Delete(m.pages, kept, len(m.pages))
 		if last := size / pageSize; m.page(last) != nil {
@@ -164,7 +175,7 @@ func (n *inode) torn(r *rand.Rand) *inode {
 			}
 		}
 	}
-	return &inode{live: left, durable: left.clone()}
+	return &inode{live: left.clone(), durable: left.clone()}
 }
 
 func (n *inode) flip(offset int64, mask byte) {
