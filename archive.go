@@ -233,6 +233,8 @@ type ArchivedTopic struct {
 	// Unindexed counts the steps that no index covers, and Unchecked those whose index of encrypted events the reading keys could not check.
 	Unindexed uint64 `json:"unindexed_steps"`
 	Unchecked uint64 `json:"unchecked_steps"`
+	// GivenUp is set if a recovery kept none of the steps, and the archive is no longer listed. They are then not read.
+	GivenUp bool `json:"given_up"`
 }
 
 // Verify reads the whole archive, and builds its indexes again. Each topic must have every step since the archive was listed, or since

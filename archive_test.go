@@ -260,6 +260,76 @@ func TestAnArchiveGoesOnFromWhatARecoveryKept(t *testing.T) {
 	})
 }
 
+func TestATopicThatHasUnlistedAnArchiveNeedReachNoLaterTime(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		head := filepath.Join(r.dir, tallytest.Topic, "head")
+		applyChanges(t, cluster, listArchives)
+		var heads [][]byte
+		var through time.Time
+		for i, members := range [][]string{{"bank-0"}, {"bank-1"}, {"bank-0"}, {}} {
+			applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = members }))
+			through = time.Now()
+			sendTransfers(t, c, uint64(i))
+			r.catchUp(c)
+			must(t, errorOf(r.open().Verify(t.Context(), through, nil)))
+			stored, err := os.ReadFile(head)
+			must(t, err)
+			heads = append(heads, stored)
+		}
+		for i, old := range heads[:3] {
+			must(t, os.WriteFile(head, old, 0o600))
+			if _, err := r.open().Verify(t.Context(), through, nil); err == nil || !strings.Contains(err.Error(), "reaches only") {
+				t.Errorf("with head %d put back: %v", i, err)
+			}
+		}
+	})
+}
+
+func TestAnArchiveIsSoundOnceARecoveryHasGivenUpItsTopicOrItsListing(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		r := newArchiveRig(t, cluster.Client(0))
+		sendTransfers(t, cluster.Client(0), 1)
+		time.Sleep(70 * time.Second)
+		backup := recoverytest.BackUp(t, cluster)
+		create := func(name string) tallylog.Change {
+			all := []string{"*"}
+			return tallylog.CreateTopic(tallylog.TopicConfig{Name: name, Lanes: 1, Writers: all, Readers: all, Archives: all})
+		}
+		applyChanges(t, cluster, listArchives, create("quiet"), create("refunds"))
+		backup.Send("refunds", "given up")
+		backup.Send(tallytest.Topic, "given up")
+		time.Sleep(70 * time.Second)
+		r.catchUp(cluster.Client(0))
+		backup.Recover()
+		r.file = exportFile(t, cluster)
+		want := func(events string) {
+			t.Helper()
+			through := time.Now()
+			time.Sleep(70 * time.Second)
+			r.catchUp(cluster.Client(0))
+			topics, err := r.open().Verify(t.Context(), through, nil)
+			var got string
+			for _, topic := range topics {
+				got += fmt.Sprintln(topic.Topic, topic.Events, topic.GivenUp)
+			}
+			if err != nil || got != events {
+				t.Fatalf("it has %s: %v", got, err)
+			}
+		}
+		want("payments 40 false\nquiet 0 true\nrefunds 0 true\n")
+		if records, err := collect(r.open().Read(t.Context(), tallylog.Span{Topic: "refunds"})); err == nil {
+			t.Errorf("a reader gets %v", records)
+		}
+		applyChanges(t, cluster, create("refunds"))
+		backup.Send("refunds", "one", "two")
+		want("payments 40 false\nquiet 0 true\nrefunds 2 false\n")
+	})
+}
+
 func TestARunningArchiverFollowsARecovery(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})

@@ -25,7 +25,7 @@ type Copied struct {
 func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, progress func(done, total uint64)) (copied []Copied, _ []error) {
 	topics, faults := openAll(ctx, from, chain)
 	v := &verifier{faults: faults, tick: ticker(topics, progress)}
-	for _, t := range topics {
+	for _, t := range slices.DeleteFunc(topics, (*Topic).keptNothing) {
 		c := Copied{Topic: t.name}
 		v.note(v.copy(ctx, t, folder{to, t.name}, &c))
 		copied = append(copied, c)

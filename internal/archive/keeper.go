@@ -36,6 +36,9 @@ type keeper struct {
 	target    *uint64
 	progress  Progress
 
+	audit
+	turn uint64 // of the audit
+
 	merges  map[string]*merge // by the id of the result
 	merging sync.WaitGroup
 }
@@ -60,7 +63,10 @@ func (k *keeper) run(ctx context.Context) error {
 func (k *keeper) round(ctx context.Context) (outcome, error) {
 	c := k.Source.Trust().Cluster()
 	if !slices.ContainsFunc(c.Config.Topics, func(t *wire.Topic) bool { return t.Name == k.name && k.isListed(t) }) {
-		return k.keepUp(ctx)
+		if k.Patience > 0 {
+			return finished, k.keepUp(ctx)
+		}
+		return waiting, k.keepUp(ctx)
 	}
 	config, info, floor, err := k.Source.Describe(ctx, k.name)
 	if err != nil || k.Source.Trust().Cluster().Stage() != c.Stage() {
@@ -79,12 +85,17 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	t := k.draft
 	t.Config, t.lost = config, lost.Union(t.lost, lostIn(config))
 	// Each stage does what it can, so that a step which cannot be had holds up neither those before it nor the head's renewal.
-	before := t.indexed()
-	err = cmp.Or(k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.indexSteps(ctx), k.mergeIndexes(ctx), k.expire(ctx), k.publish(ctx, now), k.sweep(ctx))
+	before, listed := t.indexed(), listing(now, t.Member)
+	// The bucket has lost the head that was claimed, unless this is an archive that ended before the member was listed again.
+	if last := t.head.Last.GetHeight(); last < listed.Claim.GetHeight() && (last == 0 || last > listed.From) {
+		err = k.withdraw(ctx, listed)
+	}
+	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.auditDraft(ctx, floor, listed),
+		k.indexSteps(ctx), k.mergeIndexes(ctx), k.expire(ctx), k.publish(ctx, now), k.sweep(ctx))
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
 		k.draft = nil
-	case indexed > before && (len(k.pending) > 0 || indexed < t.head.End):
+	case indexed > before && (len(k.pending) > 0 || indexed < t.head.End), err == nil && t.head.Lacking > 0 && k.sound > 0:
 		return gained, err
 	case k.Patience > 0 && !k.dirty && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
 		return finished, cmp.Or(err, k.lateStart)
@@ -95,20 +106,6 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 // rests reports whether the bucket's head needs no renewal.
 func (k *keeper) rests() bool {
 	return k.draft != nil && !k.dirty && time.Since(k.published) < renewEvery && k.stage == k.Source.Trust().Cluster().Stage()
-}
-
-// keepUp only renews the head of a topic that no longer lists the member.
-func (k *keeper) keepUp(ctx context.Context) (o outcome, err error) {
-	if k.Patience > 0 {
-		o = finished
-	}
-	if !k.rests() {
-		k.draft = nil
-		if err = k.adopt(ctx, k.Source.Trust().Cluster()); err == nil {
-			err = k.renew(ctx)
-		}
-	}
-	return o, err
 }
 
 // adopt takes in the bucket's head, which the member's other archivers write too.
@@ -139,7 +136,7 @@ func (k *keeper) adopt(ctx context.Context, c *identity.Cluster) error {
 			return err
 		}
 	}
-	k.draft.Cluster, k.draft.Member = c, k.Credential.Member
+	k.draft.Cluster, k.draft.Member, k.draft.chain = c, k.Credential.Member, k.chain
 	return nil
 }
 
@@ -148,7 +145,7 @@ func (k *keeper) empty() *Topic {
 }
 
 func (k *keeper) begin(t *Topic) {
-	k.draft, k.dirty, k.pending, k.merges = t, true, nil, map[string]*merge{}
+	k.draft, k.dirty, k.pending, k.merges, k.audit = t, true, nil, map[string]*merge{}, audit{}
 }
 
 // takeIn believes no more of a head than brokers have attested, unless one of the member's own archivers signed it.
@@ -182,7 +179,7 @@ func (k *keeper) takeIn(ctx context.Context, t *Topic, own bool) error {
 			}
 		}
 		next, first, theirs := k.draft.head, h.First, h.Indexes
-		next.First = max(h.First, mine.First)
+		next.First, next.Lacking = max(h.First, mine.First), cmp.Or(h.Lacking, mine.Lacking)
 		k.draft.cover(slices.Concat(theirs, mine.Indexes))
 		k.dirty = k.dirty || next.End > h.End || next.First > first || !slices.Equal(next.Indexes, theirs)
 	}

@@ -121,10 +121,7 @@ func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
 	} else if err != nil {
 		return err
 	}
-	if !slices.Equal(attested.Opening, t.Cluster.Era().Opening) || h.End > 0 && !slices.Equal(attested.Attested.Answer.Seal, idOf(h.Last).hash.OrNil()) {
-		return errDiverged
-	}
-	if err := k.putHead(ctx, attested); err != nil || h.End == 0 {
+	if err := k.putAttested(ctx, attested); err != nil || h.End == 0 || h.Lacking > 0 {
 		return err
 	}
 	if k.lateStart = nil; h.First == 0 && h.Origin.After > from {
@@ -136,6 +133,15 @@ func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
 	err = k.Source.Claim(ctx, h.Last, attested)
 	k.dirty = err != nil
 	return err
+}
+
+// putAttested stores the draft under a new answer, which must be about its last step.
+func (k *keeper) putAttested(ctx context.Context, attested *wire.AttestedSeal) error {
+	t, h := k.draft, k.draft.head
+	if !slices.Equal(attested.Opening, t.Cluster.Era().Opening) || h.End > 0 && !slices.Equal(attested.Attested.Answer.Seal, idOf(h.Last).hash.OrNil()) {
+		return errDiverged
+	}
+	return k.putHead(ctx, attested)
 }
 
 // renew has the present voters sign again what they can no longer look up, unless the draft has moved on from it.

@@ -75,6 +75,14 @@ func between(first, end uint64) iter.Seq2[uint64, error] {
 	}
 }
 
+func backward(first, end uint64) iter.Seq2[uint64, error] {
+	return func(yield func(uint64, error) bool) {
+		for n := end; n > first && yield(n-1, nil); {
+			n--
+		}
+	}
+}
+
 // flat yields the items of each list.
 func flat[T any](lists iter.Seq2[[]T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {

@@ -209,6 +209,9 @@ func (c *cluster) retention() *wire.TopicRetention {
 func (c *cluster) Describe(context.Context, string) (*wire.Topic, *wire.TopicInfo, uint64, error) {
 	r, last := c.retention(), extract.Last(c.seal(c.shown-1))
 	r.Next, r.Checkpoint = &wire.ExtractSeal{After: last.Height, Previous: last.Hash[:], Number: uint64(c.shown + 1)}, last.Height
+	if claimed := c.claims(); claimed > 0 {
+		r.Archives[0].Claim = &wire.ArchiveClaim{Height: c.seal(int(claimed) - 1).Height}
+	}
 	return c.config, &wire.TopicInfo{Retention: r}, c.seal(c.trimmed - 1).GetHeight(), nil
 }
 
@@ -251,6 +254,13 @@ func (c *cluster) Claim(_ context.Context, seal *wire.ExtractSeal, _ *wire.Attes
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.claimed = max(c.claimed, seal.Number)
+	return nil
+}
+
+func (c *cluster) Withdraw(context.Context, wire.TopicID) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.claimed = 0
 	return nil
 }
 
@@ -303,7 +313,7 @@ func (c *cluster) wantWhole(b *memory, first int) {
 	must(c, c.verify(b))
 	t := c.open(b)
 	events, err := c.read(t, c.everyLane(Range{To: math.MaxUint64}))
-	if want := slices.Concat(c.sent[first:c.shown]...); err != nil || !slices.Equal(events, want) || t.indexed() != t.End || c.claimed != uint64(c.shown) {
-		c.Fatalf("it has %d events of %d, with %d of %d steps indexed and %d claimed: %v", len(events), len(want), t.indexed(), t.End, c.claimed, err)
+	if want := slices.Concat(c.sent[first:c.shown]...); err != nil || !slices.Equal(events, want) || t.indexed() != t.End || c.claims() != uint64(c.shown) {
+		c.Fatalf("it has %d events of %d, with %d of %d steps indexed and %d claimed: %v", len(events), len(want), t.indexed(), t.End, c.claims(), err)
 	}
 }

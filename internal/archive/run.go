@@ -38,6 +38,7 @@ type Source interface {
 	Attest(ctx context.Context, topic wire.TopicID, height uint64) (*wire.AttestedSeal, error)
 	Ask(context.Context, *wire.Query) (*wire.Attested, error)
 	Claim(context.Context, *wire.ExtractSeal, *wire.AttestedSeal) error
+	Withdraw(context.Context, wire.TopicID) error
 }
 
 // Archiver copies the topics that list its member into a bucket. It keeps nothing elsewhere, holds no lease, and stores
@@ -89,7 +90,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 		for _, name := range names {
 			if !slices.Contains(started, name) {
 				started = append(started, name)
-				k := &keeper{Archiver: a, folder: folder{a.Bucket, name}}
+				k := &keeper{Archiver: a, folder: folder{a.Bucket, name}, turn: uint64(time.Now().Unix())} // so that short runs audit different steps
 				group.Go(func() error { return k.run(ctx) })
 			}
 		}
@@ -117,16 +118,16 @@ func (a *Archiver) topics(ctx context.Context) (names []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := listedTopics(ctx, a.Bucket)
-	if err != nil && !isFault(err) {
+	if names, err = listedTopics(ctx, a.Bucket); err != nil && !isFault(err) {
 		return nil, err
 	}
+	names = names[:min(len(names), 2*identity.MaxTopics)] // recoveries may have given some up
 	for _, t := range c.Config.Topics {
-		if a.isListed(t) || slices.Contains(stored, t.Name) {
+		if a.isListed(t) {
 			names = append(names, t.Name)
 		}
 	}
-	return names, nil
+	return union(names), nil
 }
 
 func (a *Archiver) isListed(t *wire.Topic) bool {

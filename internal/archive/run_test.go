@@ -224,3 +224,91 @@ func TestOnlyAnArchivesFirstStepMayBeCut(t *testing.T) {
 		c.wantProof(c.open(b), "hot", cut.Starts[c.keyed("hot", "").Lane.Number], "1")
 	})
 }
+
+// keepArchiving runs a member's parts until the test ends.
+func (c *cluster) keepArchiving(b *memory, parts uint64) {
+	var running sync.WaitGroup
+	for part := range parts {
+		a := c.archiver(b, 0)
+		a.Part, a.Parts, a.Patience = part, parts, 0
+		running.Go(func() { _ = a.Run(c.Context()) })
+		time.Sleep(70 * time.Millisecond)
+	}
+	c.Cleanup(running.Wait)
+	time.Sleep(time.Minute)
+}
+
+func (c *cluster) lose(b *memory, steps ...int) {
+	b.Lock()
+	defer b.Unlock()
+	for _, step := range steps {
+		delete(b.objects, topic+"/"+idOf(c.seal(step)).object())
+	}
+}
+
+func (c *cluster) claims() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.claimed
+}
+
+func TestStepsThatABucketLosesAreStoredAgainWhileBrokersKeepThem(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(100)
+		b := newMemory()
+		c.keepArchiving(b, 2)
+		for _, steps := range [][]int{{41}, {0, 1, 2, 50, 77, 98, 99}} {
+			c.lose(b, steps...)
+			time.Sleep(5 * time.Minute)
+			c.wantWhole(b, 0)
+		}
+	})
+}
+
+func TestAnArchiveThatHasLostAStepTakesBackItsClaimsUntilItHasCopiedIt(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(100)
+		b := c.archive(newMemory())
+		other := b.clone()
+		c.trimmed = 60
+		c.keepArchiving(b, 3)
+		c.lose(b, 7, 80)
+		time.Sleep(5 * time.Minute)
+		for range 100 {
+			if time.Sleep(time.Second); c.claims() > 0 {
+				c.Fatalf("it claims %d steps", c.claims())
+			}
+		}
+		wantError(c, c.archiver(b, 0).Run(c.Context()), idOf(c.seal(7)).object())
+		copied, faults := Copy(c.Context(), other, b, c.chain(), nil)
+		if must(c, errors.Join(faults...)); copied[0].Steps != 1 {
+			c.Errorf("it lacked %d steps, of which brokers kept all but one", copied[0].Steps)
+		}
+		time.Sleep(time.Minute)
+		c.wantWhole(b, 0)
+	})
+}
+
+func TestAnEmptiedArchiveTakesBackItsClaims(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(5)
+		c.archive(newMemory())
+		c.trimmed = 2
+		if wantError(c, c.archiver(newMemory(), 0).Run(c.Context()), "archive copy"); c.claimed > 0 {
+			c.Errorf("it claims %d steps", c.claimed)
+		}
+	})
+}
+
+func TestALostStepFromBeforeAnArchiveWasListedStopsNoClaim(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(40)
+		b := c.archive(newMemory())
+		c.lose(b, 17, 18, 19, 20)
+		c.grow(1)
+		c.trimmed, c.listed = 21, c.seal(20).Height
+		if c.archive(b); c.claimed != 41 {
+			c.Errorf("it claims %d steps", c.claimed)
+		}
+	})
+}

@@ -126,6 +126,8 @@ func (t *Topic) current(signed *wire.ArchiveSigned) error {
 	switch {
 	case !slices.ContainsFunc(t.chain.Clusters(), signedUnder):
 		return t.changed(headObject)
+	case t.keptNothing() && signedUnder(t.Cluster) && t.unlistedAt() > 0:
+		return fmt.Errorf("%s/%s: %w", t.name, headObject, errGivenUp)
 	case !t.attestedUnder(t.Cluster):
 		why = "too few of the present voters signed it"
 	case !signedUnder(t.Cluster):

@@ -31,6 +31,7 @@ func listedTopics(ctx context.Context, b bucket.Bucket) ([]string, error) {
 }
 
 // openAll opens the topics that the bucket lists, that any of their heads does, or that the cluster file has a head's member archive.
+// One that a recovery has given up comes with no steps.
 func openAll(ctx context.Context, b bucket.Bucket, chain *identity.Chain) (topics []*Topic, faults []error) {
 	names, err := listedTopics(ctx, b)
 	if err != nil {
@@ -50,7 +51,12 @@ func openAll(ctx context.Context, b bucket.Bucket, chain *identity.Chain) (topic
 	}
 	expect(func(uint32) bool { return isFault(err) })
 	for opened := 0; opened < len(names); { // which grow meanwhile
-		t, err := Open(ctx, b, chain, names[opened])
+		t, signed, err := readHead(ctx, folder{b, names[opened]}, chain)
+		if err == nil {
+			if err = t.current(signed); errors.Is(err, errGivenUp) {
+				t.First, err = t.End, nil
+			}
+		}
 		if opened++; err != nil {
 			faults = append(faults, err)
 		} else {
@@ -105,8 +111,7 @@ func listing(r *wire.TopicRetention, m wire.MemberID) *wire.ArchiveStanding {
 // owed returns the topics that list any of an archive's signers, or all if none does. The rest came with a copy, and no archiver adds to them.
 func owed(topics []*Topic) []*Topic {
 	listed := slices.DeleteFunc(slices.Clone(topics), func(t *Topic) bool {
-		members := append(identity.ArchivesOf(t.Config), identity.ArchivesOf(t.Cluster.Topic(wire.TopicID(t.Config.Id)))...)
-		return !slices.ContainsFunc(topics, func(other *Topic) bool { return slices.Contains(members, uint32(other.Member)) })
+		return !lists(t.Config, topics...) && !lists(t.Cluster.Topic(wire.TopicID(t.Config.Id)), topics...)
 	})
 	if len(listed) == 0 {
 		return topics
@@ -122,6 +127,7 @@ type Report struct {
 	Steps, Events, Bytes uint64
 	// Unindexed counts the steps that no index covers, and Unchecked those whose index of encrypted events the keys could not check.
 	Unindexed, Unchecked uint64
+	GivenUp              bool
 }
 
 // Check says how to verify an archive.
@@ -138,13 +144,15 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 	topics, faults := openAll(ctx, b, chain)
 	v := &verifier{Check: check, faults: faults, seed: maphash.MakeSeed(), tick: ticker(topics, check.Progress)}
 	for _, t := range owed(topics) {
-		if t.Time < check.Through {
+		if max(t.Time, t.unlistedAt(topics...)) < check.Through {
 			v.note(t.endsBefore(check.Through))
 		}
 	}
 	for _, t := range topics {
 		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
-		v.note(t.checkStart(ctx))
+		if r.GivenUp = t.keptNothing(); !r.GivenUp {
+			v.note(t.checkStart(ctx))
+		}
 		opener := t.Opener(check.Keys)
 		for _, s := range t.stretches(t.First, t.End) {
 			if err := v.verify(ctx, t, s, opener, &r); err != nil {

@@ -99,14 +99,20 @@ func (r *retention) claim(env group.Env, peer identity.Peer, encoded []byte) *wi
 	if claim.Era != env.Cluster.Era().Serial || claim.Height > t.open.After || newest && !bytes.Equal(claim.Seal, t.open.Previous) {
 		return wire.Refuse(wire.Refusal_CONFLICT, "the claim names a step that the topic does not have in this era")
 	}
-	if i := t.archives.index(peer.Member); i >= 0 && claim.Height > t.archives[i].Claim.GetHeight() {
-		s := proto.CloneOf(t.archives[i])
+	i := t.archives.index(peer.Member)
+	if i < 0 {
+		return nil
+	}
+	s := proto.CloneOf(t.archives[i])
+	if claim.Height == 0 && s.Claim != nil { // its bucket has lost steps
+		s.Claim, s.LacksSince = nil, cmp.Or(s.LacksSince, env.Time)
+	} else if claim.Height > s.Claim.GetHeight() {
 		if s.Claim, s.LacksSince = claim, 0; !newest {
 			s.LacksSince = max(t.archives[i].LacksSince, min(claim.Time, t.open.Since))
 		}
-		t.archives = slices.Clone(t.archives)
-		t.archives[i] = s
 	}
+	t.archives = slices.Clone(t.archives)
+	t.archives[i] = s
 	return nil
 }
 

@@ -71,6 +71,19 @@ func TestPastItsSizeAStepWaitsForAllButFArchivesAndAtLeastOne(t *testing.T) {
 	}
 }
 
+func TestAStepWaitsAgainForAnArchiveThatTakesBackItsClaims(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(1))
+	appendLarge(l, 2)
+	claim(l, newestStep(l), 1)
+	claim(l, &wire.ArchiveClaim{Topic: 1, Era: l.Machine.Era().Serial, Seal: make([]byte, 32)}, 1)
+	wantStart(t, l, "with the claim taken back", 0)
+	if s := describeTopic(l, 1).GetTopic().GetRetention().GetArchives()[0]; !s.Holds || s.Behind < int64(9*time.Second) || s.Behind > int64(time.Minute) {
+		t.Errorf("the archive stands at %v", s)
+	}
+	claim(l, newestStep(l), 1)
+	wantStart(t, l, "with a new one", 2)
+}
+
 func TestADeletedTopicGoesOnceItsArchivesHaveIt(t *testing.T) {
 	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(1))
 	appendLarge(l, 2)

@@ -111,6 +111,8 @@ type ArchiveHead struct {
 	Topics        []string               `protobuf:"bytes,16,rep,name=topics,proto3" json:"topics,omitempty"`         // all that the archive has
 	Losses        []*AttestedSeal        `protobuf:"bytes,17,rep,name=losses,proto3" json:"losses,omitempty"`         // earlier answers, with lost events that the topic no longer lists
 	Groups        []string               `protobuf:"bytes,18,rep,name=groups,proto3" json:"groups,omitempty"`         // that the topic has
+	Lacking       uint64                 `protobuf:"varint,19,opt,name=lacking,proto3" json:"lacking,omitempty"`      // unless it is 0, the bucket has lost the step before this, and nothing may be claimed
+	Unlisted      *AttestedSeal          `protobuf:"bytes,20,opt,name=unlisted,proto3" json:"unlisted,omitempty"`     // the answer to a ListingQuery, once the topic no longer lists the member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,20 @@ func (x *ArchiveHead) GetLosses() []*AttestedSeal {
 func (x *ArchiveHead) GetGroups() []string {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *ArchiveHead) GetLacking() uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return 0
+}
+
+func (x *ArchiveHead) GetUnlisted() *AttestedSeal {
+	if x != nil {
+		return x.Unlisted
 	}
 	return nil
 }
@@ -793,7 +809,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xd8\x04\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xa6\x05\n" +
 	"\vArchiveHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12$\n" +
 	"\x05chain\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05chain\x122\n" +
@@ -813,7 +829,9 @@ const file_archive_proto_rawDesc = "" +
 	"\x05spent\x18\x0f \x03(\tR\x05spent\x12\x16\n" +
 	"\x06topics\x18\x10 \x03(\tR\x06topics\x12.\n" +
 	"\x06losses\x18\x11 \x03(\v2\x16.tallylog.AttestedSealR\x06losses\x12\x16\n" +
-	"\x06groups\x18\x12 \x03(\tR\x06groups\"\xb8\x01\n" +
+	"\x06groups\x18\x12 \x03(\tR\x06groups\x12\x18\n" +
+	"\alacking\x18\x13 \x01(\x04R\alacking\x122\n" +
+	"\bunlisted\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\bunlisted\"\xb8\x01\n" +
 	"\fArchiveIndex\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12/\n" +
@@ -892,20 +910,21 @@ var file_archive_proto_depIdxs = []int32{
 	13, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
 	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
 	11, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
-	3,  // 8: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
-	4,  // 9: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
-	4,  // 10: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
-	13, // 11: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
-	2,  // 12: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
-	14, // 13: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
-	13, // 14: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
-	10, // 15: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
-	9,  // 16: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
+	3,  // 9: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
+	4,  // 10: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
+	4,  // 11: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
+	13, // 12: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
+	2,  // 13: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
+	14, // 14: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
+	13, // 15: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
+	10, // 16: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
+	9,  // 17: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

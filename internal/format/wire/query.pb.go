@@ -91,6 +91,7 @@ type Query struct {
 	//	*Query_Renew
 	//	*Query_Dictionary
 	//	*Query_SealOf
+	//	*Query_Listing
 	//	*Query_StartOf
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
@@ -238,6 +239,15 @@ func (x *Query) GetSealOf() uint32 {
 	return 0
 }
 
+func (x *Query) GetListing() *ListingQuery {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Listing); ok {
+			return x.Listing
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetStartOf() string {
 	if x != nil {
 		if x, ok := x.Question.(*Query_StartOf); ok {
@@ -291,6 +301,10 @@ type Query_SealOf struct {
 	SealOf uint32 `protobuf:"varint,32,opt,name=seal_of,json=sealOf,proto3,oneof"` // a topic, for its last seal as of the checkpoint at the height
 }
 
+type Query_Listing struct {
+	Listing *ListingQuery `protobuf:"bytes,33,opt,name=listing,proto3,oneof"`
+}
+
 type Query_StartOf struct {
 	StartOf string `protobuf:"bytes,22,opt,name=start_of,json=startOf,proto3,oneof"` // a group; only the last release asks, and the answer is empty
 }
@@ -315,7 +329,62 @@ func (*Query_Dictionary) isQuery_Question() {}
 
 func (*Query_SealOf) isQuery_Question() {}
 
+func (*Query_Listing) isQuery_Question() {}
+
 func (*Query_StartOf) isQuery_Question() {}
+
+// ListingQuery asks whose archives a topic lists, as of any block from a time on. There need be no such topic.
+type ListingQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingQuery) Reset() {
+	*x = ListingQuery{}
+	mi := &file_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingQuery) ProtoMessage() {}
+
+func (x *ListingQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingQuery.ProtoReflect.Descriptor instead.
+func (*ListingQuery) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListingQuery) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *ListingQuery) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
 
 // ReadershipQuery asks about the version of the configuration that an encrypted event names.
 type ReadershipQuery struct {
@@ -328,7 +397,7 @@ type ReadershipQuery struct {
 
 func (x *ReadershipQuery) Reset() {
 	*x = ReadershipQuery{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +409,7 @@ func (x *ReadershipQuery) String() string {
 func (*ReadershipQuery) ProtoMessage() {}
 
 func (x *ReadershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +422,7 @@ func (x *ReadershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadershipQuery.ProtoReflect.Descriptor instead.
 func (*ReadershipQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadershipQuery) GetEvent() *EventQuery {
@@ -381,7 +450,7 @@ type EventQuery struct {
 
 func (x *EventQuery) Reset() {
 	*x = EventQuery{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +462,7 @@ func (x *EventQuery) String() string {
 func (*EventQuery) ProtoMessage() {}
 
 func (x *EventQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +475,7 @@ func (x *EventQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventQuery.ProtoReflect.Descriptor instead.
 func (*EventQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EventQuery) GetTopic() uint32 {
@@ -444,7 +513,7 @@ type OffsetsQuery struct {
 
 func (x *OffsetsQuery) Reset() {
 	*x = OffsetsQuery{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +525,7 @@ func (x *OffsetsQuery) String() string {
 func (*OffsetsQuery) ProtoMessage() {}
 
 func (x *OffsetsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +538,7 @@ func (x *OffsetsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetsQuery.ProtoReflect.Descriptor instead.
 func (*OffsetsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OffsetsQuery) GetTopic() uint32 {
@@ -518,7 +587,7 @@ type LaneRange struct {
 
 func (x *LaneRange) Reset() {
 	*x = LaneRange{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +599,7 @@ func (x *LaneRange) String() string {
 func (*LaneRange) ProtoMessage() {}
 
 func (x *LaneRange) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +612,7 @@ func (x *LaneRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRange.ProtoReflect.Descriptor instead.
 func (*LaneRange) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LaneRange) GetLane() uint32 {
@@ -586,7 +655,7 @@ type RecordsQuery struct {
 
 func (x *RecordsQuery) Reset() {
 	*x = RecordsQuery{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +667,7 @@ func (x *RecordsQuery) String() string {
 func (*RecordsQuery) ProtoMessage() {}
 
 func (x *RecordsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +680,7 @@ func (x *RecordsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsQuery.ProtoReflect.Descriptor instead.
 func (*RecordsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordsQuery) GetGroup() string {
@@ -695,7 +764,7 @@ type RecordsPlace struct {
 
 func (x *RecordsPlace) Reset() {
 	*x = RecordsPlace{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +776,7 @@ func (x *RecordsPlace) String() string {
 func (*RecordsPlace) ProtoMessage() {}
 
 func (x *RecordsPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +789,7 @@ func (x *RecordsPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsPlace.ProtoReflect.Descriptor instead.
 func (*RecordsPlace) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordsPlace) GetHeight() uint64 {
@@ -749,7 +818,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +830,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +843,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueryReply) GetId() uint64 {
@@ -816,7 +885,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +897,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +910,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attestation) GetQuery() []byte {
@@ -870,7 +939,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +951,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +964,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Renewal) GetOpening() []byte {
@@ -944,7 +1013,7 @@ type QueryAnswer struct {
 
 func (x *QueryAnswer) Reset() {
 	*x = QueryAnswer{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1025,7 @@ func (x *QueryAnswer) String() string {
 func (*QueryAnswer) ProtoMessage() {}
 
 func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1038,7 @@ func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryAnswer.ProtoReflect.Descriptor instead.
 func (*QueryAnswer) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QueryAnswer) GetRefusal() *Refusal {
@@ -1108,7 +1177,7 @@ type EventFacts struct {
 
 func (x *EventFacts) Reset() {
 	*x = EventFacts{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1189,7 @@ func (x *EventFacts) String() string {
 func (*EventFacts) ProtoMessage() {}
 
 func (x *EventFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1202,7 @@ func (x *EventFacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventFacts.ProtoReflect.Descriptor instead.
 func (*EventFacts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EventFacts) GetEvent() []byte {
@@ -1248,7 +1317,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xa8\x04\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xdc\x04\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
@@ -1265,10 +1334,14 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\v2\x14.tallylog.DictionaryH\x00R\n" +
 	"dictionary\x12\x19\n" +
-	"\aseal_of\x18  \x01(\rH\x00R\x06sealOf\x12\x1b\n" +
+	"\aseal_of\x18  \x01(\rH\x00R\x06sealOf\x122\n" +
+	"\alisting\x18! \x01(\v2\x16.tallylog.ListingQueryH\x00R\alisting\x12\x1b\n" +
 	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
 	"\n" +
-	"\bquestion\"W\n" +
+	"\bquestion\"8\n" +
+	"\fListingQuery\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"N\n" +
@@ -1377,63 +1450,65 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_query_proto_goTypes = []any{
 	(*QueryCall)(nil),       // 0: tallylog.QueryCall
 	(*Query)(nil),           // 1: tallylog.Query
-	(*ReadershipQuery)(nil), // 2: tallylog.ReadershipQuery
-	(*EventQuery)(nil),      // 3: tallylog.EventQuery
-	(*OffsetsQuery)(nil),    // 4: tallylog.OffsetsQuery
-	(*LaneRange)(nil),       // 5: tallylog.LaneRange
-	(*RecordsQuery)(nil),    // 6: tallylog.RecordsQuery
-	(*RecordsPlace)(nil),    // 7: tallylog.RecordsPlace
-	(*QueryReply)(nil),      // 8: tallylog.QueryReply
-	(*Attestation)(nil),     // 9: tallylog.Attestation
-	(*Renewal)(nil),         // 10: tallylog.Renewal
-	(*QueryAnswer)(nil),     // 11: tallylog.QueryAnswer
-	(*EventFacts)(nil),      // 12: tallylog.EventFacts
-	(*Dictionary)(nil),      // 13: tallylog.Dictionary
-	(GroupRecord_Kind)(0),   // 14: tallylog.GroupRecord.Kind
-	(*Signed)(nil),          // 15: tallylog.Signed
-	(*Refusal)(nil),         // 16: tallylog.Refusal
-	(*GroupRecord)(nil),     // 17: tallylog.GroupRecord
-	(*Evidence)(nil),        // 18: tallylog.Evidence
-	(*Topic)(nil),           // 19: tallylog.Topic
-	(*Result)(nil),          // 20: tallylog.Result
-	(*Readership)(nil),      // 21: tallylog.Readership
+	(*ListingQuery)(nil),    // 2: tallylog.ListingQuery
+	(*ReadershipQuery)(nil), // 3: tallylog.ReadershipQuery
+	(*EventQuery)(nil),      // 4: tallylog.EventQuery
+	(*OffsetsQuery)(nil),    // 5: tallylog.OffsetsQuery
+	(*LaneRange)(nil),       // 6: tallylog.LaneRange
+	(*RecordsQuery)(nil),    // 7: tallylog.RecordsQuery
+	(*RecordsPlace)(nil),    // 8: tallylog.RecordsPlace
+	(*QueryReply)(nil),      // 9: tallylog.QueryReply
+	(*Attestation)(nil),     // 10: tallylog.Attestation
+	(*Renewal)(nil),         // 11: tallylog.Renewal
+	(*QueryAnswer)(nil),     // 12: tallylog.QueryAnswer
+	(*EventFacts)(nil),      // 13: tallylog.EventFacts
+	(*Dictionary)(nil),      // 14: tallylog.Dictionary
+	(GroupRecord_Kind)(0),   // 15: tallylog.GroupRecord.Kind
+	(*Signed)(nil),          // 16: tallylog.Signed
+	(*Refusal)(nil),         // 17: tallylog.Refusal
+	(*GroupRecord)(nil),     // 18: tallylog.GroupRecord
+	(*Evidence)(nil),        // 19: tallylog.Evidence
+	(*Topic)(nil),           // 20: tallylog.Topic
+	(*Result)(nil),          // 21: tallylog.Result
+	(*Readership)(nil),      // 22: tallylog.Readership
 }
 var file_query_proto_depIdxs = []int32{
 	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
-	4,  // 1: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
-	6,  // 2: tallylog.Query.records:type_name -> tallylog.RecordsQuery
-	3,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
-	4,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
-	2,  // 5: tallylog.Query.readership:type_name -> tallylog.ReadershipQuery
-	10, // 6: tallylog.Query.renew:type_name -> tallylog.Renewal
-	13, // 7: tallylog.Query.dictionary:type_name -> tallylog.Dictionary
-	3,  // 8: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
-	5,  // 9: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	14, // 10: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	7,  // 11: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	11, // 12: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	15, // 13: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
-	9,  // 14: tallylog.Renewal.statement:type_name -> tallylog.Attestation
-	15, // 15: tallylog.Renewal.attestations:type_name -> tallylog.Signed
-	16, // 16: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	17, // 17: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	7,  // 18: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	12, // 19: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
-	18, // 20: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	19, // 21: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
-	20, // 22: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
-	21, // 23: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
-	13, // 24: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
-	13, // 25: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 1: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
+	7,  // 2: tallylog.Query.records:type_name -> tallylog.RecordsQuery
+	4,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
+	5,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
+	3,  // 5: tallylog.Query.readership:type_name -> tallylog.ReadershipQuery
+	11, // 6: tallylog.Query.renew:type_name -> tallylog.Renewal
+	14, // 7: tallylog.Query.dictionary:type_name -> tallylog.Dictionary
+	2,  // 8: tallylog.Query.listing:type_name -> tallylog.ListingQuery
+	4,  // 9: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
+	6,  // 10: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	15, // 11: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	8,  // 12: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	12, // 13: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	16, // 14: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	10, // 15: tallylog.Renewal.statement:type_name -> tallylog.Attestation
+	16, // 16: tallylog.Renewal.attestations:type_name -> tallylog.Signed
+	17, // 17: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	18, // 18: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	8,  // 19: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	13, // 20: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	19, // 21: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	20, // 22: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	21, // 23: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	22, // 24: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
+	14, // 25: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
+	14, // 26: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1457,16 +1532,17 @@ func file_query_proto_init() {
 		(*Query_Renew)(nil),
 		(*Query_Dictionary)(nil),
 		(*Query_SealOf)(nil),
+		(*Query_Listing)(nil),
 		(*Query_StartOf)(nil),
 	}
-	file_query_proto_msgTypes[6].OneofWrappers = []any{}
+	file_query_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -469,7 +469,7 @@ func (x *TopicRetention) GetArchives() []*ArchiveStanding {
 	return nil
 }
 
-// ArchiveClaim is a member's word that its archive has a topic's steps up to one.
+// ArchiveClaim is a member's word that its archive has a topic's steps up to one. With no height, it takes all earlier ones back.
 type ArchiveClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Topic uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`

@@ -129,6 +129,9 @@ func (r archiveReport) print(t *table) {
 	for _, topic := range r.Topics {
 		since := cmp.Or(when(topic.Since.UnixNano() == 0, "its start"), cellText(topic.Since))
 		t.row(topic.Topic, topic.Member, since, topic.Through, topic.Steps, topic.Events, humanize.IBytes(topic.Bytes))
+		if topic.GivenUp {
+			note("%s: a recovery gave up all its steps, so they were not read", topic.Topic)
+		}
 		if topic.Unindexed > 0 {
 			note("%s: %d steps have no index yet, so searches read them whole", topic.Topic, topic.Unindexed)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -230,7 +231,15 @@ func (s *Source) Claim(ctx context.Context, seal *wire.ExtractSeal, attested *wi
 	} else if link.Hash != signed.Hash {
 		return chapter.ErrUnsealed
 	}
-	claim := &wire.ArchiveClaim{Topic: seal.Topic, Era: era.Serial, Height: link.Height, Time: seal.Time, Seal: link.Hash[:]}
-	_, err = s.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(claim)}})
+	return s.claim(ctx, &wire.ArchiveClaim{Topic: seal.Topic, Era: era.Serial, Height: link.Height, Time: seal.Time, Seal: link.Hash[:]})
+}
+
+// Withdraw takes back all that the member has claimed of a topic.
+func (s *Source) Withdraw(ctx context.Context, topic wire.TopicID) error {
+	return s.claim(ctx, &wire.ArchiveClaim{Topic: uint32(topic), Era: s.conn.Cluster().Era().Serial, Seal: make([]byte, proof.Size)})
+}
+
+func (s *Source) claim(ctx context.Context, claim *wire.ArchiveClaim) error {
+	_, err := s.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(claim)}})
 	return err
 }

@@ -227,11 +227,12 @@ type lastBlock struct {
 	steady     int64
 	recoveries control.Recoveries
 	archives   [][]*wire.ArchiveStanding
+	time       int64
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives})
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives, o.Time})
 	s.notePing(o.Answers)
 }
 

@@ -138,6 +138,23 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, height uint64) (*w
 	return &wire.QueryAnswer{Seal: link.Hash[:], Time: time, Topic: last.cluster.Topic(topic), Lanes: &wire.Result{Height: link.Height, Value: &wire.Result_Topic{Topic: info}}}, err
 }
 
+// listing lets an archive show that it need go no further.
+func (s *Server) listing(peer identity.Peer, q *wire.ListingQuery) (*wire.QueryAnswer, error) {
+	last := s.last.Load()
+	if last == nil || last.time < q.GetTime() {
+		return nil, datadir.ErrMissing
+	} else if err := last.cluster.ArchiverDenial(peer); err != nil {
+		return refuse(wire.Refusal_DENIED, err.Error()), nil
+	}
+	listed := &wire.Topic{}
+	for _, t := range last.cluster.Config.Topics {
+		if t.Name == q.GetTopic() { // even if it is deleted
+			listed.Archives = t.Archives
+		}
+	}
+	return &wire.QueryAnswer{Topic: listed}, nil
+}
+
 // denyUnlessArchiver is deny for what an archive keeps beside the events.
 func (s *Server) denyUnlessArchiver(peer identity.Peer, topic wire.TopicID) *wire.QueryAnswer {
 	if s.cfg.Trust.Cluster().Archives(peer, topic) {

@@ -247,6 +247,8 @@ func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle
 		return s.outline(peer, q.Outline)
 	case *wire.Query_SealOf:
 		return s.seal(peer, wire.TopicID(q.SealOf), query.Height)
+	case *wire.Query_Listing:
+		return s.listing(peer, q.Listing)
 	case *wire.Query_StartOf: // the last release asks after a description, which has refused any moved start
 		return &wire.QueryAnswer{}, nil
 	case *wire.Query_Readership:

@@ -1,0 +1,75 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+// A head stands still once its topic no longer lists the member, or is no more. No cluster file tells that from
+// an old copy of the head, since those follow only keys. So the head gets the brokers' word for it, with a time.
+
+var errGivenUp = errors.New("a recovery has given up all its steps")
+
+// keepUp only renews the head of a topic that no longer lists the member.
+func (k *keeper) keepUp(ctx context.Context) error {
+	if k.rests() {
+		return nil
+	}
+	c := k.Source.Trust().Cluster()
+	k.draft = nil
+	if err := k.adopt(ctx, c); err != nil || k.draft.stored == nil {
+		return err
+	}
+	t, h := k.draft, k.draft.head
+	word, unasked := k.Source.Ask(ctx, &wire.Query{Attest: true, Question: &wire.Query_Listing{Listing: &wire.ListingQuery{Topic: k.name, Time: time.Now().UnixNano()}}})
+	if unasked == nil {
+		h.Unlisted = &wire.AttestedSeal{Attested: word, Opening: c.Era().Opening}
+	}
+	switch {
+	case h.Attested != nil && t.kept(h.Attested.Attested.Query.Height):
+		return cmp.Or(k.renew(ctx), unasked)
+	case unasked != nil:
+		return unasked
+	case h.End > 0: // a recovery has kept these steps
+		attested, err := k.Source.Attest(ctx, wire.TopicID(t.Config.Id), h.Last.Height)
+		if err != nil {
+			return err
+		}
+		return k.putAttested(ctx, attested)
+	}
+	old, _, err := readHead(ctx, k.folder, k.chain)
+	if err == nil && old.keptNothing() {
+		old.head.Unlisted, old.head.Chain, old.head.Indexes, old.head.Spent, old.head.Topics = h.Unlisted, k.chain.Links(), nil, nil, nil
+		if t.stored, err = k.putSigned(ctx, k.folder, headObject, domainHead, old.head); err == nil {
+			k.dirty, k.published = false, time.Now()
+		}
+	}
+	return err
+}
+
+// keptNothing reports whether a recovery has given up the head's checkpoint, and any steps.
+func (t *Topic) keptNothing() bool {
+	return !t.kept(cmp.Or(t.head.Origin.GetHeight(), t.head.Attested.Attested.Query.Height))
+}
+
+// unlistedAt returns a time by which the topic had taken the head's member off its list, and listed none of some others. It is 0 unless the head proves one.
+func (t *Topic) unlistedAt(others ...*Topic) int64 {
+	word := t.head.Unlisted.GetAttested()
+	if word.GetQuery().GetListing().GetTopic() != t.name || word.GetAnswer().GetRefusal() != nil || evidence.VerifyAttested(t.Cluster, word) != nil ||
+		!lists(t.Config, t) || lists(word.GetAnswer().GetTopic(), t) || lists(word.GetAnswer().GetTopic(), others...) {
+		return 0
+	}
+	return word.Query.GetListing().Time
+}
+
+// lists reports whether a topic lists the signer of any of some heads.
+func lists(config *wire.Topic, heads ...*Topic) bool {
+	return slices.ContainsFunc(heads, func(t *Topic) bool { return slices.Contains(identity.ArchivesOf(config), uint32(t.Member)) })
+}
