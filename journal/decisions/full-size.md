@@ -151,6 +151,21 @@ Beside liars, the mean wait for payloads was 1 ms, where it had been 6.
 
 While the site was lost, the seconds' p99 now fell from 2.7 s to 0.4 within seven seconds. Three pairs on one machine at 110,000/s showed no clear gain from that rule, and ended too soon after the silence to be judged. **The site's return is the open problem.** Its producers' backlog, which is 38% of 12 s of load, competes on equal terms, partly as guests of other members' relays. The others' events then waited up to 8 s.
 
+## The seventh cluster: the worst day collapses
+
+The build was `8451764`.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 400,000/s | 70 / 145, 70 / 143 | 45, 49 | 47, 50 |
+| `everything.toml` | Collapsed. The clients were still reading back when I ended it, so it was not judged | 67 | 28 |
+
+The leader's host lost 3.6 of its 8 cores, and it never resigned. It made 57 blocks a second in place of 130.
+
+The probe sent the same load from 18 relays to seven stores each, and waited for the fifth sync. Its medians were 5 to 9 ms. Its p99 was 8 to 21 at sixteen relays, and 52 and 83 at the others. So on such machines the first of the product's steps can pass the whole goal, unless bad machines are avoided.
+
+On the worst day, three honest brokers fell behind within 32 s, and skipped to checkpoints again and again. Almost nothing was committed from then on, while appends went on until the disks were full.
+
 ## Against the goals
 
 | Goal | Result |
