@@ -31,6 +31,17 @@ type write struct {
 // Append writes and syncs loose bundles. Calls may overlap. After any error but
 // disk.ErrFull, every later call fails, and the broker must stop.
 func (l *Log) Append(bundles []*batch.Bundle) error {
+	defer l.turns.forNew()()
+	return l.storeLoose(bundles)
+}
+
+// AppendOld is Append for history, which gives way to new bundles.
+func (l *Log) AppendOld(bundles []*batch.Bundle) error {
+	defer l.turns.forHistory(zoneSize)()
+	return l.storeLoose(bundles)
+}
+
+func (l *Log) storeLoose(bundles []*batch.Bundle) error {
 	return l.store(bundles, func(b *batch.Bundle, p Place) { l.hold(b.Ref, p) })
 }
 

@@ -66,6 +66,7 @@ type Log struct {
 	fs        disk.FS
 	series    *segment.Series
 	readahead readahead
+	turns     *turns
 	buffer    atomic.Pointer[[]byte] // for writes, which a sync.Pool would keep dropping
 	scanned   []stretch              // by Open
 	holes     int

@@ -25,6 +25,9 @@ func (l *Log) ReadLoose(ref batch.Ref, p Place) ([]byte, error) {
 // ReadAt returns a whole bundle from the disk itself, past the page cache. If it is
 // damaged and loose, it is discarded.
 func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
+	if l.Find(ref) != p { // a block may be waiting for a loose one
+		defer l.turns.forHistory(int64(p.Size))()
+	}
 	bundle, err := l.read(p, func(stored batch.Ref) bool { return stored == ref })
 	if errors.Is(err, disk.ErrDamaged) && l.Find(ref) == p {
 		l.Discard(ref)
@@ -34,6 +37,7 @@ func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
 
 // ReadAny reads whichever bundle is at a place, from the disk itself. It has only its ref and its bytes.
 func (l *Log) ReadAny(p Place) (b *batch.Bundle, err error) {
+	defer l.turns.forHistory(int64(p.Size))()
 	b = &batch.Bundle{}
 	b.Bytes, err = l.read(p, func(stored batch.Ref) bool {
 		b.Ref = stored
@@ -76,6 +80,8 @@ type Excerpt struct {
 
 func (e *Excerpt) offset() int64 { return int64(e.Place.Offset) + frameOverhead + int64(e.At) }
 
+func (e *Excerpt) zone() zone { return zone{e.Place.Segment, e.offset() - e.offset()%zoneSize} }
+
 // ReadExcerpts fills in excerpts through the page cache, and returns how many of the
 // first it filled before any error. It checks nothing.
 func (l *Log) ReadExcerpts(excerpts []Excerpt) (done int, err error) {
@@ -113,21 +119,34 @@ func (l *Log) evictIdle() {
 	}
 }
 
-// aheadWork bounds what one caller has asked of the disk and not yet read, in small requests.
-// The disk works on them together, and the log's writes wait behind them.
-const aheadWork = 2 * warmReads
-
 func (l *Log) readFrom(f disk.File, excerpts []Excerpt) (done int, err error) {
-	work, asked, ahead := make([]int, len(excerpts)), 0, 0
-	for ; done < len(excerpts); done++ {
-		for ; asked < len(excerpts) && ahead < aheadWork; asked++ {
-			work[asked] = l.readahead.prefetch(f, &excerpts[asked])
-			ahead += work[asked]
+	for done < len(excerpts) && err == nil {
+		var n int
+		if rest := excerpts[done:]; l.readahead.hit(rest[0].zone()) {
+			n, err = readEach(f, rest[:1])
+		} else {
+			n, err = l.readInTurn(f, rest)
 		}
+		done += n
+	}
+	return done, err
+}
+
+// readInTurn asks the disk for as many of the first excerpts as one turn allows, and reads them.
+func (l *Log) readInTurn(f disk.File, excerpts []Excerpt) (int, error) {
+	defer l.turns.forHistory(zoneSize)()
+	asked := 0
+	for work := 0; asked < min(len(excerpts), warmReads) && work < warmReads; asked++ {
+		work += l.readahead.prefetch(f, &excerpts[asked])
+	}
+	return readEach(f, excerpts[:asked])
+}
+
+func readEach(f disk.File, excerpts []Excerpt) (done int, err error) {
+	for ; done < len(excerpts); done++ {
 		if err := disk.ReadFull(f, excerpts[done].Into, excerpts[done].offset()); err != nil {
 			return done, err
 		}
-		ahead -= work[done]
 	}
 	return done, nil
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	zoneSize = 512 << 10
+	zoneSize = 256 << 10
 	// warmReads small requests cost a disk about as much as one for a whole zone.
-	warmReads = 16
+	warmReads = 32
 	// After coldReads a zone is taken to have left the page cache.
 	coldReads    = 2048
 	zoneCounters = 1 << 15
@@ -18,12 +18,12 @@ const (
 
 	// Each excerpt found in a zone that was read whole earns one credit. For guessCost of
 	// them, a zone is read whole at its first excerpt.
-	guessCost = 2 * warmReads
+	guessCost = warmReads
 	maxCredit = 512 * guessCost
 
 	// Beyond keptZones, one is evicted once idleReads excerpts have passed it by. Its pages are
 	// then used again, which in a virtual machine is far quicker than touching new ones.
-	keptZones = 512
+	keptZones = 1024
 	idleReads = 1 << 16
 	// looksPerZone is how many are considered for that whenever another is read.
 	looksPerZone = 8
@@ -66,19 +66,30 @@ func (h *readahead) slot(z zone) *zoneCounter {
 
 // prefetch asks the disk for an excerpt, and returns the work that this adds, in small requests.
 func (h *readahead) prefetch(f disk.File, e *Excerpt) (work int) {
-	offset := e.offset()
-	z := zone{e.Place.Segment, offset - offset%zoneSize}
+	z := e.zone()
 	switch was, is := h.touch(z); {
 	case was:
 		return 0
 	case !is:
-		f.Prefetch(offset, int64(len(e.Into)))
+		f.Prefetch(e.offset(), int64(len(e.Into)))
 		return 1
 	}
 	for at, end := z.offset, z.offset+zoneSize; at < end; at += leastHint {
 		f.Prefetch(at, end-at)
 	}
 	return warmReads
+}
+
+// hit counts a read only if its zone is in the page cache, and reports whether it is.
+func (h *readahead) hit(z zone) bool {
+	h.mu.Lock()
+	slot := h.slot(z)
+	cached := slot.zone == z && slot.whole && slot.reads < coldReads
+	h.mu.Unlock()
+	if cached {
+		h.touch(z)
+	}
+	return cached
 }
 
 // touch counts a read, and reports whether the zone was asked for whole, and whether it is to be now.

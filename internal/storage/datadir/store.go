@@ -160,7 +160,7 @@ func (s *Store) Mend(bundles []*batch.Bundle) error {
 	if _, err := s.reserve.measure(); err != nil || s.IsFull() {
 		return cmp.Or(err, ErrFull)
 	}
-	return s.log.Append(bundles)
+	return s.log.AppendOld(bundles)
 }
 
 // Loose returns the bundles that are on disk and not filed, in order. After a restart it may
