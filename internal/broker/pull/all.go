@@ -31,6 +31,7 @@ func AsFollower(cfg Config) *Peers {
 const maxPatience = 15 * time.Second
 
 // All gives the filed bundles that a member supplies before it has been silent for a time, and says which those are.
+// Its silence about earlier pulls counts too.
 func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait time.Duration, done func([]*batch.Bundle, []bool)) {
 	var bundles []*batch.Bundle
 	got, left := make([]bool, len(parts)), len(parts)
@@ -44,7 +45,6 @@ func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait 
 		left = 0
 		done(bundles, got)
 	})
-	deadline.Within(wait)
 	for i, p := range parts {
 		m := For(p.Ref)
 		m.Chapter, m.Index = p.Chapter.Height, p.Index
@@ -60,13 +60,15 @@ func All(l loop.Loop, peers *Peers, from wire.Seat, parts []payloads.Part, wait 
 			}
 		})
 	}
+	deadline.Within(min(max(peers.heardFrom(from).Add(wait).Sub(l.Now()), wait/4), wait))
 }
 
 // heardFrom returns when bytes were last coming from one of a member's servers that owe answers.
+// One that was slow to give its last is allowed twice that time.
 func (p *Peers) heardFrom(from wire.Seat) (last time.Time) {
 	for _, s := range p.servers {
 		if conn := s.link.Conn(); s.Member == p.follows.Roster().RunnerAt(from) && conn != nil && len(s.asks) > 0 {
-			last = slices.MaxFunc([]time.Time{last, s.heard, conn.Strain().Until}, time.Time.Compare)
+			last = slices.MaxFunc([]time.Time{last, s.heard.Add(2 * s.took), conn.Strain().Until}, time.Time.Compare)
 		}
 	}
 	return last

@@ -30,6 +30,7 @@ type server struct {
 	heard    time.Time // its last answer, or when it began to owe one
 	supplied time.Time // its last answer, if it has owed another ever since
 	waste    waste
+	took     time.Duration // for its last answer
 
 	mu sync.Mutex
 	// expected counts the answers that have yet to be read, so that nothing else costs a check.
@@ -40,6 +41,7 @@ type server struct {
 type ask struct {
 	ref  batch.Ref
 	done func(*batch.Bundle)
+	sent time.Time
 }
 
 // NewPeers dials nobody until Follow.
@@ -101,7 +103,7 @@ func (p *Peers) Ask(from wire.Seat, m *wire.Pull, done func(*batch.Bundle)) {
 	if len(s.asks) == 0 {
 		s.heard, s.supplied = now, time.Time{}
 	}
-	s.asks = append(s.asks, &ask{ref, done})
+	s.asks = append(s.asks, &ask{ref, done, now})
 	s.mu.Lock()
 	s.expected[ref]++
 	s.mu.Unlock()
@@ -146,6 +148,7 @@ func (s *server) receive(cfg *Config, m *wire.Pull, body []byte) (func(), error)
 	return func() {
 		if i := slices.IndexFunc(s.asks, func(a *ask) bool { return a.ref == ref }); i >= 0 {
 			done := s.asks[i].done
+			s.took = cfg.Loop.Now().Sub(s.asks[i].sent)
 			s.asks, s.heard = slices.Delete(s.asks, i, i+1), cfg.Loop.Now()
 			s.supplied = s.heard
 			done(b)

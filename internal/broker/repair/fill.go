@@ -115,7 +115,7 @@ func (k *keeper) fromBackup(d download, done func(ok bool)) {
 						r.head.Sizes = append(r.head.Sizes, uint32(r.add(backup.Bundles.PeekBundle(name), nil)))
 					}
 				}
-				v = d.take(answer{&r.head, slices.Concat(r.body...), identity.MaxSeats})
+				v = d.take(answer{head: &r.head, body: slices.Concat(r.body...), from: identity.MaxSeats})
 			}
 		})
 	}, func() { done(v == complete) })

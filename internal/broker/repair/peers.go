@@ -15,10 +15,12 @@ import (
 
 const (
 	firstDelay = 10 * time.Millisecond
-	// A peer has four times its usual delay to answer, within these bounds.
+	// A peer has four times as long as its answers usually take, within these bounds. Silence earns it nothing.
 	minTimeout, maxTimeout = time.Second, 30 * time.Second
 	// failureDelay is what an answer that was of no use counts for.
 	failureDelay = 200 * time.Millisecond
+	// A peer that drags out such an answer past minTimeout is not asked for so many times the excess.
+	shunFactor = 4
 )
 
 // answer is what a peer sent. It is empty if the peer lacks the data or did not answer.
@@ -26,6 +28,7 @@ type answer struct {
 	head *wire.RepairAnswer
 	body []byte
 	from wire.Seat
+	took time.Duration
 }
 
 // peer is a broker that can be asked.
@@ -33,7 +36,9 @@ type peer struct {
 	id      wire.Seat
 	loop    loop.Loop
 	link    *transport.Link
-	delay   measure.Average[time.Duration]
+	delay   delay     // of all that it was asked, which ranks it
+	answers delay     // of those that it gave
+	shunned time.Time // until then
 	waiting []*call
 	refills int      // that stores are pulling from it
 	pulled  int      // the bundles of those
@@ -43,7 +48,15 @@ type peer struct {
 type call struct {
 	asked time.Time
 	timer loop.Timer
-	done  func(answer)
+	done  func(answer) // nil once it is overdue
+}
+
+type delay struct{ measure.Average[time.Duration] }
+
+// observe believes a long delay at once, and a short one slowly.
+func (d *delay) observe(took time.Duration) {
+	d.Add(took, 4)
+	d.Mean = max(d.Mean, took)
 }
 
 // dialPeers keeps the peers of a keeper and a transfer those of the roster. Each list is never changed in place.
@@ -57,7 +70,8 @@ func dialPeers(cfg *Config, ch transport.Channel, k *keeper, t *transfer, connec
 			k.peers[i].link.Close()
 			k.peers = slices.Concat(k.peers[:i], k.peers[i+1:])
 		case runs:
-			p := &peer{id: id, loop: cfg.Loop, delay: measure.Average[time.Duration]{Mean: firstDelay}}
+			p := &peer{id: id, loop: cfg.Loop}
+			p.delay.Mean = firstDelay
 			p.link = transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, id, func(c transport.Conn) transport.Handler {
 				connected(p)
 				return p.open(c)
@@ -71,12 +85,13 @@ func dialPeers(cfg *Config, ch transport.Channel, k *keeper, t *transfer, connec
 func (p *peer) open(c transport.Conn) transport.Handler {
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
-			a := answer{&wire.RepairAnswer{}, f.Body, p.id}
+			a := answer{head: &wire.RepairAnswer{}, body: f.Body, from: p.id}
 			return func() {
 				if len(p.waiting) == 0 {
 					c.Close()
 					return
 				}
+				p.answers.observe(p.loop.Now().Sub(p.waiting[0].asked))
 				p.finish(a)
 			}, wire.DecodeAtMost(maxAnswerFields, f.Head, a.head)
 		},
@@ -90,14 +105,19 @@ func (p *peer) open(c transport.Conn) transport.Handler {
 
 func (p *peer) ready() bool { return p.link.Conn() != nil }
 
-// inTurn runs f once the peer can be asked for more, since it hangs up on too much.
+// silent reports whether the peer owes an answer that nobody waits for any more.
+func (p *peer) silent() bool { return len(p.waiting) > 0 && p.waiting[0].done == nil }
+
+func (p *peer) worthAsking() bool { return p.ready() && !p.silent() && !p.loop.Now().Before(p.shunned) }
+
+// inTurn runs f once the peer can be asked for more, since it hangs up on too much, or is not worth asking.
 func (p *peer) inTurn(f func()) {
 	p.queue = append(p.queue, f)
 	p.takeTurns()
 }
 
 func (p *peer) takeTurns() {
-	for len(p.queue) > 0 && len(p.waiting) < maxAsked && p.refills < maxRefills && p.pulled+maxPulled <= pull.MaxAsked {
+	for len(p.queue) > 0 && (!p.worthAsking() || len(p.waiting) < maxAsked && p.refills < maxRefills && p.pulled+maxPulled <= pull.MaxAsked) {
 		f := p.queue[0]
 		p.queue = p.queue[1:]
 		f()
@@ -107,40 +127,63 @@ func (p *peer) takeTurns() {
 // ask calls done once, and never before it returns.
 func (p *peer) ask(m *wire.RepairAsk, done func(answer)) {
 	p.inTurn(func() {
-		conn := p.link.Conn()
-		if conn == nil {
+		if !p.worthAsking() {
 			p.loop.Post(func() { done(answer{}) })
 			return
 		}
+		conn, c := p.link.Conn(), &call{asked: p.loop.Now(), done: done}
 		transport.Send(conn, m)
-		p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(p.timeout(), conn.Close), done})
+		c.timer = p.loop.After(p.timeout(), func() { p.overdue(c, conn) })
+		p.waiting = append(p.waiting, c)
 	})
 }
 
-func (p *peer) timeout() time.Duration { return min(max(4*p.cost(), minTimeout), maxTimeout) }
+// overdue lets the caller go on unless bytes are coming. The call stays open, since a late answer shows how long the peer needs.
+func (p *peer) overdue(c *call, conn transport.Conn) {
+	now := p.loop.Now()
+	left := maxTimeout - now.Sub(c.asked)
+	if more := min(conn.Strain().Until.Sub(now), left); more > 0 {
+		c.timer = p.loop.After(more, func() { p.overdue(c, conn) })
+		return
+	}
+	done := c.done
+	c.timer, c.done = p.loop.After(max(left, 0), conn.Close), nil
+	p.takeTurns()
+	done(answer{took: now.Sub(c.asked)})
+}
+
+func (p *peer) timeout() time.Duration {
+	return min(max(4*p.answers.Mean*p.load(), minTimeout), maxTimeout)
+}
 
 func (p *peer) finish(a answer) {
 	c := p.waiting[0]
 	p.waiting = slices.Delete(p.waiting, 0, 1)
 	c.timer.Stop()
-	p.observe(p.loop.Now().Sub(c.asked))
-	p.takeTurns()
-	c.done(a)
+	a.took = p.loop.Now().Sub(c.asked)
+	p.delay.observe(a.took)
+	if p.takeTurns(); c.done != nil {
+		c.done(a)
+	}
 }
 
-// observe believes a long delay at once, and a short one slowly.
-func (p *peer) observe(delay time.Duration) {
-	p.delay.Add(delay, 4)
-	p.delay.Mean = max(p.delay.Mean, delay)
+// failed notes a wait that brought nothing of use. The peer loses the patience that it had earned.
+func (p *peer) failed(waited time.Duration) {
+	p.delay.Mean = max(p.delay.Mean, waited, failureDelay)
+	if until := p.loop.Now().Add(shunFactor * (waited - minTimeout)); waited > minTimeout && until.After(p.shunned) {
+		p.answers.Mean, p.shunned = 0, until
+	}
 }
 
-func (p *peer) cost() time.Duration {
-	return p.delay.Mean * time.Duration(1+len(p.waiting)+p.refills+len(p.queue))
+func (p *peer) load() time.Duration {
+	return time.Duration(1 + len(p.waiting) + p.refills + len(p.queue))
 }
 
-// quickestFirst returns those that are connected.
+func (p *peer) cost() time.Duration { return p.delay.Mean * p.load() }
+
+// quickestFirst returns those that are worth asking.
 func quickestFirst(peers []*peer) []*peer {
-	peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !p.ready() })
+	peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !p.worthAsking() })
 	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
 	return peers
 }
@@ -191,7 +234,7 @@ func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done fu
 			case v == complete:
 				done(true)
 			case v == tryAnother:
-				p.observe(max(p.delay.Mean, failureDelay))
+				p.failed(a.took)
 				tryEach(l, d, others, slow, done)
 			case slow != nil && len(others) > 0 && p.delay.Mean > others[0].timeout():
 				slow(p)
@@ -221,22 +264,33 @@ func (k *keeper) refill(wanted []payloads.Name, untried []*peer, done func(left 
 
 func (k *keeper) refillFrom(wanted []payloads.Name, p *peer, untried []*peer, done func(left []payloads.Name, _ error)) {
 	l := k.cfg.Loop
+	if !p.worthAsking() {
+		k.refill(wanted, untried, done)
+		return
+	}
 	since, wait := l.Now(), p.timeout()
 	p.refills, p.pulled = p.refills+1, p.pulled+len(wanted)
 	k.stores.Refill(l, p.id, wanted, wait, func(got []bool, err error) {
 		p.refills, p.pulled = p.refills-1, p.pulled-len(wanted)
-		p.takeTurns()
 		var left []payloads.Name
 		for i, name := range wanted {
 			if i >= len(got) || !got[i] {
 				left = append(left, name)
 			}
 		}
-		if p.observe(l.Now().Sub(since)); err != nil || len(left) == 0 {
+		took := l.Now().Sub(since)
+		if len(left) < len(wanted) {
+			p.delay.observe(took)
+			p.answers.observe(took)
+			took = 0 // none of it was wasted
+		}
+		if err != nil || len(left) == 0 {
+			p.takeTurns()
 			done(left, err)
 			return
 		}
-		p.observe(max(p.delay.Mean, failureDelay))
+		p.failed(took)
+		p.takeTurns()
 		k.refill(left, untried, done)
 	})
 }
