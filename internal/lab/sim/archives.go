@@ -58,6 +58,8 @@ type archives struct {
 	stored map[wire.MemberID]uint64 // by the sound members
 	// The lane has begun at start, and a reader from 0 has then come as far as replayed.
 	start, replayed uint64
+	// Once the run waits only for the reader, the start's next move stops the writer. Else a reader that always begins at 0 might never reach it.
+	settling, written bool
 }
 
 func (r *run) addArchives() {
@@ -84,7 +86,7 @@ func (a *archives) write(n *node, c *client.Client) {
 	process := n.process
 	producer.Open(producer.Config{Client: c, Name: archivedName}, requestDeadline, func(p *producer.Producer, err error) {
 		loop.Every(c.Loop, a.run.plan.rowGap, func() {
-			if err == nil && !a.settled() {
+			if err == nil && !a.settled() && !a.written {
 				_, _, err = p.Add(nil, []lane.Fields{{Lane: a.events.Lane, Value: make([]byte, min(a.run.plan.checkpointBytes/4, 64<<10))}})
 			}
 			if err != nil {
@@ -156,6 +158,7 @@ func (a *archives) archive(n *node, c *client.Client) {
 func (a *archives) judge(start uint64) {
 	r := a.run
 	lacking := quorum.Count(r.voters(), func(m wire.MemberID) bool { return a.stored[m] < start && !slices.Contains(r.plan.gang(), m) })
+	a.written = a.written || a.settling && start > a.start
 	if a.start = max(a.start, start); lacking > r.keys.Cluster.Faulty() {
 		r.violate(Archived, "the events below %d went, though %d members have not claimed them", start, lacking)
 	}
@@ -181,7 +184,7 @@ func (a *archives) settled() bool { return a.run.calm && a.start > 0 && a.replay
 
 // settle requires that the faulty members' archives stop nobody.
 func (a *archives) settle() {
-	if a.run != nil && !a.run.runUntil(calmLimit, a.settled) {
+	if a.settling = true; a.run != nil && !a.run.runUntil(calmLimit, a.settled) {
 		a.run.violate(Progress, "the archived topic starts at %d, and is replayed up to %d", a.start, a.replayed)
 	}
 }

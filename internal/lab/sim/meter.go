@@ -26,6 +26,8 @@ type meter struct {
 	// The latest step to check anything, and how much it has.
 	step       simhost.Step
 	stepChecks int
+	request    []byte   // the signature of the one that it is opening, if any
+	carried    [][]byte // has that for each voucher in stepChecks that it checked as part of a request
 }
 
 // signing is one key's signatures, as one process checks them.
@@ -49,12 +51,20 @@ func (m *meter) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
 func (m *meter) Verify(claims ...identity.Claim) bool {
 	step := m.run.Checked(len(claims))
 	if step != m.step {
-		m.step, m.stepChecks = step, 0
+		m.step, m.stepChecks, m.request, m.carried = step, 0, nil, nil
 	}
 	for _, c := range claims {
 		name, _, _ := bytes.Cut(c.Message, []byte{0})
 		domain := identity.Domain(name)
 		m.checked[signing{step.Process, c.Key}]++
+		switch {
+		case strings.HasPrefix(string(domain), "tallylog/request/"):
+			m.request = c.Signature
+		case domain != identity.DomainVoucher:
+			m.request = nil
+		case m.request != nil:
+			m.carried = append(m.carried, m.request)
+		}
 		if step.OnLoop && !inBlocks(domain) {
 			m.countOnLoop(domain)
 		}
@@ -75,10 +85,27 @@ func (m *meter) countOnLoop(domain identity.Domain) {
 		return
 	}
 	for _, s := range m.run.servers() {
-		b := s.of
-		if s.process != m.step.Process || !b.character.honest() {
+		if s.process != m.step.Process || !s.of.character.honest() {
 			continue
 		}
-		m.run.violate(BoundedCost, "%s checked over %d signatures in one step of a loop, the last of them for %s", s.Address, maxStepChecks, domain)
+		if s == s.of.server {
+			m.stepChecks, m.carried = m.stepChecks-s.of.inVoteLog(m.carried), nil
+		}
+		if m.stepChecks > maxStepChecks {
+			m.run.violate(BoundedCost, "%s checked over %d signatures in one step of a loop, the last of them for %s", s.Address, maxStepChecks, domain)
+		}
 	}
+}
+
+// inVoteLog counts the signatures that are in the blocks of a broker's own log, which it opens again when it starts.
+func (b *brokerNode) inVoteLog(signatures [][]byte) int {
+	s, err := b.openCopy((*simhost.Disk).Snapshot)
+	if err != nil {
+		return 0
+	}
+	others := slices.Clone(signatures)
+	for record := range s.Votes.Scan(0) {
+		others = slices.DeleteFunc(others, func(signature []byte) bool { return bytes.Contains(record.Data, signature) })
+	}
+	return len(signatures) - len(others)
 }

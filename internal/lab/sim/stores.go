@@ -159,7 +159,8 @@ func (s *storeNode) checkDrained() {
 	passed := b.passedBy(kept.Dir)
 	for _, ref := range s.store.Folder.Loose() {
 		reported := r.witness.holders[slot{ref.Stream, ref.Number}]&(1<<b.id) != 0
-		if _, err := kept.Bundles.Read(ref); err != nil && reported && !passed(ref) && ref.Number < r.witness.next[ref.Stream] {
+		ordered := ref.Number < r.witness.next[ref.Stream] && !r.witness.lostToTwin(ref)
+		if _, err := kept.Bundles.Read(ref); err != nil && reported && !passed(ref) && ordered {
 			r.violate(KnowsItsGaps, "%s was said to be drained, and had its member's only copy of bundle %d of stream %d", s.Address, ref.Number, ref.Stream)
 		}
 	}
