@@ -169,3 +169,17 @@ func TestMetricsAreOnLoopbackUnlessAHostIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func FuzzReadUsers(f *testing.F) {
+	f.Add([]byte("[ann]\npassword = \"0123456789abcdef0123\"\nprofile = \"ann.toml\"\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		path := filepath.Join(t.TempDir(), "users.toml")
+		check(t, os.WriteFile(path, text, 0o600))
+		users, _ := config.ReadUsers(path)
+		for name, u := range users {
+			if identity.CheckName("its", name) != nil || u.Password == "" || !filepath.IsAbs(u.Profile) {
+				t.Errorf("user %q is %+v", name, u)
+			}
+		}
+	})
+}

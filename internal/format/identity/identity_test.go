@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -244,6 +245,35 @@ func FuzzNext(f *testing.F) {
 		}
 		if next, err := c.Next(&config); err == nil && (next.ID != c.ID || next.Members() != c.Members() || next.Roster().Hash() != c.Roster().Hash()) {
 			t.Errorf("became another cluster: %v", next.Config)
+		}
+	})
+}
+
+// FuzzPackedLists reaches the lists that a configuration holds as bytes.
+func FuzzPackedLists(f *testing.F) {
+	c := identitytest.New(4, 1).Cluster
+	key := bytes.Repeat([]byte{9}, 32)
+	entries := identity.EncodeTopicKeys([]identity.TopicKey{{Public: key}, {Topic: identitytest.Topic, Generation: 1, Public: key}})
+	with := func(first, second, archives []byte) (*identity.Cluster, error) {
+		config := proto.CloneOf(c.Config)
+		config.Members[0].ReadingKey, config.Members[0].TopicKeys, config.Topics[0].Archives = key, [][]byte{first, second}, archives
+		return c.Instead(config)
+	}
+	listed := identity.ListArchives([]uint32{0, 1, 2, 3})
+	if _, err := with(entries[0], entries[1], listed); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(entries[0], entries[1], listed)
+	f.Fuzz(func(t *testing.T, first, second, archives []byte) {
+		next, err := with(first, second, archives)
+		if err != nil {
+			return
+		}
+		if keys := identity.TopicKeys(next.Member(0)); !slices.EqualFunc(identity.EncodeTopicKeys(keys), [][]byte{first, second}, bytes.Equal) {
+			t.Errorf("%x and %x are read as %v", first, second, keys)
+		}
+		if members := identity.ArchivesOf(next.Config.Topics[0]); !bytes.Equal(identity.ListArchives(members), archives) {
+			t.Errorf("%x is read as %v", archives, members)
 		}
 	})
 }

@@ -45,7 +45,7 @@ func planWith(chain *identity.Chain, edit func([]*wire.RecoveryAccount), earlier
 	return recovery.NewPlan(chain, signed, earlier...)
 }
 
-func mustPlan(t *testing.T, edit func([]*wire.RecoveryAccount), earlier ...*wire.SignedRecovery) *recovery.Plan {
+func mustPlan(t testing.TB, edit func([]*wire.RecoveryAccount), earlier ...*wire.SignedRecovery) *recovery.Plan {
 	t.Helper()
 	p, err := planWith(identity.NewChain(keys.Cluster), edit, earlier...)
 	if err != nil {

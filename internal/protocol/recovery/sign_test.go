@@ -20,7 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
-func signedBy(t *testing.T, p *recovery.Plan, members ...wire.MemberID) *recovery.Plan {
+func signedBy(t testing.TB, p *recovery.Plan, members ...wire.MemberID) *recovery.Plan {
 	t.Helper()
 	for _, member := range members {
 		if err := p.Sign(admin(member), now); err != nil {
@@ -193,4 +193,34 @@ func TestAnAdminWhoseFileHasAChangeOfKeysAndThenAnEraReadsTheNextPlan(t *testing
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+// FuzzFiles replaces one block of a signed plan or of its record. It also tries the bytes as a whole file.
+func FuzzFiles(f *testing.F) {
+	sound := signedBy(f, mustPlan(f, nil), 0, 1, 2)
+	var blocks []pem.Block
+	for block, rest := pem.Decode(append(sound.File(), recovery.Record(sound.Signed(now))...)); block != nil; block, rest = pem.Decode(rest) {
+		f.Add(uint8(len(blocks)), block.Bytes)
+		blocks = append(blocks, *block)
+	}
+	f.Add(uint8(0), sound.File())
+	f.Fuzz(func(t *testing.T, which uint8, content []byte) {
+		var texts [][]byte
+		for i, block := range blocks {
+			if i == int(which)%len(blocks) {
+				block.Bytes = content
+			}
+			texts = append(texts, pem.EncodeToMemory(&block))
+		}
+		last := len(texts) - 1
+		for _, file := range [][]byte{slices.Concat(texts[:last]...), texts[last], content} {
+			signed, _ := recovery.ParseRecord(file)
+			if p, err := recovery.ParseFile(identity.NewChain(keys.Cluster), file); err == nil {
+				signed = p.Signed(now)
+			}
+			if signed != nil && recovery.Authorised(keys.Cluster, signed, now) == nil && !bytes.Equal(signed.Statement, sound.Signed(now).Statement) {
+				t.Error("a plan that no admin signed is authorised")
+			}
+		}
+	})
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // withHoles returns the extract of a step of five bundles, each with two events of both lanes, that lacks the second and fourth.
-func withHoles(t *testing.T) (*chapter.Summary, []byte, lost.Set) {
+func withHoles(t testing.TB) (*chapter.Summary, []byte, lost.Set) {
 	l, draft := statetest.New(identitytest.New(4, 1).Cheap()), chapter.NewDraft(nil)
 	var batches []extract.Appended
 	var last *state.Outcome
@@ -111,9 +111,23 @@ func TestAnExtractWithHolesCanBeCutBetweenAnyTwoEvents(t *testing.T) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func FuzzExtract(f *testing.F) {
+	sound, soundBody, voted := withHoles(f)
+	f.Add(sound.Bytes, soundBody)
+	f.Fuzz(func(t *testing.T, encoded, body []byte) {
+		summary, err := chapter.ParseExtractSummary(encoded, 1, extract.Last(sound.Seals[0]))
+		if err != nil {
+			return
+		}
+		if summary, body, err := chapter.CheckExtract(summary, body, nil, voted); err == nil && (!bytes.Equal(summary.Bytes, sound.Bytes) || !bytes.Equal(body, soundBody)) {
+			t.Error("another extract passes under the same seal")
+		}
+	})
 }
