@@ -104,8 +104,8 @@ func (b *brokerNode) inVoteLog(signatures [][]byte) int {
 		return 0
 	}
 	others := slices.Clone(signatures)
-	for record := range s.Votes.Scan(0) {
-		others = slices.DeleteFunc(others, func(signature []byte) bool { return bytes.Contains(record.Data, signature) })
+	for record, err := range s.Votes.Scan(0) {
+		others = slices.DeleteFunc(others, func(signature []byte) bool { return err == nil && bytes.Contains(record.Data, signature) })
 	}
 	return len(signatures) - len(others)
 }
