@@ -39,9 +39,29 @@ func (c *Client) Unwelcome() error {
 // WatchWelcome calls unwelcome again and again for as long as Unwelcome returns an error,
 // unless the brokers' clocks may be to blame.
 func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
-	c.watchers = append(c.watchers, &unwelcome)
+	return c.WatchThroughRelay(nil, unwelcome)
+}
+
+// watcher is a lasting user of the client.
+type watcher struct {
+	informed  func() bool
+	unwelcome func(error)
+}
+
+// WatchThroughRelay is WatchWelcome for a producer. While all who watch are informed by their
+// relays, the client may hang up on the brokers. One that ceases to be must call Connect.
+func (c *Client) WatchThroughRelay(informed func() bool, unwelcome func(error)) (cancel func()) {
+	w := &watcher{informed, unwelcome}
+	wake := func() {
+		if c.brokers != nil {
+			c.Connect()
+		}
+	}
+	c.watchers = append(c.watchers, w)
+	wake()
 	return func() {
-		c.watchers = slices.DeleteFunc(c.watchers, func(w *func(error)) bool { return w == &unwelcome })
+		c.watchers = slices.DeleteFunc(c.watchers, func(other *watcher) bool { return other == w })
+		wake()
 	}
 }
 
@@ -58,8 +78,8 @@ func (c *Client) failIfUnwelcome() {
 
 // TellWatchers gives all who watch a reason to stop.
 func (c *Client) TellWatchers(err error) {
-	for _, watcher := range slices.Clone(c.watchers) {
-		(*watcher)(err)
+	for _, w := range slices.Clone(c.watchers) {
+		w.unwelcome(err)
 	}
 }
 

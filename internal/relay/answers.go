@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -67,12 +68,18 @@ func (r *Relay) tellDue() {
 }
 
 // tell sends a producer its pace and grant, and any results that have gathered.
-func (r *Relay) tell(p *producerConn) {
+func (r *Relay) tell(p *producerConn) { r.tellToWait(p, r.nextWord()) }
+
+func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
 	p.pace = r.paceOf(p)
 	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slownessFor(p.member))}
 	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
 	if p.member.own {
-		m.Wait, m.MoveTo, p.moveTo = int64(r.nextWord()), p.moveTo, nil
+		m.Wait, m.MoveTo, p.moveTo = int64(wait), p.moveTo, nil
+		cluster := r.Client.Trust.Cluster()
+		if m.Era, m.Version = cluster.Stage().Serial, cluster.Stage().Version; !r.news.urgent {
+			m.Turn = int64(p.turn)
+		}
 	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)

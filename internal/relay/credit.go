@@ -55,8 +55,8 @@ const (
 func (r *Relay) paceOf(p *producerConn) time.Duration {
 	pace := r.paces.Batches
 	switch {
-	case p.heard.IsZero(): // all that are connected may be about to start
-		pace = max(pace, r.spacing(len(p.member.producers)))
+	case p.heard.IsZero(): // all that are not sending may be about to start
+		pace = max(pace, r.spacing(len(p.member.producers)-p.member.regulars))
 	case r.isNewcomer(p):
 		pace = max(pace, r.spacing(p.member.newcomers))
 	}
@@ -88,10 +88,12 @@ func (r *Relay) notice(p *producerConn) {
 }
 
 func (r *Relay) countNewcomers(m *member) {
-	m.newcomers = 0
+	m.newcomers, m.regulars = 0, 0
 	for _, p := range m.producers {
 		if r.isNewcomer(p) {
 			m.newcomers++
+		} else if r.loop.Now().Sub(p.heard) <= newcomerFor {
+			m.regulars++
 		}
 	}
 }

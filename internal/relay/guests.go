@@ -31,6 +31,7 @@ type member struct {
 	sends          *rate.Limiter // batches again, as they leave, since a held connection has read many ahead
 	producers      []*producerConn
 	newcomers      int
+	regulars       int // producers that have been sending for longer
 	outstanding    int // bytes in the stream
 	window         int
 	grant          int // of each producer

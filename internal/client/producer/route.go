@@ -20,6 +20,8 @@ import (
 
 const (
 	minRedial, maxRedial = 5 * time.Millisecond, 250 * time.Millisecond
+	// lastTurn is the longest that a relay can have a producer wait before it asks the brokers for a new configuration.
+	lastTurn = 30 * time.Second
 )
 
 // route is a producer's connection to the relay that it uses now.
@@ -44,14 +46,16 @@ type route struct {
 	slowness stall.Slowness // as the relay last said
 	// slowUntil is how long it stays at a relay that says that it is slow, and zero at any other.
 	slowUntil time.Time
-	stayed    int // chances to leave a slow relay that it has passed
+	stayed    int            // chances to leave a slow relay that it has passed
+	stage     identity.Stage // of the configuration, as the relay last said
+	turn      *loop.Alarm    // to ask the brokers for that
 	reviews   loop.Timer
 	reviewed  time.Time // when a review last asked the brokers
 }
 
 func newRoute(p *Producer, relays *relays) *route {
 	r := &route{p: p, relays: relays, reviewed: p.loop.Now()}
-	r.watch = newWatch(r)
+	r.watch, r.turn = newWatch(r), loop.NewAlarm(p.loop, p.cfg.Client.Connect)
 	r.reviews = loop.Every(p.loop, reviewEvery, r.review)
 	r.dial(r.relays.choose())
 	return r
@@ -61,6 +65,8 @@ func newRoute(p *Producer, relays *relays) *route {
 type line struct {
 	to   *wire.StreamInfo
 	conn transport.Conn // nil until it is up
+	// unproved is the configuration that lacked the keys for a result, when the relay had a later one.
+	unproved *identity.Cluster
 }
 
 // connect dials a relay. Its callbacks do nothing unless it is the line in use, or the scout's.
@@ -87,7 +93,14 @@ func (r *route) connect(to *wire.StreamInfo) *line {
 		}
 		return transport.Handler{Closed: trouble, Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
 			arrived := r.p.loop.Now()
-			results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
+			cluster := r.p.cfg.Client.Trust.Cluster()
+			results, err := openResults(cluster, m)
+			if err != nil && stageOf(m).Compare(cluster.Stage()) > 0 {
+				return func() { // it counts as silence
+					l.unproved = cluster
+					r.p.cfg.Client.Connect()
+				}, nil
+			}
 			return func() {
 				if l == r.scout.line {
 					r.greeted(m)
@@ -146,11 +159,31 @@ func (r *route) obey(m *wire.ToProducer, arrived time.Time) {
 		r.p.pace = min(r.p.pace, maxPace)
 	}
 	r.beat.follow(m, arrived)
+	r.noteStage(m)
 	r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 	r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
 	if !r.guest() {
 		r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), m.Result == nil)
 	}
+}
+
+func stageOf(m *wire.ToProducer) identity.Stage {
+	return identity.Stage{Serial: m.Era, Version: m.Version}
+}
+
+// noteStage has the client dial the brokers if the relay does not speak for them, or has news of them.
+func (r *route) noteStage(m *wire.ToProducer) {
+	if r.stage = stageOf(m); !r.home() || m.Version == 0 {
+		r.p.cfg.Client.Connect()
+	} else if !r.p.Informed() {
+		r.turn.Within(min(time.Duration(m.Turn), lastTurn))
+	}
+}
+
+// Informed reports whether a relay of the producer's own member will tell it of any change of the configuration.
+func (p *Producer) Informed() bool {
+	r := p.route
+	return r.conn != nil && r.home() && r.stage == p.cfg.Client.Trust.Cluster().Stage()
 }
 
 func (r *route) hangUp() {
@@ -169,8 +202,10 @@ func (l *line) close() {
 
 // leave gives up on the relay, and sends all that is in flight through another.
 func (r *route) leave() {
+	if l := r.line; l == nil || l.unproved == nil || l.unproved.Stage() == r.p.cfg.Client.Trust.Cluster().Stage() {
+		r.relays.blame(r.current)
+	}
 	r.hangUp()
-	r.relays.blame(r.current)
 	r.current = nil
 	r.watch.ask() // a new relay may be the cure
 	attempt := r.attempt
@@ -228,6 +263,9 @@ func (r *route) pace() time.Duration {
 
 func (r *route) close() {
 	r.hangUp()
+	r.current = nil
+	r.p.cfg.Client.Connect()
+	r.turn.Stop()
 	r.reviews.Stop()
 	r.watch.close()
 }

@@ -100,10 +100,14 @@ type callers struct {
 }
 
 func (s *cramped) call(member wire.MemberID, count int) *callers {
+	return s.callAs(identity.Worker, channel, member, count)
+}
+
+func (s *cramped) callAs(roles identity.Roles, ch transport.Channel, member wire.MemberID, count int) *callers {
 	c := &callers{}
-	network := s.start(s.keys.Credential(member, identity.Worker), transport.TLSConfig{Dial: s.dialFrom("127.0.0.1")})
+	network := s.start(s.keys.Credential(member, roles), transport.TLSConfig{Dial: s.dialFrom("127.0.0.1")})
 	for range count {
-		network.Dial(s.loop, channel, transport.Target{Address: "127.0.0.3:1"}, func(transport.Conn) transport.Handler {
+		network.Dial(s.loop, ch, transport.Target{Address: "127.0.0.3:1"}, func(transport.Conn) transport.Handler {
 			c.open++
 			return transport.Handler{Closed: func(error) { c.open-- }}
 		}, func(err error) { c.refusal = err })
@@ -179,6 +183,21 @@ func TestAServersDialsLeaveDescriptorsForFiles(t *testing.T) {
 		time.Sleep(time.Minute)
 		if again := dial(); again != most {
 			t.Errorf("once those have failed, it has %d and not %d", again, most)
+		}
+	})
+}
+
+func TestAFullServerKeepsAndAdmitsWorkersInPlaceOfTheirMembersProducers(t *testing.T) {
+	withFewFiles(t, func(t *testing.T, s *cramped) {
+		requests := transport.Channel{Name: "requests/1", Callers: identity.Anyone, Server: identity.Broker, Up: limits, Down: limits}
+		s.network.Serve(s.loop, requests, func(transport.Conn) transport.Handler { return transport.Handler{} })
+		producers := s.callAs(identity.Producer|identity.Worker, requests, 1, fewFiles)
+		workers := s.call(1, 8)
+		if workers.open != 8 {
+			t.Errorf("beside %d producers, %d workers were admitted: %v", producers.open, workers.open, workers.refusal)
+		}
+		if rivals := s.callAs(identity.Producer, requests, 2, fewFiles); workers.open != 8 || rivals.open != workers.open+producers.open {
+			t.Errorf("beside %d callers of another member, %d workers and %d producers are left", rivals.open, workers.open, producers.open)
 		}
 	})
 }

@@ -44,6 +44,23 @@ func (p party) inCrowd() int {
 	return 0
 }
 
+// fellows are a party's open connections on all channels, oldest first. Those of producers that
+// may just be waiting for news give way to the rest, since a worker that is cut off loses its lanes.
+type fellows struct{ needed, spare list.List }
+
+func (f *fellows) Len() int { return f.needed.Len() + f.spare.Len() }
+
+func (f *fellows) listFor(c *tlsConn, ch Channel) *list.List {
+	if ch.Callers == identity.Anyone && c.errand == ordinary && c.peer.Roles.Has(identity.Producer) && !c.peer.Roles.Has(identity.Relay) {
+		return &f.spare
+	}
+	return &f.needed
+}
+
+func (f *fellows) firstToGo() *tlsConn {
+	return cmp.Or(f.spare.Back(), f.needed.Back()).Value.(*tlsConn)
+}
+
 // reservedKeys is how many admin keys of a member can have a connection in one channel's reserve.
 const reservedKeys = 16
 
@@ -89,26 +106,31 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	if party.Admins {
 		open += len(own.keys)
 	}
-	fellows := t.callers[party]
-	if fellows == nil {
-		fellows = list.New()
-		t.callers[party] = fellows
+	if t.callers[party] == nil {
+		t.callers[party] = new(fellows)
 	}
-	if err := cmp.Or(s.channel.CheckConns(open), party.checkConns(fellows.Len(), allowance)); err != nil {
-		return nil, err
+	others := t.callers[party]
+	peers := others.listFor(c, s.channel)
+	tooMany := s.channel.CheckConns(open)
+	if err = cmp.Or(tooMany, party.checkConns(others.Len(), allowance)); err == nil {
+		ousted, err = t.makeRoom(party, others.Len()+1)
 	}
-	if ousted, err = t.makeRoom(party, fellows.Len()+1); err == nil {
-		entry := fellows.PushBack(c)
+	if err != nil && peers == &others.needed && others.spare.Len() > 0 && (tooMany == nil || others.firstToGo().account == c.account) {
+		ousted, err = others.firstToGo(), nil
+		t.giveUpSeat(ousted)
+	}
+	if err == nil {
+		entry := peers.PushBack(c)
 		t.crowd += party.inCrowd()
 		t.seats[c] = func() {
-			fellows.Remove(entry)
+			peers.Remove(entry)
 			t.crowd -= party.inCrowd()
 		}
 	}
 	return ousted, err
 }
 
-// makeRoom unseats a caller if descriptors are short: the newest of the party that has most, if that is over so many.
+// makeRoom unseats a caller if descriptors are short: one of the party that has most, if that is over so many.
 // Participants are many and small, so once they have half, only they make room, and for any other caller.
 func (t *TLS) makeRoom(caller party, over int) (ousted *tlsConn, _ error) {
 	if len(t.seats) < t.config.Limit().forCallers() {
@@ -120,7 +142,7 @@ func (t *TLS) makeRoom(caller party, over int) (ousted *tlsConn, _ error) {
 	}
 	for p, conns := range t.callers {
 		if conns.Len() > over && (p.participant || !crowded) {
-			over, ousted = conns.Len(), conns.Back().Value.(*tlsConn)
+			over, ousted = conns.Len(), conns.firstToGo()
 		}
 	}
 	if ousted == nil {

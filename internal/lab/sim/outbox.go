@@ -103,8 +103,12 @@ func (o *outbox) open(n *node, c *client.Client) {
 	}
 	openProducer(producer.Config{Client: c, Name: o.name(), Resolved: s.resolved}, again, func(p *producer.Producer, cursor int) {
 		s.producer, s.next = p, cursor
+		unwatch := c.WatchThroughRelay(p.Informed, func(error) {})
 		o.sessions, o.stored = append(o.sessions, s), max(o.stored, s.next)
-		s.poll(again)
+		s.poll(func() {
+			unwatch()
+			again()
+		})
 	})
 }
 

@@ -110,6 +110,7 @@ func (c *Conn) fetchDictionary(name dictionaryName, s *shelved) {
 			s.err = client.ErrHistoryLost
 		case err == nil:
 			s.dictionary = c.Core.Dictionaries.Load(d)
+			c.Loop.Post(c.queries.HangUp) // a producer has no other use for the brokers
 			return
 		default:
 			s.err = c.Usable(ctx)

@@ -1,0 +1,106 @@
+package producer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// openAlone opens a producer that is its client's only user, as the public package does.
+func openAlone(t *testing.T, c *brokertest.Cluster, member wire.MemberID, edits ...func(*wire.ToProducer)) *sender {
+	s := open(t, c, member, "", edits...)
+	s.core.WatchThroughRelay(s.Informed, s.Stop)
+	return s
+}
+
+func onVoters(s *sender) bool { return s.core.InReach() }
+
+func raiseLimit(c *wire.Cluster) { c.Settings.MaxProducers++ }
+
+func TestAProducerNeedsOnlyItsRelayAndStillFollowsTheConfiguration(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.Relay(1)
+	s := openAlone(t, c, 1)
+	if load(c, 2*time.Second, s); onVoters(s) {
+		t.Fatal("it kept its connections to the voters")
+	}
+	s.change(raiseLimit)
+	c.Await("it has the change", 200*time.Millisecond, func() bool { return s.core.Trust.Cluster().Version() == 2 })
+	c.Await("it hangs up again", 3*time.Second, func() bool { return !onVoters(s) })
+	s.Abandon()
+	c.Await("it follows the voters itself", 100*time.Millisecond, func() bool { return onVoters(s) })
+	s.expectAllOnceInOrder()
+}
+
+func TestAClientKeepsTheVotersIfNoRelayOfItsOwnCanSpeakForThem(t *testing.T) {
+	t.Parallel()
+	c := startPrivate(t)
+	c.Relay(0)
+	private := openAlone(t, c, 0)
+	if c.RunFor(3 * time.Second); !onVoters(private) {
+		t.Error("a writer of a private topic hung up")
+	}
+	c = start(t)
+	c.Relay(1)
+	c.Nodes[2].Kill()
+	worker := openAlone(t, c, 1)
+	worker.core.WatchWelcome(func(error) {})
+	guest, oldRelay := openAlone(t, c, 2), openAlone(t, c, 1, func(m *wire.ToProducer) { m.Version = 0 })
+	if c.RunFor(3 * time.Second); !onVoters(worker) || !onVoters(guest) || !onVoters(oldRelay) {
+		t.Errorf("on the voters: a worker %v, a guest %v, a producer at an old relay %v", onVoters(worker), onVoters(guest), onVoters(oldRelay))
+	}
+}
+
+func TestAProducerThatHasHungUpOnTheVotersStillLeavesARelayThatWithholdsResults(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	relay := c.Relay(1)
+	var s *sender
+	lying := false
+	s = openAlone(t, c, 1, func(m *wire.ToProducer) {
+		if lying && s.relay.Address == relay.Machine.Address && m.Result != nil {
+			m.Result.Roots, m.Version = nil, 99
+		}
+	})
+	c.Await("it hangs up", 3*time.Second, func() bool { return !onVoters(s) })
+	lying = true
+	sent := s.send(nil)
+	c.Await("the event is appended", 500*time.Millisecond, func() bool { return final(sent) })
+	s.expectAllOnceInOrder()
+}
+
+func TestARelayCanHideAChangeOnlyUntilTheSessionIsRenewed(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.Relay(1)
+	s := openAlone(t, c, 1, func(m *wire.ToProducer) { m.Version = 1 })
+	c.Await("it hangs up", 3*time.Second, func() bool { return !onVoters(s) })
+	s.change(raiseLimit)
+	c.Await("it has the change", state.SessionIdle/3, func() bool { return s.core.Trust.Cluster().Version() == 2 })
+	if c.RunFor(3 * time.Second); !onVoters(s) {
+		t.Error("it relies on the relay again")
+	}
+}
+
+func TestAStallSendsOnlyAPartOfACrowdToTheVoters(t *testing.T) {
+	t.Parallel()
+	c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
+	c.Relay(0)
+	var senders []*sender
+	for range 300 {
+		senders = append(senders, openAlone(t, c, 0))
+	}
+	c.RunFor(2 * time.Second)
+	c.Nodes[2].Freeze()
+	c.Nodes[3].Freeze()
+	load(c, 600*time.Millisecond, senders...)
+	if asked := quorum.Count(senders, func(s *sender) bool { return s.calls > len(c.Nodes) }); asked == 0 || asked > 200 {
+		t.Errorf("%d producers dialled the voters", asked)
+	}
+}
