@@ -43,6 +43,7 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 	tie := addTiedFlag(cmd)
 	withSettings(a, cmd, "broker", config.LoadBroker, func(ctx context.Context, cfg *config.Broker) error {
 		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
+		go gc.CalmMonitor(ctx)
 		return runServer(tie(ctx), a, server.RunBroker, cfg, cfg.AuditLog)
 	})
 	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())

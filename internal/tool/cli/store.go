@@ -25,6 +25,7 @@ votes. It gets no traffic until the cluster lists its address: see "tallylog mem
 	tie := addTiedFlag(cmd)
 	withSettings(a, cmd, "store", config.LoadStore, func(ctx context.Context, cfg *config.Store) error {
 		prepareHeap(ctx, cfg.Advertise, gc.ServerHeap)
+		go gc.CalmMonitor(ctx)
 		return runServer(tie(ctx), a, server.RunStore, cfg, cfg.AuditLog)
 	})
 	return cmd
