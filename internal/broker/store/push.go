@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// pushGap lets many bundles share a frame, and is well within the time that ordering them takes.
-	pushGap = 4 * time.Millisecond
+	// Bundles wait for one part in gapsPerDelay of the time that ordering them takes, so that many share a frame.
+	gapsPerDelay           = 3
+	minPushGap, maxPushGap = 4 * time.Millisecond, 12 * time.Millisecond
 	// deepQueue is how much may wait for a home before it has to ask for events.
 	deepQueue = 4 << 20
 )
@@ -26,6 +27,7 @@ const (
 // there when their block comes. Nothing rests on it, since a home asks for whatever it lacks.
 type pusher struct {
 	loop   loop.Loop
+	delay  func() time.Duration
 	homes  []*expectant
 	routes lane.Table[[]*expectant]
 	// own is this store's home, which has no connection.
@@ -102,7 +104,7 @@ func (p *pusher) flush() {
 		p.resting = e.flush() || p.resting
 	}
 	if p.resting {
-		p.loop.After(pushGap, p.flush)
+		p.loop.After(min(max(p.delay()/gapsPerDelay, minPushGap), maxPushGap), p.flush)
 	}
 }
 

@@ -133,3 +133,26 @@ func (s *testStore) peek(t *testing.T, p payloads.Part) []byte {
 	}
 	return found.Event
 }
+
+func TestBundlesShareFramesForLongerWhereOrderingIsSlow(t *testing.T) {
+	const ms = time.Millisecond
+	for delay, gap := range map[time.Duration]time.Duration{0: minPushGap, 24 * ms: 8 * ms, time.Second: maxPushGap} {
+		r := newRig(t, 2)
+		from, home := r.stores[0], r.stores[1]
+		home.Live().Expect(firstLane)
+		r.RunFor(storelink.TickEvery)
+		from.pusher.delay = func() time.Duration { return delay }
+		from.Loop.Post(func() {
+			from.pusher.push(r.bundle(0, 100))
+			from.pusher.push(r.bundle(1, 100))
+		})
+		first, _ := eventOf(r.bundle(0, 100))
+		second, _ := eventOf(r.bundle(1, 100))
+		if r.RunFor(gap - ms); home.peek(t, first) == nil || home.peek(t, second) != nil {
+			t.Errorf("with a delay of %v, the first bundle must go at once, and the second wait", delay)
+		}
+		if r.RunFor(2 * ms); home.peek(t, second) == nil {
+			t.Errorf("with a delay of %v, a bundle waited over %v", delay, gap)
+		}
+	}
+}
