@@ -1,11 +1,6 @@
 package bundlelog
 
-import (
-	"context"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
-)
+import "sync/atomic"
 
 // smallRequest is what any request to a disk counts for at least, in bytes.
 const smallRequest = zoneSize / warmReads
@@ -14,11 +9,14 @@ const smallRequest = zoneSize / warmReads
 // for reads that come later too. So history has at most a zone under way, and starts nothing during a new bundle's write.
 // The longer those take, the less it gets, but it has a turn after each.
 type turns struct {
-	room    *semaphore.Weighted
+	next    chan struct{}                 // is full while someone waits for room
+	asked   chan struct{}                 // has one for each smallRequest under way
 	writing atomic.Pointer[chan struct{}] // closed once the latest write of new bundles is over
 }
 
-func newTurns() *turns { return &turns{room: semaphore.NewWeighted(zoneSize)} }
+func newTurns() *turns {
+	return &turns{next: make(chan struct{}, 1), asked: make(chan struct{}, warmReads)}
+}
 
 // forNew never waits.
 func (t *turns) forNew() (done func()) {
@@ -28,10 +26,18 @@ func (t *turns) forNew() (done func()) {
 }
 
 func (t *turns) forHistory(bytes int64) (done func()) {
-	bytes = min(max(bytes, smallRequest), zoneSize)
-	_ = t.room.Acquire(context.Background(), bytes) // it fails only when the context ends
+	work := min(1+bytes/smallRequest, warmReads)
+	t.next <- struct{}{}
+	for range work {
+		t.asked <- struct{}{}
+	}
+	<-t.next
 	if over := t.writing.Load(); over != nil {
 		<-*over
 	}
-	return func() { t.room.Release(bytes) }
+	return func() {
+		for range work {
+			<-t.asked
+		}
+	}
 }
