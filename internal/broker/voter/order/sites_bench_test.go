@@ -35,11 +35,12 @@ type machines struct {
 	sync, hop, slower time.Duration
 }
 
-// The virtual ones are fitted to the heights and waits of two real clusters at 400,000 events/s.
+// The virtual ones are fitted to the heights and waits of three real clusters at 400,000 events/s.
 var (
-	ideal        = machines{sync: 500 * time.Microsecond}
-	quickVirtual = machines{600 * time.Microsecond, 600 * time.Microsecond, 1}
-	slowVirtual  = machines{1100 * time.Microsecond, 1100 * time.Microsecond, 3}
+	ideal          = machines{sync: 500 * time.Microsecond}
+	quickVirtual   = machines{600 * time.Microsecond, 600 * time.Microsecond, 1}
+	slowVirtual    = machines{1100 * time.Microsecond, 1100 * time.Microsecond, 3}
+	crowdedVirtual = machines{2 * time.Millisecond, 3 * time.Millisecond, 3}
 )
 
 func (m machines) fit(w *simhost.World) {
@@ -67,6 +68,7 @@ func layouts() []layout {
 		{"one site", nil, make([]int, 7), false, ideal},
 		{"one site, quick virtual", nil, make([]int, 7), false, quickVirtual},
 		{"one site, slow virtual", nil, make([]int, 7), false, slowVirtual},
+		{"one site, crowded virtual", nil, make([]int, 7), false, crowdedVirtual},
 		{"seven sites", seven, []int{0, 1, 2, 3, 4, 5, 6}, false, ideal},
 		{"four sites, central leader", four, []int{1, 0, 2, 3, 1, 0, 2}, false, ideal},
 		{"four sites, slow virtual", four, []int{1, 0, 2, 3, 1, 0, 2}, false, slowVirtual},
@@ -156,7 +158,9 @@ func costsOf(n *brokertest.Node) map[string]float64 {
 	costs := map[string]float64{"blocks/s": float64(n.Broker.Status().GetHeight())}
 	for member := range wire.Seat(7) {
 		for _, calls := range []bool{false, true} {
-			costs["frames/s"] += float64(n.Usage.With(simhost.Party{Channel: order.Channel.Name, Member: wire.MemberID(member), Calls: calls}).Frames)
+			traffic := n.Usage.With(simhost.Party{Channel: order.Channel.Name, Member: wire.MemberID(member), Calls: calls})
+			costs["frames/s"] += float64(traffic.Frames)
+			costs["sent-KB/s"] += float64(traffic.Sent) / 1000
 		}
 	}
 	return costs
