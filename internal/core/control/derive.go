@@ -17,12 +17,15 @@ type claim struct {
 
 // bundlesIn returns the bundles that a next block with these reports orders: for each
 // open stream, the next consecutive numbers that n-f brokers hold with one hash.
-func (s *State) bundlesIn(reports []*Report) []batch.Ref {
+func (s *State) bundlesIn(reports []*Report) []batch.Ref { return s.bundlesAfter(s.streams, reports) }
+
+// bundlesAfter is bundlesIn for the streams as some undecided blocks would leave them.
+func (s *State) bundlesAfter(streams Streams, reports []*Report) []batch.Ref {
 	var refs []batch.Ref
 	var claims []claim
 	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.Broker(), b.Broker()) })
 	passed := make([]int, len(reports)) // holdings of earlier streams, for each report
-	for _, stream := range s.streams.open {
+	for _, stream := range streams.open {
 		claims = claims[:0]
 		for i, r := range reports {
 			for _, h := range r.Body.GetHoldings()[passed[i]:] {

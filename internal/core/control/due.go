@@ -36,6 +36,7 @@ type Due struct {
 	Time int64
 
 	height   uint64                     // of the state that it was taken from
+	proposed Streams                    // as in the pool then
 	version  uint64                     // that the reports put in force, or 0
 	revokers map[wire.MemberID]revokers // at that height
 	corrects bool                       // block time, by a step
@@ -50,7 +51,7 @@ func (p *Pool) Due(s *State) *Due {
 // DueWithin is Due for a broker that has a budget for each member's evidence. It calls pay for each
 // request but a member's first few small ones, oldest first, until that refuses one of the member's.
 func (p *Pool) DueWithin(s *State, pay func(*identity.Request) bool) *Due {
-	due, d := s.due(p.latest(s), s.height)
+	due, d := s.due(p.latest(s), p.proposed, s.height)
 	if due == nil {
 		return nil
 	}
@@ -95,12 +96,13 @@ func (p *Pool) DueWithin(s *State, pay func(*identity.Request) bool) *Due {
 
 // due returns what a next block could do with reports that count, and that block with no
 // requests yet. Both are nil if the reports are too few.
-func (s *State) due(reports []*Report, since uint64) (*Due, *draft) {
+func (s *State) due(reports []*Report, proposed Streams, since uint64) (*Due, *draft) {
 	now, ok := s.clockAfter(reports)
 	if !ok {
 		return nil, nil
 	}
-	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), height: since, corrects: s.astray(reports), disks: s.diskNews(reports)}
+	due := &Due{Reports: reports, proposed: proposed, height: since, corrects: s.astray(reports), disks: s.diskNews(reports)}
+	due.Bundles = append(s.bundlesIn(reports), s.bundlesAfter(proposed, reports)...)
 	if now.steady-s.steady >= int64(IdleStep) {
 		due.Time = now.steady
 	}
@@ -116,7 +118,7 @@ func (d *Due) Met(s *State) bool {
 	requests := slices.Concat(d.Requests, d.Backlog)
 	// A liar can end its own report at will, so what the others prove is still owed.
 	if left := s.counting(d.Reports); len(left) < len(d.Reports) {
-		rest, block := s.due(left, d.height)
+		rest, block := s.due(left, d.proposed, d.height)
 		if rest == nil {
 			return true
 		}

@@ -244,6 +244,7 @@ func (o *Order) enterEra() {
 	o.notary = o.cfg.Notary.In(o.era())
 	o.core = o.newCore()
 	o.tip, o.proposals, o.milestones = tip{}, [ringHeights]firstProposal{}, milestones{}
+	o.pool.DropProposals()
 	o.time.stopwatch.Store(&control.Stopwatch{})
 	o.watch.restart(o.clock.now())
 	o.synced.Store(&synced{stage: identity.Stage{Serial: serial}})
