@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// nap is short enough that the monitor never takes the sleeper's processor away, which would also set it polling.
-	nap = 6 * time.Millisecond
+	// The monitor takes the sleeper's processor away during a longNap, which sets it polling, but not during a nap.
+	nap, longNap = 6 * time.Millisecond, 25 * time.Millisecond
 	// A process is busy while it uses one part in busyParts of a core over each review.
 	review, busyParts = 32 * nap, 10
 	// The sleeper keeps a processor, and a calm monitor is slow to take one back from a disk call. So both get one more.
@@ -35,7 +35,11 @@ func CalmMonitor(ctx context.Context) {
 
 func sleepInKernel(d time.Duration) {
 	for range d / nap {
-		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(nap))), nil) // a signal only cuts it short
+		sleep := nap
+		if metric("/sched/goroutines/not-in-go:goroutines") > extraProcessors {
+			sleep = longNap // so many disk calls need a quick monitor
+		}
+		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(sleep))), nil) // a signal only cuts it short
 		runtime.Gosched()
 	}
 }
