@@ -23,7 +23,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -153,14 +152,14 @@ func TestDisksThatOneBlockHasFilledGetTheirRoomBack(t *testing.T) {
 	}
 }
 
-// These disks cannot hold the size beside one bundle of every relay.
+// These disks cannot hold the size beside one more event.
 func TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem(t *testing.T) {
 	t.Parallel()
 	for name, shorten := range map[string]func(*wire.Settings){
 		"size": func(s *wire.Settings) { s.RetentionBytes /= 4 },
 		"age":  func(s *wire.Settings) { s.RetentionAge = int64(10 * time.Second) },
 	} {
-		l := afterBurst(t, 12<<20)
+		l := afterBurst(t, 9<<20)
 		l.expectSizeKept()
 		if l.outlastsBursts(10 * time.Second) {
 			t.Fatal("the disks are not full")
@@ -201,7 +200,7 @@ func TestAFullBrokersCheckpointLetsNobodySkipItsChapter(t *testing.T) {
 	}
 }
 
-// docs/sizing.md asks for 39 MiB here. The disks of 12 MiB above have no room for a burst.
+// docs/sizing.md asks for 39 MiB here. The disks of 12 MiB below have no room for a burst.
 func TestDisksOfTheSizeThatTheManualAsksForOutlastBursts(t *testing.T) {
 	if l := afterBurst(t, 39<<20); !l.outlastsBursts(2 * time.Minute) {
 		t.Errorf("appends still wait: %v", l.status(0))
@@ -210,10 +209,47 @@ func TestDisksOfTheSizeThatTheManualAsksForOutlastBursts(t *testing.T) {
 
 // They have the size, a quarter more and twice checkpoint_bytes, with 5 MiB to spare.
 func TestSmallDisksWithNoRoomForABurstGoOnTakingAppends(t *testing.T) {
-	known.Bug(t)
-	if l := afterBurst(t, 12<<20); !l.outlastsBursts(2 * time.Minute) {
+	t.Parallel()
+	l := afterBurst(t, 12<<20)
+	if !l.outlastsBursts(2 * time.Minute) {
 		t.Errorf("appends still wait: %v", l.status(0))
 	}
+	l.expectSizeKept()
+}
+
+// One step has more than the disks can copy, so they give up its expired bundle first.
+func TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 10 << 20, CheckpointBytes: 5 << 20})
+	for _, n := range l.Nodes {
+		n.Machine.Disk.SetCapacity(12 << 20)
+	}
+	l.appendMany(6, 900_000)
+	next := control.Unchanged(l.Keys.Cluster)
+	next.Settings.RetentionBytes, next.Settings.CheckpointBytes = 4<<20, 1<<20
+	l.Carry(next, 0, 1, 2)
+	l.RunFor(10 * time.Second)
+	for id, n := range l.Nodes {
+		names := n.Machine.Disk.SyncedNames()
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "incomplete-") }) {
+			t.Fatalf("no chapter has given up a bundle: %v", names)
+		}
+		n.Machine.Disk.PowerLoss()
+		l.Restart(wire.Seat(id))
+	}
+	l.Await("they vote", time.Minute, l.AllVoting)
+	for start := uint64(1); start <= 6; start++ {
+		l.RunFor(5 * time.Second)
+		for _, offset := range []uint64{start, start + 4} {
+			if got := l.ask(&wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: 1, Offset: offset}}}); got.Event == nil {
+				t.Fatalf("event %d gives %v", offset, got)
+			}
+		}
+		if !l.append(900_000, time.Minute) {
+			t.Fatalf("appends wait: %v", l.status(0))
+		}
+	}
+	l.awaitNoGaps()
 }
 
 // abandoner is one hostile relay. It opens a stream, sends bundles from number 1 on, so that none can

@@ -183,7 +183,7 @@ func (r *retention) released(env group.Env, groups *group.Groups) bool {
 			return true
 		}
 	}
-	return releasedByFirstRules(env, groups, r.firstRulesMarks, r.latest.GetDisk()) ||
+	return pressed(env) && r.lastChapterToGo(env) >= 0 || releasedByFirstRules(env, groups, r.firstRulesMarks, r.latest.GetDisk()) ||
 		r.crowdedByFirstRules(env) && allCommittedPast(groups, r.firstRulesMarks[0])
 }
 

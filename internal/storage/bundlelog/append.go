@@ -110,15 +110,18 @@ func (l *Log) Expect(size int64) {
 // advance goes on to a segment with room for some bytes. The caller holds placing.
 func (l *Log) advance(length int64) error {
 	next, err := l.series.Advance(length)
-	if err != nil {
-		return err
+	if err == nil {
+		l.moveTo(next)
 	}
+	return err
+}
+
+func (l *Log) moveTo(next segment.Segment) {
 	l.active, l.end = next, 0
 	l.refused.Store(0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.tail = Place{Segment: next.Number}
-	return nil
 }
 
 func frameSize(b *batch.Bundle) int64 { return frameOverhead + int64(len(b.Bytes)) }

@@ -2,6 +2,8 @@ package bundlelog
 
 import (
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/segment"
 )
 
 // Segments may hold dead bytes of up to this share of the live ones, or minDead while the disk is not low.
@@ -28,21 +30,38 @@ func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
 		u, f := l.uses[seg.Number], filed[seg.Number]
 		live := min(f.Bytes+u.loosePages, seg.Size)
 		allLive += live
-		// Retention is on its way through the oldest, and will free it for nothing.
-		if i == 0 || seg.Number >= l.settled().Segment || u.lastHeight == 0 && u.loose == 0 {
-			continue
-		}
 		// An end that was too short for the next bundle would be as short after a copy.
 		dead := max(seg.Size-live-f.Largest, 0)
+		switch settled := l.settled(); {
+		case low && seg.Number == settled.Segment && live <= maxWrite: // no append will fill it
+			dead = max(int64(settled.Offset)-live, 0)
+		// While appends go on, retention is on its way through the oldest, and will free it for nothing.
+		case i == 0 && !low || seg.Number >= settled.Segment || u.lastHeight == 0 && u.loose == 0:
+			continue
+		}
 		allDead += dead
 		if share := float64(dead) / float64(seg.Size); share > worst {
 			number, worst = seg.Number, share
 		}
 	}
-	if allDead <= allLive/deadShare || allDead <= minDead && !low {
-		return 0
+	if low && worst*deadShare > 1 || allDead > allLive/deadShare && (low || allDead > minDead) {
+		return number
 	}
-	return number
+	return 0
+}
+
+// Leave has no more written to a segment, so that it can be emptied. The next need not exist yet.
+func (l *Log) Leave(number uint64) error {
+	l.placing.Lock()
+	defer l.placing.Unlock()
+	if l.active.Number != number {
+		return nil
+	} else if err := l.advance(0); !disk.IsFull(err) {
+		return err
+	}
+	l.series.Resume(number + 1)
+	l.moveTo(segment.Segment{Number: number + 1})
+	return nil
 }
 
 // BytesThrough returns those of the segments that Trim would release at a floor.

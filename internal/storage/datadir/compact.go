@@ -126,13 +126,15 @@ func (s *Store) compact() error {
 			return err
 		}
 		if c.emptying == 0 {
-			c.emptying = s.log.Deadest(c.segments, s.IsLow())
+			if c.emptying = s.log.Deadest(c.segments, s.IsLow()); c.emptying == 0 {
+				return nil
+			} else if err := s.log.Leave(c.emptying); err != nil {
+				return err
+			}
 		}
 		users := c.users[c.emptying]
 		if len(users) == 0 {
-			if c.emptying != 0 {
-				s.log.Vacate(c.emptying)
-			}
+			s.log.Vacate(c.emptying)
 			c.emptying = 0
 			return nil
 		}

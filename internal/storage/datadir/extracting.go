@@ -27,8 +27,8 @@ const (
 	togetherBytes = 128 << 20
 )
 
-// errAwaiting means that an extract goes on once the stores have been read.
-var errAwaiting = fmt.Errorf("%w, until the stores are read", ErrMissing)
+// errAwaiting means that an extract goes on once the stores have been read, or after a rest.
+var errAwaiting = fmt.Errorf("%w, until the next try", ErrMissing)
 
 // extracting is the state of Extract.
 type extracting struct {
@@ -39,6 +39,7 @@ type extracting struct {
 	awaited  []payloads.Part
 	supplied map[batch.Ref][]byte // nil for one that no store had
 	waitsFor atomic.Uint64
+	thinned  atomic.Pointer[keys]
 
 	writing sync.Mutex // held while an extract is written, since a peer may supply the same one
 	loan    loan
@@ -54,12 +55,17 @@ func (s *Dir) Extract() (more bool, err error) {
 	if err := s.cutExtracts(); err != nil {
 		return false, err
 	}
-	return s.ExtractUncut()
+	if more, err = s.extractOldest(); errors.Is(err, ErrFull) {
+		err = cmp.Or(s.thinChapters(), err)
+	}
+	return s.extracted(more, err)
 }
 
 // ExtractUncut is Extract for a folder from which nothing may go yet.
-func (s *Dir) ExtractUncut() (more bool, err error) {
-	more, err = s.extractOldest()
+func (s *Dir) ExtractUncut() (more bool, err error) { return s.extracted(s.extractOldest()) }
+
+// extracted ends one try, and keeps its builds if another may finish them.
+func (s *Dir) extracted(more bool, err error) (bool, error) {
 	if s.extracting.supplied = nil; IsAbsent(err) || errors.Is(err, ErrFull) {
 		return false, nil
 	}
@@ -96,6 +102,8 @@ func (s *Dir) extractOldest() (bool, error) {
 		return false, err
 	} else if IsAbsent(err) {
 		s.extracting.waitsFor.Store(oldest.Height)
+	} else {
+		s.extracting.waitsFor.Store(0)
 	}
 	x.noteNewest(oldest.Height, oldest.Seals, extract.Last)
 	return err == nil && h.raiseFloor(oldest.Height), err
@@ -153,7 +161,7 @@ func (s *Dir) buildExtracts(f *filed) error {
 		}
 		if e.rest > 0 {
 			e.rest--
-			return ErrMissing
+			return errAwaiting
 		}
 		if e.builds[topic] == nil {
 			e.builds[topic] = &building{seal: seal}

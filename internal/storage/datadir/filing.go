@@ -132,7 +132,7 @@ func (s *Dir) Doubt(height uint64) {
 func (s *Dir) lacking(sure bool) func(key) bool {
 	e, own := &s.elsewhere, s.Bundles.places.wholeness()
 	return func(k key) (lacks bool) {
-		if !own(k) {
+		if !own(k) && !s.isThinned(k) {
 			e.locked(func() { lacks = !e.whole[k.height] && (sure || e.draining || !e.awaiting[k.height]) })
 		}
 		return lacks

@@ -120,7 +120,8 @@ func (s *Series) make(need, size int64) (Segment, error) {
 			return seg, s.cfg.FS.SyncDir()
 		}
 	}
-	for s.cfg.Fits != nil && !s.cfg.Fits(seg.Size) {
+	// Files shrink as the room does, or the last would be too large to empty with what is left.
+	for s.cfg.Fits != nil && !s.cfg.Fits(need+4*(seg.Size-need)) {
 		// Released files count as room, so those that are too small for what is needed must make way.
 		if shed, err := s.shed(func(Segment) bool { return size == need }); err != nil || !shed {
 			return Segment{}, fmt.Errorf("new %s segment: %w", seg.kind, cmp.Or[error](err, syscall.ENOSPC))
