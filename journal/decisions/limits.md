@@ -51,7 +51,7 @@ In each case, the harmless run and the harmful one look the same to whoever must
 
 ## The argument that failed
 
-"A burst can stop appends on small disks" rested on events being stored before they are ordered. But no two runs look alike here, since a broker knows its free room and all that it has granted. One that granted no more than it could later free would slow a burst, and not stop for good. Its bound was false too, since [a vote for a smaller size](../bugs/disks/vote-frees-too-little.md) failed to free the disks in 4 of 24 timings. So it is an open bug, which loses nothing. `TestDisksOfTheSizeThatTheManualAsksForOutlastBursts` shows that the sizing page avoids it.
+"A burst can stop appends on small disks" rested on events being stored before they are ordered. But no two runs look alike here, since a broker knows its free room and all that it has granted. One that granted no more than it could later free would slow a burst, and not stop for good. Its bound was false too, since [a vote for a smaller size](../bugs/disks/vote-frees-too-little.md) failed to free the disks in 4 of 24 timings. So it was a bug, which lost nothing, and has [since been fixed](../bugs/disks/vote-frees-too-little.md#the-fix). `TestDisksOfTheSizeThatTheManualAsksForOutlastBursts` shows that the sizing page avoids it.
 
 ## Two things that are not on the page
 

@@ -11,7 +11,7 @@
 
 **Tests.** `TestFullDisksCutNoTopicOfLargeEventsBelowItsSize`, `TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize` and `TestABacklogThatFillsTheDisksDrainsAndTheTopicKeepsItsSize` each fail without their part. `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` shows the cost.
 
-**Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size, nor a copy of its kept part, can stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12 MiB. That is open, since [the argument for a limit failed](../../decisions/limits.md#the-argument-that-failed), and `TestDisksOfTheSizeThatTheManualAsksForOutlastBursts` and `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` test both sides of it. On real processes, bursts into 64 MiB do it on disks of 128 MiB. [Sizing](../../../docs/sizing.md#disk) asks for 39 and about 180 MiB. Speed was not measured.
+**Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size, nor a copy of its kept part, can stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12 MiB. That stayed open, since [the argument for a limit failed](../../decisions/limits.md#the-argument-that-failed), until [a later fix](vote-frees-too-little.md#the-fix), and `TestDisksOfTheSizeThatTheManualAsksForOutlastBursts` and `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` test both sides of it. On real processes, bursts into 64 MiB do it on disks of 128 MiB. [Sizing](../../../docs/sizing.md#disk) asks for 39 and about 180 MiB. Speed was not measured.
 
 In that test, a stopped broker keeps five bundles of 880 KiB in 8 MiB of segments. A group of writes that runs out of room is refused as a whole, so the part that was written is dead, and compaction passes over the oldest segment and over half-empty ones. Mending both was tried, on disks of 12, 13, 14 and 16 MiB with five seeds each:
 
