@@ -309,7 +309,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P167 | held in part | `archives-are-whole` | `archives` | Two archives in folders. The recovery gives up nothing |
 | P168 | held in part | `archives-are-whole` | `archives` | The age, but not the size or a deleted topic |
 | P169 | held in part | `archives-are-whole` | `archives` | Whole reads of sound folders. No search |
-| P170 | held in part | `archives-are-whole` | `archives` | Only that a sound archive passes. A known issue breaks this row |
+| P170 | held in part | `archives-are-whole` | `archives` | Only that a sound archive passes. A known issue broke this row, and has [since been fixed](bugs/archives/sound-archives-failed-verify.md) |
 | P171 | held in part | `archives-are-whole` | `archives` | Not the renewal |
 | P172 | held in part | `archives-are-whole` | `archives` | A reader, but no group or Kafka client |
 | P173 | not exercised | | | No bucket fails |

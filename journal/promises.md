@@ -282,6 +282,6 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | G23 | P72 | A vote to delete a topic removes its events before their age (P165) |
 | G24 | P88 | A result's proof holds its whole commit, with the reasons for rejecting other events. Departures wear a proof out as replaced keys do (P161). One that rests on a participant's former CA needs a cluster file of its time |
 | G25 | P98 | After a split, the gateway moves a record that was placed by the old count, and gives its batch the offset -1. A producer that is not idempotent can have a key's records change places |
-| G26 | P168 | A claim is only its member's word, and an archiver goes on claiming if its bucket loses steps but keeps the head. `archive_age` waits for no group |
+| G26 | P168 | A claim is only its member's word, and an archiver finds a lost step only [by sampling](bugs/archives/claims-outlived-lost-steps.md). `archive_age` waits for no group |
 | G27 | P169 | Until the archive is verified, an index rests on its archiver's word. A read ends where the head does, which may be an old one |
 | G28 | P170 | It reads no backup, and does not notice bytes that were added after an index's last page, which nothing reads |

@@ -49,7 +49,7 @@ Disks of 8 and 9 MiB cannot hold the size and one more event, so they still stop
 
 On real processes, with a file system of 12 MiB in memory for each of four brokers, the second burst stopped appends before the fix. Three bursts went through after it.
 
-**What remains.** New events get five eighths of a small disk, and that must hold more than the size and a quarter. So 64 MiB of events of 900 KB still stopped real disks of 128 MiB, in three runs of three: they had 80 MiB of files, and no extract was waiting. A vote for 48 MiB freed them in the one run that tried it. Disks of 144 MiB took three bursts, with or without the fix. Only a voter's own folder thins chapters, since extracts take no room from separate stores.
+**What remains.** New events get five eighths of a small disk, and that must hold more than the size and a quarter. So 64 MiB of events of 900 KB still stopped real disks of 128 MiB, in three runs of three: they had 80 MiB of files, and no extract was waiting. A vote for 48 MiB freed them in the one run that tried it. Disks of 144 MiB took three bursts, with or without the fix. The two stops at 11 MiB were not traced. Only a voter's own folder thins chapters, since extracts take no room from separate stores.
 
 **Tests.** `TestSmallDisksWithNoRoomForABurstGoOnTakingAppends` is no longer marked. `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` requires that its disks stop, so they now have 9 MiB. `TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss` is new.
 
