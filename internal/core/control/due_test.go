@@ -124,3 +124,31 @@ func TestLeavingOutLargeReportsDoesNotPutOffALaterTime(t *testing.T) {
 	reports = append(reports, c.Report(5, falseHoldings()...), c.Report(6, falseHoldings()...))
 	wantMet(t, c, poolOf(reports...), poolOf(reports...).Due(c.State))
 }
+
+// Else a leader could starve a stream by always keeping one of its bundles in flight.
+func TestBundlesAfterThoseInFlightAreDueThoughReportsLeaveThoseOut(t *testing.T) {
+	c := newChain()
+	first := c.Block(c.Reports(refs(0)...))
+	tip := c.State.Clone()
+	tip.Apply(first)
+	second := tip.NewBlock(0, c.Reports(refs(1)...), nil)
+	follower, leader := poolOf(c.Reports(refs(2)...)...), poolOf(c.Reports()...)
+	follower.AddProposal(tip, second)
+	leader.AddProposal(tip, second)
+	whole := c.Report(0, refs(0, 1, 2)...).Body.Holdings
+	due, rest := follower.Due(c.State), follower.Unproposed(whole)
+	if due == nil || rest[0].First != 2 {
+		t.Fatalf("%v is due, and a report would have %v", due, rest)
+	}
+	leader.AddEvidence(1, due.Reports, nil)
+	for _, block := range []*control.Block{first, second} {
+		c.State.Apply(block)
+		leader.Prune(c.State)
+	}
+	if due.Met(c.State) || lead(t, c, leader) == nil || !due.Met(c.State) {
+		t.Error("it was not the block after those in flight that met the evidence")
+	}
+	if follower.DropProposals(); follower.Unproposed(whole)[0].First != 0 {
+		t.Error("reports still leave out the bundles of dropped blocks")
+	}
+}

@@ -34,3 +34,25 @@ func TestAReportNamesNoBundleThatTheBrokerMayHaveFreed(t *testing.T) {
 		t.Errorf("with the stream closed, it reports %v", reported)
 	}
 }
+
+func TestReportsLeaveOutTheBundlesOfBlocksInFlight(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.runFar()
+	c.openStream()
+	c.RunFor(time.Second)
+	c.holdEvery(2 * time.Millisecond)
+	named := 0
+	for _, block := range c.chain {
+		for _, r := range block.Reports {
+			for _, h := range r.Body.Holdings {
+				named += len(h.Hashes) / proof.Size
+			}
+		}
+	}
+	if c.bundles == 0 || named > 3*len(c.brokers)*c.bundles {
+		t.Errorf("the blocks that ordered %d bundles named them %d times", c.bundles, named)
+	}
+	c.brokers[0].order.Resign()
+	c.await(300*time.Millisecond, "the rest", func() bool { return c.bundles == steadyBundles })
+}
