@@ -94,8 +94,8 @@ func (o *Order) beat() {
 		o.stirred = now
 		o.dispatch(o.core.Standing(), agree.Everyone)
 	}
-	// A decision that ordered nothing is synced with the next block's votes, unless none comes.
-	if o.ticker.worked || now-o.catchUp.moved >= idleBeatPeriod {
+	// A decision is synced with the next block's votes, which would queue behind a sync of its own, unless none comes.
+	if o.ticker.worked && o.cfg.Loop.Now().Sub(o.log.began) >= stalledAfter || now-o.catchUp.moved >= idleBeatPeriod {
 		o.log.hurry()
 	}
 }
