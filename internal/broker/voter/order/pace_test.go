@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -35,6 +36,22 @@ func TestALeaderKeepsThePaceAndItsPlace(t *testing.T) {
 		t.Errorf("%d blocks a second", blocks)
 	}
 	c.wantTerm(c.brokers[3], 0)
+}
+
+// The alarm is first set for the later time at which a block would go ahead of an undecided one.
+func TestALeaderWithStoresKeepsItsQuickerPace(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1, identitytest.Stores(1))
+	c.Latency, c.Work = simhost.Delay{Max: 200 * time.Microsecond}, simhost.Delay{}
+	c.start(c.brokers...)
+	c.awaitVoting(time.Second, c.brokers...)
+	c.RunFor(time.Second)
+	c.measure()
+	for range 50 {
+		c.submit(c.request(0), c.brokers...)
+		c.await(time.Second, "the request", func() bool { return len(c.sent) == 0 })
+	}
+	c.atMost("median wait", percentile(c.waits, 50), 5*time.Millisecond)
 }
 
 func TestFollowersDoNotLetAHastyLeaderMultiplyBlocks(t *testing.T) {
