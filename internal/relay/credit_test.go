@@ -67,6 +67,24 @@ func TestGuestsGetHalfOfTheGrantAndLessWhileBundlesAreLate(t *testing.T) {
 	}
 }
 
+func TestGuestsLeaveABusyHostRoomToGrow(t *testing.T) {
+	c := start(t)
+	r := host(c, grantOneMiB)
+	c.RunFor(200 * time.Millisecond)
+	for _, node := range c.Nodes[:3] {
+		node.Freeze()
+	}
+	own, _ := c.Client(0, identity.Producer)
+	guest, _ := c.Client(6, identity.Producer)
+	flood(own, r.Advertise, time.Second, batchOf(own, 400<<10))
+	c.RunFor(1100 * time.Millisecond)
+	flood(guest, r.Advertise, 5*time.Millisecond, batchOf(guest, 130<<10))
+	c.RunFor(500 * time.Millisecond)
+	if sent := r.Figures().Outstanding >> 10; sent < 500 || sent > 600 {
+		t.Errorf("beside the host's 400 KiB, %d are outstanding", sent-400)
+	}
+}
+
 func TestABrokerThatFallsBehindIsSkipped(t *testing.T) {
 	c := start(t)
 	r := host(c, func(*client.Client) {})

@@ -117,7 +117,9 @@ func (m *member) guestPace() time.Duration {
 // admitGuests pauses the guests whose windows are full or whose allowance is spent, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
 	// Half of what participants leave of the grant is kept for the host, whose batches then never wait for guests' results.
-	crowded := r.stream.bytes-r.host.outstanding-r.crowd.outstanding > max(r.stream.grant-r.crowd.outstanding, 0)/2
+	// A stream that uses more than half has a queue, so guests have only a little beyond that.
+	half := max(r.stream.grant-r.crowd.outstanding, 0) / 2
+	crowded := r.stream.bytes-r.host.outstanding-r.crowd.outstanding > max(half-r.host.outstanding, half/4)
 	full, now := r.crowdsFull(), r.loop.Now()
 	for id := range r.waiting.Members {
 		m := r.member(id)

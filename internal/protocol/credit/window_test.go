@@ -115,3 +115,56 @@ func TestTwoMembersCanNeitherFeignADelayNorHideOne(t *testing.T) {
 		}
 	}
 }
+
+// steady is seven members that each bring a MiB a tick, which is executed two ticks later.
+type steady struct {
+	*Window
+	ticks uint64
+}
+
+func (s *steady) run(ticks int, bring, execute bool) {
+	for range ticks {
+		s.ticks++
+		now := time.Unix(0, 0).Add(time.Duration(s.ticks) * TickEvery)
+		for id := range wire.StreamID(7) {
+			if bring {
+				s.Add(wire.MemberID(id), &batch.Bundle{Ref: batch.Ref{Stream: id, Number: s.ticks}, Bytes: make([]byte, mib), Batches: make([]batch.Batch, 1)}, now)
+			}
+			if execute {
+				s.Executed(id, s.ticks-1, now)
+			}
+		}
+		s.Expect(2 * TickEvery)
+		s.Tick(now, 0)
+	}
+}
+
+func TestAChangeOfLeaderLeavesGrantsWideEnoughToCatchUp(t *testing.T) {
+	s := steady{Window: NewWindow(2)}
+	s.run(100, true, true)
+	s.run(3, true, false)
+	if s.run(6, false, false); s.Grant(0, 0) < 4*mib {
+		t.Errorf("a stream that needs 2 MiB is granted %d KiB", s.Grant(0, 0)>>10)
+	}
+}
+
+func TestANewLoadIsGrantedMoreBeforeAnyIsExecuted(t *testing.T) {
+	s := steady{Window: NewWindow(2)}
+	s.run(2, false, false)
+	if s.run(2, true, false); s.Grant(0, 0) < 3*mib || s.Exceeded(0, false) {
+		t.Errorf("a stream that has brought 2 MiB is granted %d KiB", s.Grant(0, 0)>>10)
+	}
+	if s.run(3, true, false); !s.Exceeded(0, false) {
+		t.Error("it is not held, though nothing is executed")
+	}
+}
+
+func TestOnlyAStreamWithABacklogIsCrowded(t *testing.T) {
+	s := steady{Window: NewWindow(2)}
+	if s.run(100, true, true); s.Crowded(0, 0) {
+		t.Error("it is crowded with no queue")
+	}
+	if s.run(3, true, false); !s.Crowded(0, 0) {
+		t.Error("it is not crowded with a queue of 150 ms")
+	}
+}

@@ -106,7 +106,8 @@ func (ss *streams) noteBacklogs() {
 			continue
 		}
 		count := bundles.Of(s.Member)
-		if *count += len(s.slots); *count > backlogBundles || ss.unordered.Get(s.Member) > backlogBytes || now.Sub(next[0].since) > backlogAge {
+		if *count += len(s.slots); *count > backlogBundles || ss.unordered.Get(s.Member) > backlogBytes || now.Sub(next[0].since) > backlogAge ||
+			ss.window.Crowded(s.Member, id) {
 			members = append(members, s.Member)
 		}
 	}

@@ -29,7 +29,7 @@ const (
 type placement struct {
 	at     payloads.ID              // Own until it has one
 	rate   measure.Average[float64] // bytes a second
-	since  time.Time                // when it was placed, or was last there
+	away   time.Duration            // for which its relay has been connected elsewhere
 	useful time.Time                // since when moving it would have evened out the stores
 	stray  bool                     // it has stayed elsewhere, and gets only the least grant
 }
@@ -75,10 +75,10 @@ func lightest(stores []*store) *store {
 func (rs *relays) place(r *relayConn, s *stream) {
 	p, now, fit := &s.placed, rs.cfg.Loop.Now(), rs.stores.fit()
 	if r.store.id == p.at {
-		p.since, p.stray = now, false
+		p.away, p.stray = 0, false
 	}
 	i := slices.IndexFunc(fit, func(st *store) bool { return st.id == p.at })
-	if len(fit) == 0 || i >= 0 && now.Sub(p.since) < strayAfter {
+	if len(fit) == 0 || i >= 0 && p.away < strayAfter {
 		return
 	}
 	if r.store.id == p.at && rs.stores.shuns(r.store) {
@@ -110,9 +110,9 @@ func (rs *relays) place(r *relayConn, s *stream) {
 
 // send places a stream on a store, and counts a move if it is at another.
 func (rs *relays) send(r *relayConn, s *stream, to *store, why string) {
-	s.placed.at, s.placed.since = to.id, rs.cfg.Loop.Now()
+	s.placed.at, s.placed.away = to.id, 0
 	if to != r.store {
-		rs.cfg.Loop.Measures().Changed(s.placed.since, measure.MovedStream, why)
+		rs.cfg.Loop.Measures().Changed(rs.cfg.Loop.Now(), measure.MovedStream, why)
 		rs.cfg.Log.Info(string(measure.MovedStream), "because", why, "stream", s.ID, "from", r.store.address, "to", to.address)
 	}
 }
@@ -121,6 +121,7 @@ func (rs *relays) send(r *relayConn, s *stream, to *store, why string) {
 func (rs *relays) tendPlaces() {
 	rs.passed(func(r *relayConn, s *stream) {
 		s.placed.rate.Add(rs.window.Rate(s.ID), loadTicks)
+		s.placed.away += tickEvery
 		rs.place(r, s)
 	})
 	rs.evenOut(rs.cfg.Loop.Now())

@@ -254,6 +254,20 @@ func TestAStreamThatStaysElsewhereGetsTheLeastGrant(t *testing.T) {
 	}
 }
 
+func TestARelayThatComesBackAtAnotherStoreKeepsItsGrant(t *testing.T) {
+	c := start(t, identitytest.Stores(3))
+	r := rogueOf(t, c, 2)
+	r.sendAt(transport.Target{Address: identitytest.StoreAddress(0, 0)})
+	rogueOf(t, c, 3).sendAt(transport.Target{Address: identitytest.StoreAddress(0, 1)})
+	c.RunFor(100 * time.Millisecond)
+	r.conns[0].Close()
+	c.RunFor(4 * time.Second)
+	r.sendAt(transport.Target{Address: identitytest.StoreAddress(0, 1)})
+	if c.RunFor(200 * time.Millisecond); r.statuses[0].Grant == 0 {
+		t.Errorf("it is told {%v}", r.statuses[0])
+	}
+}
+
 func TestAMoveSendsNothingTwiceAndLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
