@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/lab/run"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/lab/sim"
 	"github.com/tallyway/tallylog/internal/lab/wan"
 )
 
@@ -185,5 +186,15 @@ func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
 		if _, stderr, code := tallylab(t, args...); code != exitUsage || !strings.Contains(stderr, want) {
 			t.Errorf("%v: exit code %d and %q, want %q", args, code, stderr, want)
 		}
+	}
+}
+
+func TestSimGetsEachSeedsResultFromItsPlayers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("seeds are slow under the race detector")
+	}
+	want := fmt.Sprintf("2 seeds and %d acknowledged events", sim.Run(1, nil).Acknowledged+sim.Run(2, nil).Acknowledged)
+	if stdout, stderr, code := tallylab(t, "sim", "--seeds=2"); code != 0 || !strings.Contains(stdout, want) {
+		t.Errorf("exit code %d, %q and %q, want %q", code, stdout, stderr, want)
 	}
 }

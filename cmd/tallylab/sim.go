@@ -28,7 +28,7 @@ const (
 
 func simCommand() *cobra.Command {
 	var from, count uint64
-	var logged, failFast bool
+	var logged, failFast, serving bool
 	var only string
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -47,6 +47,9 @@ func simCommand() *cobra.Command {
 			}
 			gc.Floor()
 			debug.SetGCPercent(simGCPercent)
+			if serving {
+				return failed(serveSeeds(cmd.InOrStdin(), cmd.OutOrStdout()))
+			}
 			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}
 			if logged {
 				summary.add(sim.Run(from, summary.out))
@@ -68,6 +71,8 @@ func simCommand() *cobra.Command {
 	// It shows why a seed fails (gain not measured). It is off, since it plays only one seed and prints a
 	// great deal. Turn it on for a seed that has failed. No journal entry covers it.
 	cmd.Flags().BoolVar(&logged, "log", false, "run only the first seed, and print every process's log")
+	cmd.Flags().BoolVar(&serving, "player", false, "play the seeds that another process sends")
+	cobra.CheckErr(cmd.Flags().MarkHidden("player"))
 	cmd.MarkFlagsMutuallyExclusive("seeds", "log")
 	return cmd
 }
@@ -82,8 +87,11 @@ type simSummary struct {
 }
 
 func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, only *regexp.Regexp, failFast bool) {
-	reported := s.began
-	for result := range sim.Seeds(ctx, from, count, only, runtime.GOMAXPROCS(0)) {
+	reported, players := s.began, make([]sim.Player, runtime.GOMAXPROCS(0))
+	for i := range players {
+		players[i] = new(player).play
+	}
+	for result := range sim.Seeds(ctx, from, count, only, players...) {
 		s.add(result)
 		if failFast && s.failures > 0 {
 			return

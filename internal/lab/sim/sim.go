@@ -280,31 +280,33 @@ func some[T any](r *rand.Rand, from []T, probability float64) []T {
 	return slices.DeleteFunc(slices.Clone(from), func(T) bool { return r.Float64() >= probability })
 }
 
-// Seeds plays count seeds, starting with from, on so many goroutines. If only is not nil, it skips those
-// whose plans do not match. It yields their results as they end, and starts no more once ctx has ended.
-func Seeds(ctx context.Context, from, count uint64, only *regexp.Regexp, goroutines int) iter.Seq[Result] {
+// Player runs one seed at a time. It may give up once ctx has ended.
+type Player func(ctx context.Context, seed uint64) Result
+
+// Seeds deals out count seeds, starting with from, among the players. If only is not nil, it skips those
+// whose plans do not match. It yields their results as they end, until ctx does.
+func Seeds(ctx context.Context, from, count uint64, only *regexp.Regexp, players ...Player) iter.Seq[Result] {
 	return func(yield func(Result) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var taken atomic.Uint64
-		var players sync.WaitGroup
+		var playing sync.WaitGroup
 		results := make(chan Result)
-		for range goroutines {
-			players.Go(func() {
+		for _, player := range players {
+			playing.Go(func() {
 				for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
 					if seed := from + n - 1; only == nil || only.MatchString(Plan(seed)) {
-						results <- Run(seed, nil)
+						results <- player(ctx, seed)
 					}
 				}
 			})
 		}
 		go func() {
-			players.Wait()
+			playing.Wait()
 			close(results)
 		}()
-		wanted := true
 		for result := range results {
-			if wanted = wanted && yield(result); !wanted {
+			if ctx.Err() == nil && !yield(result) {
 				cancel()
 			}
 		}

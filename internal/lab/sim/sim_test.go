@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"io"
 	"regexp"
 	"runtime"
@@ -18,10 +19,12 @@ func testSeeds() uint64 {
 	return 20
 }
 
+var players = slices.Repeat([]sim.Player{func(_ context.Context, seed uint64) sim.Result { return sim.Run(seed, nil) }}, runtime.GOMAXPROCS(0))
+
 func TestEveryPromiseHolds(t *testing.T) {
 	t.Parallel()
 	acknowledged := 0
-	for result := range sim.Seeds(t.Context(), 1, testSeeds(), nil, runtime.GOMAXPROCS(0)) {
+	for result := range sim.Seeds(t.Context(), 1, testSeeds(), nil, players...) {
 		if acknowledged += result.Acknowledged; len(result.Violations) > 0 {
 			t.Error(result)
 		}
@@ -34,7 +37,7 @@ func TestEveryPromiseHolds(t *testing.T) {
 func TestSeedReplaysExactlyWithOrWithoutItsLog(t *testing.T) {
 	t.Parallel()
 	traces := map[uint64]bool{}
-	for first := range sim.Seeds(t.Context(), 1, testSeeds()/5, nil, runtime.GOMAXPROCS(0)) {
+	for first := range sim.Seeds(t.Context(), 1, testSeeds()/5, nil, players...) {
 		if again := sim.Run(first.Seed, io.Discard); again.Trace != first.Trace || traces[first.Trace] {
 			t.Errorf("seed %d gave the traces %x and %x", first.Seed, first.Trace, again.Trace)
 		}
@@ -44,7 +47,7 @@ func TestSeedReplaysExactlyWithOrWithoutItsLog(t *testing.T) {
 
 func TestOnlyTheSeedsWhosePlansMatchArePlayed(t *testing.T) {
 	var played []uint64
-	for result := range sim.Seeds(t.Context(), 1, 60, regexp.MustCompile("old backups"), 1) {
+	for result := range sim.Seeds(t.Context(), 1, 60, regexp.MustCompile("old backups"), players[0]) {
 		if played = append(played, result.Seed); result.Plan != sim.Plan(result.Seed) {
 			t.Errorf("%v was to be %s", result, sim.Plan(result.Seed))
 		}
