@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -176,21 +177,23 @@ func (b *brokerNode) historyMissing(starts []uint64) error {
 	if err != nil {
 		return err
 	}
-	for number, delivered := range b.run.delivered {
-		id := lane.ID{Topic: identitytest.TopicID, Number: uint32(number)}
-		from := starts[number]
-		for run := (lane.Run{}); err == nil; from = run.After().End {
-			if run, err = s.History.ReadLane(id, from, math.MaxInt32); len(run.Entries) == 0 {
-				break
+	// Lanes take turns, so that they read each chapter while its index is still cached.
+	for next, moved := slices.Clone(starts), true; moved; {
+		moved = false
+		for number, delivered := range b.run.delivered {
+			from := next[number]
+			run, err := s.History.ReadLane(lane.ID{Topic: identitytest.TopicID, Number: uint32(number)}, from, math.MaxInt32)
+			if err != nil {
+				return fmt.Errorf("lane %d from %d: %w", number, from, err)
 			}
 			for i, entry := range run.Entries {
 				if offset := from + uint64(i); !bytes.Equal(entry.Event, delivered[offset]) {
 					b.run.violate(StoredByAll, "%s has another event at offset %d of lane %d", b.Address, offset, number)
 				}
 			}
-		}
-		if err != nil {
-			return fmt.Errorf("lane %d from %d: %w", number, from, err)
+			if len(run.Entries) > 0 {
+				next[number], moved = run.After().End, true
+			}
 		}
 	}
 	return nil

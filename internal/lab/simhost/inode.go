@@ -70,13 +70,14 @@ func (m *image) copyOf(index int64) *page {
 // zeros is shared by all pages that have been written with nothing else.
 var zeros page
 
-// with returns a page as it is after a write. Most writes fill a file with zeros or write it again, and need no new page.
+// with returns a page as it is after a write, or nil if that replaces it whole.
+// Most writes fill a file with zeros or write it again, and need no new page.
 func (m *image) with(index, at int64, part []byte) *page {
 	if old := cmp.Or(m.page(index), &zeros); bytes.Equal(old[at:][:len(part)], part) {
 		return old
 	}
 	if len(part) == pageSize {
-		return (*page)(bytes.Clone(part))
+		return nil
 	}
 	p := m.copyOf(index)
 	copy(p[at:], part)
@@ -139,10 +140,16 @@ func (n *inode) edit(e edit) {
 }
 
 func (n *inode) write(b []byte, offset int64) {
-	for len(b) > 0 {
+	for owned := false; len(b) > 0; {
 		index := offset / pageSize
 		part := b[:min(len(b), int(pageSize-offset%pageSize))]
 		p := n.live.with(index, offset%pageSize, part)
+		if p == nil {
+			if !owned { // so that the collector has one object for all its pages
+				b, owned = bytes.Clone(b), true
+			}
+			p = (*page)(b)
+		}
 		b, offset = b[len(part):], offset+int64(len(part))
 		n.edit(edit{index, p, min(max(offset, n.live.size), (index+1)*pageSize)})
 	}
