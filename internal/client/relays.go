@@ -38,6 +38,7 @@ type relayQuery struct {
 // Nothing is ordered or signed, and each broker is asked once a connection, however long that takes.
 func (c *Client) AskOfRelay(relay *wire.StreamInfo, done func(RelayNews)) (cancel func()) {
 	c.Connect()
+	c.troubled = c.Loop.Now()
 	c.lastPoll++
 	q := &relayQuery{
 		query:   &wire.RelayQuery{Number: c.lastPoll, Member: relay.GetMember(), Address: relay.GetAddress()},

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -12,8 +13,9 @@ import (
 // ever wakes it: all that it believes is still proved by the brokers, whom it asks at each renewal of a session.
 // See journal/decisions/producers-off-voters.md.
 
-// restAfter is how many ticks the brokers are kept after the last use.
-const restAfter = 3
+// The brokers are kept for restAfter ticks from the last use. After trouble with a relay they are
+// kept for waryFor, since the cause may be a shortage of processors, which handshakes would add to.
+const restAfter, waryFor = 3, time.Minute
 
 // mayRest reports whether the client has no use for its connections.
 func (c *Client) mayRest() bool {
@@ -26,7 +28,7 @@ func (c *Client) mayRest() bool {
 		return cluster.PrivateUnder(cluster.Rules(), t) && cluster.MayWrite(c.Credential.Member, wire.TopicID(t.Id)) && c.Credential.Peer.Denial(identity.KindTopic, t.Name) == nil
 	})
 	hasGroups := slices.ContainsFunc(c.brokers, func(b *broker) bool { return b.own > 0 })
-	return !encrypts && !hasGroups && len(c.calls)+len(c.polls)+len(c.queries) == 0 && c.IsCurrent()
+	return !encrypts && !hasGroups && len(c.calls)+len(c.polls)+len(c.queries) == 0 && c.IsCurrent() && c.Loop.Now().Sub(c.troubled) > waryFor
 }
 
 func (c *Client) restIfIdle() {

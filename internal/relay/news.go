@@ -10,7 +10,7 @@ import (
 
 // The member's producers keep no connections to the brokers while their relay speaks for those. Thousands that
 // dialled at once would take the voters' processors, so past the first few, each has a turn.
-const promptProducers, turnEach = 100, 5 * time.Millisecond
+const promptProducers, turnEach = 32, 5 * time.Millisecond
 
 // news is the configuration that the member's producers have been told of.
 type news struct {

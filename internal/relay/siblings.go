@@ -17,7 +17,7 @@ import (
 // No other member's relay has a say. See journal/decisions/choosing-relays.md.
 const (
 	reportEvery, listEvery = 250 * time.Millisecond, 5 * time.Second
-	// A stall may seem shorter by probeEvery.
+	// A stall may seem shorter by probeEvery, or by a longer beat.
 	probeEvery = 8 * time.Millisecond
 	// A relay that was slow is sent no producers to even out the load for a time, which doubles if it is soon slow again.
 	minRest, maxRest = 15 * time.Second, 10 * time.Minute
@@ -55,10 +55,12 @@ func (ss *siblings) start() {
 	})
 	ss.probe = loop.NewAlarm(ss.loop, func() {
 		ss.note(period{stall: ss.loop.Now().Sub(ss.probe.Due())})
-		ss.probe.Within(probeEvery)
+		ss.setProbe()
 	})
 	loop.Every(ss.loop, reportEvery, ss.review)
 }
+
+func (ss *siblings) setProbe() { ss.probe.Within(max(probeEvery, ss.beat.every)) }
 
 // noteTrip also does for a probe, so that a busy relay is woken for none.
 func (ss *siblings) noteTrip(trip time.Duration) {
@@ -66,7 +68,7 @@ func (ss *siblings) noteTrip(trip time.Duration) {
 	if ss.probe != nil && ss.probe.IsSet() {
 		p.stall = ss.loop.Now().Sub(ss.probe.Due())
 		ss.probe.Stop()
-		ss.probe.Within(probeEvery)
+		ss.setProbe()
 	}
 	ss.note(p)
 }
@@ -86,7 +88,7 @@ func (ss *siblings) review() {
 	}
 	sending := slices.DeleteFunc(slices.Clone(ss.host.producers), func(p *producerConn) bool { return p.held == 0 && now.Sub(p.heard) > time.Second })
 	if slices.ContainsFunc(ss.known, func(s *sibling) bool { return len(sending)+s.producers > 0 }) {
-		ss.probe.Within(probeEvery)
+		ss.setProbe()
 	} else {
 		ss.probe.Stop()
 	}

@@ -32,7 +32,7 @@ type sender struct {
 	process *simhost.Process
 	lane    uint32
 	tickets []producer.Ticket
-	calls   int              // dials of voters
+	calls   int              // dials of the first voter
 	dials   int              // of relays
 	relay   transport.Target // the last of them
 	used    int              // connections that have brought a result
@@ -49,7 +49,9 @@ type tappedNetwork struct {
 
 func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
 	if ch.Name != channel.Produce.Name {
-		n.s.calls++
+		if ch.Name == channel.Request.Name && to.Member == 0 {
+			n.s.calls++
+		}
 		n.Network.Dial(l, ch, to, open, failed)
 		return
 	}

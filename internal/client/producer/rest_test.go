@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // openAlone opens a producer that is its client's only user, as the public package does.
@@ -88,19 +89,48 @@ func TestARelayCanHideAChangeOnlyUntilTheSessionIsRenewed(t *testing.T) {
 	}
 }
 
-func TestAStallSendsOnlyAPartOfACrowdToTheVoters(t *testing.T) {
-	t.Parallel()
-	c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
+// startCrowd gives a member two relays with a hundred producers each, which have hung up on the voters.
+func startCrowd(t *testing.T) (c *brokertest.Cluster, relay *simhost.Process, senders []*sender) {
+	c = brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
+	relay = c.Relay(0)
 	c.Relay(0)
-	var senders []*sender
-	for range 300 {
+	for range 200 {
 		senders = append(senders, openAlone(t, c, 0))
 	}
 	c.RunFor(2 * time.Second)
-	c.Nodes[2].Freeze()
-	c.Nodes[3].Freeze()
-	load(c, 600*time.Millisecond, senders...)
-	if asked := quorum.Count(senders, func(s *sender) bool { return s.calls > len(c.Nodes) }); asked == 0 || asked > 200 {
-		t.Errorf("%d producers dialled the voters", asked)
+	for _, s := range senders {
+		s.send(nil)
+		s.calls = 0
+	}
+	c.RunFor(100 * time.Millisecond)
+	return c, relay, senders
+}
+
+func calledVoters(s *sender) bool { return s.calls > 0 }
+
+func TestStallsSendOnlyAPartOfACrowdToTheVotersAndOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c, _, senders := startCrowd(t)
+	for range 2 {
+		stutter(c, 250*time.Millisecond, 250*time.Millisecond, 0, []*simhost.Process{c.Nodes[2].Process, c.Nodes[3].Process}, senders...)
+		c.RunFor(3 * time.Second)
+	}
+	again := quorum.Count(senders, func(s *sender) bool { return s.calls > 1 })
+	if asked := quorum.Count(senders, calledVoters); asked == 0 || asked > 120 || again > 0 || moves(senders...) > 0 {
+		t.Errorf("%d producers dialled the voters, %d did so again, and %d moved", asked, again, moves(senders...))
+	}
+}
+
+func TestACrowdLeavesAFrozenRelayForItsSiblingWithoutTheVoters(t *testing.T) {
+	t.Parallel()
+	c, relay, senders := startCrowd(t)
+	relay.Freeze()
+	for _, s := range senders {
+		s.send(nil)
+	}
+	c.RunFor(400 * time.Millisecond)
+	waiting := quorum.Count(senders, func(s *sender) bool { return len(s.waiting()) > 0 })
+	if asked := quorum.Count(senders, calledVoters); asked > 60 || waiting > 0 {
+		t.Errorf("%d producers dialled the voters, and %d are still waiting", asked, waiting)
 	}
 }

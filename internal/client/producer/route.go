@@ -20,8 +20,8 @@ import (
 
 const (
 	minRedial, maxRedial = 5 * time.Millisecond, 250 * time.Millisecond
-	// lastTurn is the longest that a relay can have a producer wait before it asks the brokers for a new configuration.
-	lastTurn = 30 * time.Second
+	// lastTurn is the longest that a relay can have a producer wait before it turns to the brokers.
+	lastTurn = 10 * time.Second
 )
 
 // route is a producer's connection to the relay that it uses now.
@@ -48,14 +48,15 @@ type route struct {
 	slowUntil time.Time
 	stayed    int            // chances to leave a slow relay that it has passed
 	stage     identity.Stage // of the configuration, as the relay last said
-	turn      *loop.Alarm    // to ask the brokers for that
+	turn      time.Duration  // how long it asked the producer to wait before that turns to the brokers
+	catchUp   *loop.Alarm
 	reviews   loop.Timer
 	reviewed  time.Time // when a review last asked the brokers
 }
 
 func newRoute(p *Producer, relays *relays) *route {
 	r := &route{p: p, relays: relays, reviewed: p.loop.Now()}
-	r.watch, r.turn = newWatch(r), loop.NewAlarm(p.loop, p.cfg.Client.Connect)
+	r.watch, r.catchUp = newWatch(r), loop.NewAlarm(p.loop, p.cfg.Client.Connect)
 	r.reviews = loop.Every(p.loop, reviewEvery, r.review)
 	r.dial(r.relays.choose())
 	return r
@@ -144,7 +145,7 @@ func (r *route) heard(from *line, m *wire.ToProducer, arrived time.Time, results
 		}
 	}
 	if from == r.line { // a result may have ended the session
-		r.goOn(m.MoveTo)
+		r.goOn(m.MoveTo, sentOn)
 		r.noteSlowness(stall.Slowness(m.Slowness))
 		r.moveIfReady()
 	}
@@ -173,10 +174,11 @@ func stageOf(m *wire.ToProducer) identity.Stage {
 
 // noteStage has the client dial the brokers if the relay does not speak for them, or has news of them.
 func (r *route) noteStage(m *wire.ToProducer) {
-	if r.stage = stageOf(m); !r.home() || m.Version == 0 {
+	r.stage, r.turn = stageOf(m), min(max(time.Duration(m.Turn), 0), lastTurn)
+	if !r.home() || m.Version == 0 {
 		r.p.cfg.Client.Connect()
-	} else if !r.p.Informed() {
-		r.turn.Within(min(time.Duration(m.Turn), lastTurn))
+	} else if r.stage != r.p.cfg.Client.Trust.Cluster().Stage() {
+		r.catchUp.Within(r.turn)
 	}
 }
 
@@ -265,7 +267,7 @@ func (r *route) close() {
 	r.hangUp()
 	r.current = nil
 	r.p.cfg.Client.Connect()
-	r.turn.Stop()
+	r.catchUp.Stop()
 	r.reviews.Stop()
 	r.watch.close()
 }
@@ -282,6 +284,7 @@ type reason string
 const (
 	connectionFailed reason = "the connection failed, or the relay broke the protocol"
 	silent           reason = "the relay was silent while the cluster answered"
+	onlyOneSilent    reason = "the relay was silent while another of its member's answered"
 	slowRelay        reason = "the relay was slow"
 	sentOn           reason = "the relay sent it to a quicker or less busy one"
 	betterRelay      reason = "a relay that it prefers is available"

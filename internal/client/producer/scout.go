@@ -74,18 +74,21 @@ func (r *route) worthMoving(slowness stall.Slowness) bool {
 	if r.scout.why == sentOn {
 		return slowness < stall.Slow
 	}
+	if r.scout.why == onlyOneSilent && r.watch.heard.After(r.scout.since) {
+		return false
+	}
 	// Any relay is better than another member's that is far slower than the brokers explain, which may be on purpose.
 	return slowness <= stall.Well || r.guest() && r.watch.slow()
 }
 
-// moveIfReady waits until little is in flight, since that is sent twice. Another member's slow relay might never get there.
+// moveIfReady waits until little is in flight, since that is sent twice. A silent relay, or another member's slow one, might never get there.
 func (r *route) moveIfReady() {
 	s := r.scout
-	if !r.moving() || r.bytes > fullBytes && (s.why != slowRelay || !r.guest()) {
+	if !r.moving() || r.bytes > fullBytes && s.why != onlyOneSilent && (s.why != slowRelay || !r.guest()) {
 		return
 	}
 	r.noteLeaving(s.why, "next", s.line.to.Address)
-	if s.why == sentOn { // or a producer that would strain any relay would go to and fro
+	if s.why == sentOn || s.why == onlyOneSilent { // or a producer that would strain any relay would go to and fro
 		r.relays.blameSlow(r.current)
 	}
 	r.scout = scout{}
@@ -94,10 +97,10 @@ func (r *route) moveIfReady() {
 	r.opened()
 }
 
-// goOn follows the advice, if any, of a relay of the producer's own member. That can lead only to another such relay.
-func (r *route) goOn(to *wire.StreamInfo) {
-	if to != nil && r.home() && r.scout.line == nil && r.relays.rank(to) == ownStandalone {
-		r.scout = scout{line: r.connect(to), why: sentOn, since: r.p.loop.Now()}
+// goOn sends a scout from one standalone relay of the producer's own member to another, and does nothing for any other pair.
+func (r *route) goOn(to *wire.StreamInfo, why reason) {
+	if to != nil && r.conn != nil && r.home() && to.Id != r.current.Id && r.scout.line == nil && r.relays.rank(to) == ownStandalone {
+		r.scout = scout{line: r.connect(to), why: why, since: r.p.loop.Now()}
 	}
 }
 
@@ -134,17 +137,14 @@ func (r *route) review() {
 	if r.current == nil || r.watch.judging() {
 		return
 	}
-	home := r.home()
-	if home && r.watch.lag.Mean < slowAfter {
+	if r.home() && r.watch.lag.Mean < slowAfter+r.turn {
 		r.stayed = 0
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
 	}
-	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {
+	if r.p.loop.Now().Sub(r.reviewed) >= askEvery || r.slowAtHome() {
 		r.reviewed = r.p.loop.Now()
 		r.watch.ask()
-	} else if home && len(r.p.inFlight) > 0 && r.watch.slow() {
-		r.shed()
 	}
 }
 
@@ -156,22 +156,31 @@ func (r *route) reconsider(news client.RelayNews) {
 		r.flee()
 	case r.guest() || r.current.Embedded:
 		r.look(betterRelay)
+	case r.slowAtHome():
+		r.shed()
 	}
 }
+
+func (r *route) slowAtHome() bool { return r.home() && len(r.p.inFlight) > 0 && r.watch.slow() }
 
 // shed leaves a relay of the producer's own member that is slow only from here, as over a bad link.
 // The producer's own load, link or machine may be the cause, so it tries only its member's next.
 func (r *route) shed() {
-	if r.scout.line != nil || r.conn == nil {
-		return
-	}
 	if r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
 		r.stayed++
 		return
 	}
 	r.stayed = 0
-	r.relays.turn++
-	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.scout = scout{line: r.connect(next), why: slowRelay, since: r.p.loop.Now()}
+	r.trySibling(slowRelay)
+}
+
+// trySibling sends a scout to the next of the member's standalone relays, if there is another.
+func (r *route) trySibling(why reason) {
+	if r.scout.line != nil {
+		return
 	}
+	if r.relays.turn++; r.relays.choose().GetId() == r.current.Id {
+		r.relays.turn++
+	}
+	r.goOn(r.relays.choose(), why)
 }
