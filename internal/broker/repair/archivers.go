@@ -22,6 +22,7 @@ const (
 	freshPeriod, freshPeriods = 4 * time.Second, 4
 	// These bound the calls of all a member's archivers at one server.
 	maxArchiverReads, maxArchiverCalls = 4, 1024
+	payPeriod                          = 5 * time.Millisecond
 )
 
 // ArchiverChannel carries wire.StoreCall up from an archiver to each server of its own member, and wire.StoreAnswer down.
@@ -92,17 +93,19 @@ func (a *Archivers) next() {
 	}
 	call, cost := a.calls[0], 0
 	a.calls, a.reading = a.calls[1:], a.reading+1
-	done := func() {
-		a.reading--
-		a.next()
+	a.Loop.Go(func() { cost = a.answer(call) }, func() { a.pay(cost) })
+}
+
+// pay ends a read once either budget covers it. Waiting out a debt to the small one would let the large one overflow unused.
+func (a *Archivers) pay(cost int) {
+	if now := a.Loop.Now(); a.allowance.TokensAt(now) > 0 {
+		fair.Spend(a.allowance, now, cost)
+	} else if !a.spare.Covers(now, cost) {
+		a.Loop.After(payPeriod, func() { a.pay(cost) })
+		return
 	}
-	a.Loop.Go(func() { cost = a.answer(call) }, func() {
-		if now := a.Loop.Now(); a.spare.Covers(now, cost) {
-			done()
-		} else {
-			a.Loop.After(fair.Spend(a.allowance, now, cost), done)
-		}
-	})
+	a.reading--
+	a.next()
 }
 
 // answer blocks, and returns the bytes that the call counts for.
