@@ -95,10 +95,10 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
 		k.draft = nil
-	case indexed > before && (len(k.pending) > 0 || indexed < t.head.End), err == nil && t.head.Lacking > 0 && k.sound > 0:
-		return gained, err
 	case k.Patience > 0 && !k.dirty && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
 		return finished, cmp.Or(err, k.lateStart)
+	case indexed > before, err == nil && t.head.Lacking > 0 && k.sound > 0:
+		return gained, err
 	}
 	return waiting, err
 }

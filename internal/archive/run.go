@@ -139,7 +139,7 @@ type outcome int
 
 const (
 	waiting outcome = iota
-	gained          // and there is more to do
+	gained
 	finished
 )
 
@@ -152,7 +152,8 @@ func (a *Archiver) persist(ctx context.Context, what string, round func() (outco
 		case ctx.Err() != nil || err == nil && o == finished:
 			return ctx.Err()
 		case err == nil:
-			if sound, pause = time.Now(), pollEvery; o == gained {
+			// Other parts and merges mostly end soon after this one's last gain.
+			if sound, pause = time.Now(), loop.Backoff(pause, pollEvery/8, pollEvery); o == gained {
 				pause = 0
 			}
 		case o == gained:

@@ -177,10 +177,10 @@ func (s *Source) build(ctx context.Context, seal *wire.ExtractSeal, summary *cha
 // starts at the same checkpoint, so a burst would slow a whole quorum's disks at once.
 func paceOf(seal *wire.ExtractSeal, reads int) rate.Limit {
 	const longest = time.Second
-	if time.Since(time.Unix(0, seal.Time)).Abs() > 2*longest {
+	if time.Since(time.Unix(0, seal.Time)).Abs() > 4*longest {
 		return rate.Inf
 	}
-	return rate.Every(min(time.Duration(seal.Time-seal.Since), longest) * 7 / 8 / time.Duration(max(reads, 1)))
+	return rate.Every(min(time.Duration(seal.Time-seal.Since), longest) * 2 / 3 / time.Duration(max(reads, 1)))
 }
 
 // inOrder fetches a few items ahead of the one in use.
