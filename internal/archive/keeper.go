@@ -6,9 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -36,6 +39,9 @@ type keeper struct {
 	target    *uint64
 	progress  Progress
 
+	// fetching has one place for each core. Steps that were all fetched together would then all be compressed together, while the servers idled.
+	fetching *semaphore.Weighted
+
 	audit
 	turn uint64 // of the audit
 
@@ -44,6 +50,7 @@ type keeper struct {
 }
 
 func (k *keeper) run(ctx context.Context) error {
+	k.fetching = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	ctx, cancel := context.WithCancel(ctx)
 	defer k.merging.Wait()
 	defer cancel()

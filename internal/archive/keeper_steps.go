@@ -221,7 +221,11 @@ func (k *keeper) fetch(ctx context.Context, j *job) (s *Step, w whole, err error
 		}
 		previous = s.Seal
 	}
-	if w.Summary, w.body, err = k.Source.Extract(ctx, j.seal); err != nil {
+	if err = k.fetching.Acquire(ctx, 1); err == nil {
+		w.Summary, w.body, err = k.Source.Extract(ctx, j.seal)
+		k.fetching.Release(1)
+	}
+	if err != nil {
 		return nil, w, err
 	}
 	object := w.encode(previous)
