@@ -312,3 +312,22 @@ func TestALostStepFromBeforeAnArchiveWasListedStopsNoClaim(t *testing.T) {
 		}
 	})
 }
+
+func TestPartsDoNotSleepWhileTheOthersFinish(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(17)
+		b, began := newMemory(), time.Now()
+		b.delay = time.Millisecond
+		var running sync.WaitGroup
+		for part := range uint64(2) {
+			a := c.archiver(b, 0)
+			a.Part, a.Parts = part, 2
+			running.Go(func() { _ = a.Run(c.Context()) })
+			time.Sleep(70 * time.Millisecond)
+		}
+		if running.Wait(); time.Since(began) > pollEvery {
+			c.Errorf("they took %v", time.Since(began))
+		}
+		c.wantWhole(b, 0)
+	})
+}
