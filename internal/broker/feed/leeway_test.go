@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
@@ -51,16 +52,16 @@ func TestOldEventsStartSlowlyAndSettleAtWhatTheMachineHasSpare(t *testing.T) {
 }
 
 func TestADelayThatGivingWayDoesNotMendBecomesTheUsualOne(t *testing.T) {
-	var l leeway
-	l.lift()
-	l.note(20 * ms)
-	l.adjust(0, 0)
+	var l fair.Leeway
+	l.Lift()
+	l.Note(20 * ms)
+	adjustLeeway(&l, 0, 0)
 	slowed := func(surveys int) float64 {
 		for range surveys {
-			l.note(60 * ms)
-			l.adjust(max(l.rate, minPaid), 0)
+			l.Note(60 * ms)
+			adjustLeeway(&l, max(l.Rate, minPaid), 0)
 		}
-		return l.rate
+		return l.Rate
 	}
 	if first, later := slowed(3), slowed(20); first > minPaid || later < 4*minPaid {
 		t.Errorf("the rate was %.0f at first, and %.0f later", first, later)
@@ -69,13 +70,13 @@ func TestADelayThatGivingWayDoesNotMendBecomesTheUsualOne(t *testing.T) {
 
 func TestTheDelayThatABacklogCausesDoesNotLetItGoFaster(t *testing.T) {
 	const earned = 24 << 20
-	var l leeway
-	l.note(20 * ms)
-	l.adjust(0, 0)
+	var l fair.Leeway
+	l.Note(20 * ms)
+	adjustLeeway(&l, 0, 0)
 	for i := range 5 * time.Second / statusPeriod {
-		l.note(45 * ms)
-		if l.adjust(earned/8, earned); l.rate > leastLeeway(earned) {
-			t.Fatalf("after %d surveys, the rate is %.0f", i, l.rate)
+		l.Note(45 * ms)
+		if adjustLeeway(&l, earned/8, earned); l.Rate > leastLeeway(earned) {
+			t.Fatalf("after %d surveys, the rate is %.0f", i, l.Rate)
 		}
 	}
 }

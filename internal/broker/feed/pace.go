@@ -1,10 +1,10 @@
 package feed
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -151,55 +151,13 @@ func spreadOver(d time.Duration, number uint64) time.Duration {
 	return time.Duration((number * goldenRatio >> 32) * uint64(d) >> 32)
 }
 
-// No setting knows what the disks, links and processors have spare. So old events start slowly, and are
-// sent faster for as long as new ones take no longer than they did without them.
-//
-// They may take one part in slowerParts longer, and slowerBy more.
-const slowerParts, slowerBy = 4, 4 * time.Millisecond
-
-// leeway is how fast old events may be sent.
-type leeway struct {
-	rate  float64                        // bytes a second, paid or earned; infinite while nothing is appended
-	usual measure.Average[time.Duration] // the delay of new events, where paid ones have no part in it
-
-	delays time.Duration // summed over the blocks since the last survey
-	blocks int
-}
-
-func (l *leeway) note(delay time.Duration) {
-	if delay > 0 {
-		l.delays, l.blocks = l.delays+delay, l.blocks+1
-	}
-}
-
-// adjust takes the rates at which old events were sent since the last survey.
-func (l *leeway) adjust(paid, earned float64) {
-	if l.blocks == 0 {
-		return
-	}
-	delay, sent := l.delays/time.Duration(l.blocks), paid+earned
-	if l.delays, l.blocks = 0, 0; l.usual.Mean == 0 {
-		l.usual.Add(delay, 1)
-	}
-	allowed := l.usual.Mean + l.usual.Mean/slowerParts + slowerBy
-	switch least := sent <= 1.25*leastLeeway(earned); {
-	case least && delay > l.usual.Mean && earned > max(paid, minPaid/4):
-		l.usual.Add(min(delay, 2*allowed), 64) // or the delay that a backlog causes would let it go faster still
-	case least || delay < l.usual.Mean:
-		l.usual.Add(min(delay, 2*allowed), 8) // a queue that they caused may still be draining
-	}
-	if delay <= allowed {
-		l.rate = min(max(l.rate, leastLeeway(earned))*1.25, 2*sent)
-	} else {
-		l.rate = min(l.rate, sent) * 0.75
-	}
+// adjustLeeway takes the rates at which old events were sent since the last survey.
+func adjustLeeway(l *fair.Leeway, paid, earned float64) {
+	l.Adjust(paid+earned, leastLeeway(earned), earned > max(paid, minPaid/4))
 }
 
 // leastLeeway is left however slow new events are. Readers advance on it, and a group makes up 5 s of load in 4.
 func leastLeeway(earned float64) float64 { return max(minPaid, earned*9/8) }
-
-// lift is for a time in which there are no new events to delay.
-func (l *leeway) lift() { l.rate = math.Inf(1) }
 
 var (
 	tickGauge      = &measure.Gauge{Name: "feed_tick_seconds", Help: "How far apart sources may send an event because consumers take turns."}

@@ -101,7 +101,7 @@ func (s *supplier) servers() int { return max(len(s.cfg.Trust.Cluster().Stores(s
 func (s *supplier) charge(bytes int) {
 	whole := rate.Limit(supplyRate)
 	if s.cfg.kind != live {
-		if whole = HistoryRate; s.cfg.Spare.Covers(s.cfg.Loop.Now(), bytes) {
+		if whole, bytes = HistoryRate, s.cfg.Spare.Owed(s.cfg.Loop.Now(), bytes); bytes == 0 {
 			return
 		}
 	}

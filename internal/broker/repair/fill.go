@@ -14,29 +14,49 @@ var errNotSupplied = errors.New("no peer supplied it")
 
 // fillChapter passes on the summary once the chapter is stored.
 func (k *keeper) fillChapter(gap datadir.Gap, done func(*chapter.Summary, error)) {
-	d := &summaryDownload{gap: gap}
-	k.fetch(d, func(ok bool) {
-		if ok {
-			k.cfg.Log.Info("fetching a missing or damaged chapter from peers", "height", gap.Height, "bytes", d.summary.BodySize)
-			k.fillPieces(d, func(err error) { done(d.summary, err) })
-		} else {
+	d := k.ahead
+	if k.ahead = nil; d == nil || d.gap.Hash != gap.Hash || d.over && d.summary == nil {
+		d = k.fetchSummary(gap)
+	}
+	d.then = func() {
+		if d.summary == nil {
 			done(nil, errNotSupplied)
+			return
 		}
-	})
+		// Each summary proves the one before, so a chapter would otherwise take two round trips.
+		if before := d.summary.After; k.cfg.Store.LacksChapter(before) {
+			k.ahead = k.fetchSummary(datadir.Gap{Height: before, Hash: d.summary.Previous})
+		}
+		k.cfg.Log.Info("fetching a missing or damaged chapter from peers", "height", gap.Height, "bytes", d.summary.BodySize)
+		k.fillPieces(d.summary, gap.Ahead, func(err error) { done(d.summary, err) })
+	}
+	if d.over {
+		k.cfg.Loop.Post(d.then)
+	}
 }
 
-func (k *keeper) fillPieces(d *summaryDownload, done func(error)) {
-	summary, body, put := d.summary, d.body, k.cfg.Store.PutChapter
-	if d.gap.Ahead {
+func (k *keeper) fetchSummary(gap datadir.Gap) *summaryDownload {
+	d := &summaryDownload{gap: gap, then: func() {}}
+	k.fetch(d, func(bool) {
+		d.over = true
+		d.then()
+	})
+	return d
+}
+
+func (k *keeper) fillPieces(summary *chapter.Summary, ahead bool, done func(error)) {
+	body, put := make([]byte, summary.BodySize), k.cfg.Store.PutChapter
+	if ahead {
 		put = k.cfg.Store.PutChapterAhead
 	}
 	asked, whole := 0, true
-	k.stream(func() bool { return whole && asked < summary.Pieces() }, func(ended func()) {
+	k.streamFirst(func() bool { return whole && asked < summary.Pieces() }, func(ended func()) (bytes int) {
 		asked++
 		k.fetch(pieceDownload{summary, body, asked - 1}, func(ok bool) {
 			whole = whole && ok
 			ended()
 		})
+		return int(summary.Piece(asked - 1).Length)
 	}, func() {
 		if whole {
 			k.fetched += summary.BodySize
@@ -50,7 +70,8 @@ func (k *keeper) fillPieces(d *summaryDownload, done func(error)) {
 type summaryDownload struct {
 	gap     datadir.Gap
 	summary *chapter.Summary
-	body    []byte // room for it
+	over    bool
+	then    func()
 }
 
 func (d *summaryDownload) next() *wire.RepairAsk {
@@ -65,7 +86,7 @@ func (d *summaryDownload) take(a answer) verdict {
 	if err != nil {
 		return tryAnother
 	}
-	d.summary, d.body = summary, make([]byte, summary.BodySize)
+	d.summary = summary
 	return complete
 }
 

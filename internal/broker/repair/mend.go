@@ -82,7 +82,7 @@ func (m *mending) goesOn() bool {
 	return len(m.wanted) > 0 && m.refused == nil && m.filing.Height > m.cfg.Store.History.Floor() && m.changes == m.changed
 }
 
-func (m *mending) fetchPiece(ended func()) {
+func (m *mending) fetchPiece(ended func()) (bytes int) {
 	most := maxBundlesAsked
 	if identity.NamesStores(m.cfg.Trust.Cluster().Config) {
 		most = maxPulled
@@ -90,6 +90,9 @@ func (m *mending) fetchPiece(ended func()) {
 	count := onePiece(m.wanted, most)
 	d := &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height, wanted: slices.Clone(m.wanted[:count])}
 	m.wanted = m.wanted[count:]
+	for _, name := range d.wanted {
+		bytes += int(name.Size)
+	}
 	kept := func(err error) {
 		switch m.pieces++; {
 		case err != nil:
@@ -111,6 +114,7 @@ func (m *mending) fetchPiece(ended func()) {
 			m.stores.Mend(m.cfg.Loop, d.got, kept)
 		}
 	})
+	return bytes
 }
 
 // onePiece returns how many of the first bundles one ask is for.

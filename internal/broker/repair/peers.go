@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/pull"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
@@ -35,6 +36,7 @@ type answer struct {
 type peer struct {
 	id      wire.Seat
 	loop    loop.Loop
+	trust   *identity.Trust
 	link    *transport.Link
 	delay   delay     // of all that it was asked, which ranks it
 	answers delay     // of those that it gave
@@ -70,7 +72,7 @@ func dialPeers(cfg *Config, ch transport.Channel, k *keeper, t *transfer, connec
 			k.peers[i].link.Close()
 			k.peers = slices.Concat(k.peers[:i], k.peers[i+1:])
 		case runs:
-			p := &peer{id: id, loop: cfg.Loop}
+			p := &peer{id: id, loop: cfg.Loop, trust: cfg.Trust}
 			p.delay.Mean = firstDelay
 			p.link = transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, id, func(c transport.Conn) transport.Handler {
 				connected(p)
@@ -116,8 +118,13 @@ func (p *peer) inTurn(f func()) {
 	p.takeTurns()
 }
 
+func (p *peer) servers() int {
+	cluster := p.trust.Cluster()
+	return max(len(cluster.Stores(cluster.Roster().RunnerAt(p.id))), 1)
+}
+
 func (p *peer) takeTurns() {
-	for len(p.queue) > 0 && (!p.worthAsking() || len(p.waiting) < maxAsked && p.refills < maxRefills && p.pulled+maxPulled <= pull.MaxAsked) {
+	for len(p.queue) > 0 && (!p.worthAsking() || len(p.waiting) < maxAsked && p.refills < maxRefills*p.servers() && p.pulled+maxPulled <= pull.MaxAsked) {
 		f := p.queue[0]
 		p.queue = p.queue[1:]
 		f()
@@ -247,7 +254,7 @@ func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done fu
 	p.ask(d.next(), take)
 }
 
-// A peer is asked for up to so many refills at once, which fit its queue, each of up to so many bundles.
+// A peer is asked for up to so many refills at once for each of its stores, which fit their queues, each of up to so many bundles.
 const maxRefills, maxPulled = 12, pull.MaxAsked / 4
 
 // refill has stores pull bundles from one peer after another, the quickest first. It

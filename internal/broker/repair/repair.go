@@ -74,6 +74,8 @@ type Config struct {
 	Fatal func(error)
 	// Delayed says whether new events are being held up. It is called on Loop.
 	Delayed func() bool
+	// Delay, if set, says how long they take, or 0 if none are coming. It is called on Loop.
+	Delay func() time.Duration
 	// Trailing, if set, says whether new blocks are queueing for their bundles. It is called on Loop.
 	Trailing func() bool
 	// Spare is what may be served beyond members' allowances.

@@ -93,7 +93,9 @@ func (s *server) next() {
 	send := func() {
 		transport.Send(c, &r.head, r.body...)
 		var wait time.Duration
-		if cost := max(r.extraCost+transport.BodySize(r.body), minAskCost); !s.cfg.Spare.Covers(l.Now(), cost) {
+		if cost := max(r.extraCost+transport.BodySize(r.body), minAskCost); m.Kind == wire.RepairAsk_BUNDLES {
+			wait = fair.Spend(s.allowance, l.Now(), s.cfg.Spare.Owed(l.Now(), cost))
+		} else if !s.cfg.Spare.Covers(l.Now(), cost) { // a broker may need these to vote
 			wait = fair.Spend(s.allowance, l.Now(), cost)
 		}
 		l.After(wait, func() {

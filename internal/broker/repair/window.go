@@ -3,6 +3,8 @@ package repair
 import (
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/fair"
 )
 
 const (
@@ -22,19 +24,29 @@ type window struct {
 	extra, open int // how many may be under way beyond minWindow, and how many are
 	quickest    time.Duration
 	streams     []*stream // that may have more to start
+
+	pace    fair.Pace
+	due     time.Time // when the pace allows the next
+	waiting bool      // for that
 }
 
 type stream struct {
 	more  func() bool
-	start func(ended func())
+	start func(ended func()) (bytes int)
 	done  func()
 	open  int
 }
 
 // stream starts downloads for as long as there are more, and calls done once all have ended.
 // None may end before start has returned.
-func (k *keeper) stream(more func() bool, start func(ended func()), done func()) {
+func (k *keeper) stream(more func() bool, start func(ended func()) (bytes int), done func()) {
 	k.window.streams = append(k.window.streams, &stream{more: more, start: start, done: done})
+	k.fillWindow()
+}
+
+// streamFirst is stream for an index, without which the bundles of the next chapter cannot follow these.
+func (k *keeper) streamFirst(more func() bool, start func(ended func()) (bytes int), done func()) {
+	k.window.streams = slices.Insert(k.window.streams, 0, &stream{more: more, start: start, done: done})
 	k.fillWindow()
 }
 
@@ -44,10 +56,16 @@ func (k *keeper) fillWindow() {
 			if w.streams = w.streams[1:]; s.open == 0 {
 				s.done()
 			}
-		} else if w.open < minWindow+w.extra {
-			k.startDownload(s)
-		} else {
+		} else if w.open >= minWindow+w.extra || w.waiting {
 			return
+		} else if wait := w.due.Sub(k.cfg.Loop.Now()); wait > 0 {
+			w.waiting = true
+			k.cfg.Loop.After(wait, func() {
+				w.waiting = false
+				k.fillWindow()
+			})
+		} else {
+			k.startDownload(s)
 		}
 	}
 }
@@ -59,7 +77,7 @@ func (k *keeper) startDownload(s *stream) {
 	}
 	w.open, s.open = w.open+1, s.open+1
 	since := l.Now()
-	s.start(func() {
+	bytes := s.start(func() {
 		took := l.Now().Sub(since)
 		w.quickest = min(w.quickest, took)
 		switch {
@@ -77,6 +95,9 @@ func (k *keeper) startDownload(s *stream) {
 			k.fillWindow()
 		})
 	})
+	// Evenly, since a burst would queue on the links ahead of new events.
+	takes := time.Duration(float64(bytes) / w.pace.Rate(since, bytes) * float64(time.Second))
+	w.due = since.Add(takes - min(since.Sub(w.due), takes))
 }
 
 func (k *keeper) trailing() bool { return k.cfg.Trailing != nil && k.cfg.Trailing() }

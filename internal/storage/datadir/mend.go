@@ -73,6 +73,12 @@ func (s *catalog) nextGap(floor uint64, latest Gap, lacks func(key) bool, below 
 	return gap, found, err
 }
 
+// LacksChapter reports whether a chapter that ends at a height is kept, and not here. It does not block.
+func (s *Dir) LacksChapter(height uint64) bool {
+	_, here := s.catalog.present().at(height)
+	return !here && height > s.History.Floor()
+}
+
 // Incomplete returns the heights of the chapters that lack some of their bundles, newest first. It does not block.
 func (s *Dir) Incomplete() (heights []uint64) {
 	s.visitGaps(func(top, _ uint64, absent bool, _ *key) bool {
