@@ -10,14 +10,12 @@ import (
 )
 
 const (
-	// catchUpFactor makes an owner that is behind gain as fast as events arrive, whatever others read. The leeway may add more.
-	catchUpFactor = 2
 	// maxEarned bounds what an owner that takes nothing saves up on one lane.
 	maxEarned = 1 << 20
 )
 
 // allowance is what a subscription may be sent free of charge, if it is the lane's owner's. It
-// follows what is appended to the lane, so that traffic is bounded, and it never gives way.
+// follows what is appended to the lane, so that traffic is bounded, and it is never less.
 type allowance struct {
 	earned uint64 // and not yet spent
 	from   uint64 // all events from this offset on are covered
@@ -34,7 +32,8 @@ func (a *allowance) growthIn(d time.Duration, now time.Time) uint64 {
 // behind reports whether the subscription's next event is older than those that its allowance covers.
 func (s *subscription) behind() bool { return s.next < s.allowance.from }
 
-// earn takes what was appended.
+// earn takes what was appended. An owner that is behind gains as fast as events arrive, whatever others
+// read, or half as fast while it holds up owners that are on time. The leeway may add more.
 func (s *subscription) earn(g Growth) {
 	a, cost := &s.allowance, g.Cost
 	a.grown += cost
@@ -44,10 +43,18 @@ func (s *subscription) earn(g Growth) {
 	if cost == 0 {
 		a.from = g.To
 	}
-	if s.behind() {
-		cost *= catchUpFactor
+	if s.behind() && s.consumer.feed.backlogHarms() {
+		cost += cost / 2
+	} else if s.behind() {
+		cost *= 2
 	}
 	a.earned += cost
+}
+
+// backlogHarms is false after an outage, when nearly all lanes are behind, and for a takeover, when few are.
+func (f *Feed) backlogHarms() bool {
+	onTime, behind := f.pace.live.rate.Mean, f.pace.catchUp.rate.Mean
+	return f.leeway.Pressed && behind < 8*onTime && behind > onTime/2
 }
 
 // spend returns how much is free of the part that was just sent from first on, in a lane with

@@ -105,3 +105,40 @@ func TestABusyLaneGainsOnSlowReadsAsQuietOnesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogGainsHalfAsFastOnlyWhileItHoldsUpLanesThatAreOnTime(t *testing.T) {
+	for _, c := range []struct {
+		delay    time.Duration
+		lanes    []uint32 // the first is behind
+		advances uint64   // while each lane gets 200 events
+	}{{20 * ms, []uint32{0, 1}, 400}, {40 * ms, []uint32{0}, 400}, {40 * ms, []uint32{0, 1}, 300}} {
+		delay := 20 * ms
+		r := newRig(t, Config{Delay: func() time.Duration { return delay }})
+		r.fullReads = true
+		p := r.worker()
+		for range 100 {
+			r.append(40_000, slices.Repeat([]uint32{0}, 10)...)
+			r.RunFor(10 * ms)
+		}
+		r.feed.accountOf(1).spend(1 << 30)
+		p.subscribe(plenty, c.lanes...)
+		delay = c.delay
+		reached := func() (end uint64) {
+			for range 200 {
+				r.append(40_000, c.lanes...)
+				r.RunFor(10 * ms)
+			}
+			for _, down := range p.deliveries {
+				for _, part := range down.Parts {
+					if part.Lane == 0 {
+						end = part.End
+					}
+				}
+			}
+			return end
+		}
+		if from, to := reached(), reached(); to-from < c.advances-20 || to-from > c.advances+20 {
+			t.Errorf("%+v: it advanced by %d", c, to-from)
+		}
+	}
+}

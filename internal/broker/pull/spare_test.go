@@ -30,3 +30,18 @@ func TestAFloodGetsHalfOfWhatCanBeSentAndNothingWhileEventsAreLate(t *testing.T)
 	flood(9, 490, 500)
 	flood(1, 99, 101)
 }
+
+func TestAnAllowanceBuysAQuarterAsMuchWhileEventsAreLate(t *testing.T) {
+	delayed, now := false, time.Unix(1e9, 0)
+	spare := pull.NewSpare(1<<40, func() bool { return delayed }).Within(func() time.Duration { return time.Millisecond })
+	free := 0
+	for ; spare.Owed(now, 1<<20) == 0; free++ {
+		if now = now.Add(time.Millisecond); free > 20 {
+			t.Fatal("beside new events, the spare did not start slowly")
+		}
+	}
+	calm := spare.Owed(now, 1<<20)
+	if delayed = true; calm != 1<<20 || spare.Owed(now, 1<<20) != 4<<20 {
+		t.Errorf("a MiB counted for %d bytes, and then %d", calm, spare.Owed(now, 1<<20))
+	}
+}

@@ -26,6 +26,7 @@ const blocks = 20
 type cluster struct {
 	*simhost.World
 	delayed  bool
+	delay    time.Duration
 	t        *testing.T
 	script   *datadirtest.Script
 	machines []*simhost.Machine
@@ -80,6 +81,7 @@ func (c *cluster) start(id wire.Seat, lies ...string) *node {
 		Stores:         c.hub(n.Process, trust, id, n.store),
 		Fatal:          func(err error) { c.t.Errorf("broker %d: %v", id, err) },
 		Delayed:        func() bool { return c.delayed },
+		Delay:          func() time.Duration { return c.delay },
 		MembersChanges: func() []*wire.MembersChange { return changes },
 		Fetched: func(snapshot *datadir.Snapshot, done func()) {
 			must(c.t, n.store.Install(snapshot))
@@ -325,6 +327,20 @@ func TestFillingGivesWayToLateEventsButGoesOn(t *testing.T) {
 			t.Errorf("with events late %v, 11 MB were filled in within 800 ms: %v", delayed, whole)
 		}
 		c.expectWhole(n, 3*time.Second)
+	}
+}
+
+func TestFillingStartsSlowlyOnlyBesideNewEvents(t *testing.T) {
+	var took []time.Duration
+	for _, delay := range []time.Duration{0, 20 * time.Millisecond} {
+		c := newCluster(t, 200_000)
+		c.startAll(1, 2, 3, 4)
+		c.delay = delay
+		c.expectWhole(c.start(0), time.Second)
+		took = append(took, c.Elapsed())
+	}
+	if took[1] < took[0]+200*time.Millisecond {
+		t.Errorf("11 MB took %v", took)
 	}
 }
 

@@ -10,6 +10,7 @@ const (
 	// maxKeepers bounds the streams whose stores are remembered.
 	maxKeepers = 4096
 	// A read of fewParts or less goes to all stores at once, since a pull or a handoff may be waiting for it.
+	// A whole filed bundle does not, since a refill asks for every one of those.
 	fewParts = 64
 )
 
@@ -34,7 +35,7 @@ func (s *Store) readCounting(l loop.Loop, parts []payloads.Part, surplus func(by
 }
 
 func (s *Store) askKeepers(parts []payloads.Part, found [][]byte, done func()) {
-	if len(parts) <= fewParts {
+	if filed := len(parts) == 1 && parts[0] == parts[0].Whole() && parts[0].Chapter.Height > 0; len(parts) <= fewParts && !filed {
 		done()
 		return
 	}
