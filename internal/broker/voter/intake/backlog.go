@@ -17,6 +17,9 @@ const (
 	// maxAhead bounds the bytes in memory of bundles that are ordered and not yet
 	// executed. The first block may pass it, since it cannot be split.
 	maxAhead = 256 << 20
+	// maxKept is the part of that for bundles that were not fetched. If the newest blocks could take it all,
+	// the oldest would be fetched one block at a time, which is far slower than blocks come.
+	maxKept = maxAhead * 3 / 4
 	// maxWaiting is the number of waiting blocks past which a checkpoint is quicker.
 	maxWaiting = 8192
 	// maxFetches bounds the bundles being read or pulled at once.
@@ -51,7 +54,8 @@ type backlog struct {
 	writer   *writer
 	blocks   []*waitingBlock
 	wanted   map[batch.Ref]*want
-	queue    []*want // not yet started, oldest first
+	queue    []*want     // not yet started, oldest first
+	handed   []time.Time // when each block was decided that execution has yet to give back
 	late     *lateness
 	ready    uint64 // the height of the last block handed on
 	limit    uint64 // no later one may be
@@ -74,9 +78,9 @@ func newBacklog(cfg *Config, p *puller, w *writer) *backlog {
 func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref) *relayConn) {
 	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have)), decided: bl.cfg.Loop.Now()}
 	for i, h := range have {
-		if h != nil && h.bundle != nil && (!h.synced || bl.ahead < maxAhead) {
+		if h != nil && h.bundle != nil && (bl.ahead < maxKept || !h.synced && bl.writer.pending(h.ref) == nil) {
 			wb.bundles[i] = h.bundle
-			bl.ahead += h.size()
+			bl.ahead += h.bundle.Memory()
 			continue
 		}
 		w := &want{ref: d.Bundles[i], block: wb, index: i}
@@ -102,7 +106,7 @@ func (bl *backlog) wants(ref batch.Ref) bool {
 // arrived takes a wanted bundle that is being written. If too much is in memory
 // already, it is read back when its turn comes.
 func (bl *backlog) arrived(h *held) {
-	if w := bl.wanted[h.ref]; w.started || bl.ahead < maxAhead {
+	if w := bl.wanted[h.ref]; w.started || bl.ahead < maxKept {
 		bl.fill(h.bundle)
 	} else {
 		bl.found(h.at, h.ref)
@@ -133,7 +137,7 @@ func (bl *backlog) fill(b *batch.Bundle) {
 	bl.forget(w)
 	w.block.bundles[w.index] = b
 	w.block.missing--
-	bl.ahead += b.Size()
+	bl.ahead += b.Memory()
 	bl.progress = bl.cfg.Loop.Now()
 	bl.filled = bl.progress
 	bl.advance()
@@ -149,14 +153,26 @@ func (bl *backlog) forget(w *want) {
 }
 
 func (bl *backlog) executed(bundles []*batch.Bundle) {
+	bl.handed = bl.handed[1:]
 	bl.release(bundles)
 	bl.fetch()
+}
+
+// lag returns how long ago the oldest block that is not yet executed was decided.
+func (bl *backlog) lag() time.Duration {
+	switch {
+	case len(bl.handed) > 0:
+		return bl.cfg.Loop.Now().Sub(bl.handed[0])
+	case len(bl.blocks) > 0:
+		return bl.cfg.Loop.Now().Sub(bl.blocks[0].decided)
+	}
+	return 0
 }
 
 func (bl *backlog) release(bundles []*batch.Bundle) {
 	for _, b := range bundles {
 		if b != nil {
-			bl.ahead -= b.Size()
+			bl.ahead -= b.Memory()
 		}
 	}
 }
@@ -165,7 +181,7 @@ func (bl *backlog) advance() {
 	for len(bl.blocks) > 0 && bl.blocks[0].missing == 0 && bl.blocks[0].block.Height <= bl.limit {
 		first := bl.pop()
 		bl.cfg.Loop.Measures().Observe(measure.PayloadWait, measure.Cohort{Since: first.decided, Events: batch.EventCount(first.bundles)}, bl.cfg.Loop.Now())
-		bl.ready = first.block.Height
+		bl.ready, bl.handed = first.block.Height, append(bl.handed, first.decided)
 		bl.cfg.Ready(first.block, first.bundles)
 	}
 	bl.fetch()
