@@ -23,6 +23,8 @@ const (
 	loadTicks = 20
 	// evenEnough is the part of a store's load by which it may exceed the least.
 	evenEnough = 1.0 / 4
+	// A member is taken to have one store to spare, and another for each storesPerSpare.
+	storesPerSpare = 8
 )
 
 // placement is the store that a stream should use.
@@ -70,6 +72,25 @@ func lightest(stores []*store) *store {
 	return slices.MinFunc(stores, func(a, b *store) int { return cmp.Compare(a.load, b.load) })
 }
 
+// overloaded reports whether a store has more than its part of the weighed load, if the member's spare stores took none.
+// An idle store makes any busy one look slow. Without this bound, streams would herd from those onto ever fewer.
+func (rs *relays) overloaded(st *store) bool {
+	var total float64
+	for _, other := range rs.stores.connected {
+		total += other.load
+	}
+	listed := len(rs.cfg.Trust.Cluster().Stores(rs.cfg.Self))
+	return st.load*float64(listed-1-listed/storesPerSpare) > total+idleLoad
+}
+
+// taker returns the one of some stores that should get a stream. One that is resting does only if the others have enough.
+func (rs *relays) taker(some []*store) *store {
+	if to := lightest(rs.stores.rested(some)); !rs.overloaded(to) {
+		return to
+	}
+	return lightest(some)
+}
+
 // place gives a stream a new store if its own is unfit, or if its relay does not go there. That may be
 // for want of a link, so it is offered another. It stays where it is unless another has clearly less load.
 func (rs *relays) place(r *relayConn, s *stream) {
@@ -81,8 +102,9 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	if len(fit) == 0 || i >= 0 && p.away < strayAfter {
 		return
 	}
+	rs.weigh(s)
 	if r.store.id == p.at && rs.stores.shuns(r.store) {
-		if !r.store.sheds(now) {
+		if !r.store.silent && (!r.store.sheds(now) || rs.overloaded(lightest(fit))) {
 			return
 		}
 		if now.Sub(r.heard) < moveEvery { // an idle stream's leaving is no relief
@@ -92,10 +114,8 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	if p.stray = p.stray || i >= 0; i >= 0 && len(fit) > 1 {
 		fit = slices.Delete(fit, i, i+1)
 	}
-	rs.weigh(s)
-	fit = rs.stores.rested(fit)
-	to := lightest(fit)
-	if slices.Contains(fit, r.store) && r.store.load-to.load < s.load()/2 {
+	to := rs.taker(fit)
+	if slices.Contains(rs.stores.rested(fit), r.store) && r.store.load-to.load < s.load()/2 {
 		to = r.store
 	}
 	switch {
@@ -129,17 +149,18 @@ func (rs *relays) tendPlaces() {
 
 // evenOut makes the one move that most lowers the greater load of two stores, if it has been worthwhile for moveEvery.
 func (rs *relays) evenOut(now time.Time) {
-	fit := slices.DeleteFunc(rs.stores.in(wire.StoreCondition_SERVING), rs.stores.resting)
+	fit := rs.stores.in(wire.StoreCondition_SERVING)
 	if len(fit) == 0 {
 		return
 	}
 	rs.weigh(nil)
 	var best *relayConn
-	to, most := lightest(fit), float64(idleLoad/2)
+	to, most := rs.taker(fit), float64(idleLoad/2)
 	rs.passed(func(r *relayConn, s *stream) {
 		excess := r.store.load - to.load
 		// A move that nearly swaps the two loads would be undone by noise.
-		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*3/4
+		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*3/4 &&
+			(!rs.stores.resting(to) || rs.overloaded(r.store))
 		if gain := min(s.load(), excess-s.load()); !worthwhile || s.placed.useful.IsZero() {
 			s.placed.useful = now
 		} else if gain > most && now.Sub(s.placed.useful) >= moveEvery {

@@ -331,3 +331,17 @@ func TestAFrozenStoreLosesAllItsStreamsAtOnce(t *testing.T) {
 		t.Errorf("%d streams have been moved", moves)
 	}
 }
+
+func TestStreamsDoNotHerdOntoTheLastStoreThatWasNeverSlow(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, 1000, 1000, 1000, 1000)
+	for _, store := range l.Nodes[1].Stores[:3] {
+		store.Machine.SyncTime = 100 * time.Millisecond
+		l.RunFor(time.Second)
+		store.Machine.SyncTime = 0
+		l.RunFor(1200 * time.Millisecond)
+	}
+	if counts := l.counts(1); slices.Max(counts) > 2 {
+		t.Errorf("the stores have %v streams", counts)
+	}
+}

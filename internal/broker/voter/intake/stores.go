@@ -156,10 +156,10 @@ func (st *stores) shuns(s *store) bool {
 	return s != nil && s.state == wire.StoreCondition_SLOW && !slices.Contains(st.fit(), s)
 }
 
-// sheds reports whether one more stream should leave a shunned store now. One that still answers may only have too
+// sheds reports whether one more stream should leave a shunned store that still answers. It may only have too
 // much to write, and all its streams would do the same to its siblings. So they go singly, until its writes are in time.
 func (s *store) sheds(now time.Time) bool {
-	return s.silent || s.stalled && now.Sub(s.shed) >= shedEvery
+	return s.stalled && now.Sub(s.shed) >= shedEvery
 }
 
 // rested returns those of some stores that should be given more, which is all if all are resting.
