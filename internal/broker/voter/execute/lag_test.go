@@ -1,0 +1,41 @@
+package execute
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+func TestABrokerThatConsumersNeedJumpsOnlyIfItIsStuck(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead, holed wire.Seat // peers
+		step         uint64
+		jumps        bool
+	}{
+		"a quorum is ahead":             {5, 0, 1, true},
+		"two others trail too":          {4, 0, 1, false},
+		"one of a quorum has jumped":    {5, 1, 1, false},
+		"it is needed, but it is stuck": {3, 0, 0, true},
+	} {
+		world, jumps := simhost.New(1), false
+		l := newLag(&Config{
+			Loop: world.Machine("broker").Start(nil, nil).Loop, Trust: identity.NewTrust(identitytest.New(7, 1).Cluster),
+			Behind: func(uint64) { jumps = true },
+		}, false)
+		for peer := range c.ahead {
+			l.note(&control.Report{Signed: &wire.Signed{Broker: uint32(peer)}, Body: &wire.Report{Checkpoint: 1000, LacksChapters: peer < c.holed}})
+		}
+		for executed := uint64(1); world.Elapsed() < 10*time.Second; executed += c.step {
+			l.check(executed)
+			world.RunFor(lagPeriod)
+		}
+		if jumps != c.jumps {
+			t.Errorf("%s: jumping is %v", name, jumps)
+		}
+	}
+}
