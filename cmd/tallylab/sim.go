@@ -89,7 +89,9 @@ type simSummary struct {
 func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, only *regexp.Regexp, failFast bool) {
 	reported, players := s.began, make([]sim.Player, runtime.GOMAXPROCS(0))
 	for i := range players {
-		players[i] = new(player).play
+		p := &player{}
+		defer func() { _ = p.stop() }() // its results are in
+		players[i] = p.play
 	}
 	for result := range sim.Seeds(ctx, from, count, only, players...) {
 		s.add(result)

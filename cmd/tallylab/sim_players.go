@@ -40,10 +40,18 @@ func (p *player) play(ctx context.Context, seed uint64) (result sim.Result) {
 		err = p.results.Decode(&result)
 	}
 	if err != nil {
-		ended := check.Violation{Promise: sim.StaysUp, Detail: fmt.Sprintf("its process gave no result: %v", errors.Join(err, p.seeds.Close(), p.process.Wait()))}
-		result, p.process = sim.Result{Seed: seed, Plan: sim.Plan(seed), Violations: []check.Violation{ended}}, nil
+		ended := check.Violation{Promise: sim.StaysUp, Detail: fmt.Sprintf("its process gave no result: %v", errors.Join(err, p.stop()))}
+		result = sim.Result{Seed: seed, Plan: sim.Plan(seed), Violations: []check.Violation{ended}}
 	}
 	return result
+}
+
+func (p *player) stop() error {
+	process := p.process
+	if p.process = nil; process == nil {
+		return nil
+	}
+	return errors.Join(p.seeds.Close(), process.Wait())
 }
 
 // serveSeeds is the other end of a player.
