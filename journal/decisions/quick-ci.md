@@ -32,6 +32,9 @@ With cold build and module caches, the whole run takes 12,800 s, which is 400 s 
 | A write that changes no byte makes no page, and the queue of events is typed | 41.5 s to 39.8 on narrow links. Every seed plays as it did |
 | About 120 slow simulated tests call `t.Parallel` | No processor time. `internal/broker` no longer has a chain of five minutes |
 | Clusters in made-up time make no spare files | Making them took 9% of the public package's profile |
+| The simulator's last check reads lanes in turns. One after another, each had read and hashed every chapter's index again | It went from 9% of the worst day to 1% |
+| The worst day runs with `GOGC=200`, and the pages of one simulated write are one object | Collecting went from 14% of it to 8%. With the row above, it took 291 s against 502, though on a less crowded machine |
+| Each of the simulator's tests has a process, and the worst day a step | Not timed in a whole run. [Seeds gained half again](simulator.md#making-seeds-cheap-again) by separate heaps, and the worst day no longer waits for the serial tests |
 | Known bugs run from one binary for each package | The step took 50 s for 15 tests |
 
 ## Who gets a processor

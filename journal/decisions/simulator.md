@@ -300,3 +300,26 @@ Seeds 700000 to 702199 ran at `0c8e3c5`, and five failed. None showed a loss or 
 | 700826 | [Only a liar executed a change of keys](../bugs/recovery/change-only-a-liar-executed.md) | Fixed |
 | 701024 | A broker that lacked an extract panicked at its start | Fixed |
 | 701728, 701928 | [Two faults of the simulator](../bugs/testing/flood-during-upgrade.md) | The first is fixed |
+
+## Making seeds cheap again
+
+A seed had come to cost about 8 processor seconds on a crowded machine, and 20,000 were to fit in 25 minutes of 32 cores. Played one at a time, seeds 1000 to 1071 took 3.1 and 3.4 s each. The profile was flat, but five of them took a third of the time.
+
+Counting frames and requests found what the profile hid. Seed 1006 had 80,729 dials and 5,085 reads of the configuration, all from one scripted admin. It was meant to rest up to 300 ms between reads. But that was drawn on a logarithmic scale from zero, which gives NaN and so no rest. Every cluster with admins therefore made blocks without a pause, through ordeals of up to a minute.
+
+| Change | What it gained by itself |
+|---|---|
+| The admin rests once the calm has begun | 1.9 s for each of those 72 seeds. Seeds 2000 to 2015, of which few are long, took 29.6, 29.9 and 31.7 s in all, against 32.5, 41.1 and 33.6 |
+| The admin always rests (not kept) | 1.8 s. The accident makes storms busier, which is worth the 6% |
+| Scans of segments reuse a buffer, copies of disks share their lists of pages, events are reused, and `wire.Encode` looks up less. These were measured only together | 828 MB allocated for a seed, against 1,467, and 2.5 s. The 16 seeds took 31.1, 33.3 and 31.6 s. All 72 traces were unchanged |
+| A process for each core | 342 seeds ended in 25 s on 32 quiet cores, against 184 and 233. That is 2.3 s each, counting the 32 that were cut short |
+
+The first is a lighter load in the calm, so the admin stays restless in the first 300 seeds, which the tests and CI play, and in one of every 13 others. One in 16 would have picked only seeds with an upgrade. From seed 301 up, 33 planted bugs were tried, most of them of the calm, the archives and the audits of syncs. All were caught, the last at seed 1,659. The rest of the list was not run again.
+
+What failed, or was not kept:
+
+- Reusing a scan's buffer only while it held no frame gained no time that I could measure. Most of the allocation was the first buffer of each of many short scans.
+- Huge pages took the single process to 287 seeds, and `GOGC=1000` beside them to 288. With a process for each core, they gave 345 against 342. Each of these is one run.
+- Signatures, the event queue and hashing were each under 3%, so there was nothing to gain there. Decoding is 8%, and allocation in general 17%.
+
+The start of the publisher in `topic_keys.go` is drawn from zero in the same way, so it never waits. That was left, since mending it would change the tests' seeds.
