@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -77,7 +78,9 @@ func (r *Relay) setBeat(least time.Duration) {
 		b.steady += quorum.Count(m.producers, steady)
 	}
 	b.rate.Add(b.load/tickEvery.Seconds(), 4)
-	own := credit.Beat(quorum.Count(r.host.producers, steady), b.rate.Mean)
+	// Nor can a sibling's producers, or they would lose by it what they came for.
+	hosted := quorum.Count(r.host.producers, steady)
+	own := credit.Beat(min(hosted, cmp.Or(r.others.even, hosted)), b.rate.Mean)
 	b.load, b.every = 0, max(own, least, r.paces.Batches)
 	if b.steady > 0 {
 		r.paces = r.paces.Beside(max(own, min(least, credit.Beat(b.steady, b.rate.Mean))))

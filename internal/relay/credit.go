@@ -77,7 +77,7 @@ func (r *Relay) isNewcomer(p *producerConn) bool { return r.loop.Now().Sub(p.beg
 // notice notes a producer's batch, and tells it at once if it should send far less often.
 func (r *Relay) notice(p *producerConn) {
 	now := r.loop.Now()
-	if now.Sub(p.heard) > newcomerFor {
+	if now.Sub(p.heard) > newcomerFor+p.pace { // or a crowd that is spaced further than that would stay new
 		p.began = now
 		p.member.newcomers++
 	}

@@ -34,6 +34,7 @@ type siblings struct {
 	probe     *loop.Alarm // set while it or a sibling has a load to compare
 	rest      time.Duration
 	restUntil time.Time
+	even      int // its share of their sending producers, or 0
 }
 
 type sibling struct {
@@ -142,6 +143,7 @@ func (ss *siblings) handOver(sending []*producerConn) {
 	for _, s := range heard {
 		all += s.producers
 	}
+	ss.even = (all + len(heard)) / (len(heard) + 1)
 	send := func(to *sibling) {
 		i := ss.loop.Rand().IntN(len(sending))
 		sending[i].moveTo = to.stream

@@ -34,6 +34,8 @@ On a starved machine, one process can reach three stalls before another has one,
 
 ## A relay that is only behind
 
+**Replaced:** a member's relays now [compare their times](choosing-relays.md).
+
 At [full size](full-size.md) across four sites, one relay's bundles took 223 ms where the others' took 140 to 180. That is far from lagging, since grants cap the trip. But its grant was used up 63% of the time, and its member's p99 was 1,761 ms against 305 to 748.
 
 So a relay also counts the ticks at which its grant is used up, or its trips are 50 ms more than the brokers' queue explains. After half a second of those it invites nobody, and after a second it says that it is strained.

@@ -76,6 +76,25 @@ func TestAProducerThatHasHungUpOnTheVotersStillLeavesARelayThatWithholdsResults(
 	s.expectAllOnceInOrder()
 }
 
+func TestAProducerDoesNotBlameItsRelayForResultsUnderKeysThatItHadYetToLearn(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	relay := c.Relay(1)
+	var s *sender
+	s = openAlone(t, c, 1, func(m *wire.ToProducer) {
+		if m.Turn = int64(time.Minute); m.Result != nil && s.core.Trust.Cluster().Version() == 1 {
+			m.Result.Roots = nil
+		}
+	})
+	c.Await("it hangs up", 3*time.Second, func() bool { return !onVoters(s) })
+	s.change(raiseLimit)
+	c.RunFor(200 * time.Millisecond)
+	sent := s.send(nil)
+	if c.Await("the event is appended", 500*time.Millisecond, func() bool { return final(sent) }); s.relay.Address != relay.Machine.Address {
+		t.Errorf("it went to %s", s.relay.Address)
+	}
+}
+
 func TestARelayCanHideAChangeOnlyUntilTheSessionIsRenewed(t *testing.T) {
 	t.Parallel()
 	c := start(t)

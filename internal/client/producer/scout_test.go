@@ -256,3 +256,22 @@ func TestNoRelayCanSendAProducerToAnotherMemberOrMoveAGuest(t *testing.T) {
 		}
 	}
 }
+
+func TestProducersLeaveTheirOnlyRelayWithinASecondOfItsFirstStutter(t *testing.T) {
+	t.Parallel()
+	c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), *seed)
+	relay := c.Relay(0)
+	c.Relay(1)
+	var senders []*sender
+	for range 6 {
+		senders = append(senders, open(t, c, 0, ""))
+	}
+	load(c, time.Second, senders...)
+	began := c.Elapsed()
+	for moves(senders...) < len(senders) && c.Elapsed()-began < 3*time.Second {
+		stutter(c, 100*time.Millisecond, 75*time.Millisecond, 25*time.Millisecond, []*simhost.Process{relay}, senders...)
+	}
+	if t.Logf("the last had left after %v", c.Elapsed()-began); c.Elapsed()-began > time.Second {
+		t.Fail()
+	}
+}

@@ -171,7 +171,7 @@ func (w *watch) check() {
 	switch silence := w.silence(now); {
 	case silence < w.patience():
 		w.alarm.Within(w.patience() - silence)
-	case w.p.Informed() && now.Sub(w.p.inFlight[0].sentAt) < w.route.turn:
+	case w.p.Informed() && w.route.line.unproved == nil && now.Sub(w.p.inFlight[0].sentAt) < w.route.turn:
 		// A crowd that dialled every voter whenever it ran late would never catch up.
 		w.route.trySibling(onlyOneSilent)
 		w.alarm.Within(w.patience())

@@ -1,0 +1,39 @@
+# A client that only produces hangs up on the voters
+
+## The problem
+
+Every client kept a connection to every voter. With a limit of 20,000 open files, a voter admits 16,672 callers, so at [full size](full-size.md) some of 20,000 producers never began.
+
+Healthy workers also lost 64 lanes. A full voter made room by closing the newest connection of the member that had most, whatever it carried, and refused that member's next caller. So a worker's heartbeats were cut, and could not come back. I found this by reading, and a test on a server with 128 files shows it. The run's logs only agree with it: they have the refusals, and a session that ended in silence.
+
+A voter now closes a member's producers' connections first, and admits its workers in their place.
+
+## Options
+
+A producer uses voters to open and renew its session, to hear of changes, and to tell a bad relay from a stalled cluster.
+
+| Option | Verdict |
+|---|---|
+| Pass all requests through the relay | Results prove themselves, but the brokers' clocks, their list of relays and the absence of a later key do not. Each would need a new signed statement. Not built |
+| Stay connected to f+1 voters | It loses nothing, but only moves the limit from 16,000 producers to 39,000. Not built |
+| **Hang up once the session is open, and be woken by the relay** | Chosen. A relay's word only ever makes the client ask the brokers |
+
+The client hangs up after 1.5 s without a question, if all its users are producers at their own member's standalone relays. Guests stay, since another member's relay must not decide what they hear. So do writers of private topics, since a former reader could read what they encrypt before they hear of its going.
+
+**One thing is weaker.** A member's own relay can hide a change of keys until the next renewal, which is at most 155 s away. That matters only if f+1 of the keys that the client knows are also in hostile hands.
+
+Renewals are spread by the session's number. For 20,000 producers they cost each voter about 130 handshakes a second.
+
+## What I got wrong
+
+The first build dialled the voters whenever a result was late. On a full machine of 32 cores, with 3,000 producers at 60,000 events/s, handshakes then took 31% of the clients' time, against 13% for the start alone. The build before had a median of 750 ms there, and this one collapsed, though it also had four cores stolen and not one.
+
+Now a relay gives each producer past its 32nd a turn, 5 ms after the last, and up to 10 s. Until then the producer leaves the voters alone. In a stall its relay tells it to wait, and if the relay is silent it tries the sibling, for one handshake in place of seven. A client that did ask stays connected for a minute. News of a configuration is fetched in the same turns, unless a topic has become private.
+
+## The pace
+
+With 20,000 producers that send 20 events a second each at random, a pace of P leaves about P + e^(-20P)/20 seconds between one's batches. A p99 of 100 ms leaves about 40 for the pace, and so needs some 300,000 batches a second.
+
+I ran all 20,000 on the simulated host, with the budget that three stores give, 21 relays and free processors. [The budget's growth](many-producers.md) reached 290,000 batches a second within 2.5 s, and acknowledgements then took 51 ms at the median and 101 to 112 at p99. So the default settings ask for enough. By that overloaded run, each batch costs about 170 µs at its producer, 70 at its relay and 20 at a store of each member, and by the simulation 2.8 in a voter's execution. That is 50 cores of producers, 20 of relays, and most of one core for execution.
+
+That run showed one fault. A relay spaced 1,900 newcomers 670 ms apart, and took anyone who had been quiet for 600 ms for new. A pause that the relay itself asked for no longer counts. The p99 from 1.6 to 2.4 s fell from 390 to 510 ms to about 170.
