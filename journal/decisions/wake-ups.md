@@ -98,4 +98,34 @@ These are shares of a store's and a relay's time at 400,000 events/s on separate
 |---|---|
 | A batch grows in a buffer that is used again, and is copied once | Kept. Producers had allocated 2.3 bytes for each one sent. Its time was not measured by itself |
 | Our own TLS records, on wide AES instructions | By estimate an eighth of a store and a fifth of a relay. Not built, since it would put secret keys through code of our own. A later Go may bring most of it |
-| A goroutine that sleeps in an unannounced call, so that Go's monitor never parks and no disk call sets it polling | In two pairs on a crowded machine, a store's monitor woke 300 to 370 times a second and not 1,400 to 1,700, and took 2% of the store's time and not 9%. Not kept: it rests on the runtime's inner workings, and a process whose threads were all in disk calls would wait up to 20 ms for another |
+| A goroutine that sleeps in an unannounced call, so that Go's monitor never parks and no disk call sets it polling | In two pairs on a crowded machine, a store's monitor woke 300 to 370 times a second and not 1,400 to 1,700, and took 2% of the store's time and not 9%. Not kept then: it rests on the runtime's inner workings, and a process whose threads were all in disk calls would wait up to 20 ms for another. [A later form](#calming-the-monitor) was |
+
+## Calming the monitor
+
+`perf` gave Go's monitor thread 9% of a store's time, which Go's own profiles leave out. The monitor parks when a process is idle. The next disk call wakes it, and it polls every 20 µs for as long as that call lasts.
+
+| Option | Verdict |
+|---|---|
+| Writes through Linux's asynchronous calls, which need no thread | Not built. Durability would rest on a second path, and `io_submit` can block where no call may |
+| Timer slack, set on all threads and taken back on all but the monitor | Not built. It fails in builds with cgo, and threads that the monitor starts inherit the slack |
+| **A goroutine that naps in the kernel, 6 ms at a time, while the process is busy** | Chosen. Its calls are ordinary ones, so a runtime that works otherwise loses only the gain |
+
+The process gets two more of Go's processors, for the sleeper and a disk call. One that has fewer than four is left alone. These are `with-stores.toml` for 12 s with profiles on, in turn on 32 cores:
+
+| | Before | After |
+|---|---|---|
+| Stores' µs an event | 174, 168, 166 | 150, 159, 141 |
+| Voters' | 121, 114, 111 | 111, 117, 105 |
+| Servers' cores | 12.9, 12.4, 12.1 | 11.5, 12.2, 10.9 |
+| p99 in ms | 71, 45, 45 | 46, 58, 40 |
+| Cores stolen | 6.1, 0.9, 0.6 | 0.9, 4.0, 0.1 |
+
+I then tried the hazard that had ended the first attempt. A busy program with four processors began 16 streams of blocking calls of 2 ms, while it echoed bytes. A slow monitor never sees one such call twice, so it frees no processor.
+
+| Three runs each | Median echo in ms | Calls made |
+|---|---|---|
+| No sleeper | 0.2, 5.5, 5.3 | 16,200, 4,600, 4,600 |
+| The sleeper | 0.2, 4.1, 4.2 | 16,800, 5,900, 6,100 |
+| **It oversleeps while over two calls are under way, which rouses the monitor** | 0.2, 0.2, 0.1 | 16,500, 17,000, 17,200 |
+
+So busy servers had that hazard already, which I had not expected.
