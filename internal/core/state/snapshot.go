@@ -50,6 +50,9 @@ func (m *Machine) Snapshot() *Snapshot {
 	}
 }
 
+// Sessions counts the producers', on which the time to take it chiefly depends.
+func (s *Snapshot) Sessions() int { return len(s.sessions) }
+
 // Encode returns the bytes that every broker computes for this height.
 func (s *Snapshot) Encode() []byte {
 	message := &wire.StateSnapshot{

@@ -78,11 +78,11 @@ func (cs *checkpoints) noteWhole(broker wire.Seat, height uint64, lacksChapters 
 func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritten }
 
 // take queues a checkpoint of the block just executed. It is made ready while those before it are written.
-func (cs *checkpoints) take(machine *state.Machine) {
-	encoded, streams, cut := sync.OnceValue(machine.Snapshot().Encode), machine.Streams(), cs.cfg.Store.History.CutLater()
+func (cs *checkpoints) take(height uint64, snapshot *state.Snapshot, streams control.Streams) {
+	encoded, cut := sync.OnceValue(snapshot.Encode), cs.cfg.Store.History.CutLater()
 	cs.cfg.Loop.Go(func() { cut().Prepare(); encoded() }, func() {})
 	var filing datadir.Filing
-	cs.add(&job{after: machine.Height(), write: func() error {
+	cs.add(&job{after: height, write: func() error {
 		chapter := cut()
 		_, err := cs.cfg.Store.WriteCheckpoint(chapter, encoded())
 		filing = cs.cfg.Store.FilingOf(chapter)

@@ -10,10 +10,11 @@ import (
 )
 
 // A new snapshot is taken after so many blocks, or bytes of their bundles. They bound the time and memory that going back takes.
-const maxRedoBlocks, maxRedoBytes = 32, 64 << 20
+// One of many sessions is dear, and serves for more blocks.
+const maxRedoBlocks, maxRedoBytes, sessionsPerBlock = 32, 64 << 20, 128
 
-// eventBytes is about the memory that an event takes beside its payload.
-const eventBytes = 128
+// These are about the memory that each takes beside payloads.
+const eventBytes, batchBytes = 128, 256
 
 // replica is a machine that may run a locked block while its ACCEPTs are synced and sent. Nothing of that outcome is seen
 // until the block is decided. If another is, it goes back to a snapshot. See journal/decisions/early-execution.md.
@@ -43,7 +44,7 @@ func (r *replica) runEarly(b readyBlock) {
 		return
 	}
 	if r.base == nil {
-		r.base = r.machine.Snapshot()
+		r.snapshot()
 	}
 	r.guess, r.early = b.block.Hash, r.machine.ExecuteWith(r.spread, b.block, b.bundles)
 }
@@ -62,6 +63,12 @@ func (r *replica) run(b readyBlock) (*state.Outcome, error) {
 	return r.machine.ExecuteWith(r.spread, b.block, b.bundles), nil
 }
 
+// snapshot must not be called between runEarly and run.
+func (r *replica) snapshot() *state.Snapshot {
+	r.base, r.redo, r.redoBytes = r.machine.Snapshot(), nil, 0
+	return r.base
+}
+
 func (r *replica) goBack() error {
 	machine, err := state.Restore(r.genesis, r.base.Encode())
 	if err != nil {
@@ -77,9 +84,9 @@ func (r *replica) goBack() error {
 func (r *replica) remember(b readyBlock) {
 	r.height, r.cluster, r.redo = r.machine.Height(), r.machine.Cluster(), append(r.redo, b)
 	for _, bundle := range b.bundles {
-		r.redoBytes += len(bundle.Bytes) + eventBytes*bundle.EventCount()
+		r.redoBytes += len(bundle.Bytes) + eventBytes*bundle.EventCount() + batchBytes*len(bundle.Batches)
 	}
-	if r.redoBytes += len(b.block.Bytes); r.base == nil || len(r.redo) >= maxRedoBlocks || r.redoBytes >= maxRedoBytes {
+	if r.redoBytes += len(b.block.Bytes); r.base == nil || len(r.redo) >= maxRedoBlocks+r.base.Sessions()/sessionsPerBlock || r.redoBytes >= maxRedoBytes {
 		r.base, r.redo, r.redoBytes = nil, nil, 0
 	}
 }
