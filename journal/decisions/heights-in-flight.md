@@ -41,7 +41,7 @@ Before the fifth rules no vote names a parent, so this build casts none ahead th
 - A leader that is replaced may leave eight locks, and its successor needs a round for each. Followers start their timer again at each, and there can be no more once the old term is over.
 - A queue of blocks would be held against the leader. So it keeps only two in flight once the oldest is four round trips old, or their bytes would make it so. It also spaces them by a sixteenth of the wait that links, syncs and brakes explain.
 - A leader that sends two chains makes a follower drop its tip. That follower makes no new one in that term.
-- Each block is applied to two control states. On one site no block is proposed ahead, so there is no tip.
+- Each block is applied to two control states. On one site there is a tip only once [a height has been slow](early-execution.md#two-heights-on-one-site).
 
 ## What a reader found
 

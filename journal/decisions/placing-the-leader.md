@@ -8,7 +8,7 @@ Brokers lead in turn, so the first member of the file led until it failed. At fo
 
 ## The rules
 
-1. Each ping lists the sender's usual round trip to every broker that has voted in time for a minute. That time doubles with each term that the broker has lost.
+1. Each ping lists the sender's quickest round trip to every broker that has voted in time for a minute. That time doubles with each term that the broker has lost.
 2. A broker is *preferred* if a quorum find it at least 5 ms nearer than the leader. A leader that has led for a minute resigns if f+1 brokers are preferred, and names the one with the greatest sum of gains.
 3. A follower takes that word only from its present leader, whose term is half a minute old, and only for a term before that leader's next turn. By its own view, the heir must have served half of the time in rule 1. It complains of the term before the heir's, which counts against all earlier ones.
 4. Until the resigner's next turn, followers allow a leader a mean wait of three round trips, in place of eight.
@@ -43,4 +43,20 @@ On real processes at four sites, the farthest leader resigned to a central one a
 
 ## A crowded machine counts as far
 
-Pings first listed the quickest round trip. [At 2 million events/s](full-size.md#the-fourth-cluster-two-million-a-second) the leader's host lost two cores, and its heights took 33 ms where followers saw 13. Nothing moved it. So pings now list an average of about 15 s, in which one pause counts for 100 ms at most. A leader that is slow only because it leads passes the lead on at doubling intervals. This is tested in simulated time only, since no run on separate machines lasted a minute.
+[At 2 million events/s](full-size.md#the-fourth-cluster-two-million-a-second) the leader's host lost two cores, and its heights took 33 ms where followers saw 13. Nothing moved it.
+
+The first remedy had pings list an average round trip. It failed twice over. It waited a minute, so a leader whose host took 3.6 of its 8 cores made 57 blocks a second in place of 130, for whole runs. And liars who put 5 ms of queue on a leader's links could make it resign, and seem the best heirs.
+
+Pings list the quickest round trip again, which no queue lengthens. Crowding goes by the lateness of a broker's own timers. Across eleven runs on separate machines, that mostly followed the stolen cores:
+
+| Cores stolen, of 8 | Lateness, µs |
+|---|---|
+| Under 1 | Mostly under 50, and up to 170 |
+| About 2 | 20 to 1,500 |
+| Over 3 | 100 to 1,900 |
+
+- On one site, a leader resigns after about 1.5 s in which its lateness is over 100 µs, and four times that of f+1 others. It names no heir. The next in turn passes the lead on at once if it is crowded too.
+- A broker then leads on for a minute before it does that again, doubling to 16. So crowding that follows the lead moves it once round, and then ever more seldom.
+- Across sites the next in turn may be far. There lateness counts 25 times over as distance, in the choice of an heir after a minute.
+
+Liars that claim to be quiet are too few to start this, and cannot choose who follows. They could still move the lead by starving an honest leader's processors, within those waits. They would then lead in their turn and under the usual limits, as after any failure.
