@@ -74,6 +74,7 @@ func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byt
 			loop.Deliver(own, l, func() { came(found, false) })
 		}
 		if r.Ask(s.siblings.live, false); !r.Over() {
+			s.awaits = append(s.pendingAwaits(), await{r, own.Now()})
 			deadline = loop.Every(own, liveWait, func() {
 				if s.siblings.silentFor(liveWait) {
 					r.End()
@@ -81,6 +82,16 @@ func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byt
 			})
 		}
 	})
+}
+
+type await struct {
+	*storelink.Reading
+	since time.Time
+}
+
+func (s *Store) pendingAwaits() []await {
+	s.awaits = slices.DeleteFunc(s.awaits, await.Over)
+	return s.awaits
 }
 
 // keepOwn copies out a bundle's events for this store's home while they are in the processor's cache. Its check has hashed them.
