@@ -58,6 +58,25 @@ A proof with its commit took 0.41 to 0.44 s at 30 ms a request, in 41 requests f
 
 The goal of over 400 MB/s was not shown. One relay carried the load, so one store had nearly all the bundles, and its budget was the limit. Archivers now get the whole of it while nothing is late. The two budgets were timed one after the other, and the effect on new events was not measured. At the default of 600 MiB a second, fetching alone takes about 7 of the 11 s, and the rest goes to the start, the last steps, a merge and the heads. A longer run, or a load on several stores, was not tried. The gain of the archiver's huge pages was not measured by itself.
 
+### Why eight archivers were so slow
+
+The server's budget allows about 590 MB/s of these payments. Three things lost the rest.
+
+| Cause | Change | By itself |
+|---|---|---|
+| A read that the spare did not cover at once waited out its whole cost at an eighth of the rate, and the spare overflowed meanwhile | It ends as soon as either budget covers it | In made-up time, archivers got 274 MiB of a budget of 384, and now get all |
+| A part slept for a second whenever it waited for another's step, or for a merge | After a gain it looks again at once, and then backs off from 125 ms | Two parts took 2.1 s of made-up time for 17 steps, and now take under 1 s |
+| An archiver fetched all its steps together and then compressed them together, while the servers idled | It fetches one for each core at a time | Not measured |
+
+Eight archivers then ran alternately before and after, on the benchmark's data and a quiet machine. The servers were started anew for each run, so the figures do not compare with those above.
+
+| MB/s | First | Second | Third |
+|---|---|---|---|
+| Before | 304 | 303 | 320 |
+| After | 399 | 365 | 377 |
+
+**So over 400 MB/s has still not been shown.** The budget accounts for about 6.8 s of these 10 to 11, and the last step's compression for about one more. A larger `send_bytes`, a longer run and a load on several stores remain untried.
+
 ## What went wrong
 
 - **A merge changed a page that the scan still compared with the next.** Where one term lay across two pages, a sound index passed for a damaged one, and was made again for ever, in silence. No test had such a term, and the first run with 2 GB hung. The test now has them, and a rebuilt index is logged.

@@ -37,6 +37,17 @@ So while archivers call, a server now keeps new bundles in memory for a few seco
 
 That is 19%, 28% and nothing. Only the last pair was undisturbed, and one pair proves little. The higher rate was not run again.
 
+`scenarios/archived.sh` now plays this. In profiles, answering archivers takes 1% of a store's time and 2% of a voter's, without the sending. Reading the code showed that the pacing was partly undone: an archiver slept for a second after each round, so steps piled up and were read together, or were too old to be paced. It now follows each step as it comes. That was not timed against the earlier code, but only against no archivers, at 20,000 events a second.
+
+| Archivers | First | Second | Third |
+|---|---|---|---|
+| None | 25/39 (0) | 27/49 (1) | 27/49 (1) |
+| Writing to memory | 30/56 (6) | 32/77 (17) | 29/54 (2) |
+
+**That is 44%, 58% and 12%, so the goal is still missed.** The rise follows the stolen time, which was higher in each run with archivers. Relays do nothing for archivers, yet took 5 to 14% more processor time for each event. So part of the cost seems to come from sharing a machine with seven archivers, but nothing here shows how much. The mean sync went from 1.5 to 1.8 ms up to 2.2 to 2.8, for a reason that was not found.
+
+A control with busy loops in place of archivers showed nothing, since the host took 3 to 8 cores throughout: p99 was 88 and 172 ms with neither, 88 and 187 with the loops, and 276 and 650 with the earlier archivers. It would take archivers on machines of their own to settle this.
+
 ## Claims
 
 The state has only the peaks of the tree over seals, so it can compare a claim's hash only with the newest. A path to the peaks would go stale with each step, and an archive that is days behind must still be able to claim. What the hash must rule out is a head from before a recovery, so a claim also names its era. Beyond that it is its member's word.
