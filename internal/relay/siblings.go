@@ -95,12 +95,19 @@ func (ss *siblings) review() {
 	}
 	for _, c := range ss.listeners {
 		transport.Send(c, &wire.RelayReport{
-			Trip: int64(ss.period.trip), Stall: int64(ss.period.stall), Behind: ss.period.behind > 0 || ss.stream == nil || ss.stream.waited() > max(reportEvery, ss.period.trip),
+			Trip: int64(ss.period.trip), Stall: int64(ss.period.stall), Behind: ss.behind(),
 			Producers: uint32(len(sending)), Resting: now.Before(ss.restUntil),
 		})
 	}
 	ss.period = period{}
 	ss.handOver(sending)
+}
+
+// behind reports whether it should take no producers. Its bundles may be queueing on links that are
+// full, and those are shared by connection, so its member would lose by using fewer relays.
+func (ss *siblings) behind() bool {
+	s := ss.stream
+	return s == nil || ss.period.behind > 0 || max(ss.period.trip, s.waited()) > s.lag.least+max(s.lag.least, 2*lagMargin)
 }
 
 // learn dials the siblings that it does not hear. One that has stopped has hung up.

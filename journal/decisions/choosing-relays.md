@@ -44,4 +44,5 @@ A member's only relay is still left when it says that it is slow. Its producers 
 - **Stalls were first sampled by the meter's timers,** which are 50 ms apart. They missed a freeze of 20 ms in every 300, and their luck moved producers between equal relays. A timer now runs every 8 ms or every beat, and each result puts it off.
 - **Evening out went by a report that was a quarter of a second old,** so a step of load moved a producer to a sibling that only seemed idle. The difference must now last for six reports.
 - **The first p99s were worse after the move,** at 80 to 90, since a relay's beat grew with its producers. It now follows an even share of the member's.
+- **While all links were full, as a site came back, a member's producers piled up on one relay.** Links are shared by connection, so that member got less. A relay whose bundles take twice their least, and 100 ms more than it, now takes nobody. Its gain is within the noise: the worst second had 839 and 695 ms on two simulated seeds, against 694 to 950 in five runs without it, and 578 and 694 with no handing over at all. Three stricter rules gave 692 to 946.
 - **A producer's own rule used an answer of the brokers that was up to five seconds old,** and so left a sound relay as an overload deepened. It now asks again first.

@@ -242,6 +242,22 @@ func TestStallsThatAllRelaysShareMoveNoProducer(t *testing.T) {
 	}
 }
 
+// Full links are shared by connection, so a member that used fewer relays would get less.
+func TestNoRelayTakesASiblingsProducersWhileItsOwnBundlesQueue(t *testing.T) {
+	t.Parallel()
+	c, relays, senders := startTrio(t)
+	for range 15 {
+		for _, node := range c.Nodes {
+			node.Machine.Latency += 2 * time.Millisecond
+		}
+		load(c, 30*time.Millisecond, senders...)
+	}
+	relays[0].Machine.Latency += 40 * time.Millisecond
+	if load(c, 3*time.Second, senders...); moves(senders...) > 0 {
+		t.Errorf("there were %d moves", moves(senders...))
+	}
+}
+
 func TestNoRelayCanSendAProducerToAnotherMemberOrMoveAGuest(t *testing.T) {
 	t.Parallel()
 	c := start(t)
