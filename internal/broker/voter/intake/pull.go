@@ -30,6 +30,8 @@ const (
 	failureDelay = 20 * time.Millisecond
 	// retryRound is the pause after every peer has been tried.
 	retryRound = 50 * time.Millisecond
+	// A pull has met a queue if it takes queuedPull longer than distance explains.
+	queuedPull = 30 * time.Millisecond
 	// While even the quickest peer takes longer than slowPull, more pulls at once would only lengthen the queue.
 	slowPull, minPulls = 2 * credit.Silence, 2
 )
@@ -99,6 +101,15 @@ func (p *puller) quickest() time.Duration {
 func (p *puller) lag() time.Duration {
 	if least := p.quickest(); least > credit.Silence && p.cfg.Loop.Now().Sub(p.answered) < maxPatience {
 		return least
+	}
+	return 0
+}
+
+// reluctance returns how long to wait for a relay while pulls meet even a short queue. The backlog of
+// only f members can fill the links, and pulling its bundles too would take all the room that is spare.
+func (p *puller) reluctance() time.Duration {
+	if least := p.quickest(); least > p.cfg.LeastDelay()/4+queuedPull && p.cfg.Loop.Now().Sub(p.answered) < maxGrace {
+		return min(4*least, slowPull)
 	}
 	return 0
 }
@@ -321,5 +332,5 @@ func (rs *relays) lag() time.Duration {
 // reviewPatience takes the time of a pull for a sign too, which serves while few members send.
 func (in *Intake) reviewPatience() {
 	in.puller.queueing = in.relays.lag()
-	in.backlog.late.patience = min(2*max(in.puller.queueing, in.puller.lag()), maxPatience)
+	in.backlog.late.patience = min(max(2*in.puller.queueing, 2*in.puller.lag(), in.puller.reluctance()), maxPatience)
 }

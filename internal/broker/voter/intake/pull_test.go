@@ -41,6 +41,24 @@ func TestEachMemberHasItsOwnRoomForPullsOfUnorderedBundles(t *testing.T) {
 	}
 }
 
+func TestRelaysGetLongerWhileEveryPeersPullsMeetAQueue(t *testing.T) {
+	world, keys := simhost.New(1), identitytest.New(7, 1).Cheap()
+	trust := identity.NewTrust(keys.Cluster)
+	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
+	p := newPuller(&Config{Loop: process.Loop, Trust: trust, LeastDelay: func() time.Duration { return 80 * time.Millisecond }}, noStore, nil)
+	for _, h := range p.holders {
+		if p.reluctance() > 0 {
+			t.Fatal("slow peers put off pulls from a quick one")
+		}
+		h.delay.Mean = 60 * time.Millisecond
+		p.fitRoom(h.delay.Mean)
+	}
+	queued := p.reluctance()
+	if world.RunFor(time.Second); queued != 240*time.Millisecond || p.reluctance() > 0 {
+		t.Errorf("relays get %v, and %v a second later", queued, p.reluctance())
+	}
+}
+
 // draggers are stores to which all but the first two peers that are asked supply a bundle at once.
 type draggers struct {
 	payloads.Stores
