@@ -52,6 +52,31 @@ func TestProducersGoOnAfterALongCutOrPause(t *testing.T) {
 	}
 }
 
+func TestProducersThatWereCutOffWithTheirRelayStayThere(t *testing.T) {
+	t.Parallel()
+	c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
+	relay := c.Relay(3)
+	c.Relay(0)
+	s := open(t, c, 3, "")
+	load(c, 100*time.Millisecond, s)
+	for _, node := range c.Nodes {
+		c.Cut(node.Machine, relay.Machine) // so that it misses some results
+	}
+	load(c, 20*time.Millisecond, s)
+	c.Partition(s.machine, relay.Machine)
+	load(c, 5*time.Second, s)
+	c.Heal()
+	for _, node := range c.Nodes {
+		c.Cut(relay.Machine, node.Machine)
+	}
+	load(c, 900*time.Millisecond, s)
+	c.Heal()
+	if load(c, 2*time.Second, s); s.relay.Address != relay.Machine.Address {
+		t.Errorf("it has gone to %s", s.relay.Address)
+	}
+	s.expectAllOnceInOrder()
+}
+
 func TestAProducerGoesOnWhoseCertificateWasReplacedAndExpiredDuringACut(t *testing.T) {
 	t.Parallel()
 	c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)

@@ -66,6 +66,8 @@ func newRoute(p *Producer, relays *relays) *route {
 type line struct {
 	to   *wire.StreamInfo
 	conn transport.Conn // nil until it is up
+	// excused is set if its own member's relay hung up after an outage, as one must that has missed results. The backlog belongs there.
+	excused bool
 	// unproved is the configuration that lacked the keys for a result, when the relay had a later one.
 	unproved *identity.Cluster
 }
@@ -77,6 +79,7 @@ func (r *route) connect(to *wire.StreamInfo) *line {
 		switch l {
 		case r.line:
 			r.noteLeaving(connectionFailed, "error", err)
+			l.excused = l.conn != nil && !r.guest() && r.watch.recovering()
 			r.leave()
 		case r.scout.line:
 			r.reject()
@@ -204,7 +207,7 @@ func (l *line) close() {
 
 // leave gives up on the relay, and sends all that is in flight through another.
 func (r *route) leave() {
-	if l := r.line; l == nil || l.unproved == nil || l.unproved.Stage() == r.p.cfg.Client.Trust.Cluster().Stage() {
+	if l := r.line; l == nil || !l.excused && (l.unproved == nil || l.unproved.Stage() == r.p.cfg.Client.Trust.Cluster().Stage()) {
 		r.relays.blame(r.current)
 	}
 	r.hangUp()

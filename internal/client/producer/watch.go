@@ -6,6 +6,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 const (
@@ -46,6 +47,7 @@ type watch struct {
 
 	asked   time.Time
 	resumed time.Time // when they last answered after a stall
+	rejoins time.Time // by when a relay that was cut off with it should have a result, until one comes
 	cancel  func()    // nil unless the brokers owe an answer
 	// By their last answer, a result should take expected, and a relay that was silent
 	// when they were asked must have spoken by due. Both are zero for a new relay.
@@ -81,7 +83,7 @@ func (w *watch) answered(b *Batch) {
 	faded := w.worst.Seconds() * min(w.heard.Sub(w.began).Seconds()/worstFades.Seconds(), 1.0/64)
 	took := w.heard.Sub(b.sentAt)
 	w.longest, w.left = min(max(2*took, maxPatience), w.longest), 0
-	w.began, w.sending = w.heard, false
+	w.began, w.sending, w.rejoins = w.heard, false, time.Time{}
 	// One stall must not make the relay look slow after it.
 	w.typical.Add(min(took, w.heard.Sub(w.came), 2*w.typical.Mean+minPatience), 8)
 	w.worst = max(w.worst-time.Duration(faded*float64(time.Second)), min(w.unexplained(b.sentAt), maxGrace))
@@ -147,6 +149,9 @@ func (w *watch) slow() bool { return w.expected > 0 && w.lag.Mean > 4*w.expected
 // stalled reports whether the brokers are waiting for a block, or are out of reach.
 func (w *watch) stalled() bool { return w.cancel != nil && w.p.loop.Now().Sub(w.asked) > minPatience }
 
+// recovering reports whether they are stalled, or the relay has yet to get over an outage.
+func (w *watch) recovering() bool { return w.stalled() || w.p.loop.Now().Before(w.rejoins) }
+
 // judging reports whether the relay is being given its last chance to speak.
 func (w *watch) judging() bool { return w.heard.Before(w.asked) && w.p.loop.Now().Before(w.due) }
 
@@ -201,11 +206,17 @@ func (w *watch) ask() {
 		if w.stalled() {
 			w.resumed = w.p.loop.Now()
 		}
+		if now := w.p.loop.Now(); now.Sub(w.asked) > 2*maxGrace { // liars can put off the answer by only half that
+			w.rejoins = now.Add(transport.ConnectTimeout + maxGrace)
+		}
 		w.cancel = nil
 		if now := w.p.loop.Now(); attempt == w.route.attempt {
 			// The batch may have missed the block that brought the answer.
 			w.expected = now.Sub(w.asked) + min(news.Delay, maxPatience)
 			w.due = now.Add(min(max(2*w.expected, minGrace), maxGrace))
+			if !w.route.guest() && w.rejoins.After(w.due) {
+				w.due = w.rejoins
+			}
 		}
 		w.route.reconsider(news)
 		w.check()
