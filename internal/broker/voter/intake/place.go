@@ -167,7 +167,8 @@ func (rs *relays) evenOut(now time.Time) {
 			best, most = r, gain
 		}
 	})
-	if best != nil && now.Sub(rs.evened) >= moveEvery {
+	// After an outage, the first store to come back has nearly all streams.
+	if best != nil && (now.Sub(rs.evened) >= moveEvery || best.store.load > 2*to.load) {
 		rs.evened = now
 		rs.send(best, rs.stream(best), to, "that evens out the stores")
 	}

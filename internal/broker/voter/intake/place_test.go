@@ -345,3 +345,24 @@ func TestStreamsDoNotHerdOntoTheLastStoreThatWasNeverSlow(t *testing.T) {
 		t.Errorf("the stores have %v streams", counts)
 	}
 }
+
+func TestStreamsSoonLeaveTheFirstStoreThatCameBack(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, 1000, 1000, 1000, 1000)
+	for id := range wire.MemberID(8) {
+		l.Relay(id % 4)
+	}
+	for _, store := range l.Nodes[1].Stores[1:] {
+		store.Kill()
+	}
+	l.RunFor(3 * time.Second)
+	change := measure.Change{Action: measure.MovedStream, Reason: "that evens out the stores"}
+	before := l.Nodes[1].Loop.Measures().Snapshot().Changes[change]
+	for k := 1; k < 4; k++ {
+		l.RestartStore(1, k)
+	}
+	l.RunFor(2500 * time.Millisecond)
+	if moves := l.Nodes[1].Loop.Measures().Snapshot().Changes[change] - before; moves < 8 || moves > 9 {
+		t.Errorf("%d of 12 streams have been moved", moves)
+	}
+}
