@@ -55,6 +55,10 @@ With stores, the leader proposes after 8 ms, or the pace's gap if that is longer
 
 My first version cost quick clusters 2.4 ms. The schedule's alarm was not set again once it was set, so the time for overlapping hid the earlier one for an ordinary block. None of the layouts that I had timed was quick enough to show it.
 
+## At full size
+
+Three runs at 400,000/s had all three changes. They were on another cluster, where every role took a fifth to a third more processor time, so they prove no gain. Execution added 0.9 ms, and a fifth to two fifths of it still began after the decision. Heights took 9 to 12 ms at the leader, and blocks came every 8.5. A round trip to a quorum took 3 to 5 ms, and the pair of syncs 1.5 to 4. Events took 51 to 58 / 95 to 104 ms, of which 15 to 17 went on stores' syncs, late payloads and the third copy, against 5.6 before. The pace follows only voters' lateness, so it does not ease for stores that are short of processors.
+
 ## Idle brokers
 
 Relays now send their empty bundles at common instants, a beat syncs no decision that votes are about to, and two notes a block wake no thread. Beside 300 workers, an idle broker's switches fell from 1,560–1,640 a second to 1,480–1,500. Its time did not: 12.2, 10.5 and 9.8% of a core before, and 11.6, 10.2 and 10.5 after. **The goal of 5% is still missed.** Socket calls and the scheduler are about half, mostly for 730 statuses and heartbeats a second, whose periods set how soon a failure is noticed.
