@@ -14,6 +14,8 @@ import (
 const (
 	// moveEvery spaces the moves that only even out bytes, and bounds how long one takes.
 	moveEvery = time.Second
+	// A new connection is slow for several round trips. So across sites, loads must be uneven for tripsPerMove before a move.
+	tripsPerMove = 50
 	// strayAfter leaves a relay time to try a move twice.
 	strayAfter = 5 * moveEvery / 2
 	// A stream counts for idleLoad bytes a second beyond what it sends, so that relays are spread
@@ -147,7 +149,7 @@ func (rs *relays) tendPlaces() {
 	rs.evenOut(rs.cfg.Loop.Now())
 }
 
-// evenOut makes the one move that most lowers the greater load of two stores, if it has been worthwhile for moveEvery.
+// evenOut makes the one move that most lowers the greater load of two stores, if it has been worthwhile for long enough.
 func (rs *relays) evenOut(now time.Time) {
 	fit := rs.stores.in(wire.StoreCondition_SERVING)
 	if len(fit) == 0 {
@@ -163,7 +165,7 @@ func (rs *relays) evenOut(now time.Time) {
 			(!rs.stores.resting(to) || rs.overloaded(r.store))
 		if gain := min(s.load(), excess-s.load()); !worthwhile || s.placed.useful.IsZero() {
 			s.placed.useful = now
-		} else if gain > most && now.Sub(s.placed.useful) >= moveEvery {
+		} else if gain > most && now.Sub(s.placed.useful) >= max(moveEvery, tripsPerMove*rs.cfg.LeastDelay()) {
 			best, most = r, gain
 		}
 	})

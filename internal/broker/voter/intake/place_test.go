@@ -27,7 +27,11 @@ type loaded struct {
 }
 
 func startLoaded(t *testing.T, stores int, sizes ...int) *loaded {
-	l := &loaded{Cluster: brokertest.StartCounted(t, identitytest.New(4, 1, identitytest.Stores(stores)), 1), sizes: sizes}
+	return loadOn(t, brokertest.StartCounted(t, identitytest.New(4, 1, identitytest.Stores(stores)), 1), sizes...)
+}
+
+func loadOn(t *testing.T, c *brokertest.Cluster, sizes ...int) *loaded {
+	l := &loaded{Cluster: c, sizes: sizes}
 	for id := range wire.MemberID(4) {
 		l.relays = append(l.relays, l.Relay(id))
 		core, _ := l.Client(id, identity.Producer)
@@ -103,6 +107,24 @@ func TestStreamsMoveToEvenOutBytesAndThenStay(t *testing.T) {
 	}
 	if l.RunFor(2 * time.Second); !slices.EqualFunc(after, l.streams(0), slices.Equal) {
 		t.Errorf("streams moved on from %v", after)
+	}
+}
+
+func TestAcrossSitesStreamsMoveOnlyForALoadThatLasts(t *testing.T) {
+	t.Parallel()
+	l := loadOn(t, brokertest.StartCounted(t, identitytest.New(4, 1, identitytest.Stores(2)), 1, func(c *brokertest.Cluster) {
+		c.Latency.Min, c.Latency.Max = 24*time.Millisecond, 25*time.Millisecond
+	}), 1000, 1000, 1000, 1000)
+	l.RunFor(2 * time.Second)
+	before := l.streams(0)
+	for _, member := range before[0] {
+		l.sizes[member] = 60 << 10
+	}
+	if l.RunFor(4 * time.Second); !slices.Equal(l.streams(0)[0], before[0]) {
+		t.Error("a stream has moved already")
+	}
+	if l.RunFor(3 * time.Second); slices.Equal(l.streams(0)[0], before[0]) {
+		t.Error("no stream has moved")
 	}
 }
 
