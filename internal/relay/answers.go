@@ -34,6 +34,8 @@ type gathered struct {
 	// The last one is that of this batch of this bundle.
 	bundle *provenBundle
 	index  int
+	// awaited says that it is a Kafka producer's, which can send no more until it has a result.
+	awaited bool
 }
 
 func (g *gathered) leadsTo(leaf []byte) bool {
@@ -48,7 +50,8 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 	if len(g.leaves) > 0 && !g.leadsTo(leaf) {
 		r.tell(p)
 	}
-	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index}
+	awaited := s.batch.Trailer != nil && len(s.batch.Trailer.Runs) > 0
+	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index, awaited}
 	p.unansweredBytes -= len(s.batch.Bytes)
 	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > p.member.grant/2 {
 		r.tell(p)
@@ -60,7 +63,7 @@ func (r *Relay) tellDue() {
 	due := r.loop.Now().Add(-r.paces.Answers)
 	for _, m := range r.members.All() {
 		for _, p := range m.producers {
-			if len(p.gathered.leaves) > 0 && !p.told.After(due) {
+			if p.gathered.awaited || len(p.gathered.leaves) > 0 && !p.told.After(due) {
 				r.tell(p)
 			}
 		}

@@ -93,3 +93,23 @@ func TestTheRestOfALargeRequestDoesNotWaitForThePace(t *testing.T) {
 		t.Errorf("the last of %d batches waited %v", r.Figures().Batches-before, waited)
 	}
 }
+
+func TestARunsResultDoesNotWaitForLaterOnes(t *testing.T) {
+	proofs := func(send func(*sender, int)) (n int) {
+		c, s := crowded(t, func(m *wire.ToProducer) {
+			if m.Result != nil {
+				n++
+			}
+		})
+		for i := range 100 {
+			send(s, i)
+			c.RunFor(5 * time.Millisecond)
+		}
+		return n
+	}
+	plain := proofs(func(s *sender, _ int) { s.send(nil) })
+	numbered := proofs(func(s *sender, i int) { s.addRun(batch.WriterID(i+1), 0, s.event(1)[0]) })
+	if 2*numbered < 3*plain {
+		t.Errorf("runs got their results in %d messages, and plain batches in %d", numbered, plain)
+	}
+}
