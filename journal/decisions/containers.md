@@ -41,3 +41,15 @@ No container engine runs on the test machine. A script takes each pod from a rea
 It took 97 s, or 152 on a crowded machine, and a minute of processor time. About 55 s are an idle wait for the checkpoint that archives need. Idle voters and stores held 511 to 538 MiB, the relay 167, and the gateway and archivers about 40. It builds only the machine's own image. The tests of the whole release took 646 s in a crowded run of CI, so waiting for that would have made this the last step.
 
 It installs four members under the `restricted` standard for pods, sends payments through a gateway to both kinds of archive, evicts pods, and restores volumes. No kubelet, registry, storage driver, load balancer or Velero was run, so the seccomp profile too is only known to be valid. XFS and Helm 3 were not tried.
+
+## A second opinion
+
+A model that did not write the chart took the manual's steps. Moved pods and restored copies behaved as promised. It found these gaps, of which the test now covers the first four:
+
+- A gateway could have no SASL users, since nothing mounted their files. `usersSecret` does, beside the chart's own cluster file.
+- An archiver's `--backup` to S3 had no folder to write in.
+- The manual's example put services behind load balancers that hide callers' addresses.
+- The manual's restore to a new claim had never been run. It works.
+- The manual never said to put the stores on the member's card.
+
+The first fix for the backup gave every pod a writable home. That was wrong, for the reason in the last row above, so only the archiver gets a folder, and only as its cache. An archiver still has no probes, since it listens on no port.

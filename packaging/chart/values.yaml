@@ -27,8 +27,10 @@ stores: {}    # a: {address: "store-a.bank-0.example:7400"}
 relays: {}    # a: {address: "relay-a.bank-0.example:7400", secret: relay-a}
 gateways: {}  # a: {address: "kafka.bank-0.example:9092", secret: gateway, tlsSecret: kafka-tls}
 archivers: {} # a: {to: "s3://bank-0/log", secret: archiver}, or {secret: archiver, volumes: {archive: {size: 1Ti}}}
-# A gateway's tlsSecret has tls.crt, tls.key and clients-ca.crt. Behind a load balancer, its service needs
-# externalTrafficPolicy: Local. Each relay needs its own certificate. An archiver has no probes, so watch the alerts.
+# A gateway's tlsSecret has tls.crt, tls.key and clients-ca.crt. With usersSecret, clients sign in by SASL instead.
+# That has users.toml, and the three files that `tallylog cert issue` wrote for each user.
+# Each relay needs its own certificate. An archiver has no probes, so watch the alerts.
+# Its --backup passes through an emptyDir on the way to S3, so give it volumes.cache if a node has too little room.
 
 # A secret with s3.toml and, for HTTPS, the service's CA as ca.crt. Archivers get it, as do the voter and stores if
 # the voter's settings name an archive.
@@ -45,6 +47,7 @@ maxUnavailable: {voter: 0, store: 1, relay: 1, gateway: 1, archiver: 1}
 defaults:
   all:
     # More lines for the server's TOML file, such as cache_bytes: 1GiB, and more flags for its command.
+    # With audit_log: /dev/stdout, the audit log joins the pod's, which the node rotates.
     settings: {}
     flags: []
     # Annotations and more fields for the specs of its pod and service, such as nodeSelector or type: LoadBalancer.

@@ -20,7 +20,7 @@
 - {{ print "--advertise=" $s.address | quote }}
 - --tls-cert=/tls/tls.crt
 - --tls-key=/tls/tls.key
-- --tls-client-ca=/tls/clients-ca.crt
+- {{ empty $s.usersSecret | ternary "--tls-client-ca=/tls/clients-ca.crt" "--users=/users/users.toml" }}
 {{- else if eq $s.role "archiver" }}
 {{- if not (or $s.to ($s.volumes).archive) }}{{ fail (printf "%s needs the value to, or volumes.archive" $s.name) }}{{ end }}
 - archive
@@ -38,6 +38,9 @@
 {{- define "tallylog.podSpec" -}}
 {{- $s := .server }}
 {{- $secrets := dict "identity" $s.secret "tls" $s.tlsSecret "s3" (include "tallylog.s3Secret" .) }}
+{{- $scratch := dict }}
+{{- if eq $s.task "found" }}{{ $_ := set $scratch "founding" true }}{{ end }}
+{{- if and $s.to (not ($s.volumes).cache) }}{{ $_ := set $scratch "cache" true }}{{ end }}
 automountServiceAccountToken: false
 enableServiceLinks: false
 restartPolicy: {{ empty $s.task | ternary "Always" "Never" }}
@@ -67,6 +70,7 @@ containers:
     image: {{ print (required "give the value image.repository" .Values.image.repository) ":" (.Values.image.tag | default .Chart.AppVersion) | quote }}
     args: {{ concat (include "tallylog.arguments" . | fromYamlArray) $s.flags | toJson }}
     env:
+      - {name: XDG_CACHE_HOME, value: /cache}
       - name: GOMEMLIMIT
         valueFrom:
           resourceFieldRef: {resource: limits.memory, divisor: "1"}
@@ -97,11 +101,13 @@ containers:
       {{- range $name, $secret := $secrets }}{{ if $secret }}
       - {name: {{ $name }}, mountPath: /{{ $name }}, readOnly: true}
       {{- end }}{{ end }}
-      {{- range $name, $_ := $s.volumes }}
-      - {name: {{ $name }}, mountPath: /{{ $name }}}
+      {{- range keys $scratch ($s.volumes | default dict) | sortAlpha }}
+      - {name: {{ . }}, mountPath: /{{ . }}}
+      {{- end }}
+      {{- if $s.usersSecret }}
+      - {name: users, mountPath: /users, readOnly: true}
       {{- end }}
       {{- if eq $s.task "found" }}
-      - {name: founding, mountPath: /founding}
       - {name: settings, mountPath: /founding/broker.toml, subPath: settings.toml, readOnly: true}
       {{- end }}
 volumes:
@@ -115,8 +121,16 @@ volumes:
   - name: {{ $name }}
     persistentVolumeClaim: {claimName: {{ $volume.existingClaim | default (print $s.name "-" $name) | quote }}}
   {{- end }}
-  {{- if eq $s.task "found" }}
-  - {name: founding, emptyDir: {}}
+  {{- range $name, $_ := $scratch }}
+  - {name: {{ $name }}, emptyDir: {}}
+  {{- end }}
+  {{- with $s.usersSecret }}
+  - name: users
+    projected:
+      defaultMode: 288
+      sources:
+        - secret: {name: {{ quote . }}}
+        - configMap: {name: {{ $s.name }}, items: [{key: cluster.toml, path: cluster.toml}]}
   {{- end }}
 {{- end }}
 

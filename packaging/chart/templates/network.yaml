@@ -13,6 +13,8 @@ spec:
   publishNotReadyAddresses: true
   ports:
     - {name: server, port: {{ $s.address | splitList ":" | last }}, targetPort: server}
+  {{- /* Servers tell callers apart by their addresses, which other nodes would hide. */}}
+  {{- if has $s.service.type (list "LoadBalancer" "NodePort") }}{{ $_ := merge $s.service (dict "externalTrafficPolicy" "Local") }}{{ end }}
   {{- with $s.service }}{{ toYaml . | nindent 2 }}{{ end }}
 {{- end }}
 {{- end }}

@@ -59,7 +59,7 @@ find_pod() {
 
 # unpack KIND NAME FOLDER MODE lays out a config map or secret, behind links as a kubelet does.
 unpack() {
-  mkdir "$3/..data"
+  mkdir -p "$3/..data"
   kubectl get "$1" "$2" -o json | jq -r '.kind as $kind | .data | to_entries[] | "\(.key) \(.value | if $kind == "Secret" then . else @base64 end)"' |
     while read -r file text; do
       base64 -d <<< "$text" | install -m "$(printf %o "$4")" /dev/stdin "$3/..data/$file"
@@ -77,6 +77,9 @@ contain() {
     mkdir "$pod/$name"
     case $kind in
       configMap | secret) unpack "$kind" "$source" "$pod/$name" "$mode" ;;
+      projected)
+        spec "$1" '.spec.volumes[].projected.sources[]? | to_entries[] | "\(.key) \(.value.name)"' |
+          while read -r kind source; do unpack "$kind" "$source" "$pod/$name" "$mode"; done ;;
       persistentVolumeClaim)
         [ -e "disks/$source" ] || mkfs.ext4 -q "disks/$source" 2G
         mount -o loop "disks/$source" "$pod/$name" ;;&
@@ -84,7 +87,7 @@ contain() {
       persistentVolumeClaim | emptyDir) chmod -R g+rwX "$pod/$name" ;;
     esac
     chgrp -R "$group" "$pod/$name"
-  done < <(spec "$1" '.spec.volumes[] | [.name, (del(.name) | to_entries[0] | .key, (.value | .name // .secretName // .claimName, .defaultMode))] | @tsv')
+  done < <(spec "$1" '.spec.volumes[] | [.name, (del(.name) | to_entries[0] | .key, (.value | .name // .secretName // .claimName // "-", .defaultMode))] | @tsv')
   while read -r source path options; do
     if [ -d "$pod/$source" ]; then mkdir "$root$path"; else touch "$root$path"; fi
     mount --bind -o "$options" "$pod/$source" "$root$path"

@@ -31,7 +31,7 @@ umoci --log error raw unpack --image image:native rootfs
 [ "$(find rootfs ! -type d)" = rootfs/usr/bin/tallylog ] || fail "$(find rootfs)"
 
 start_kubernetes
-members=(bank-{0..3}) voters=(bank-{0..3}-voter) others=(bank-0-{store-a,store-b,relay-a,gateway-a}) archivers=(bank-0-archiver-{disk,s3})
+members=(bank-{0..3}) voters=(bank-{0..3}-voter) others=(bank-0-{store-a,store-b,relay-a,gateway-a,gateway-b}) archivers=(bank-0-archiver-{disk,s3})
 for server in "${voters[@]}" "${others[@]}" "${archivers[@]}"; do connect "$server"; done
 
 cat > terms.toml <<'END'
@@ -52,11 +52,14 @@ END
   tallylog cert issue ops --dir bank-1 --roles producer,reader
   tallylog cert issue relay --dir bank-0 --roles relay --advertise bank-0-relay-a.test:7400
   tallylog cert issue gateway --dir bank-0 --roles producer,worker,reader
-  tallylog cert issue archiver --dir bank-0 --roles archiver
+  tallylog cert issue archiver --dir bank-0 --roles archiver,reader
   for name in relay gateway archiver; do kubectl create secret tls $name --cert bank-0/$name.crt --key bank-0/$name.key; done
+  tallylog cert issue outbox --dir bank-0 --roles producer
+  echo 'outbox = { password = "0123456789abcdef", profile = "outbox.toml" }' > users.toml
+  kubectl create secret generic kafka-users --from-file={users.toml,bank-0/outbox.{toml,crt,key}}
 
   # One certificate serves the gateway, its client and S3, and is its own CA.
-  openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=DNS:bank-0-gateway-a.test,IP:192.0.2.1 -keyout tls.key -out tls.crt
+  openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=DNS:bank-0-gateway-a.test,DNS:bank-0-gateway-b.test,IP:192.0.2.1 -keyout tls.key -out tls.crt
   kubectl create secret generic kafka-tls --from-file tls.crt --from-file tls.key --from-file clients-ca.crt=tls.crt
   printf '%s = "%s"\n' endpoint https://192.0.2.1:8333 region us-east-1 access_key test secret_key test | install -m 600 /dev/stdin s3.toml
   kubectl create secret generic s3 --from-file s3.toml --from-file ca.crt=tls.crt
@@ -72,14 +75,14 @@ deploy() {
     --set "member=$1,voter.address=$1-voter.test:7400,voter.secret=$1,image.repository=tallylog" "${@:2}" > /dev/null
 }
 owner_is() { [ "$(kubectl get pods -l "tallylog/server=$1" -o 'jsonpath={..ownerReferences[0].kind}')" = "$2" ]; }
-# task MEMBER TASK
+# task MEMBER TASK FLAG...
 task() {
   local status=0
-  deploy "$1" --set "voter.task=$2"
+  deploy "$1" --set "voter.task=$2" "${@:3}"
   await owner_is "$1-voter" Job
   start "$1-voter"
   finish "$1-voter" || { status=$?; cat "logs/$1-voter"; }
-  deploy "$1"
+  deploy "$1" "${@:3}"
   await owner_is "$1-voter" StatefulSet
   return $status
 }
@@ -106,11 +109,15 @@ refused 'Read-only file system' touch "/proc/${running[bank-0-voter]}/root/file"
 heading 'Payments pass through the gateway to readers and both archives'
 seq 100 | timeout 180 kcat -P -b bank-0-gateway-a.test:7400 -t payments -X enable.idempotence=true -X security.protocol=ssl \
   -X ssl.ca.location=tls.crt -X ssl.certificate.location=tls.crt -X ssl.key.location=tls.key
-paid=100
+echo 101 | timeout 180 kcat -P -b bank-0-gateway-b.test:7400 -t payments -X enable.idempotence=true -X security.protocol=sasl_ssl \
+  -X ssl.ca.location=tls.crt -X sasl.mechanism=PLAIN -X sasl.username=outbox -X sasl.password=0123456789abcdef
+paid=101
 all_are_in() { tallylog consume payments "$@" | sort -n | cmp - <(seq $paid); }
 await all_are_in --until-end
 await all_are_in --cluster bank-0/cluster.toml --archive "/proc/${running[bank-0-archiver-disk]}/root/archive/tallylog"
 SSL_CERT_FILE=tls.crt await all_are_in --cluster bank-0/cluster.toml --archive s3://bank-0/log --s3 s3.toml
+await test -d buckets/bank-0/log/_backup
+[ "$(kubectl get service bank-0-relay-a -o 'jsonpath={.spec.externalTrafficPolicy}')" = Local ]
 
 heading 'A drain takes one store, and neither the other nor the voter'
 evict() {
@@ -178,11 +185,22 @@ marked 'is missing'
 
 heading 'A task marks a snapshot of both volumes, and none founds a voter twice'
 restore_blocks data state
-is_marked() { unshare --mount sh -ec "mount --mkdir -o loop,ro disks/$voter-data old; tallylog inspect old/tallylog --json" | tee logs/inspect | jq .must_rejoin; }
+is_marked() { unshare --mount sh -ec "mount --mkdir -o loop,ro disks/${1:-$voter-data} old; tallylog inspect old/tallylog --json" | tee logs/inspect | jq .must_rejoin; }
 [ "$(is_marked)" = false ]
 task bank-3 mark-restored
 [ "$(is_marked)" = true ]
 refused 'needs an empty one' task bank-3 found
+start $voter
+ready $voter
+pay
+await all_are_in --until-end
+
+heading 'A voter is restored to a new claim'
+cp snapshot-data disks/restored
+kubectl delete statefulset $voter > /dev/null
+stop $voter
+task bank-3 mark-restored --set voter.volumes.data.existingClaim=restored
+[ "$(is_marked restored)" = true ]
 start $voter
 ready $voter
 pay
