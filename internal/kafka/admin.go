@@ -15,14 +15,38 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
+
+// mayDescribe is the operations that everyone is authorized for. They are always given, since kafka-python fails if they are not.
+const mayDescribe int32 = 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDescribeConfigs
+
+// operations returns what the profile may do with a topic or a group.
+func (c call) operations(kind identity.Kind, name string) int32 {
+	own, allowed := blocking.Of(c.catalog.client), mayDescribe
+	cluster, peer, member := own.Cluster(), own.Core.Credential.Peer, own.Core.Credential.Member
+	add := func(operation kmsg.ACLOperation, roles identity.Roles, memberMay bool) {
+		if memberMay && peer.Roles.Has(roles) && peer.Denial(kind, name) == nil {
+			allowed |= 1 << operation
+		}
+	}
+	if id := wire.TopicID(cluster.TopicNamed(name).GetId()); kind == identity.KindTopic {
+		add(kmsg.ACLOperationRead, identity.Reader|identity.Worker, cluster.MayRead(member, id))
+		add(kmsg.ACLOperationWrite, identity.Producer, cluster.MayWrite(member, id))
+	} else {
+		add(kmsg.ACLOperationRead, identity.Worker, cluster.MayWork(member, name))
+	}
+	return allowed
+}
 
 func (c call) describeCluster(ctx context.Context, _ *kmsg.DescribeClusterRequest, r *kmsg.DescribeClusterResponse) error {
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
 		return err
 	}
-	r.ClusterID, r.ControllerID = info.Name, nodeID
+	r.ClusterID, r.ControllerID, r.ClusterAuthorizedOperations = info.Name, nodeID, mayDescribe
 	r.Brokers = []kmsg.DescribeClusterResponseBroker{{NodeID: nodeID, Host: c.self.host, Port: c.self.port}}
 	return nil
 }
@@ -84,6 +108,12 @@ func (call) describeACLs(_ context.Context, _ *kmsg.DescribeACLsRequest, r *kmsg
 	return nil
 }
 
+// describeQuotas gives an empty list, since Java's client fails at a null one.
+func (call) describeQuotas(_ context.Context, _ *kmsg.DescribeClientQuotasRequest, r *kmsg.DescribeClientQuotasResponse) error {
+	r.Entries = []kmsg.DescribeClientQuotasResponseEntry{}
+	return nil
+}
+
 // listNone answers for the things that a gateway never has.
 func (call) listNone(context.Context, kmsg.Request, kmsg.Response) error { return nil }
 
@@ -133,7 +163,10 @@ func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest,
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(q.Groups))) {
 		a := kmsg.NewDescribeGroupsResponseGroup()
 		t, group, err := c.describeGroup(ctx, info, name)
-		a.Group, a.ErrorCode, a.State = name, c.code(ofGroups, err), "Dead"
+		a.Group, a.ErrorCode, a.State, a.AuthorizedOperations = name, c.code(ofGroups, err), "Dead", mayDescribe
+		if g, err := info.group(name); err == nil {
+			a.AuthorizedOperations = c.operations(identity.KindGroup, g.Name)
+		}
 		if err == nil {
 			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(t, group)
 		}

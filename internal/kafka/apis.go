@@ -50,7 +50,7 @@ var apis = map[kmsg.Key]api{
 	kmsg.DescribeLogDirs:        offer(3, call.describeLogDirs),
 	kmsg.DescribeACLs:           offer(3, call.describeACLs),
 
-	kmsg.DescribeClientQuotas:       offer(1, call.listNone),
+	kmsg.DescribeClientQuotas:       offer(1, call.describeQuotas),
 	kmsg.ListPartitionReassignments: offer(0, call.listNone),
 }
 

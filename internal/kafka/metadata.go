@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // nodeID is the gateway's, as the only broker.
@@ -20,7 +21,7 @@ var errTransactions = fmt.Errorf("this Tallylog gateway has no transactions, so 
 
 func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.MetadataResponse) error {
 	r.Brokers = []kmsg.MetadataResponseBroker{{NodeID: nodeID, Host: c.self.host, Port: c.self.port}}
-	r.ControllerID = nodeID
+	r.ControllerID, r.AuthorizedOperations = nodeID, mayDescribe
 	all := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
@@ -33,7 +34,7 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	r.ClusterID = &info.Name
 	if all {
 		for _, t := range info.Topics {
-			r.Topics = append(r.Topics, info.topics[t.Name].metadata(c.Partitions))
+			r.Topics = append(r.Topics, c.metadataOf(info.topics[t.Name]))
 		}
 	}
 	listed := map[*topic]bool{}
@@ -46,7 +47,7 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 			r.Topics = append(r.Topics, unknownTopic(asked))
 		case !listed[t]:
 			listed[t] = true
-			r.Topics = append(r.Topics, t.metadata(c.Partitions))
+			r.Topics = append(r.Topics, c.metadataOf(t))
 		}
 	}
 	return nil
@@ -65,19 +66,18 @@ func (v *view) find(asked kmsg.MetadataRequestTopic) *topic {
 }
 
 func unknownTopic(asked kmsg.MetadataRequestTopic) kmsg.MetadataResponseTopic {
-	m := kmsg.NewMetadataResponseTopic()
-	m.Topic, m.TopicID, m.ErrorCode = asked.Topic, asked.TopicID, kerr.UnknownTopicOrPartition.Code
+	m := kmsg.MetadataResponseTopic{Topic: asked.Topic, TopicID: asked.TopicID, ErrorCode: kerr.UnknownTopicOrPartition.Code}
 	if asked.Topic == nil {
 		m.ErrorCode = kerr.UnknownTopicID.Code
 	}
 	return m
 }
 
-func (t *topic) metadata(partitions map[string]int) kmsg.MetadataResponseTopic {
+func (c call) metadataOf(t *topic) kmsg.MetadataResponseTopic {
 	m := kmsg.NewMetadataResponseTopic()
-	m.Topic, m.TopicID = &t.name, t.id
+	m.Topic, m.TopicID, m.AuthorizedOperations = &t.name, t.id, c.operations(identity.KindTopic, t.name)
 	replicas := []int32{nodeID}
-	for lane := range t.shown(partitions[t.name]) {
+	for lane := range t.shown(c.Partitions[t.name]) {
 		// With no leader epoch, clients never look for a truncated log.
 		m.Partitions = append(m.Partitions, kmsg.MetadataResponseTopicPartition{Partition: lane, Leader: nodeID, LeaderEpoch: -1, Replicas: replicas, ISR: replicas})
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	protocol "github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -46,7 +47,8 @@ func TestToolsListTopicsGroupsAndLag(t *testing.T) {
 
 func TestConsolesGetAnAnswerAboutTheBroker(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		admin, ctx := kadm.NewClient(newRig(t, tallytest.Config{}).franz()), t.Context()
+		r := newRig(t, tallytest.Config{})
+		admin, ctx := kadm.NewClient(r.franz()), t.Context()
 		if configs := must(admin.DescribeBrokerConfigs(ctx, 0))(t)[0].Configs; len(configs) != 4 || configs[1].Key != "delete.topic.enable" || *configs[1].Value != "false" {
 			t.Errorf("the settings are %v", configs)
 		}
@@ -60,6 +62,25 @@ func TestConsolesGetAnAnswerAboutTheBroker(t *testing.T) {
 		moves := must(admin.ListPartitionReassignments(ctx, kadm.TopicsSet{topic: {0: {}}}))(t)
 		if quotas := must(admin.DescribeClientQuotas(ctx, false, nil))(t); len(moves)+len(quotas) > 0 {
 			t.Errorf("it lists %v and %v", moves, quotas)
+		}
+		if ask[*kmsg.DescribeClientQuotasResponse](r.dial("c"), &kmsg.DescribeClientQuotasRequest{}).Entries == nil {
+			t.Error("the list of quotas is null")
+		}
+	})
+}
+
+func TestAdminClientsAreToldTheProfilesRights(t *testing.T) {
+	const read, write, describe, describeConfigs = 1 << 3, 1 << 4, 1 << 8, 1 << 10
+	madeup.Test(t, func(t *testing.T) {
+		producer := newRig(t, tallytest.Config{Lanes: 1}, func(r *rig) { r.roles = identity.Producer })
+		for r, want := range map[*rig]int32{producer: write, producer.beside(func(r *rig) { r.roles = identity.Worker }): read} {
+			w := r.dial("c")
+			m := ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 8, IncludeClusterAuthorizedOperations: true, IncludeTopicAuthorizedOperations: true})
+			g := ask[*kmsg.DescribeGroupsResponse](w, &kmsg.DescribeGroupsRequest{Version: 3, Groups: []string{group}, IncludeAuthorizedOperations: true})
+			got := [...]int32{m.AuthorizedOperations, m.Topics[0].AuthorizedOperations, g.Groups[0].AuthorizedOperations}
+			if all := int32(describe | describeConfigs); got != [...]int32{all, all | want, all | want&read} {
+				t.Errorf("a %v is told %b", r.roles, got)
+			}
 		}
 	})
 }
