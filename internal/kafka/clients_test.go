@@ -24,6 +24,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -364,7 +365,7 @@ func kafkaJSStoresOnce(t *testing.T, args ...string) {
 func TestKcatReadsUnderAnUnknownGroup(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1}, makingGroups)
 	r.fill(0, tallylog.Event{Value: []byte("a")})
-	reader := r.beside(func(r *rig) { r.roles = identity.Reader })
+	reader := r.beside(func(r *rig) { r.roles, r.config.UnknownGroups = identity.Reader, kafka.OnlyAssign })
 	assigned := must(exec.CommandContext(t.Context(), "/usr/bin/python3", "-c", `import sys, confluent_kafka as k
 c = k.Consumer({"bootstrap.servers": sys.argv[1], "group.id": "any", "auto.offset.reset": "earliest"})
 c.assign([k.TopicPartition(sys.argv[2], 0)])

@@ -17,9 +17,11 @@ import (
 // UnknownGroups says what comes of a group.id that names no group.
 type UnknownGroups int
 
-// Unless it is refused, a subscriber makes it one of the member's own groups, which starts at one of two places.
+// OnlyAssign serves just the readers that choose their own partitions. With the last
+// two, a subscriber also makes it one of the member's own groups, which starts there.
 const (
 	Refuse UnknownGroups = iota
+	OnlyAssign
 	FromOldest
 	FromEnd
 )
@@ -28,6 +30,8 @@ const (
 func (c call) makeGroup(id string, topics []string) (group, error) {
 	if _, deleted := c.catalog.voted.Load(id); deleted {
 		return group{}, fmt.Errorf("the members deleted group %s, and a new one would repeat its events: %w", id, kerr.InvalidGroupID)
+	} else if c.UnknownGroups == OnlyAssign {
+		return group{}, fmt.Errorf("there is no group %.140q: make it with 'tallylog group create', or see the gateway's --unknown-groups: %w", id, kerr.InvalidGroupID)
 	} else if len(topics) != 1 {
 		return group{}, fmt.Errorf("a group has just one topic: %w", kerr.InconsistentGroupProtocol)
 	} else if err := c.mayRead(topics[0]); err != nil {

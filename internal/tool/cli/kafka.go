@@ -35,8 +35,8 @@ acts under its user's profile. It prints a line that starts with "ready".`,
 		Args: arguments(0),
 		RunE: a.run(func(ctx context.Context, _ []string) error {
 			var ok bool
-			if config.UnknownGroups, ok = map[string]kafka.UnknownGroups{"oldest": kafka.FromOldest, "end": kafka.FromEnd, "refuse": kafka.Refuse}[unknownGroups]; !ok {
-				return badInputf("--unknown-groups must be oldest, end or refuse, not %q", unknownGroups)
+			if config.UnknownGroups, ok = map[string]kafka.UnknownGroups{"assign": kafka.OnlyAssign, "oldest": kafka.FromOldest, "end": kafka.FromEnd, "refuse": kafka.Refuse}[unknownGroups]; !ok {
+				return badInputf("--unknown-groups must be assign, oldest, end or refuse, not %q", unknownGroups)
 			} else if files != (kafka.TLSFiles{}) && (files.Certificate == "" || files.Key == "" || files.ClientCA+users == "") {
 				return badInputf("TLS takes --tls-cert and --tls-key, with --tls-client-ca or --users or both")
 			}
@@ -67,7 +67,10 @@ acts under its user's profile. It prints a line that starts with "ready".`,
 	flags := cmd.Flags()
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
 	flags.StringVar(&config.AfterRecovery, "after-recovery", "", "the `ID` of the last recovery whose losses the Kafka programs have been checked for, as the gateway logs it")
-	flags.StringVar(&unknownGroups, "unknown-groups", "oldest", "`WHERE` the group starts that a profile with the role admin makes for an unknown group.id: oldest or end, or refuse such an id")
+	// Making groups lets a program subscribe under a new id at once. It is off, since a mistyped id would have every kept
+	// payment settled again. Turn it on where no program acts on what it reads. See journal/decisions/kafka-users-and-groups.md.
+	flags.StringVar(&unknownGroups, "unknown-groups", "assign", "`WHAT` an unknown group.id gets: assign (it may read partitions of its choice), refuse, "+
+		"or a group that starts at oldest or end, if the profile has the role admin")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
 	// has no order. Turn it on only if that order does not matter. No journal entry covers it.
