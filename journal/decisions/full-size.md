@@ -24,6 +24,8 @@ The sixth has 379, with fewer producers' machines. It asks the first two questio
 
 The seventh has 88, with clients on 17 machines of 8 cores. `worst-day.toml` holds on one machine at 5,000 events/s, and this asks whether `everything.toml` keeps every promise at the full load, across four sites, with a real partition and loss of power. It also asks what tail these machines give to a bare probe, which only copies and syncs.
 
+The eighth has 260 again. It asks what the choice of relays, early execution, producers that leave the voters, turns at homes and disks, and fair shares of a backlog each gain in the case that it was made for. None of those cases fits on one machine.
+
 Unless said, each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
 
 ## The first cluster: the pace was the latency
