@@ -26,6 +26,8 @@ The seventh has 88, with clients on 17 machines of 8 cores. `worst-day.toml` hol
 
 The eighth has 260 again. It asks what the choice of relays, early execution, producers that leave the voters, turns at homes and disks, and fair shares of a backlog each gain in the case that it was made for. None of those cases fits on one machine.
 
+The ninth is the seventh with stores of 6 cores. It asks whether the worst day now holds, and whether BBR's pacing adds to the tail on one site, as it does across four.
+
 Unless said, each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
 
 ## The first cluster: the pace was the latency
@@ -167,6 +169,25 @@ The leader's host lost 3.6 of its 8 cores, and it never resigned. It made 57 blo
 The probe sent the same load from 18 relays to seven stores each, and waited for the fifth sync. Its medians were 5 to 9 ms. Its p99 was 8 to 21 at sixteen relays, and 52 and 83 at the others. So on such machines the first of the product's steps can pass the whole goal, unless bad machines are avoided.
 
 On the worst day, three honest brokers fell behind within 32 s, and skipped to checkpoints again and again. Almost nothing was committed from then on, while appends went on until the disks were full.
+
+## The eighth cluster: full stores, and the kernel's TCP
+
+The build was `f0561ea`, from before the worst day's faults were mended. These machines had no AVX-512, and some stores' machines were full at 400,000/s alone.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 400,000/s | 58 / 104, 51 / 99 | 68, 70 | 39, 36 |
+| The same with a spare source that only signs heads | 52 / 95 | 68 | 36 |
+| 3,000 workers | 101 / 189 | 79 | 23 |
+| One member's six stores are wiped | Seconds had a p99 near 67 before, and 103 during the refill | 70 | 30 |
+| 20,000 producers on 21 relays | Fell behind at 348,000/s, and no lane was lost | 98 | 34 |
+| A second group of 120 starts 6 s late | The first group waited 4 s, and 23 lanes were lost. Cut off, and not judged | 77 | 32 |
+| 2 million/s on six stores a member, by my mistake | Collapsed. Cut off, and not judged | 86 | 27 |
+| Four sites, with BBR and large buffers | 132 / 195, and 384 in the first second | 61 | 24 |
+| With CUBIC in its place, and no slow start after a pause | 114 / 160, and 189 in the first second | 62 | 21 |
+| The same, and the leader's site is silent for 12 s | The others waited up to 2.6 s after the loss, and 2.2 s after the return. 0.8% were never acknowledged | 56 | 20 |
+
+A run at four sites with the kernel's defaults was lost, since I started it too late. Earlier clusters had 1,400 ms in that first second.
 
 ## Against the goals
 
