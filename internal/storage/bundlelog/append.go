@@ -31,13 +31,14 @@ type write struct {
 // Append writes and syncs loose bundles. Calls may overlap. After any error but
 // disk.ErrFull, every later call fails, and the broker must stop.
 func (l *Log) Append(bundles []*batch.Bundle) error {
-	defer l.turns.forNew()()
+	defer l.excerpts.forNew()()
+	defer l.wholes.forNew()()
 	return l.storeLoose(bundles)
 }
 
 // AppendOld is Append for history, which gives way to new bundles.
 func (l *Log) AppendOld(bundles []*batch.Bundle) error {
-	defer l.turns.forHistory(zoneSize)()
+	defer l.wholes.forHistory(maxOvertaking)()
 	return l.storeLoose(bundles)
 }
 

@@ -66,7 +66,8 @@ type Log struct {
 	fs        disk.FS
 	series    *segment.Series
 	readahead readahead
-	turns     *turns
+	excerpts  *turns
+	wholes    *turns                 // apart, so that a peer that lacks a bundle waits for no reader
 	buffer    atomic.Pointer[[]byte] // for writes, which a sync.Pool would keep dropping
 	scanned   []stretch              // by Open
 	holes     int

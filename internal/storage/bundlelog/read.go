@@ -26,7 +26,7 @@ func (l *Log) ReadLoose(ref batch.Ref, p Place) ([]byte, error) {
 // damaged and loose, it is discarded.
 func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
 	if l.Find(ref) != p { // a block may be waiting for a loose one
-		defer l.turns.forHistory(int64(p.Size))()
+		defer l.wholes.forHistory(int64(p.Size))()
 	}
 	bundle, err := l.read(p, func(stored batch.Ref) bool { return stored == ref })
 	if errors.Is(err, disk.ErrDamaged) && l.Find(ref) == p {
@@ -37,7 +37,7 @@ func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
 
 // ReadAny reads whichever bundle is at a place, from the disk itself. It has only its ref and its bytes.
 func (l *Log) ReadAny(p Place) (b *batch.Bundle, err error) {
-	defer l.turns.forHistory(int64(p.Size))()
+	defer l.wholes.forHistory(int64(p.Size))()
 	b = &batch.Bundle{}
 	b.Bytes, err = l.read(p, func(stored batch.Ref) bool {
 		b.Ref = stored
@@ -134,7 +134,7 @@ func (l *Log) readFrom(f disk.File, excerpts []Excerpt) (done int, err error) {
 
 // readInTurn asks the disk for as many of the first excerpts as one turn allows, and reads them.
 func (l *Log) readInTurn(f disk.File, excerpts []Excerpt) (int, error) {
-	defer l.turns.forHistory(zoneSize)()
+	defer l.excerpts.forHistory(zoneSize)()
 	asked := 0
 	for work := 0; asked < min(len(excerpts), warmReads) && work < warmReads; asked++ {
 		work += l.readahead.prefetch(f, &excerpts[asked])

@@ -46,7 +46,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, err
 	}
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
-	l := &Log{turns: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
+	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)

@@ -2,16 +2,25 @@ package bundlelog
 
 import "sync/atomic"
 
-// smallRequest is what any request to a disk counts for at least, in bytes.
-const smallRequest = zoneSize / warmReads
+const (
+	// smallRequest is what any request to a disk counts for at least, in bytes.
+	smallRequest = zoneSize / warmReads
+	// maxOvertaking is how much history may start during one write of new bundles. Under load those never pause.
+	maxOvertaking = 4 * zoneSize
+)
 
-// turns shares the disk between new bundles and history. A sync waits for all that the disk has been asked for, and
-// for reads that come later too. So history has at most a zone under way, and starts nothing during a new bundle's write.
-// The longer those take, the less it gets, but it has a turn after each.
+// turns shares the disk between new bundles and one kind of history. A sync waits for all that the disk has been
+// asked for, and for reads that come later too. So history has at most a zone under way, and the longer
+// syncs take, the less it gets.
 type turns struct {
-	next    chan struct{}                 // is full while someone waits for room
-	asked   chan struct{}                 // has one for each smallRequest under way
-	writing atomic.Pointer[chan struct{}] // closed once the latest write of new bundles is over
+	next    chan struct{} // is full while someone waits for room
+	asked   chan struct{} // has one for each smallRequest under way
+	writing atomic.Pointer[newWrite]
+}
+
+type newWrite struct {
+	over      chan struct{}
+	overtaken atomic.Int64 // bytes
 }
 
 func newTurns() *turns {
@@ -20,9 +29,9 @@ func newTurns() *turns {
 
 // forNew never waits.
 func (t *turns) forNew() (done func()) {
-	over := make(chan struct{})
-	t.writing.Store(&over)
-	return func() { close(over) }
+	w := &newWrite{over: make(chan struct{})}
+	t.writing.Store(w)
+	return func() { close(w.over) }
 }
 
 func (t *turns) forHistory(bytes int64) (done func()) {
@@ -32,8 +41,8 @@ func (t *turns) forHistory(bytes int64) (done func()) {
 		t.asked <- struct{}{}
 	}
 	<-t.next
-	if over := t.writing.Load(); over != nil {
-		<-*over
+	if w := t.writing.Load(); w != nil && w.overtaken.Add(max(bytes, smallRequest)) > maxOvertaking {
+		<-w.over
 	}
 	return func() {
 		for range work {

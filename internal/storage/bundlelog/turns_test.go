@@ -28,11 +28,12 @@ func (q *queue) ReadAt(b []byte, _ int64) (int, error) {
 	return len(b), nil
 }
 
-func TestANewBundleWaitsForOneTurnOfHistoryAtMostAndHistoryAlwaysGetsOne(t *testing.T) {
+// Each write is followed by a flush that keeps the writer busy, but not the disk.
+func TestANewBundleWaitsForOneTurnOfHistoryAndSlowSyncsRationThose(t *testing.T) {
 	const readers, zones, bundle = 16, 8, 100_000
-	for _, pause := range []time.Duration{0, time.Millisecond} {
+	for flush, mostWrites := range map[time.Duration]int{0: 3 * readers * zones, 20 * time.Millisecond: readers * zones / 3} {
 		synctest.Test(t, func(t *testing.T) {
-			l, q := &Log{turns: newTurns()}, &queue{}
+			l, q := &Log{excerpts: newTurns()}, &queue{}
 			var finished atomic.Int32
 			for segment := range uint64(readers) {
 				go func() {
@@ -47,16 +48,17 @@ func TestANewBundleWaitsForOneTurnOfHistoryAtMostAndHistoryAlwaysGetsOne(t *test
 				}()
 			}
 			var longest time.Duration
-			for writes := 0; finished.Load() < readers && writes < 100_000; writes++ {
-				began, done := time.Now(), l.turns.forNew()
+			writes := 0
+			for ; finished.Load() < readers; writes++ {
+				began, done := time.Now(), l.excerpts.forNew()
 				q.add(bundle)
 				_, _ = q.ReadAt(nil, 0)
-				done()
 				longest = max(longest, time.Since(began))
-				time.Sleep(pause)
+				time.Sleep(flush)
+				done()
 			}
-			if longest > bundle+2*zoneSize || finished.Load() < readers {
-				t.Errorf("a write took %v, and %d readers finished", longest, finished.Load())
+			if longest > bundle+2*zoneSize || writes > mostWrites || writes < readers*zones/6 {
+				t.Errorf("with flushes of %v, there were %d writes, and one took %v", flush, writes, longest)
 			}
 		})
 	}
