@@ -8,10 +8,10 @@ import "runtime"
 // a second. The reserve counts as kept, and takes no memory since it is never touched.
 func Floor() {
 	reserve = make([]byte, floor)
-	runtime.MemProfileRate *= rarerSamples
+	runtime.MemProfileRate = sampleEvery
 }
 
 // At such rates, the heap profile's usual samples take a hundredth of the time.
-const floor, rarerSamples = 128 << 20, 8
+const floor, sampleEvery = 128 << 20, 4 << 20
 
 var reserve []byte //nolint:unused // keeping it is its use
