@@ -19,6 +19,8 @@ const (
 	// Bundles wait for one part in gapsPerDelay of the time that ordering them takes, so that many share a frame.
 	gapsPerDelay           = 3
 	minPushGap, maxPushGap = 4 * time.Millisecond, 12 * time.Millisecond
+	// Bundles come late in spells, so the gap is least for hurryFor after a home had to ask for one.
+	hurryFor = 100 * time.Millisecond
 	// deepQueue is how much may wait for a home before it has to ask for events.
 	deepQueue = 4 << 20
 )
@@ -34,6 +36,7 @@ type pusher struct {
 	own     expectant
 	keepOwn func(batch.Ref, []*batch.Item)
 	resting bool // since the last frames went
+	askedAt time.Time
 }
 
 // expectant is a sibling's live connection.
@@ -104,8 +107,15 @@ func (p *pusher) flush() {
 		p.resting = e.flush() || p.resting
 	}
 	if p.resting {
-		p.loop.After(min(max(p.delay()/gapsPerDelay, minPushGap), maxPushGap), p.flush)
+		p.loop.After(p.gap(), p.flush)
 	}
+}
+
+func (p *pusher) gap() time.Duration {
+	if p.loop.Now().Sub(p.askedAt) < hurryFor {
+		return minPushGap
+	}
+	return min(max(p.delay()/gapsPerDelay, minPushGap), maxPushGap)
 }
 
 func (e *expectant) take(ref batch.Ref) {
@@ -137,11 +147,11 @@ func (e *expectant) flush() bool {
 
 // sendOnce has what was pushed of some parts go ahead of their answer, and leaves it out of that.
 // Otherwise a link that fell behind would carry everything twice.
-func (e *expectant) sendOnce(parts []payloads.Part, found [][]byte) {
+func (p *pusher) sendOnce(e *expectant, parts []payloads.Part, found [][]byte) {
 	e.sent.expire() // as the home's copies have
 	for i := range parts {
 		if _, pushed := slices.BinarySearch(e.sent.get(parts[i].Ref), parts[i].At); pushed {
-			found[i] = nil
+			found[i], p.askedAt = nil, p.loop.Now()
 			e.flush()
 		}
 	}

@@ -63,6 +63,11 @@ func TestAnEventThatIsAskedForAheadOfItsPushCrossesOnce(t *testing.T) {
 	if !bytes.Equal(got, event) || pushed == nil || &got[0] != &pushed[0] {
 		t.Errorf("the read gave %d bytes that are not the %d pushed", len(got), len(pushed))
 	}
+	from.pusher.delay = func() time.Duration { return time.Second }
+	hurried := from.pusher.gap()
+	if r.RunFor(hurryFor); hurried != minPushGap || from.pusher.gap() != maxPushGap {
+		t.Errorf("frames then went every %v, and later every %v", hurried, from.pusher.gap())
+	}
 }
 
 func TestALiveReadTellsOfWhatHasComeWhileAStoreIsFrozen(t *testing.T) {

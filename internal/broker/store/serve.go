@@ -54,7 +54,7 @@ func (s *Store) acceptLive(c transport.Conn) transport.Handler {
 				s.pusher.route(home, lane.Listed(lanes))
 			}
 			found := s.readMemory(parts)
-			home.sendOnce(parts, found)
+			s.pusher.sendOnce(home, parts, found)
 			r.parts(found)
 		}, err
 	})
