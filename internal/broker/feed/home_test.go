@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -107,6 +108,31 @@ func TestAHomeSkipsTurnsOnlyForWantOfTime(t *testing.T) {
 	for gap, every := range map[time.Duration]uint64{24 * ms: 1, 10 * ms: 2} {
 		if got := (audience{300, gap, true}).turnsFor(0); got.every != every || got.spread != 0 {
 			t.Errorf("blocks %v apart give %+v", gap, got)
+		}
+	}
+}
+
+func TestEventsThatMissedTheirTurnDoNotWaitForTheNext(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.worker()
+	p.subscribe(plenty, 0)
+	r.append(10, 0)
+	r.RunFor(5 * ms)
+	var late []lane.Run
+	r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
+		b := BlockOf(r.log.Signed(0, o))
+		late, b.Coming, b.Runs = append(late, b.Runs...), []Growth{GrowthOf(&b.Runs[0])}, nil
+		r.feed.Publish(b)
+		r.RunFor(ms)
+	}
+	r.feed.pace.turns = turns{every: 4, tick: time.Second}
+	for len(late) < 4 || !r.feed.pace.falls(p.hello.Worker, r.feed.block.Height-1) {
+		r.append(10, 0)
+	}
+	for i := range 2 { // but that gives it only one more turn
+		r.feed.Supply([]Growth{GrowthOf(&late[i])}, late[i:i+1], 0)
+		if r.RunFor(ms); p.lastPart().GetEnd() != 2 {
+			t.Fatalf("after %d runs came, it had sent %v", i+1, p.lastPart())
 		}
 	}
 }
