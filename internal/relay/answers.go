@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/stall"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -76,6 +77,9 @@ func (r *Relay) tell(p *producerConn) { r.tellToWait(p, r.nextWord()) }
 func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
 	p.pace = r.paceOf(p)
 	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slownessFor(p.member))}
+	if p.sendersAhead > promptProducers { // only the first few search for a better relay, and the rest move up if those find one
+		m.Slowness = min(m.Slowness, uint32(stall.Slow-1))
+	}
 	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
 	if p.member.own {
 		m.Wait, m.MoveTo, p.moveTo = int64(wait), p.moveTo, nil

@@ -18,8 +18,6 @@ type news struct {
 	urgent  bool // a topic has become private, so none may wait its turn
 }
 
-func turnOf(place int) time.Duration { return time.Duration(max(place-promptProducers, 0)) * turnEach }
-
 // passOnNews tells producers of a new configuration. While results are overdue it tells each to wait until its turn.
 func (r *Relay) passOnNews() {
 	was, cluster, now := r.news.cluster, r.Client.Trust.Cluster(), r.loop.Now()
@@ -33,8 +31,17 @@ func (r *Relay) passOnNews() {
 	if s := r.stream; s != nil && r.Client.InReach() {
 		quiet = min(s.waited(), now.Sub(s.lastResult))
 	}
-	for place, p := range r.host.producers {
-		if p.turn = turnOf(place); changed {
+	for _, m := range r.members.All() {
+		senders := 0
+		for place, p := range m.producers {
+			p.turn, p.sendersAhead = time.Duration(max(place-promptProducers, 0))*turnEach, senders
+			if p.sending(now) {
+				senders++
+			}
+		}
+	}
+	for _, p := range r.host.producers {
+		if changed {
 			r.tell(p)
 		} else if p.held > 0 && quiet >= tickEvery && quiet < p.turn && now.Sub(p.told) >= quiet/2 {
 			r.tellToWait(p, max(quiet, wordEvery))

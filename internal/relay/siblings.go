@@ -17,6 +17,8 @@ import (
 // No other member's relay has a say. See journal/decisions/choosing-relays.md.
 const (
 	reportEvery, listEvery = 250 * time.Millisecond, 5 * time.Second
+	// Each producer that moves costs a handshake. So many for each report take an eighth of a processor.
+	maxHandedOver = 64
 	// A stall may seem shorter by probeEvery, or by a longer beat.
 	probeEvery = 8 * time.Millisecond
 	// A relay that was slow is sent no producers to even out the load for a time, which doubles if it is soon slow again.
@@ -75,6 +77,7 @@ func (ss *siblings) noteTrip(trip time.Duration) {
 }
 
 func (ss *siblings) note(p period) {
+	p.stall += min(p.stall, probeEvery/2) // it began before the timer was due
 	ss.period.join(p)
 	for _, s := range ss.known {
 		s.own.join(p)
@@ -87,7 +90,7 @@ func (ss *siblings) review() {
 		ss.listed, ss.listing = now, true
 		ss.Client.AskOfRelay(nil, ss.learn)
 	}
-	sending := slices.DeleteFunc(slices.Clone(ss.host.producers), func(p *producerConn) bool { return p.held == 0 && now.Sub(p.heard) > time.Second })
+	sending := slices.DeleteFunc(slices.Clone(ss.host.producers), func(p *producerConn) bool { return !p.sending(now) })
 	if slices.ContainsFunc(ss.known, func(s *sibling) bool { return len(sending)+s.producers > 0 }) {
 		ss.setProbe()
 	} else {
@@ -157,7 +160,7 @@ func (ss *siblings) handOver(sending []*producerConn) {
 		ss.tell(sending[i])
 		sending, to.producers, to.level = slices.Delete(sending, i, i+1), to.producers+1, 0
 	}
-	for range (len(sending) + 2) / 3 {
+	for range min((len(sending)+2)/3, maxHandedOver) {
 		slices.SortStableFunc(heard, func(a, b *sibling) int { return a.producers - b.producers })
 		i := slices.IndexFunc(heard, func(s *sibling) bool { return s.quicker() && s.producers*(len(heard)+1) < 2*all })
 		if i < 0 {

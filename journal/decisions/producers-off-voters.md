@@ -30,6 +30,8 @@ The first build dialled the voters whenever a result was late. On a full machine
 
 Now a relay gives each producer past its 32nd a turn, 5 ms after the last, and up to 10 s. Until then the producer leaves the voters alone. In a stall its relay tells it to wait, and if the relay is silent it tries the sibling, for one handshake in place of seven. A client that did ask stays connected for a minute. News of a configuration is fetched in the same turns, unless a topic has become private.
 
+At full size, all 20,000 then began and no lane was lost, but the cluster fell behind at 348,000 events/s. Its relays had two cores each, and called themselves slow. Every producer then sent a scout to another relay each second, and handshakes took 43% of the relays' time. Now only a relay's first 32 producers hear that it is slow, and the rest move up as those leave. A relay hands on at most 64 for each report, and a dead relay's crowd goes to its sibling without the voters.
+
 ## The pace
 
 With 20,000 producers that send 20 events a second each at random, a pace of P leaves about P + e^(-20P)/20 seconds between one's batches. A p99 of 100 ms leaves about 40 for the pace, and so needs some 300,000 batches a second.

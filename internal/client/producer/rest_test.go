@@ -109,10 +109,9 @@ func TestARelayCanHideAChangeOnlyUntilTheSessionIsRenewed(t *testing.T) {
 }
 
 // startCrowd gives a member two relays with a hundred producers each, which have hung up on the voters.
-func startCrowd(t *testing.T) (c *brokertest.Cluster, relay *simhost.Process, senders []*sender) {
+func startCrowd(t *testing.T) (c *brokertest.Cluster, relays []*simhost.Process, senders []*sender) {
 	c = brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
-	relay = c.Relay(0)
-	c.Relay(0)
+	relays = []*simhost.Process{c.Relay(0), c.Relay(0), c.Relay(1)}
 	for range 200 {
 		senders = append(senders, openAlone(t, c, 0))
 	}
@@ -122,7 +121,7 @@ func startCrowd(t *testing.T) (c *brokertest.Cluster, relay *simhost.Process, se
 		s.calls = 0
 	}
 	c.RunFor(100 * time.Millisecond)
-	return c, relay, senders
+	return c, relays, senders
 }
 
 func calledVoters(s *sender) bool { return s.calls > 0 }
@@ -140,16 +139,39 @@ func TestStallsSendOnlyAPartOfACrowdToTheVotersAndOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestACrowdLeavesAFrozenRelayForItsSiblingWithoutTheVoters(t *testing.T) {
+func TestACrowdLeavesAFrozenOrDeadRelayForItsSiblingWithoutTheVoters(t *testing.T) {
 	t.Parallel()
-	c, relay, senders := startCrowd(t)
-	relay.Freeze()
-	for _, s := range senders {
-		s.send(nil)
+	for _, stop := range []func(*simhost.Process){(*simhost.Process).Freeze, (*simhost.Process).Kill} {
+		c, relays, senders := startCrowd(t)
+		stop(relays[0])
+		for _, s := range senders {
+			s.send(nil)
+		}
+		c.RunFor(400 * time.Millisecond)
+		waiting := quorum.Count(senders, func(s *sender) bool { return len(s.waiting()) > 0 })
+		if asked := quorum.Count(senders, calledVoters); asked > 60 || waiting > 0 {
+			t.Errorf("%d producers dialled the voters, and %d are still waiting", asked, waiting)
+		}
 	}
-	c.RunFor(400 * time.Millisecond)
-	waiting := quorum.Count(senders, func(s *sender) bool { return len(s.waiting()) > 0 })
-	if asked := quorum.Count(senders, calledVoters); asked > 60 || waiting > 0 {
-		t.Errorf("%d producers dialled the voters, and %d are still waiting", asked, waiting)
+}
+
+func dials(senders []*sender) (n int) {
+	for _, s := range senders {
+		n += s.dials - 1
+	}
+	return n
+}
+
+func TestOnlyAFewOfACrowdSearchWhileAllRelaysAreSlow(t *testing.T) {
+	t.Parallel()
+	c, relays, senders := startCrowd(t)
+	for range 25 {
+		for _, s := range senders {
+			s.send(nil)
+		}
+		stutter(c, 100*time.Millisecond, 75*time.Millisecond, 25*time.Millisecond, relays)
+	}
+	if dials(senders) > 2*33*2 { // the first at each relay try both others
+		t.Errorf("they dialled relays %d times", dials(senders))
 	}
 }

@@ -207,12 +207,17 @@ func (l *line) close() {
 
 // leave gives up on the relay, and sends all that is in flight through another.
 func (r *route) leave() {
-	if l := r.line; l == nil || !l.excused && (l.unproved == nil || l.unproved.Stage() == r.p.cfg.Client.Trust.Cluster().Stage()) {
+	// One of a crowd first tries the relay's sibling, which spares the voters.
+	crowded := r.turn > 0 && r.home() && r.line.unproved == nil && !r.line.excused
+	if l := r.line; crowded {
+		r.relays.blameSlow(r.current)
+	} else if l == nil || !l.excused && (l.unproved == nil || l.unproved.Stage() == r.p.cfg.Client.Trust.Cluster().Stage()) {
 		r.relays.blame(r.current)
 	}
 	r.hangUp()
-	r.current = nil
-	r.watch.ask() // a new relay may be the cure
+	if r.current, r.turn = nil, 0; !crowded {
+		r.watch.ask() // a new relay may be the cure
+	}
 	attempt := r.attempt
 	r.p.loop.After(r.redial, func() {
 		if attempt == r.attempt {

@@ -18,6 +18,8 @@ const (
 	minGrace, maxGrace = 50 * time.Millisecond, time.Second
 	// A dial and its first result wait for a processor about so often. Leaving would only add a handshake to that queue.
 	starvedTurns = 8
+	// A relay's sibling costs one handshake where the voters cost many, so a crowd turns to it so much sooner.
+	siblingSooner = 8
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -178,7 +180,9 @@ func (w *watch) check() {
 		w.alarm.Within(w.patience() - silence)
 	case w.p.Informed() && w.route.line.unproved == nil && now.Sub(w.p.inFlight[0].sentAt) < w.route.turn:
 		// A crowd that dialled every voter whenever it ran late would never catch up.
-		w.route.trySibling(onlyOneSilent)
+		if silence > w.route.turn/siblingSooner {
+			w.route.trySibling(onlyOneSilent)
+		}
 		w.alarm.Within(w.patience())
 	case w.due.IsZero() || silence < now.Sub(w.asked):
 		w.ask()
