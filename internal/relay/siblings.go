@@ -166,7 +166,10 @@ func (ss *siblings) handOver(sending []*producerConn) {
 		if i < 0 {
 			break
 		}
-		send(heard[i])
+		// Anything but stalls may be a backlog, which would overload the sibling before its reports could say so.
+		if send(heard[i]); !heard[i].steadier && heard[i].producers > ss.even*4/3 {
+			heard[i].lead = 0
+		}
 		if now.Sub(ss.restUntil) > maxRest {
 			ss.rest = 0
 		}

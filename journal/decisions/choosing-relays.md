@@ -39,10 +39,13 @@ A relay whose link carries 94% of its load ends as before, with producers 290 to
 
 A member's only relay is still left when it says that it is slow. Its producers now go within a quarter of a second, and not a whole one, and do not wait for small batches in flight. With a relay frozen for 75 ms in each 100, the last of six had left after 0.7, 0.8 and 0.8 s, where it took 1.5, 1.1 and 1.2.
 
+At full size on crowded hosts, the first build left the seven members with p99s of 88 to 115, 95 to 105 and 88 to 100 ms, after 71, 48 and 50 moves in 20 s. Those were other machines than the problem's, so only the evenness can be compared.
+
 ## What I got wrong
 
 - **Stalls were first sampled by the meter's timers,** which are 50 ms apart. They missed a freeze of 20 ms in every 300, and their luck moved producers between equal relays. A timer now runs every 8 ms or every beat, and each result puts it off.
 - **Evening out went by a report that was a quarter of a second old,** so a step of load moved a producer to a sibling that only seemed idle. The difference must now last for six reports.
 - **The first p99s were worse after the move,** at 80 to 90, since a relay's beat grew with its producers. It now follows an even share of the member's.
 - **While all links were full, as a site came back, a member's producers piled up on one relay.** Links are shared by connection, so that member got less. A relay whose bundles take twice their least, and 100 ms more than it, now takes nobody. Its gain is within the noise: the worst second had 839 and 695 ms on two simulated seeds, against 694 to 950 in five runs without it, and 578 and 694 with no handing over at all. Three stricter rules gave 692 to 946.
+- **Across four sites at full size, a change of leader sent most of a member's producers to its idle relay,** which could not carry them, and they would not go back for four seconds. That member's p99 was 2.5 s for six. Past four thirds of an even share, a sibling now takes one at a time, unless the cause is stalls. A first move may also be undone at once.
 - **A producer's own rule used an answer of the brokers that was up to five seconds old,** and so left a sound relay as an overload deepened. It now asks again first.

@@ -50,6 +50,7 @@ type route struct {
 	stage     identity.Stage // of the configuration, as the relay last said
 	turn      time.Duration  // how long it asked the producer to wait before that turns to the brokers
 	catchUp   *loop.Alarm
+	moved     time.Time // to a scout's relay
 	reviews   loop.Timer
 	reviewed  time.Time // when a review last asked the brokers
 }

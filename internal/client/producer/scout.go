@@ -17,6 +17,7 @@ const (
 	// at one of its next shedOneIn chances, by lot, so that a relay sheds some producers and not all.
 	slowAfter = credit.MaxQueueing
 	shedOneIn = 3
+	restless  = 2 * minBlame
 )
 
 // scout is a connection to a relay that the producer would rather use.
@@ -88,9 +89,11 @@ func (r *route) moveIfReady() {
 		return
 	}
 	r.noteLeaving(s.why, "next", s.line.to.Address)
-	if s.why == sentOn || s.why == onlyOneSilent { // or a producer that would strain any relay would go to and fro
+	// One move may be undone at once. After more, a producer that would strain any relay would go to and fro.
+	if s.why == sentOn && r.p.loop.Now().Sub(r.moved) < restless || s.why == onlyOneSilent {
 		r.relays.blameSlow(r.current)
 	}
+	r.moved = r.p.loop.Now()
 	r.scout = scout{}
 	r.use(s.line)
 	r.obey(s.greeting, r.p.loop.Now())

@@ -242,6 +242,21 @@ func TestStallsThatAllRelaysShareMoveNoProducer(t *testing.T) {
 	}
 }
 
+func TestASiblingIsGivenFarMoreThanItsShareOnlyByDegrees(t *testing.T) {
+	t.Parallel()
+	c, relays, senders := startCrowd(t)
+	relays[0].Machine.Latency += 10 * time.Millisecond
+	for range 25 {
+		for _, s := range senders {
+			s.send(nil)
+		}
+		c.RunFor(100 * time.Millisecond)
+	}
+	if n := at(relays[1], senders); n < 130 || n > 140 {
+		t.Errorf("it has %d of the 200", n)
+	}
+}
+
 // Full links are shared by connection, so a member that used fewer relays would get less.
 func TestNoRelayTakesASiblingsProducersWhileItsOwnBundlesQueue(t *testing.T) {
 	t.Parallel()
