@@ -25,6 +25,7 @@ contents:
   - { src: packaging/debian/hardening.conf, dst: /lib/systemd/system/tallylog-kafka.service.d/hardening.conf }
   - { src: packaging/debian/users.conf, dst: /usr/lib/sysusers.d/tallylog.conf }
   - { src: packaging/debian/folders.conf, dst: /usr/lib/tmpfiles.d/tallylog.conf }
+  - { src: packaging/debian/network.conf, dst: /usr/lib/sysctl.d/60-tallylog.conf }
 depends:
   - systemd | systemd-sysusers
   - systemd | systemd-tmpfiles

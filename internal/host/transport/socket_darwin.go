@@ -2,7 +2,7 @@ package transport
 
 import "golang.org/x/sys/unix"
 
-func limitRetransmission(fd int) error {
+func tune(fd int) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(DeadAfter.Seconds()))
 }
 

@@ -2,7 +2,10 @@ package transport
 
 import "golang.org/x/sys/unix"
 
-func limitRetransmission(fd int) error {
+// tune also asks for CUBIC, since BBR paces a burst by the earlier rate, and pauses every 10 s. The kernel may not allow
+// that. It leaves the buffers alone: a size that is set stops growing, and is cut to a small limit on most machines.
+func tune(fd int) error {
+	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(DeadAfter.Milliseconds()))
 }
 
