@@ -31,6 +31,7 @@ type cursor struct {
 
 	flowing     bool      // it has verified something
 	behindUntil time.Time // zero once it has caught up
+	troubledAt  time.Time // by a holdup or a notice, most lately
 
 	width
 	ready     []Event
