@@ -7,10 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/lost"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -67,7 +64,7 @@ func TestEventsThatABlockLacksAreFreeOnlyIfTheyAreOwed(t *testing.T) {
 func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
 	const lanes = 512
 	wants := 0
-	r := newRig(t, Config{Want: func(*wire.HomeWant) { wants++ }}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) { wants++ }}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
 	p := r.worker()
 	p.subscribe(plenty, firstLanes(lanes)...)
 	for i := range uint64(20_000) {
@@ -81,7 +78,7 @@ func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
 
 func TestIdleConnectionsInAWorkersNameDoNotMultiplyTheReviewOfItsLanes(t *testing.T) {
 	const lanes, idle = 512, 200
-	r := newRig(t, Config{Want: func(*wire.HomeWant) {}}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) {}}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
 	p := r.worker()
 	p.subscribe(plenty, firstLanes(lanes)...)
 	review := func() {
@@ -137,32 +134,5 @@ func TestEventsThatMissedTheirTurnDoNotWaitForTheNext(t *testing.T) {
 		if r.RunFor(ms); p.lastPart().GetEnd() != 2 {
 			t.Fatalf("after %d runs came, it had sent %v", i+1, p.lastPart())
 		}
-	}
-}
-
-func TestASeconderSignsHeadsFreeOfChargeWithNoSealAndNeverPastAHole(t *testing.T) {
-	r := newRig(t, Config{})
-	p := r.worker()
-	p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Epoch: 1, Seconding: true}}})
-	r.append(1000, 0)
-	r.append(1000, 0)
-	r.RunFor(5 * ms)
-	part := p.lastPart()
-	if part.GetEnd() != 2 || proof.Hash(part.Chain) != r.truth[0][1].Chain || len(part.Seal)+p.bytes+r.feed.accountOf(1).spent > 0 {
-		t.Fatalf("it sent %v with %d bytes, and charged %d", part, p.bytes, r.feed.accountOf(1).spent)
-	}
-
-	next := control.Unchanged(r.keys.Cluster)
-	identity.SetLost(next, lost.Set{Ranges: []lost.Range{{Lane: lane.ID{Topic: identitytest.TopicID}, From: 2, To: 3}}})
-	voted, err := r.keys.Cluster.Next(next)
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.feed.cfg.Trust.Set(voted)
-	r.append(1000, 0)
-	r.append(1000, 0)
-	p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 2, Epoch: 1, From: 1, Seconding: true}}})
-	if p.lastPart() != part {
-		t.Errorf("it signed for an event that is voted lost: %v", p.lastPart())
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 // wants keeps a home's voter told of the lanes whose new events are to be gathered here.
 type wants struct {
-	told  map[wire.WorkerID]*wire.HomeWant
+	told  map[wire.WorkerID][]uint32
 	stale []*consumer
 }
 
@@ -42,22 +42,21 @@ func (f *Feed) tellWants() {
 }
 
 func (f *Feed) tellWant(id wire.WorkerID) {
-	want, told := &wire.HomeWant{Worker: uint64(id)}, f.wants.told[id]
+	var topic wire.TopicID
+	var lanes []uint32
 	if c := f.workers[id]; c != nil {
-		want.Topic = c.hello.Topic
+		topic = wire.TopicID(c.hello.Topic)
 		for _, g := range c.grantsHere() {
-			if s := c.subscriptions[g.Lane]; s != nil {
-				if want.Lanes = append(want.Lanes, g.Lane); s.seconding {
-					want.Seconded = append(want.Seconded, g.Lane)
-				}
+			if c.subscriptions[g.Lane] != nil {
+				lanes = append(lanes, g.Lane)
 			}
 		}
 	}
-	if slices.Equal(want.Lanes, told.GetLanes()) && slices.Equal(want.Seconded, told.GetSeconded()) {
+	if slices.Equal(lanes, f.wants.told[id]) {
 		return
 	}
-	if f.wants.told[id] = want; want.Lanes == nil {
+	if f.wants.told[id] = lanes; lanes == nil {
 		delete(f.wants.told, id)
 	}
-	f.cfg.Want(want)
+	f.cfg.Want(id, topic, lanes)
 }

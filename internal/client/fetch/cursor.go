@@ -31,7 +31,6 @@ type cursor struct {
 
 	flowing     bool      // it has verified something
 	behindUntil time.Time // zero once it has caught up
-	troubledAt  time.Time // by a holdup or a notice, most lately
 
 	width
 	ready     []Event

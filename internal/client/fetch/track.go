@@ -67,13 +67,11 @@ func (t *track) subscription() *wire.FeedSubscription {
 	// The first credit waits until here, so that lanes opened together share the budget.
 	t.credit = max(t.credit, t.deserved())
 	c := t.cursor
-	return &wire.FeedSubscription{
-		Lane: c.number, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo, Seconding: t.Seconding(),
-	}
+	return &wire.FeedSubscription{Lane: c.number, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly, SkipTo: t.skipTo}
 }
 
 func (t *track) receive(p *verify.Part) error {
-	if p.Cost > t.credit-t.spent || p.Count() == 0 && !t.headsOnly && !t.Seconding() {
+	if p.Cost > t.credit-t.spent || p.Count() == 0 && !t.headsOnly {
 		return errProtocol
 	}
 	if err := t.Receive(p, t.cursor.fetcher.arrived); err != nil {
@@ -86,9 +84,6 @@ func (t *track) receive(p *verify.Part) error {
 
 func (t *track) notice(n *wire.FeedNotice) error {
 	c := t.cursor
-	if c.recall(); t.Seconding() {
-		return nil
-	}
 	switch reason := n.Reason.(type) {
 	case *wire.FeedNotice_Needs:
 		if reason.Needs > delivery.MaxCost {

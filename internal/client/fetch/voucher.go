@@ -121,7 +121,7 @@ func (s *source) cannotVouch(n need) bool { return !n.cursor.trackOf(s).coversUn
 
 // coversUncommitted is always true of a reader's track, as it needs no voucher.
 func (t *track) coversUncommitted() bool {
-	return t.cursor.fetcher.cfg.Group == "" || t.From() <= t.cursor.committed && !t.Seconding()
+	return t.cursor.fetcher.cfg.Group == "" || t.From() <= t.cursor.committed
 }
 
 // behind reports whether some of its lanes are catching up.

@@ -28,13 +28,8 @@ func TestWorkersCommitThroughTheirHomes(t *testing.T) {
 	members := c.settle(3)
 	before, sent := c.gathered(), c.sent
 	c.RunFor(2 * time.Second)
-	if got, want := c.gathered()-before, (c.sent-sent)*lanes*2; got < want*9/10 || got > want*11/10 {
-		t.Errorf("homes gathered %d events, and two sources for each make %d, beside a spare that only seconds them", got, want)
-	}
-	for _, m := range members {
-		if spares := m.process.Loop.Measures().Snapshot().Value(fetch.SparesGauge); spares != 1 {
-			t.Errorf("a worker has %v spares", spares)
-		}
+	if got, want := c.gathered()-before, (c.sent-sent)*lanes*3; got < want*9/10 || got > want*11/10 {
+		t.Errorf("homes gathered %d events, and two sources and a spare for each make %d", got, want)
 	}
 	c.wantEachEventOnce()
 	c.wantUndisturbed(members...)

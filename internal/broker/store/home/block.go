@@ -23,10 +23,11 @@ type block struct {
 	gathered *wire.LaneList  // nil unless it has changed
 }
 
-// wantedRun has a row and an entry for each event. Neither has a running hash until it is checked, which must end at the growth's.
+// wantedRun has a row and an entry for each event. Neither has a running hash until it is checked, which must end at after.
 type wantedRun struct {
 	feed.Growth
 	before  lane.Head
+	after   proof.Hash
 	rows    []lane.Row
 	entries []lane.Entry
 }
@@ -101,19 +102,17 @@ func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, m *wir
 			if len(runs) > 0 && runs[0].Topic == topic.Topic && runs[0].Lane == number {
 				run, g.Cost, runs = runs[0], runs[0].Cost, runs[1:]
 			}
-			if after := run.GetAfter(); len(after) == proof.Size {
-				g.Chain = (*proof.Hash)(after)
-			}
 			switch {
 			case events == 0:
 			case !run.GetHasRows():
 				b.Unread = append(b.Unread, g)
-			case events > uint64(len(rows)) || g.Chain == nil:
+			case events > uint64(len(rows)):
 				return homelink.ErrMalformed
 			default:
-				w := wantedRun{g, lane.Head{End: from, Chain: d.chains.Get(id)}, rows[:events], entries[:events]}
+				w := wantedRun{g, lane.Head{End: from, Chain: d.chains.Get(id)}, proof.Hash{}, rows[:events], entries[:events]}
 				copy(w.before.Chain[:], run.Before)
-				d.chains.Set(id, *g.Chain)
+				copy(w.after[:], run.After)
+				d.chains.Set(id, w.after)
 				b.wanted, rows, entries = append(b.wanted, w), rows[events:], entries[events:]
 			}
 		}

@@ -157,7 +157,7 @@ func check(wanted []wantedRun) (runs []lane.Run, cost int64, others []feed.Growt
 			head = head.Next(e.Origin, new(lane.Leaf(&e.Digest)))
 			e.Chain = head.Chain
 		}
-		if head.Chain == *w.Chain {
+		if head.Chain == w.after {
 			runs, cost = append(runs, lane.Run{Lane: w.Lane, Before: w.before, Entries: w.entries}), cost+int64(w.Cost)
 		} else {
 			others = append(others, w.Growth)

@@ -63,13 +63,6 @@ func (l *Lane) Add(broker wire.Seat, from uint64, receipt *delivery.Receipt) *Co
 	return c
 }
 
-// Second is Add for a broker that signs for other copies' events, and sends none.
-func (l *Lane) Second(broker wire.Seat) *Copy {
-	c := l.Add(broker, l.verified.End, nil)
-	c.seconding = true
-	return c
-}
-
 // Remove stops counting a broker's copy.
 func (l *Lane) Remove(broker wire.Seat) {
 	l.copies = slices.DeleteFunc(l.copies, func(c *Copy) bool { return c.broker == broker })
@@ -92,7 +85,7 @@ func (l *Lane) Advance(events []Event) ([]Event, Findings) {
 	var found Findings
 	l.convict(nil, l.verified.End, &found)
 	for _, c := range l.copies {
-		if c.known < c.claimed.End && (c.known >= l.verified.End || c.seconding) {
+		if c.known < c.claimed.End && c.known >= l.verified.End {
 			for _, other := range l.copies {
 				found.Disputed = c.adopt(other) || found.Disputed
 			}
@@ -158,16 +151,8 @@ func (c *Copy) supports(other *Copy) bool {
 // From is the offset at which the copy began.
 func (c *Copy) From() uint64 { return c.from }
 
-// Seconding reports whether the copy is from Second.
-func (c *Copy) Seconding() bool { return c.seconding }
-
-// Known is how far the broker's signed heads are backed by the events that it owes.
-func (c *Copy) Known() uint64 {
-	if c.seconding {
-		return c.claimed.End
-	}
-	return c.known
-}
+// Known is how far the broker's signed heads are backed by events.
+func (c *Copy) Known() uint64 { return c.known }
 
 // Ahead is the cost of what the broker has sent or claimed past the verified end.
 func (c *Copy) Ahead() uint64 { return c.ahead }

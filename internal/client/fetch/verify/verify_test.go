@@ -61,25 +61,3 @@ func TestAnEventTakesMatchingCopiesSignedByDistinctBrokers(t *testing.T) {
 		}
 	}
 }
-
-func TestAHeadAloneCountsOnlyForTheEventsThatLeadToIt(t *testing.T) {
-	keys := identitytest.New(7, 1).Cheap()
-	for name, third := range map[string]offer{
-		"sound":                  sound(3, "a"),
-		"another event":          sound(3, "b"),
-		"the same broker again":  sound(2, "a"),
-		"another broker's part":  {3, 2, 0, "a", "a"},
-		"a head of another lane": {3, 3, 1, "a", "a"},
-	} {
-		l := verify.NewLane(lane.ID{Topic: identitytest.TopicID}, 0, keys.Cluster.Witnesses())
-		for _, o := range []offer{sound(1, "a"), sound(2, "a")} {
-			_ = l.Add(o.copyOf, 0, nil).Receive(o.part(t, keys), time.Time{})
-		}
-		head := third.part(t, keys)
-		head.Origins = nil
-		_ = l.Second(third.copyOf).Receive(head, time.Time{})
-		if events, _ := l.Advance(nil); (len(events) > 0) != (name == "sound") {
-			t.Errorf("%s: %d events were released", name, len(events))
-		}
-	}
-}
