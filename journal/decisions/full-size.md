@@ -189,6 +189,22 @@ The build was `f0561ea`, from before the worst day's faults were mended. These m
 
 A run at four sites with the kernel's defaults was lost, since I started it too late. Earlier clusters had 1,400 ms in that first second.
 
+## The ninth cluster: appends hold, and delivery collapses
+
+The build was `04063de`, with large buffers throughout.
+
+| Run | p50 / p99 | Cores | Stolen |
+|---|---|---|---|
+| 400,000/s with BBR | 58 / 614, 47 / 99 | 61, 59 | 73, 58 |
+| With CUBIC, in turn | 56 / 124, 45 / 76 | 58, 58 | 65, 46 |
+| `everything.toml` | Collapsed, and not judged | 80 | 41 |
+
+CUBIC won both pairs, but each time on quieter hosts. Crowded leaders resigned in both of its runs.
+
+On the worst day, appends now kept up, and reached 670,000/s in the rush. But I had put 73 workers behind each link, and those links filled once the liars began. Commits fell to about 70,000/s, and the disks were full at 83 s. With no appends at all, the workers then drained only 35,000/s, so the full links were only the trigger.
+
+The workers' records were lost a second time. The lab now saves them when it is interrupted while reading back.
+
 ## Against the goals
 
 | Goal | Result |

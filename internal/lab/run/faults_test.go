@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/record"
 )
 
@@ -59,6 +61,18 @@ func TestAnotherRunsTimekeeperIsAFailureOnlyBeforeTheEnd(t *testing.T) {
 		}
 		if <-ctx.Done(); errors.Is(context.Cause(ctx), errOver) != over {
 			t.Errorf("at %v: %v", now, context.Cause(ctx))
+		}
+	}
+}
+
+func TestAnInterruptedLoadKeepsItsRecordOnlyIfItRanToTheEnd(t *testing.T) {
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	for now, want := range map[time.Duration]int{time.Hour: 1, time.Second: 0} {
+		h := hostAt(t, now)
+		saving := h.save(interrupted, Process{Kind: Load}, &record.Load{History: check.New(load.Block)})
+		if run, err := record.Gather(h.Out); err != nil || len(run.Loads) != want || (saving == nil) != (want == 1) {
+			t.Errorf("at %v: saving gave %v, and gathering %+v, %v", now, saving, run, err)
 		}
 	}
 }
