@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -32,9 +30,8 @@ const (
 )
 
 const (
-	cachedSummaries      = 64
-	summaryCacheBytes    = 32 << 20
-	cachedPayloadIndexes = 24
+	// Lanes that catch up spread over all their backlog's chapters, and each read needs a summary and places.
+	summaryCacheBytes, placesCacheBytes, tableCacheBytes = 192 << 20, 64 << 20, 48 << 20
 	// trimStep bounds the chapters removed at once, since the floor can pass thousands.
 	trimStep = 4
 )
@@ -137,8 +134,8 @@ func (ks keys) with(k key) keys {
 // only in memory, so reads never write; after a restart it is found again.
 type catalog struct {
 	fs             disk.FS
-	summaries      *lru.Cache[key, *filed]
-	payloadIndexes *lru.Cache[key, *payloadIndex]
+	summaries      *cache[*filed]
+	payloadIndexes *cache[*payloadIndex]
 
 	mu    sync.Mutex // never held during a disk call
 	known keys       // with a file
@@ -150,9 +147,7 @@ type catalog struct {
 func newCatalog(folder disk.FS, names []string) *catalog {
 	s := &catalog{fs: folder, known: keysNamed(names, kindChapter)}
 	s.sound = s.known
-	// New fails only for a size below 1.
-	s.summaries, _ = lru.New[key, *filed](cachedSummaries)
-	s.payloadIndexes, _ = lru.New[key, *payloadIndex](cachedPayloadIndexes)
+	s.summaries, s.payloadIndexes = newCache[*filed](summaryCacheBytes), newCache[*payloadIndex](tableCacheBytes)
 	return s
 }
 

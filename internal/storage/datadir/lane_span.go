@@ -26,7 +26,11 @@ func (g Goal) Holds(e chapter.Extent) bool {
 
 // find returns the laneSpan in which a goal is first met, or the latest if it never is.
 // With ErrTrimmed comes the extent of the oldest laneSpan that is kept.
-func (h *History) find(id lane.ID, met Goal) (p laneSpan, err error) {
+func (h *History) find(id lane.ID, met Goal) (laneSpan, error) {
+	return h.findWith(id, met, func(f *filed) (*payloadIndex, error) { return h.catalog.open(keyOf(f.Summary)) })
+}
+
+func (h *History) findWith(id lane.ID, met Goal, open func(*filed) (*payloadIndex, error)) (p laneSpan, err error) {
 	h.inMemory(func(d *chapter.Draft) bool {
 		extent, _ := d.Lane(id)
 		return met(extent.End, extent.Height, extent.Time)
@@ -48,7 +52,7 @@ func (h *History) find(id lane.ID, met Goal) (p laneSpan, err error) {
 		p.Extent, p.rowsAt = found.Lane(id)
 	}
 	if met.Holds(p.Extent) {
-		p.payloadIndex, err = h.catalog.open(keyOf(found.Summary))
+		p.payloadIndex, err = open(found)
 		return p, err
 	}
 	return h.extracts.find(id, met, p, floor)
@@ -105,34 +109,44 @@ func (p *laneSpan) checkRows(from, to uint64) error {
 	return err
 }
 
-// bundleOf returns the bundle that a row names, if the row's event can lie in it.
-func (p *laneSpan) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
-	if int64(row.Bundle) >= int64(p.table.Len()) {
+// bundleOf returns an entry of a table, if a row's event can lie in that bundle.
+func bundleOf(row *chapter.Row, table chapter.Table, index uint32) (chapter.Bundle, bool) {
+	if int64(index) >= int64(table.Len()) {
 		return chapter.Bundle{}, false
 	}
-	b := p.table.At(int(row.Bundle))
+	b := table.At(int(index))
 	return b, int64(row.At)+int64(row.Size) <= int64(b.Size)
 }
 
 // resolve names the bundles of the first rows, up to one that cannot be right or does not fit.
-func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) []payloads.Row {
+func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) (_ []payloads.Row, err error) {
 	count := 1
 	for size := int(stored.At(0).Size); count < stored.Len(); count++ {
 		if size += int(stored.At(count).Size); size > maxBytes {
 			break
 		}
 	}
+	entries := p.table
+	if p.table == nil && p.filed != nil {
+		if entries, err = p.filed.entries(stored[:count*chapter.RowSize]); err != nil {
+			return nil, err
+		}
+	}
 	rows, c := make([]payloads.Row, count), p.chapter()
 	for i := range rows {
 		row, r := stored.At(i), &rows[i]
-		b, ok := p.bundleOf(&row)
+		index := row.Bundle
+		if p.table == nil {
+			index = uint32(i)
+		}
+		b, ok := bundleOf(&row, entries, index)
 		if !ok {
-			return rows[:i]
+			return rows[:i], nil
 		}
 		r.Ref, r.Size, r.Index, r.Chapter, r.At, r.Length = b.Ref, b.Size, row.Bundle, c, row.At, row.Size
 		r.Origin, r.Chain = b.Origin(row.Member, row.Producer), row.Chain
 	}
-	return rows
+	return rows, nil
 }
 
 // checkedRow returns the row at an offset, and its bundle.
@@ -145,7 +159,7 @@ func (p *laneSpan) checkedRow(offset uint64) (chapter.Row, chapter.Bundle, error
 		return chapter.Row{}, chapter.Bundle{}, err
 	}
 	row := rows.At(0)
-	b, ok := p.bundleOf(&row)
+	b, ok := bundleOf(&row, p.table, row.Bundle)
 	if !ok {
 		err = ErrDamaged
 	}

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -9,12 +10,16 @@ import (
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
 
-// filed is a chapter on disk whose summary has been read. It is immutable.
+// filed is a chapter on disk whose summary has been read.
 type filed struct {
 	*chapter.Summary
 	catalog *catalog
 	bodyAt  int64
+	glances atomic.Uint32 // reads of lanes that found its table in no cache
 }
+
+// size counts the summary both as it is stored and parsed.
+func (f *filed) size() int { return 3 * len(f.Bytes) }
 
 func (s *catalog) summary(k key) (*filed, error) {
 	if f, ok := s.summaries.Get(k); ok {
@@ -22,11 +27,7 @@ func (s *catalog) summary(k key) (*filed, error) {
 	}
 	f, err := s.readSummary(k)
 	if err == nil {
-		// A summary grows with the number of lanes, and each payloadIndex holds one.
-		fit := max(summaryCacheBytes/len(f.Bytes), 2)
-		s.summaries.Resize(min(fit, cachedSummaries))
-		s.payloadIndexes.Resize(min(fit, cachedPayloadIndexes))
-		s.summaries.Add(k, f)
+		s.summaries.put(k, f)
 	}
 	return f, err
 }
@@ -40,7 +41,7 @@ func (s *catalog) readSummary(k key) (*filed, error) {
 	if err != nil || keyOf(summary) != k {
 		return nil, s.noteChapter(k, disk.AsDamage(k.name(kindChapter), ErrDamaged))
 	}
-	return &filed{summary, s, bodyAt}, nil
+	return &filed{Summary: summary, catalog: s, bodyAt: bodyAt}, nil
 }
 
 // use opens the chapter's file, and notes any damage that read finds.
@@ -94,6 +95,8 @@ type payloadIndex struct {
 	batches []chapter.Span // in the body of an extract
 }
 
+func (v *payloadIndex) size() int { return len(v.table) + 16*len(v.batches) + v.filed.size() }
+
 func (v *payloadIndex) isExtract() bool { return v.filed != nil && v.filed.Topic != 0 }
 
 func (s *catalog) open(k key) (*payloadIndex, error) {
@@ -112,8 +115,37 @@ func (s *catalog) open(k key) (*payloadIndex, error) {
 	if v.isExtract() {
 		v.batches = v.table.Batches()
 	}
-	s.payloadIndexes.Add(k, v)
+	s.payloadIndexes.put(k, v)
 	return v, nil
+}
+
+// Opening a table means hashing a piece or more, which takes about as long as so many reads of one lane's entries.
+const glancesPerOpen = 64
+
+// glance is open for reading one lane. Its table may be nil, and then the caller reads the entries that it needs.
+func (s *catalog) glance(f *filed) (*payloadIndex, error) {
+	k := keyOf(f.Summary)
+	if s.payloadIndexes.Contains(k) || f.BodySize <= chapter.PieceSize/glancesPerOpen || f.glances.Add(1)%glancesPerOpen == 0 {
+		return s.open(k)
+	}
+	return &payloadIndex{filed: f}, nil
+}
+
+// entries returns those of the table that some rows name, unchecked and one for each row, up to any that is not in it.
+func (f *filed) entries(rows chapter.Rows) (table chapter.Table, err error) {
+	size := f.Table.Length / int64(max(f.Bundles(), 1))
+	table = make(chapter.Table, 0, int64(rows.Len())*size)
+	err = f.use(func(file disk.File) (err error) {
+		if f.glances.Load() == 1 {
+			file.Prefetch(f.bodyAt+f.Table.Offset, f.Table.Length)
+		}
+		for i := 0; i < rows.Len() && int64(rows.At(i).Bundle) < int64(f.Bundles()) && err == nil; i++ {
+			table = table[:int64(i+1)*size]
+			err = disk.ReadFull(file, table[int64(i)*size:], f.bodyAt+f.Table.Offset+int64(rows.At(i).Bundle)*size)
+		}
+		return err
+	})
+	return table, err
 }
 
 func chapterOf(s *chapter.Summary) payloads.Chapter {

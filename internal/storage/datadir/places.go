@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -29,7 +27,7 @@ type placeFiles struct {
 	// alone is set if the chapters are in another folder. The files then have each bundle's size and
 	// the chapter's hash. Otherwise a marker tells a listing which chapters are not all here.
 	alone   bool
-	cache   *lru.Cache[key, *placed]
+	cache   *cache[*placed]
 	damaged func(key)
 
 	mu         sync.Mutex // never held during a disk call
@@ -49,6 +47,8 @@ type placed struct {
 	// there again if it went back and the places did not, as in a restore over the same files.
 	marks []uint32
 }
+
+func (p *placed) size() int { return 20 * len(p.places) }
 
 func markOf(ref batch.Ref) uint32 { return binary.LittleEndian.Uint32(ref.Hash[:]) }
 
@@ -70,7 +70,7 @@ type loss struct {
 
 func newPlaceFiles(folder disk.FS, names []string, alone bool, damaged func(key)) *placeFiles {
 	s := &placeFiles{fs: folder, alone: alone, damaged: damaged, lost: map[loss]bool{}}
-	s.cache, _ = lru.New[key, *placed](cachedPayloadIndexes) // fails only for a size below 1
+	s.cache = newCache[*placed](placesCacheBytes)
 	s.sound, s.incomplete = keysNamed(names, kindPlaces), keysNamed(names, kindIncomplete)
 	s.known = slices.Concat(s.sound, s.incomplete)
 	slices.SortFunc(s.known, func(a, b key) int { return cmp.Compare(a.height, b.height) })
@@ -144,7 +144,7 @@ func (s *placeFiles) open(k key) (*placed, error) {
 		if current = puts == s.puts && s.sound.has(k); current && p == nil {
 			s.sound = s.sound.without(k)
 		} else if current {
-			s.cache.Add(k, p)
+			s.cache.put(k, p)
 		}
 	})
 	if p == nil && !current {
@@ -254,7 +254,7 @@ func (s *placeFiles) write(k key, file *placed) error {
 		}
 	}
 	s.locked(func() {
-		s.cache.Add(k, file)
+		s.cache.put(k, file)
 		s.changed = append(s.changed, k)
 		s.puts++
 		maps.DeleteFunc(s.lost, func(lost loss, _ bool) bool {

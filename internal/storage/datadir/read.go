@@ -80,7 +80,7 @@ func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes int, first b
 }
 
 func (h *History) locate(id lane.ID, from uint64, maxBytes int, first bool) (lane.Head, []payloads.Row, error) {
-	p, err := h.find(id, PastOffset(from))
+	p, err := h.findWith(id, PastOffset(from), h.catalog.glance)
 	switch {
 	case err != nil:
 		return lane.Head{}, nil, err
@@ -94,9 +94,11 @@ func (h *History) locate(id lane.ID, from uint64, maxBytes int, first bool) (lan
 	if err != nil {
 		return lane.Head{}, nil, err
 	}
-	rows := p.resolve(stored, maxBytes)
-	if len(rows) == 0 {
-		return lane.Head{}, nil, h.diagnose(&p, from)
+	rows, err := p.resolve(stored, maxBytes)
+	if err != nil {
+		return lane.Head{}, nil, err
+	} else if len(rows) == 0 {
+		return lane.Head{}, nil, h.Diagnose(id, from)
 	}
 	if !first && sizeOf(rows) > maxBytes {
 		return before, nil, nil
@@ -145,10 +147,6 @@ func (h *History) Diagnose(id lane.ID, offset uint64) error {
 	if err != nil {
 		return err
 	}
-	return h.diagnose(&p, offset)
-}
-
-func (h *History) diagnose(p *laneSpan, offset uint64) error {
 	row, _, err := p.checkedRow(offset)
 	if err == nil {
 		_, err = p.parseBundle(h.bundles, int(row.Bundle))

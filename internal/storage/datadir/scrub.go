@@ -104,6 +104,7 @@ func (s *Dir) scrubOpen(k key) (err error) {
 	s.Bundles.places.cache.Remove(k)
 	s.scrub.current, err = from.open(k)
 	s.scrub.next = 0
+	from.summaries.Remove(k) // or the scrub alone would fill the cache
 	return err
 }
 
