@@ -359,9 +359,7 @@ func TestStreamsDoNotHerdOntoTheLastStoreThatWasNeverSlow(t *testing.T) {
 	l := startLoaded(t, 4, 1000, 1000, 1000, 1000)
 	for _, store := range l.Nodes[1].Stores[:3] {
 		store.Machine.SyncTime = 100 * time.Millisecond
-		l.RunFor(time.Second)
-		store.Machine.SyncTime = 0
-		l.RunFor(1200 * time.Millisecond)
+		l.RunFor(1800 * time.Millisecond)
 	}
 	if counts := l.counts(1); slices.Max(counts) > 2 {
 		t.Errorf("the stores have %v streams", counts)
