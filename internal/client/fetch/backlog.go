@@ -26,6 +26,9 @@ const (
 // live reports whether the source is sending the lane's newest events, not a backlog.
 func (t *track) live() bool {
 	claim := t.Pending()
+	if c := t.cursor; claim != nil && claim.Latest && c.flowing && !c.behind(claim.Arrived) {
+		return true // however long the others take, or one slow source would turn the lane into a backlog, and be excused
+	}
 	return claim != nil && t.Span() <= liveSpan && (claim.Latest || t.LastAtBlock() && t.Ahead() < handoffCost)
 }
 

@@ -53,3 +53,19 @@ func TestAnOutageExcusesNoSourceThatWithholds(t *testing.T) {
 		c.mustHaveWaitedAtMost(100 * ms)
 	}
 }
+
+func TestASlowSourceCannotMakeABacklogOfAnOutagesExcuse(t *testing.T) {
+	r := newRig(t, setup{})
+	c := afterOutage(r, everyBroker...)
+	slow := r.brokers[c.active[0].id]
+	slow.lateUntil = r.world.Now().Add(time.Hour)
+	for i := range 400 {
+		if r.append(1, 10_000, 0); i%4 == 0 {
+			slow.feed.Publish(slow.unpublished[i/4])
+		}
+		r.log.Advance(20 * ms)
+		r.world.RunFor(20 * ms)
+	}
+	c.mustCatchUp(time.Second)
+	c.mustHaveWaitedAtMost(busyPatience + 200*ms)
+}
