@@ -301,3 +301,21 @@ So the rest of a large request now goes at once, and a small one keeps to the re
 In three alternating runs of the result, the p99 was 47, 47 and 53 ms, against 32, 34 and 35 for the Go client. So it adds 13 to 18 ms, and the goal is still missed.
 
 Under 10 ms is hardly within reach. With five requests in flight and a trip of 28 ms, a record waits up to 6 ms in its client, and up to 9 if the window is to outlast the slower trips. Decoding and marking a request take 1.4 ms more. Posing as several brokers would not help, on paper, since each partition would still have five requests in flight.
+
+### The relay held results back
+
+That reasoning took the trip as given. But a relay lets a producer's results gather, so that they share a proof. This costs a Go producer's events nothing, while a Kafka producer's next records wait for the result. So a batch with runs now gets its result at once.
+
+The variants ran in turn, three times, at 100,000 events/s on one 32-core machine. The host stole up to 3 cores in the first turn, and under 0.1 in the others. All figures are ms.
+
+| Variant | p50 | p99 | Acknowledged, at p50 |
+|---|---|---|---|
+| Go client | 28.8, 23.0, 22.1 | 59.5, 34.9, 34.9 | 32, 26, 25 |
+| Gateway, with results held | 30.1, 28.8, 27.2 | 56.3, 45.4, 44.2 | 47, 45, 44 |
+| **With results at once** | 29.1, 27.2, 26.2 | 46.1, 44.8, 41.6 | 38, 36, 35 |
+| That, and a warm heap of huge pages in the gateway | 30.4, 26.2, 25.6 | 57.6, 43.5, 40.6 | 40, 35, 34 |
+| Both, and no run waiting for the pace | 28.2, 28.2, 27.2 | 42.9, 44.8, 45.4 | 37, 37, 36 |
+
+In the quiet turns the gateway adds 9.9 and 6.7 ms at p99, and its first run is 11.2 above the Go client's quiet ones. So it is at the goal, with no margin. This change took 9 ms off acknowledgements, but only 0.6 and 2.6 off deliveries' p99, which is less than I had guessed. The rest of the fall from 13 to 18 had come before it.
+
+The warm heap gained about 1 ms for 512 MiB, which is within the spread, and ignoring the pace gained nothing. Neither was kept. What remains is probably the wait in the client for one of its five requests.
