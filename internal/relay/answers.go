@@ -75,7 +75,7 @@ func (r *Relay) tellDue() {
 func (r *Relay) tell(p *producerConn) { r.tellToWait(p, r.nextWord()) }
 
 func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
-	p.pace = r.paceOf(p)
+	p.pace, p.grant = r.paceOf(p), p.member.grant
 	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant), Slowness: uint32(r.slownessFor(p.member))}
 	if p.sendersAhead > promptProducers { // only the first few search for a better relay, and the rest move up if those find one
 		m.Slowness = min(m.Slowness, uint32(stall.Slow-1))

@@ -18,7 +18,10 @@ const (
 func (m *member) grantProducers() {
 	demands := make([]float64, len(m.producers))
 	for i, p := range m.producers {
-		demands[i] = float64(p.unansweredBytes)
+		// One that has used up its grant would use more. Else each would be offered all that a wider window adds.
+		if demands[i] = float64(p.unansweredBytes); p.unansweredBytes >= p.grant {
+			demands[i] = windowBytes
+		}
 	}
 	m.grant = credit.ProducerGrant(m.window, m.maxWaiting()/2, demands)
 }

@@ -131,6 +131,7 @@ func TestGrantsKeepAClusterFullAndItsQueueShort(t *testing.T) {
 	}{
 		"twice the capacity, for long":   {model{uneven, 210, 0, 20 * ms, 20 * ms, 0}, time.Minute, fairShares, 350 * ms},
 		"twice what the link carries":    {model{slices.Repeat([]float64{20}, 21), 2000, 210, 20 * ms, 20 * ms, 0}, 10 * time.Second, slices.Repeat([]float64{5}, 21), 900 * ms},
+		"the same on a narrower one":     {model{slices.Repeat([]float64{8}, 7), 2000, 28, 20 * ms, 20 * ms, 0}, 10 * time.Second, slices.Repeat([]float64{3}, 7), 500 * ms},
 		"two floods":                     {model{[]float64{17, 13, 10, 7, 5, 400, 400}, 210, 0, 20 * ms, 20 * ms, 0}, 10 * time.Second, []float64{17, 13, 10, 7, 5, 79, 79}, 120 * ms},
 		"one member alone":               {model{[]float64{400, 0, 0, 0, 0, 0, 0}, 2000, 0, 50 * ms, 50 * ms, 0}, 10 * time.Second, []float64{400}, 100 * ms},
 		"distant sites":                  {model{uneven, 2000, 0, 300 * ms, 300 * ms, 0}, 10 * time.Second, uneven, 400 * ms},

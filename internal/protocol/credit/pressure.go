@@ -22,9 +22,10 @@ const (
 	// floodFactor times what all but the f busiest members have in flight is no flood either.
 	// It leaves room for one member of seven to send half of all traffic.
 	floodFactor = 2.75
-	// StartGrant is what a stream may send beyond what its own rate has earned. All of it
-	// can queue on a full link, unseen, so it is only a bundle on its way and the next.
+	// StartGrant is what a stream may send before its rate has earned more: a bundle on its way, and the next.
 	StartGrant = 2 * MinGrant
+	// headway is what it may send beyond what it has earned. All of that queues on a full link, unseen.
+	headway = MinGrant / 2
 	// MinGrant is what a relay may always have outstanding, so that liars and one broken link cannot stop a stream.
 	MinGrant = 256 << 10
 )
@@ -73,7 +74,7 @@ func (p pressure) share() float64 { return fair.Level(p.size(), p.demands) }
 // grant returns what one of a member's streams may have sent and not yet executed. The receiver
 // cannot see what queues on a full link, so the stream's own rate bounds its part too.
 func grant(part, rate float64, least time.Duration) int64 {
-	return int64(min(part, StartGrant+rate*patience(least, MaxQueueing).Seconds()))
+	return int64(min(part, max(StartGrant, headway+rate*patience(least, MaxQueueing).Seconds())))
 }
 
 // ProducerGrant splits a relay's window for one member max-min fairly among its producers, given the bytes
