@@ -29,7 +29,11 @@ func powerLoss(l *load, rate int) []figure {
 	l.plan.honestFor = l.Elapsed()
 	l.phase(rate, 4*time.Second)
 	poweredAt, ack := l.cutPower(rate)
-	return []figure{atMost("s-to-ack", ack.Seconds(), 2), atMost("s-to-normal", (l.heal(rate) - poweredAt).Seconds(), afterOutage.Seconds())}
+	normal := (l.heal(rate) - poweredAt).Seconds()
+	return []figure{
+		atMost("s-to-ack", ack.Seconds(), 2), atMost("s-to-normal", normal, afterOutage.Seconds()),
+		atMost("outages-to-normal", normal/outageLength.Seconds(), 3),
+	}
 }
 
 // cutPower returns when all servers had it again, and how much later the first acknowledgement came.
