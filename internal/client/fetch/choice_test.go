@@ -387,3 +387,24 @@ func TestANewOwnerThatStartsOnLiarsWaitsLittleForAQuietLaneOrALargeRun(t *testin
 		}
 	}
 }
+
+func TestTheFirstSourceToSendALaneOfABacklogKeepsItsPlace(t *testing.T) {
+	r := newRig(t, setup{})
+	for lane := range uint32(2) {
+		for range 30 {
+			r.append(1, 100_000, lane)
+		}
+		for _, b := range r.brokers[1:] {
+			b.lateUntil = r.world.Now().Add(12 * time.Second)
+		}
+	}
+	c := r.consume(brokers, 0, 1)
+	r.idle(13 * time.Second)
+	for change := range c.loop.Measures().Snapshot().Changes {
+		if change.Reason == string(unconfirmed) {
+			t.Error("it was dropped, with all that it had sent")
+		}
+	}
+	r.flow(blockTime, 0) // at which the late brokers go on
+	c.mustCatchUp(2 * time.Second)
+}

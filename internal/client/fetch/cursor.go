@@ -61,7 +61,14 @@ func (c *cursor) trackOf(s *source) *track {
 }
 
 // addTrack subscribes at a source, from the first event that is not verified.
-func (c *cursor) addTrack(s *source) { c.addTrackFrom(s, c.end()) }
+// Where commits are slow, it would send much before it was asked to vouch, and then all of that again.
+func (c *cursor) addTrack(s *source) {
+	f, from := c.fetcher, c.end()
+	if now := f.loop.Now(); c.vouching > 0 && (f.narrow(now) || now.Before(f.choice.catchingUpUntil)) {
+		from = c.resumeAt()
+	}
+	c.addTrackFrom(s, from)
+}
 
 func (c *cursor) addTrackFrom(s *source, from uint64) {
 	if c.stopped {

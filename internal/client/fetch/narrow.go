@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
@@ -69,8 +70,25 @@ func (f *Fetcher) noteFullLink() {
 	slices.SortFunc(starts, time.Time.Compare)
 	slices.SortFunc(ends, time.Time.Compare)
 	start, end := starts[f.witnesses()-1], ends[len(ends)-f.witnesses()]
+	c.mustShed = c.mustShed || len(f.active) > f.witnesses()+1 && !f.linkFull(f.loop.Now())
 	// The longer the spell, the further apart the sources end it, and the last have the link to themselves.
 	c.strainedUntil, c.fullUntil = end, later(c.fullUntil, end.Add(min(end.Sub(start)/2, lastStretch)))
+}
+
+// shedSpares follows the filling of the link. The spares that came before that was known would otherwise stay,
+// since with every source behind, some lane or commit always rests on each.
+func (f *Fetcher) shedSpares(now time.Time) {
+	// Frames that merely take a moment are no proof, or liars that drip could have the honest sources dropped.
+	queued := func(s *source) bool { return now.Before(s.transit.Until) }
+	if !f.choice.mustShed || quorum.Count(f.active, queued) < f.witnesses() {
+		return
+	}
+	f.choice.mustShed = false
+	for i, s := range slices.SortedStableFunc(slices.Values(f.active), byHeadway) {
+		if i >= f.witnesses() {
+			f.drop(s, now)
+		}
+	}
 }
 
 // byHeadway puts first the source that has sent the most. Whoever took over from it would have to send that again.

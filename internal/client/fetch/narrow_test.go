@@ -75,3 +75,29 @@ func TestALinkThatIsFullOfSmallFramesCarriesNoSpare(t *testing.T) {
 		t.Errorf("%d events came, and the sources are %v", got, c.sourceIDs())
 	}
 }
+
+// The link has room for 3.6 copies, so it is only spares that fill it.
+func TestWorkersThatShareAFullLinkShedTheirSparesAndCatchUp(t *testing.T) {
+	const workers, lanes, size, perSecond = 4, 4, 2000, 50
+	r := newRig(t, setup{})
+	for id, b := range r.brokers {
+		b.process.Machine.Latency = time.Duration(id%4) * 9 * ms
+	}
+	link := &simhost.Link{BytesPerSecond: workers * lanes * (size + 150) * perSecond * 36 / 10}
+	for w := range workers {
+		c := r.consume(wire.WorkerID(w+1), lanesUpTo(workers * lanes)[w*lanes:][:lanes]...)
+		r.clients[w].Machine.Link, c.paced, c.choice.spareUntil = link, true, r.world.Now().Add(spareStay)
+	}
+	r.idle(400 * ms)
+	for range 20 * perSecond {
+		r.append(1, size, lanesUpTo(workers*lanes)...)
+		r.world.RunFor(time.Second / perSecond)
+	}
+	for _, c := range r.consumers {
+		for lane, next := range c.next {
+			if behind := len(r.truth[lane]) - int(next); behind > perSecond {
+				t.Errorf("lane %d is %d events behind, with the sources %v", lane, behind, c.sourceIDs())
+			}
+		}
+	}
+}

@@ -14,6 +14,8 @@ const (
 	evenPart = budget * 3 / 4
 	maxBase  = 2 << 20
 	maxExtra = budget - evenPart
+	// On a full link, more would let some sources run far ahead of the one that the lane waits for.
+	narrowBase = 256 << 10
 )
 
 // width is what a lane has beyond its base.
@@ -25,7 +27,13 @@ type width struct {
 	inHand   uint64 // of the last Take, while the consumer may still hold that
 }
 
-func (f *Fetcher) base() uint64 { return uint64(min(evenPart/max(len(f.cursors), 1), maxBase)) }
+func (f *Fetcher) base() uint64 {
+	most := maxBase
+	if f.narrow(f.loop.Now()) {
+		most = narrowBase
+	}
+	return uint64(min(evenPart/max(len(f.cursors), 1), most))
+}
 
 func (f *Fetcher) pool() uint64 { return budget - f.base()*uint64(len(f.cursors)) }
 
