@@ -36,7 +36,7 @@ The stage is gone, but the host's noise is larger than that in the whole. Going 
 
 ## Reports leave out what is in flight
 
-Under the fifth rules, a report begins where the last valid proposal ends. It is whole again once no block has been proposed for 50 ms, and at a change of term.
+Under the fifth rules, a report begins where the last valid proposal ends. It is whole again once no block has been proposed for 50 ms, at a change of term, and once the leader [has shown a block that it did not mean](../bugs/brokers/false-drafts-starved-a-stream.md).
 
 That would have let a leader starve a stream by keeping one of its bundles in flight, since no report would then prove its next. So what is due is worked out from the blocks in flight too, and the leader keeps such evidence until it can use it.
 
