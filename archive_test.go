@@ -21,6 +21,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive"
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -284,6 +285,64 @@ func TestATopicThatHasUnlistedAnArchiveNeedReachNoLaterTime(t *testing.T) {
 			if _, err := r.open().Verify(t.Context(), through, nil); err == nil || !strings.Contains(err.Error(), "reaches only") {
 				t.Errorf("with head %d put back: %v", i, err)
 			}
+		}
+	})
+}
+
+func TestAnUnlistingExcusesNothingThatAnArchiveOwed(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c := cluster.Client(0)
+		dead, late := newArchiveRig(t, c), newArchiveRig(t, c)
+		applyChanges(t, cluster, listArchives)
+		dead.catchUp(c)
+		sendTransfers(t, c, 1)
+		time.Sleep(6 * time.Minute)
+		late.catchUp(cluster.Client(1))
+		sendTransfers(t, c, 2)
+		listed := time.Now()
+		time.Sleep(time.Second)
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = []string{"bank-2"} }))
+		unlisted := time.Now()
+		dead.catchUp(c)
+		late.catchUp(cluster.Client(1))
+		for name, err := range map[string]error{
+			"one that had long stopped":     errorOf(dead.open().Verify(t.Context(), unlisted, nil)),
+			"a time at which it was listed": errorOf(late.open().Verify(t.Context(), listed, nil)),
+		} {
+			if err == nil || !strings.Contains(err.Error(), "reaches only") {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+		must(t, errorOf(late.open().Verify(t.Context(), unlisted, nil)))
+	})
+}
+
+func TestAnArchiverCannotPassOffKeptStepsAsGivenUp(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c := cluster.Client(0)
+		r, conn := newArchiveRig(t, c), sdk.Of(c)
+		applyChanges(t, cluster, listArchives)
+		for step := range uint64(2) {
+			sendTransfers(t, c, step)
+			r.catchUp(c)
+		}
+		firstEra := conn.Cluster()
+		recoverytest.BackUp(t, cluster).Recover()
+		r.file = exportFile(t, cluster)
+		r.verify()
+
+		path, signed, head := filepath.Join(r.dir, tallytest.Topic, "head"), &wire.ArchiveSigned{}, &wire.ArchiveHead{}
+		stored, err := os.ReadFile(path)
+		must(t, errors.Join(err, wire.Decode(stored, signed)))
+		must(t, wire.Decode(signed.Body, head))
+		head.First, head.Indexes, head.Origin.Height = 1, nil, 1<<40
+		signed.Body = wire.Encode(head)
+		signed.Signature, err = firstEra.Sign(conn.Core.Credential.Current().Signer, "tallylog/archive-head/1", signed.Body)
+		must(t, errors.Join(err, os.WriteFile(path, wire.Encode(signed), 0o600)))
+		if topics, err := r.open().Verify(t.Context(), time.Time{}, nil); err == nil || len(topics) != 1 {
+			t.Errorf("without its first step it has %+v: %v", topics, err)
 		}
 	})
 }

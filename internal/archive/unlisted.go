@@ -15,6 +15,9 @@ import (
 // A head stands still once its topic no longer lists the member, or is no more. No cluster file tells that from
 // an old copy of the head, since those follow only keys. So the head gets the brokers' word for it, with a time.
 
+// lagAtEnd is how far a head may be behind its unlisting. No archiver gets the step that is open then, nor any that it has yet to fetch.
+const lagAtEnd = 5 * time.Minute
+
 var errGivenUp = errors.New("a recovery has given up all its steps")
 
 // keepUp only renews the head of a topic that no longer lists the member.
@@ -67,6 +70,17 @@ func (t *Topic) unlistedAt(others ...*Topic) int64 {
 		return 0
 	}
 	return word.Query.GetListing().Time
+}
+
+// endedBy reports whether the topic had taken the archive off its list by a time, and the archive had kept up until that.
+func (t *Topic) endedBy(at int64, others []*Topic) bool {
+	var left int64 // 0 if a recovery gave up the listing
+	for _, former := range t.head.Unlisted.GetAttested().GetAnswer().GetLanes().GetTopic().GetRetention().GetArchives() {
+		if wire.MemberID(former.Member) == t.Member {
+			left = former.LacksSince
+		}
+	}
+	return left <= at && at <= t.unlistedAt(others...) && t.Time >= left-int64(lagAtEnd)
 }
 
 // lists reports whether a topic lists the signer of any of some heads.

@@ -75,9 +75,11 @@ func (t *Topic) checkStart(ctx context.Context) error { return t.checkAbove(ctx,
 func (t *Topic) checkAbove(ctx context.Context, height uint64) error {
 	lacks := chapter.Bounds{After: t.head.Attested.Attested.Answer.GetLanes().GetHeight(), Since: t.Time}
 	if t.End > 0 {
-		oldest, err := t.Step(ctx, t.First)
+		oldest, err := t.Step(ctx, t.head.First)
 		if err != nil {
 			return err
+		} else if t.keptNothing() && t.kept(oldest.Height) { // the head's origin is only its archiver's word
+			return t.changed(headObject)
 		}
 		lacks = oldest.Bounds
 	}
@@ -144,15 +146,14 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 	topics, faults := openAll(ctx, b, chain)
 	v := &verifier{Check: check, faults: faults, seed: maphash.MakeSeed(), tick: ticker(topics, check.Progress)}
 	for _, t := range owed(topics) {
-		if max(t.Time, t.unlistedAt(topics...)) < check.Through {
+		if t.Time < check.Through && !t.endedBy(check.Through, topics) {
 			v.note(t.endsBefore(check.Through))
 		}
 	}
 	for _, t := range topics {
 		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
-		if r.GivenUp = t.keptNothing(); !r.GivenUp {
-			v.note(t.checkStart(ctx))
-		}
+		r.GivenUp = t.keptNothing()
+		v.note(t.checkStart(ctx))
 		opener := t.Opener(check.Keys)
 		for _, s := range t.stretches(t.First, t.End) {
 			if err := v.verify(ctx, t, s, opener, &r); err != nil {

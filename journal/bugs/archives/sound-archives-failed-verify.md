@@ -24,7 +24,7 @@
 
 **Cause.** Such a head rightly stands still, but offline it looked the same as an old copy. A cluster file cannot tell them apart, since it follows only changes of keys.
 
-**Fix.** The archiver asks the brokers whose archives the topic lists as of the present time, and signs their attested answer into the head. That time then counts for `--through`, if the head shows that the member was listed before. So an old copy still fails, and so does a head that a member who was never listed has signed. With that answer from after a recovery, a head of which nothing was kept is reported as given up. If some steps were kept, the archiver has the last of those attested again.
+**Fix.** The archiver asks the brokers whose archives the topic lists as of the present time, and signs their attested answer into the head. That time then counts for `--through`, if the head shows that the member was listed before, and [had kept up until then](incomplete-archives-passed-verify.md). So an old copy still fails, and so does a head that a member who was never listed has signed. With that answer from after a recovery, a head of which nothing was kept is reported as given up. If some steps were kept, the archiver has the last of those attested again.
 
 The archiver's word alone would have let a hostile one pass without archiving. One answer for the whole archive would have let a bucket show it beside an old head.
 

@@ -138,7 +138,7 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, height uint64) (*w
 	return &wire.QueryAnswer{Seal: link.Hash[:], Time: time, Topic: last.cluster.Topic(topic), Lanes: &wire.Result{Height: link.Height, Value: &wire.Result_Topic{Topic: info}}}, err
 }
 
-// listing lets an archive show that it need go no further.
+// listing lets an archive show that it need go no further. It also says when each was taken off the list.
 func (s *Server) listing(peer identity.Peer, q *wire.ListingQuery) (*wire.QueryAnswer, error) {
 	last := s.last.Load()
 	if last == nil || last.time < q.GetTime() {
@@ -152,7 +152,8 @@ func (s *Server) listing(peer identity.Peer, q *wire.ListingQuery) (*wire.QueryA
 			listed.Archives = t.Archives
 		}
 	}
-	return &wire.QueryAnswer{Topic: listed}, nil
+	former := &wire.TopicInfo{Retention: &wire.TopicRetention{Archives: last.versions.Unlistings(q.GetTopic())}}
+	return &wire.QueryAnswer{Topic: listed, Lanes: &wire.Result{Value: &wire.Result_Topic{Topic: former}}}, nil
 }
 
 // denyUnlessArchiver is deny for what an archive keeps beside the events.
