@@ -162,3 +162,9 @@ func (j *judge) laneByKey() {
 		}
 	}
 }
+
+func (j *judge) fetchedIsStored() {
+	for _, e := range eventsOf(j.of[Fetched]) {
+		j.require(j.log[e.position()] == e.Sum, "a consumer got another event at %v than the brokers hold", e.position())
+	}
+}

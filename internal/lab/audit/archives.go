@@ -66,10 +66,7 @@ func (e *errand) keepArchives(ctx context.Context) error {
 	}
 	stopSending()
 	stopped := time.Now()
-	if err := await(ctx, "brokers to remove all that is archived", func(ctx context.Context) bool {
-		kept, err := u.client.DescribeTopic(ctx, e.topic)
-		return err == nil && !slices.ContainsFunc(kept, func(l tallylog.LaneRange) bool { return l.Start < l.End })
-	}); err != nil {
+	if err := e.awaitRemoved(ctx, u.client); err != nil {
 		return err
 	}
 	for _, a := range archivers {
@@ -87,9 +84,20 @@ func (e *errand) keepArchives(ctx context.Context) error {
 	return err
 }
 
+func (e *errand) openArchive(dir string) (*tallylog.Archive, error) {
+	return tallylog.OpenArchive(dir, clusterDir(e.Dir).Cluster(), tallylog.WithProfile(clusterDir(e.Dir).MemberProfile(0)))
+}
+
+func (e *errand) awaitRemoved(ctx context.Context, client *tallylog.Client) error {
+	return await(ctx, "brokers to remove all that is archived", func(ctx context.Context) bool {
+		kept, err := client.DescribeTopic(ctx, e.topic)
+		return err == nil && !slices.ContainsFunc(kept, func(l tallylog.LaneRange) bool { return l.Start < l.End })
+	})
+}
+
 // noteArchive verifies and reads one with no cluster, and proves some of its events.
 func (e *errand) noteArchive(ctx context.Context, dir string, through time.Time) error {
-	a, err := tallylog.OpenArchive(dir, clusterDir(e.Dir).Cluster())
+	a, err := e.openArchive(dir)
 	if err != nil {
 		return err
 	}

@@ -21,13 +21,16 @@ const (
 // A process that has a file with this suffix is cut off from the one address in it, on the connections that it dials.
 const apart = ".apart"
 
+// A liar tells no lie while it has a file with this suffix.
+const truthful = ".truthful"
+
 var errCut = errors.New("the connection lost bytes while its cable was cut")
 
 // cable carries all of one process's sockets. While cut, it swallows bytes in silence.
 type cable struct {
-	sockets    transport.Sockets
-	deaf, mute atomic.Bool
-	apart      atomic.Value // a string
+	sockets              transport.Sockets
+	deaf, mute, truthful atomic.Bool
+	apart                atomic.Value // a string
 }
 
 func (p part) plugIn(ctx context.Context) *cable {
@@ -40,6 +43,7 @@ func (p part) plugIn(ctx context.Context) *cable {
 		for pause(ctx, 25*time.Millisecond) {
 			c.deaf.Store(exists(deaf))
 			c.mute.Store(exists(mute))
+			c.truthful.Store(exists(truthful))
 			address, _ := os.ReadFile(p.flag(apart)) // without it there is none
 			c.apart.Store(string(address))
 		}

@@ -97,10 +97,7 @@ func (j *judge) wellDated(proof Entry, sent int64) bool {
 			sent = s.Began - int64(time.Second)
 		}
 	}
-	if slices.ContainsFunc(j.of[Operated], func(e Entry) bool { return e.Note == string(Sites) }) {
-		sent -= int64(predating)
-	}
-	return sent <= date && date <= proof.At
+	return sent-int64(j.predating(proof.Height)) <= date && date <= proof.At
 }
 
 // clocksRemoveNothing: a step past the age of retention removes no event.

@@ -15,7 +15,10 @@ func newErrandStory(o Operation) *story {
 	for _, name := range []string{"stored too", "too few"} {
 		delete(s.entries, name)
 	}
+	s.add("expectation", Entry{Kind: Expected, Outcome: Done})
 	switch o {
+	case Rot:
+		s.add("taken", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}}})
 	case Readers:
 		s.add("closing", Entry{Kind: Closed, Outcome: Refused})
 		s.add("view", Entry{Kind: Viewed, Events: []Event{{0, 0, 11}}})
@@ -43,7 +46,7 @@ func newErrandStory(o Operation) *story {
 		s.add("revoked", Entry{Kind: Viewed, Lanes: []int{0}, Events: []Event{{0, 0, 11}}, Number: 1})
 		s.entries["revoked"].Began = s.entries["send 2"].At - 1
 		s.add("limited", Entry{Kind: Viewed, Lanes: []int{1}, Outcome: Refused, Number: 1})
-	case Split:
+	case Split, Gateway:
 		s.entries["send 2"].Events[0].Lane = 2
 		moved := []Event{{2, 0, 15}}
 		s.add("moved send", Entry{Kind: Sent, Producer: "p", Session: "t", Number: 3, Events: moved})
@@ -69,7 +72,7 @@ func newErrandStory(o Operation) *story {
 		s.add("idle", Entry{Kind: Trimmed, Outcome: Refused})
 		s.add("vote", Entry{Kind: Barred, Events: []Event{{}}})
 		s.entries["reject a0"].Outcome, s.entries["history"].Rejections[0].Approvers = Failed, "a,b,c,d,e"
-	case Archives:
+	case Archives, Buckets:
 		s.add("archive", Entry{Kind: BackedUp, Outcome: Done, Events: slices.Clone(s.entries["stored"].Events)})
 		s.add("proof", Entry{Kind: Proved, Events: []Event{{0, 0, 11}}, Ledger: []tallylog.LedgerEntry{{To: 1}}})
 	case Slow:
@@ -86,7 +89,14 @@ func newErrandStory(o Operation) *story {
 func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) {
 	type record = map[string]*Entry
 	twice := func(r record) { r["stored"].Events = append(r["stored"].Events, Event{0, 2, 13}) }
+	unkept := func(r record) { r["expectation"].Outcome = Failed }
 	doctorings := map[string]map[string]func(record){
+		"archives-outlast-buckets": {"a wrong answer": unkept, "a copy lacks its end": func(r record) { r["archive"].Events = r["archive"].Events[:2] }},
+		"kafka-follows-changes":    {"a wrong answer": unkept, "a record is stored twice": twice},
+		"powers-are-bounded":       {"a wrong answer": unkept, "a row is stored twice": twice},
+		"producers-move-safely":    {"a wrong answer": unkept, "a row is stored twice": twice},
+		"only-the-lost-is-skipped": {"a wrong answer": unkept, "a neighbour changes": func(r record) { r["taken"].Events[0].Sum = 12 }},
+		"lost-proofs-lapse":        {"a wrong verdict": unkept},
 		"readers-skip-nothing": {
 			"a closed event is committed":  func(r record) { r["call a0"].Events[0].Sum = 99 },
 			"a removed reader reads":       func(r record) { r["closing"].Outcome = Done },
@@ -202,6 +212,7 @@ func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) 
 // addCalm adds the entries of the operations that are done in a calm.
 func (s *story) addCalm() {
 	s.add("pause", Entry{Kind: Paused, Note: "a", Group: &tallylog.GroupInfo{Workers: []tallylog.GroupWorker{{ID: 1, Name: "a"}}, Lanes: []tallylog.GroupLane{{Owner: 1}}}})
+	s.add("expectation", Entry{Kind: Expected, Outcome: Done})
 	s.add("wait", Entry{Kind: Awaited, Producer: "r"})
 	s.entries["wait"].Began = -int64(time.Minute)
 	s.add("flow", Entry{Kind: Flowed, Lanes: []int{0}})

@@ -32,11 +32,11 @@ type saboteur struct {
 type fault func(saboteur, context.Context) error
 
 var (
-	anyFaults = []fault{saboteur.kill, saboteur.restart, saboteur.freeze, saboteur.cut}
+	anyFaults = []fault{saboteur.kill, saboteur.restart, saboteur.freeze, saboteur.cut, saboteur.slow}
 	// serverFaults are for both voters and stores.
 	serverFaults = append([]fault{saboteur.wipe, saboteur.rollBack, saboteur.damage, saboteur.fillDisks, saboteur.crashLoop}, anyFaults...)
 	allFaults    = map[role][]fault{
-		broker:   append([]fault{saboteur.outage, saboteur.outage, saboteur.blackout, saboteur.wipeMember}, serverFaults...),
+		broker:   append([]fault{saboteur.outage, saboteur.outage, saboteur.blackout, saboteur.wipeMember, saboteur.killLeader}, serverFaults...),
 		store:    append([]fault{saboteur.strand}, serverFaults...),
 		admin:    {saboteur.addStore, saboteur.drainStore},
 		relay:    anyFaults,
@@ -99,9 +99,9 @@ func (s saboteur) honestVictim() []*node {
 	return s.pick(slices.DeleteFunc(s.all(s.role), func(n *node) bool { return n.Lies != nil }), 1)
 }
 
-func (s saboteur) noteFault(what string, nodes []*node) {
+func (r *run) noteFault(what string, nodes []*node) {
 	for _, n := range nodes {
-		s.note(Entry{Kind: Fault, Note: what + " " + n.name()})
+		r.note(Entry{Kind: Fault, Note: what + " " + n.name()})
 	}
 }
 
@@ -129,16 +129,58 @@ func (s saboteur) freeze(ctx context.Context) error {
 
 func (s saboteur) cut(ctx context.Context) error {
 	ways := shuffled(s.random, []string{deaf, mute})[:1+s.random.IntN(2)]
-	eachWay := func(do func(path string) error) func(*node) error {
-		return func(n *node) (err error) {
-			for _, way := range ways {
-				err = errors.Join(err, do(n.flag(way)))
-			}
-			return err
+	return s.during(ctx, fmt.Sprint("cut ", ways), s.victims(), toFlags(raise, ways...), toFlags(os.Remove, ways...))
+}
+
+func raise(flag string) error { return os.WriteFile(flag, nil, 0o600) }
+
+func toFlags(do func(path string) error, suffixes ...string) func(*node) error {
+	return func(n *node) (err error) {
+		for _, suffix := range suffixes {
+			err = errors.Join(err, do(n.flag(suffix)))
 		}
+		return err
 	}
-	create := func(path string) error { return os.WriteFile(path, nil, 0o600) }
-	return s.during(ctx, fmt.Sprint("cut ", ways), s.victims(), eachWay(create), eachWay(os.Remove))
+}
+
+func (s saboteur) slow(ctx context.Context) error {
+	return s.stutter(s.victims(), s.while())(ctx)
+}
+
+// stutter freezes nodes for three quarters of the time, as a crowded machine would. No freeze is long enough for a timeout.
+func (r *run) stutter(nodes []*node, span time.Duration) step {
+	const awake = 10 * time.Millisecond
+	return func(ctx context.Context) (err error) {
+		r.noteFault("slow", nodes)
+		for end := time.Now().Add(span); err == nil && time.Now().Before(end) && pause(ctx, awake); {
+			err = each(nodes, (*node).freeze)
+			pause(ctx, 3*awake)
+			err = errors.Join(err, each(nodes, (*node).thaw))
+		}
+		return err
+	}
+}
+
+// leader returns the founder that leads, if any does.
+func (r *run) leader(ctx context.Context) []*node {
+	if status, _ := r.client.Status(ctx); status.Leader != nil && *status.Leader < members {
+		return []*node{r.nodes[broker][*status.Leader]}
+	}
+	return nil
+}
+
+// killLeader leaves blocks in flight, which some brokers have executed and none has decided.
+func (s saboteur) killLeader(ctx context.Context) error {
+	return s.during(ctx, "kill the leader,", s.leader(ctx), (*node).kill, (*node).start)
+}
+
+// relent has one liar tell the truth for a while, if both are silent. Beside f silent members, no broker can rejoin.
+func (r *run) relent() (undo func()) {
+	flag := r.liars[1].flag(truthful)
+	if slices.Contains(r.liars[1].Lies, mutingLie) && (r.liars[0].misled() || slices.Contains(r.liars[0].Lies, mutingLie)) {
+		_ = raise(flag) // without it, the run hangs
+	}
+	return func() { _ = os.Remove(flag) } // there may be none
 }
 
 // fillDisks leaves some disks no room, and half the time has their processes start on them.
@@ -286,6 +328,7 @@ func (s saboteur) replaceDisks(ctx context.Context, what string, nodes []*node, 
 			return state != "" && state != tallylog.StoreUnreachable
 		})
 	}
+	defer s.relent()()
 	return await(ctx, first.name()+" to vote after losing its disk", func(ctx context.Context) bool {
 		for _, b := range s.honestStatus(ctx) {
 			if b.ID == first.Index && b.State == tallylog.Voting {

@@ -18,9 +18,6 @@ const lateAfter = 2500 * time.Millisecond
 // afterPenalty is a second's descriptions. One shows a penalty as over at once, and lanes come back at the group's next review.
 const afterPenalty = 10
 
-// afterShedding is how long a worker then rests, and one step in which it regains lanes.
-const afterShedding = 25 * time.Second
-
 // tenure is one epoch of one lane.
 type tenure struct {
 	lane  int
@@ -167,6 +164,23 @@ func (j *judge) resumeAtCommit() {
 	}
 }
 
+// fenceSettlesOnce: a shared database that follows the manual's recipe, and so doubles nothing, settles every event that is not listed as rejected.
+func (j *judge) fenceSettlesOnce() {
+	fences, settled := map[int]tallylog.Fence{}, map[position]bool{}
+	for h, e := range eventsOf(j.of[Handled]) {
+		if kept := fences[e.Lane]; h.Outcome == Done && h.Fence.Epoch >= kept.Epoch {
+			settled[e.position()] = settled[e.position()] || e.Offset >= kept.Offset
+			fences[e.Lane] = tallylog.Fence{Epoch: h.Fence.Epoch, Offset: max(kept.Offset, e.Offset+1)}
+		}
+	}
+	for _, r := range j.history.Rejections {
+		settled[position{r.Lane, r.Offset}] = true
+	}
+	for at := range j.log {
+		j.require(settled[at], "a fenced database never settles %v", at)
+	}
+}
+
 // cleanHandoff: an owner that hands a lane over, or is told that it has, has committed all that it settled.
 func (j *judge) cleanHandoff() {
 	orderly := []tallylog.Cause{tallylog.CauseBalance, tallylog.CauseLeave, tallylog.CauseRelease, tallylog.CauseLoad, tallylog.CauseStall}
@@ -183,7 +197,8 @@ func (j *judge) cleanHandoff() {
 }
 
 // fewestMoves: a group at rest is even, and between two such states that at most one
-// worker's coming or going divides, exactly the lanes that had to move did.
+// worker's coming or going divides, exactly the lanes that had to move did. A worker that was deaf or
+// slow may shed lanes and get them back, and only its own count and those moves are excused.
 func (j *judge) fewestMoves() {
 	known := map[uint64]bool{}
 	for _, d := range j.of[Described] {
@@ -197,14 +212,14 @@ func (j *judge) fewestMoves() {
 	lateSince, passed := lateEpochs{}, map[int]bool{}
 	unheard := map[uint64]bool{} // workers that were seen so, since before
 	heldBack := -afterPenalty    // the latest description that showed a penalty
-	var shed Entry               // the last deaf worker to give lanes up, until it has rested or gone, and the counts are even again
+	shed := map[uint64]int64{}   // when each deaf or slow worker was last seen to have given lanes up
 	for i, d := range j.of[Described] {
 		if len(d.Group.Penalties) > 0 {
 			heldBack = i
 		}
 		for _, l := range d.Group.Lanes {
-			if move := j.grants[tenure{l.Lane, l.Epoch}]; move.Cause == tallylog.CauseLoad && j.justDeafened(move.Previous, d.At) {
-				shed, before = Entry{Worker: move.Previous, At: d.At}, Entry{}
+			if move := j.grants[tenure{l.Lane, l.Epoch}]; move.Cause == tallylog.CauseLoad && j.justHindered(move.Previous, d.At) {
+				shed[move.Previous] = d.At
 			}
 		}
 		passing := lateSince.follow(d.Group)
@@ -226,17 +241,13 @@ func (j *judge) fewestMoves() {
 		if len(counts) == 0 || !steady || len(passing) > 0 || i < heldBack+afterPenalty {
 			continue
 		}
-		isEven := even(d.Group.Workers, counts, allHeard)
-		_, stays := counts[shed.Worker]
-		if since := time.Duration(d.At - shed.At); shed.At > 0 && since < patience && (!isEven || !allHeard || stays && since < afterShedding) {
-			continue
-		}
-		shed = Entry{}
-		if j.require(isEven, "at rest, workers had %v lanes", counts); !allHeard {
+		maps.DeleteFunc(shed, func(_ uint64, at int64) bool { return d.At-at > int64(patience) })
+		others := slices.DeleteFunc(slices.Clone(d.Group.Workers), func(w tallylog.GroupWorker) bool { return shed[w.ID] > 0 })
+		if j.require(even(others, counts, allHeard), "at rest, workers had %v lanes", counts); !allHeard {
 			continue // lanes may have passed some by, so the step is not over
 		}
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
-			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled, unheard)
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled, unheard, shed)
 		}
 		before, newestBefore, stalled = d, newest, false
 		clear(passed)
@@ -244,12 +255,12 @@ func (j *judge) fewestMoves() {
 	}
 }
 
-// justDeafened reports whether a fault had lately cut a worker off from its events.
-func (j *judge) justDeafened(worker uint64, at int64) bool {
+// justHindered reports whether a fault had lately cut a worker off from its events, or left it short of processors.
+func (j *judge) justHindered(worker uint64, at int64) bool {
 	return slices.ContainsFunc(j.of[Joined], func(joined Entry) bool {
 		process, _, _ := strings.Cut(joined.Who, ".")
 		return joined.Worker == worker && slices.ContainsFunc(j.of[Fault], func(f Entry) bool {
-			return strings.Contains(f.Note, deaf) && strings.HasSuffix(f.Note, process) && f.At < at && at-f.At < int64(2*longestFault)
+			return (strings.Contains(f.Note, deaf) || strings.HasPrefix(f.Note, "slow")) && strings.HasSuffix(f.Note, process) && f.At < at && at-f.At < int64(2*longestFault)
 		})
 	})
 }
@@ -292,21 +303,28 @@ func (since lateEpochs) follow(g *tallylog.GroupInfo) map[int]bool {
 	return passing
 }
 
-func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, stalled bool, unheard map[uint64]bool) {
+func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, stalled bool, unheard map[uint64]bool, shed map[uint64]int64) {
 	departures := len(before.Workers) + joins - len(after.Workers)
 	if joins+departures > 1 {
 		return
 	}
 	staying := restingCounts(after)
 	moved, taken, needed := 0, 0, joins*len(after.Lanes)/len(after.Workers)
+	for worker := range staying {
+		if shed[worker] > 0 { // a newcomer also gets its part of this one's share
+			passed += joins * len(after.Lanes) / len(after.Workers)
+		}
+	}
 	for i, l := range before.Lanes {
 		if _, stays := staying[l.Owner]; !stays {
 			needed++
 		}
 		for epoch := l.Epoch + 1; epoch <= after.Lanes[i].Epoch; epoch++ {
 			moved++
-			if cause := j.grants[tenure{l.Lane, epoch}].Cause; cause == tallylog.CauseStall || stalled && cause == tallylog.CauseDeadline {
+			if m := j.grants[tenure{l.Lane, epoch}]; m.Cause == tallylog.CauseStall || stalled && m.Cause == tallylog.CauseDeadline {
 				taken++
+			} else if shed[m.Worker] > 0 || shed[m.Previous] > 0 && m.Cause == tallylog.CauseLoad {
+				passed++
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func TestOnlyItsOwnDeafnessExplainsThatAWorkerShedsAndOnlyForAWhile(t *testing.T
 		fault   string
 		seconds int64
 		broken  bool
-	}{{"cut [.deaf] worker-2", 30, false}, {"cut [.deaf] worker-2", 120, true}, {"cut [.deaf] worker-1", 30, true}, {"freeze worker-2", 30, true}} {
+	}{{"cut [.deaf] worker-2", 30, false}, {"cut [.deaf] worker-2", 120, true}, {"cut [.deaf] worker-1", 30, true}, {"freeze worker-2", 30, true}, {"slow worker-2", 30, false}} {
 		j := &judge{
 			verdict: &Verdict{}, of: map[Kind][]Entry{Joined: {{Who: "worker-2.77", Worker: 2}}, Fault: {{Note: c.fault}}},
 			grants: map[tenure]tallylog.LaneMove{{1, 2}: {Previous: 2, Cause: tallylog.CauseLoad}},
@@ -124,6 +124,29 @@ func TestOnlyItsOwnDeafnessExplainsThatAWorkerShedsAndOnlyForAWhile(t *testing.T
 		}
 		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
 			t.Errorf("%+v: %+v", c, j.verdict.Violations)
+		}
+	}
+}
+
+// Worker 3 has shed lane 2, and rests.
+func TestSheddingExcusesNoOtherWorkersMovesOrCounts(t *testing.T) {
+	for owners, broken := range map[[3]uint64]bool{{1, 2, 1}: false, {2, 1, 1}: true, {1, 1, 1}: true} {
+		j := &judge{
+			verdict: &Verdict{}, of: map[Kind][]Entry{Joined: {{Who: "worker-3.77", Worker: 3}}, Fault: {{Note: "slow worker-3"}}},
+			grants: map[tenure]tallylog.LaneMove{{2, 1}: {Previous: 3, Cause: tallylog.CauseLoad}},
+		}
+		var lanes [3]tallylog.GroupLane
+		for at, owners := range [][3]uint64{{1, 2, 1}, {1, 2, 1}, owners} {
+			for i, l := range lanes {
+				if l.Owner != owners[i] {
+					lanes[i] = tallylog.GroupLane{Lane: i, Owner: owners[i], Epoch: l.Epoch + 1}
+				}
+			}
+			g := &tallylog.GroupInfo{Workers: []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3}}, Lanes: slices.Clone(lanes[:])}
+			j.of[Described] = append(j.of[Described], Entry{Began: int64(at + 1), At: int64(at + 1), Group: g})
+		}
+		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != broken {
+			t.Errorf("%v: %+v", owners, j.verdict.Violations)
 		}
 	}
 }

@@ -67,6 +67,8 @@ var checks = []struct {
 	{"lanes-keep-flowing", (*judge).lanesKeepFlowing, Flowed},
 	{"outages-cost-no-lane", (*judge).outagesCostNoLane, Weathered},
 	{"backups-are-whole", (*judge).backupsAreWhole, BackedUp},
+	{"fence-settles-once", (*judge).fenceSettlesOnce, ordinary},
+	{"slow-brokers-give-way", (*judge).asExpected, Expected},
 }
 
 // errandChecks need only the entries of their errand.
@@ -92,6 +94,12 @@ var errandChecks = []struct {
 	{"own-groups-stop", (*judge).ownGroupsStop, Closing},
 	{"slow-workers-shed", (*judge).slowWorkersShed, Slow},
 	{"archives-are-whole", (*judge).archivesAreWhole, Archives},
+	{"archives-outlast-buckets", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).backupsAreWhole), Buckets},
+	{"kafka-follows-changes", allOf((*judge).asExpected, (*judge).keysKeepOrder), Gateway},
+	{"powers-are-bounded", allOf((*judge).asExpected, (*judge).appendsHold), Members},
+	{"producers-move-safely", allOf((*judge).asExpected, (*judge).appendsHold), Relays},
+	{"only-the-lost-is-skipped", allOf((*judge).asExpected, (*judge).appendsHold, (*judge).fetchedIsStored), Rot},
+	{"lost-proofs-lapse", (*judge).asExpected, Loss},
 }
 
 type position struct {
@@ -209,6 +217,21 @@ func (j *judge) require(holds bool, format string, args ...any) {
 func (j *judge) allRefused(kind Kind) {
 	for _, e := range j.of[kind] {
 		j.require(e.Outcome == Refused, "%s %s %v: a call that is not allowed ended as %s", kind, e.Note, e.Brokers, e.Outcome)
+	}
+}
+
+// asExpected: each promise that one answer settles was kept.
+func (j *judge) asExpected() {
+	for _, e := range j.of[Expected] {
+		j.require(e.Outcome == Done, "it is not so that %s: %s", e.Note, e.Complaint)
+	}
+}
+
+func allOf(checks ...func(*judge)) func(*judge) {
+	return func(j *judge) {
+		for _, check := range checks {
+			check(j)
+		}
 	}
 }
 

@@ -296,7 +296,9 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"a bystander is told of a loss": func(r record) { r["end"].Producer, r["end"].Outcome = string(reader), Bereft },
 			"a loss with no grant":          func(r record) { delete(r, "grant a1") },
 		},
-		"lane-by-key": {"a key strays": func(r record) { r["send 2"].Events[0].Lane = 1 }},
+		"slow-brokers-give-way": {"one stays": func(r record) { r["expectation"].Outcome = Failed }},
+		"fence-settles-once":    {"an event is never settled": func(r record) { r["call a0"].Outcome = Failed }},
+		"lane-by-key":           {"a key strays": func(r record) { r["send 2"].Events[0].Lane = 1 }},
 		"one-map": {
 			"a version has two owners": func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
 			"a version falls":          func(r record) { r["still both"].Group.Version = 1 },
@@ -424,6 +426,14 @@ func TestAnEpochJumpsAtARecoveryAndOnlyThen(t *testing.T) {
 		broken := slices.ContainsFunc(s.judge(), func(v Verdict) bool { return v.Check == "one-owner" && len(v.Violations) > 0 })
 		if broken == test.sound {
 			t.Errorf("%+v is judged broken: %v", test, broken)
+		}
+	}
+}
+
+func TestOnlyDistanceOrALyingLeaderExcusesAnEarlyDate(t *testing.T) {
+	for allowed, cause := range map[time.Duration]Entry{0: {Kind: Led, Height: 6}, 150 * time.Millisecond: {Kind: Operated, Note: string(Sites)}, time.Second: {Kind: Led, Height: 7}} {
+		if j, proof := index([]Entry{cause}), (Entry{Height: 7}); !j.wellDated(proof, int64(allowed)) || j.wellDated(proof, int64(allowed)+1) {
+			t.Errorf("an entry of the kind %s does not allow just %v", cause.Kind, allowed)
 		}
 	}
 }

@@ -114,8 +114,8 @@ func (j *judge) kafkaGetsTheLog() {
 	fetched := map[position]bool{}
 	for _, e := range eventsOf(j.of[Fetched]) {
 		fetched[e.position()] = true
-		j.require(j.log[e.position()] == e.Sum, "a Kafka consumer got another event at %v than the brokers hold", e.position())
 	}
+	j.fetchedIsStored()
 	for _, bridged := range j.of[Bridged] {
 		j.eachCredit(bridged.Ledger, func(_ tallylog.LedgerEntry, at position) {
 			j.require(fetched[at], "no Kafka consumer got %v, which is committed", at)

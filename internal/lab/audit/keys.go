@@ -94,6 +94,7 @@ func (r *run) changeCA(ctx context.Context) error {
 // replaceKeys follows docs/setup.md, and keeps the data folders. The liars may stop the cluster until the broker is back.
 func (r *run) replaceKeys(ctx context.Context) error {
 	defer r.takeTurns(broker, store)()
+	defer r.relent()()
 	n, fresh := r.outsider(), filepath.Join(r.Dir, "new-keys")
 	servers, card := append(r.storesOf(n), n), filepath.Join(fresh, member.CardFile)
 	install := func(context.Context) (err error) {

@@ -150,8 +150,8 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
-		if p.Servers != nil && p.Lies == nil {
-			h.Network = p.watchHaste(h.Network)
+		if p.Servers != nil {
+			h.Network = p.watchBlocks(h.Network, d)
 		}
 		if slices.Contains(p.Operations, Clocks) {
 			h.Loop = p.withCalendar(h.Loop)
@@ -159,7 +159,7 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 		if h.Disk != nil {
 			h.Disk = &smallDisk{FS: h.Disk, folder: folder, small: p.FullDisks, filled: p.flag(filled)}
 		}
-		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: tally})
+		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return !cable.truthful.Load() }, Tally: tally})
 	})
 }
 
@@ -177,7 +177,7 @@ func (d diary) noteLies(tally *liar.Tally) {
 }
 
 func (p part) use(ctx context.Context, cable *cable, d diary) error {
-	client, err := tallylog.Dial(ctx, cmp.Or(p.Profile, clusterDir(p.Dir).MemberProfile(p.Member)), tallylog.WithDialer(cable.dial), tallylog.OnLie(d.accuse))
+	client, err := tallylog.Dial(context.WithoutCancel(ctx), cmp.Or(p.Profile, clusterDir(p.Dir).MemberProfile(p.Member)), tallylog.WithDialer(cable.dial), tallylog.OnLie(d.accuse))
 	if err != nil {
 		return err
 	}

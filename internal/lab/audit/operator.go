@@ -48,6 +48,13 @@ const (
 	Closing    Operation = "closing"    // a participant uses compression, own groups and a cut, and votes reject an event and delete the topic
 	Slow       Operation = "slow"       // one worker cannot keep up
 	Archives   Operation = "archives"   // archivers work through signals
+	Buckets    Operation = "buckets"    // a private topic's archive is down, loses steps and is damaged
+	Gateway    Operation = "gateway"    // Kafka clients meet splits, a dictionary and a recovery
+	Members    Operation = "members"    // members try what they may not, and an eighth voter comes and goes
+	Relays     Operation = "relays"     // one of a member's two relays is slow, and then dead
+	Rot        Operation = "rot"        // every copy of an event is damaged, and it is voted lost
+	Crowding   Operation = "crowding"   // the leader is slow, and then a broker that the quorum needs
+	Return     Operation = "return"     // a site is cut off and comes back, and for the whole run no liar's WRITE counts
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
@@ -61,13 +68,18 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 	Results: asErrand(Results, (*errand).emitResults), Voters: (*run).changeVoters,
 	Closing: asErrand(Closing, (*errand).closeDay), Slow: inCalm(asErrand(Slow, (*errand).slowWorker)),
-	Archives: asErrand(Archives, (*errand).keepArchives),
+	Archives: asErrand(Archives, (*errand).keepArchives), Buckets: asErrand(Buckets, (*errand).spoilBuckets),
+	Gateway: asErrand(Gateway, (*errand).changeUnderKafka), Members: inCalm(asErrand(Members, (*errand).tryPowers)),
+	Relays: inCalm(asErrand(Relays, (*errand).upsetRelays)), Rot: inCalm(asErrand(Rot, (*errand).loseEveryCopy)),
+	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite),
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
 var apartFrom = map[Operation][]Operation{
 	Loss: {Recovery, Restore}, Restore: {Recovery}, Readers: {Keys, Privacy}, Holders: {Keys, Readers}, Results: {Loss, Restore},
 	Closing: {Voters, Privacy}, Archives: {Loss, Restore, Keys, Voters},
+	Buckets: {Loss, Restore, Keys, Voters, Archives}, Members: {Voters, Closing}, Relays: {Siblings, Keys}, Rot: {Backups, Restore, Holders},
+	Gateway: {Recovery, Loss, Restore, Results, Archives},
 }
 
 // Operations lists them all.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -79,17 +80,27 @@ func denied(ctx context.Context, profile, topic string) (Outcome, error) {
 
 // searchDisks notes each session of which a value can be read in some member's folder, or in some log.
 func (r *run) searchDisks(context.Context) error {
+	if !r.with(Privacy) {
+		return nil
+	}
 	found := map[int64]bool{}
-	return filepath.WalkDir(r.Dir, func(path string, file fs.DirEntry, err error) error {
-		if err == nil && !file.IsDir() && filepath.Ext(path) != recordSuffix && r.with(Privacy) {
-			var content []byte
-			content, err = os.ReadFile(path)
-			for _, match := range openedAt.FindAllSubmatch(content, -1) {
-				if began, _ := strconv.ParseInt(string(match[1]), 10, 64); !found[began] {
-					found[began] = true
-					r.note(Entry{Kind: Found, Began: began, Note: path})
-				}
+	return r.eachFile(func(path string, content []byte) error {
+		for _, match := range openedAt.FindAllSubmatch(content, -1) {
+			if began, _ := strconv.ParseInt(string(match[1]), 10, 64); !found[began] {
+				found[began] = true
+				r.note(Entry{Kind: Found, Began: began, Note: path})
 			}
+		}
+		return nil
+	})
+}
+
+// eachFile visits all that the run's processes have written, but the record.
+func (r *run) eachFile(visit func(path string, content []byte) error) error {
+	return filepath.WalkDir(r.Dir, func(path string, file fs.DirEntry, err error) error {
+		if err == nil && !file.IsDir() && filepath.Ext(path) != recordSuffix {
+			content, unread := os.ReadFile(path)
+			err = cmp.Or(unread, visit(path, content))
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil // brokers are at work

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/tallyway/tallylog/internal/host/wait"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
@@ -18,7 +20,7 @@ type node struct {
 	part
 	command func(part string) *exec.Cmd
 	process *devnet.Process
-	// address is a broker's or a store's.
+	// address is a server's.
 	address string
 	// vacant is set for a store that is yet to be added, or has been drained. Changing it takes the admins' and the stores' turns.
 	vacant bool
@@ -84,6 +86,10 @@ func inTurn(ctx context.Context, steps ...step) error {
 
 func steps(all ...step) step {
 	return func(ctx context.Context) error { return inTurn(ctx, all...) }
+}
+
+func lasting(span time.Duration) step {
+	return func(ctx context.Context) error { return wait.For(ctx, span) }
 }
 
 func toEach(nodes []*node, do func(*node) error) step {

@@ -64,6 +64,7 @@ func (r *run) verify(proof []byte, e *Entry) error {
 		record = *shown.Claimed
 	}
 	e.Events, e.Appended, e.Rejections = received([]tallylog.Record{record}), shown.Appended.UnixNano(), shown.Rejections
+	e.Height = shown.Height
 	for _, c := range shown.Commits {
 		if e.Ledger = append(e.Ledger, c.LedgerEntry); len(c.WorkerKey) == 0 {
 			e.Unsigned = append(e.Unsigned, c.HistoryEntry)

@@ -86,6 +86,8 @@ const (
 	Traced      Kind = "traced"      // Inputs that the proof of the result in Events names
 	Barred      Kind = "barred"      // the members were to vote that the group pass Events
 	Divided     Kind = "divided"     // Ends of the lanes at one time
+	Expected    Kind = "expected"    // Outcome is Done if what Note says was so
+	Led         Kind = "led"         // a liar proposed the block at Height
 	Examined    Kind = "examined"    // Status, after a wait in vain
 	Hung        Kind = "hung"        // Note says what never happened
 )
@@ -184,6 +186,15 @@ func (d diary) note(e Entry) {
 	if err := json.NewEncoder(d.file).Encode(e); err != nil {
 		panic(err) // an audit with holes in its record must not pass
 	}
+}
+
+// expect notes whether a promise that one answer settles was kept. What was got goes into the complaint.
+func (d diary) expect(kept bool, promise string, got ...any) {
+	e := Entry{Kind: Expected, Note: promise, Outcome: Failed, Complaint: fmt.Sprint(got...)}
+	if kept {
+		e.Outcome = Done
+	}
+	d.note(e)
 }
 
 // Load returns the record that a run left in a folder, in order of time.

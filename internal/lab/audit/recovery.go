@@ -54,11 +54,17 @@ func (e *errand) loseHistory(ctx context.Context, back wayBack) error {
 		return errors.Join(outboxes[0].send(ctx, rowsEachTime, 0), outboxes[1].send(ctx, rowsEachTime, 0), e.awaitCommitted(ctx, users[2].client, e.topic))
 	}
 	e.begin(ctx, users[3], user.read)
-	if err := inTurn(ctx, open, flow, back.save); err != nil {
+	var proofs [][]byte
+	proveLast := func(ctx context.Context) error {
+		proof, err := prove(ctx, e.client, e.topic, outboxes[0].last[0].Lane, outboxes[0].last[0].Offset)
+		proofs = append(proofs, proof)
+		return err
+	}
+	if err := inTurn(ctx, open, flow, proveLast, back.save); err != nil {
 		return err
 	}
 	doomed := Entry{Kind: GivenUp, Began: now()}
-	if err := inTurn(ctx, flow, func(ctx context.Context) error {
+	if err := inTurn(ctx, flow, proveLast, func(ctx context.Context) error {
 		return await(ctx, "the reader to get an event that will be lost", func(context.Context) bool {
 			return e.hasNoted(func(n Entry) bool { return n.Kind == Read && n.At > doomed.Began })
 		})
@@ -77,6 +83,14 @@ func (e *errand) loseHistory(ctx context.Context, back wayBack) error {
 		return err
 	}
 	e.askWitnesses(ctx, outboxes[0], outboxes[1])
+	exported := filepath.Join(e.Dir, "recovered.toml")
+	if err := persist(e.govern, "cluster", "export", "--out", exported)(ctx); err != nil {
+		return err
+	}
+	for i, proof := range proofs {
+		_, err := tallylog.Verify(exported, proof)
+		e.expect((err == nil) == (i == 0), "a kept event's proof outlasts a recovery, and a lost one's does not", err)
+	}
 	// Programs that are started again go on from their cursors.
 	for m, u := range users[:3] {
 		users[m] = e.hire(string(u.Role), m)

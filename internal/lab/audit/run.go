@@ -177,8 +177,11 @@ func (r *run) lay(port int) error {
 		n := r.nodes[broker][m]
 		n.address = spec.Brokers[m].Address
 		if i < faulty {
-			// With both liars stopped, one lost disk would be a fault too many.
-			n.Lies = slices.DeleteFunc(shuffled(random, liar.Names()), func(lie string) bool { return i > 0 && (lie == fatalLie || lie == mutingLie) })[:liesEach]
+			// With both liars stopped for good, one lost disk would be a fault too many.
+			n.Lies = slices.DeleteFunc(shuffled(random, liar.Names()), func(lie string) bool { return i > 0 && lie == fatalLie })[:liesEach]
+			if r.with(Return) && !slices.Contains(n.Lies, mutingLie) {
+				n.Lies[0] = mutingLie
+			}
 			r.liars = append(r.liars, n)
 		} else {
 			r.honest = append(r.honest, n)
@@ -187,6 +190,11 @@ func (r *run) lay(port int) error {
 	// A producer starts on a relay of its own member, so this one meets the lying relay at each session.
 	r.nodes[producer][0].Member = order[0]
 	r.nodes[relay][0].Lies = []string{"forge-results", shuffled(random, relayLies)[0]}
+	if r.with(Relays) {
+		for _, n := range r.nodes[relay][1:] {
+			n.Member, n.address, spec.RelayOwners[n.Index] = order[faulty], spec.Relays[n.Index].Address, order[faulty]
+		}
+	}
 	if r.with(Siblings) {
 		r.nodes[relay] = nil
 	}

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +21,6 @@ import (
 const (
 	// The sites lie in a row, each siteGap from the next, one way.
 	sites, siteGap = 4, 10 * time.Millisecond
-	// predating is how long before its send an event in an eager bundle may be dated.
-	predating = time.Second
 	// hastyFlag is made by an honest leader for every hastyBlocks copies that it sends of blocks that are both ahead and eager.
 	hastyFlag, hastyBlocks = "hasty", 10 * members
 )
@@ -60,28 +60,61 @@ func (r *run) awaitHaste(ctx context.Context) error {
 	return await(ctx, "an honest leader to propose eager bundles ahead", func(context.Context) bool { return os.Remove(flag) == nil })
 }
 
-func (p part) watchHaste(network transport.Network) transport.Network {
-	sent := new(atomic.Int64)
+// watchBlocks has an honest server raise hastyFlag, and a liar note the heights that it proposes.
+func (p part) watchBlocks(network transport.Network, d diary) transport.Network {
+	var hasty, led atomic.Uint64
+	see := func(block *wire.Block) {
+		if p.Lies != nil && led.Swap(block.Height) != block.Height {
+			d.note(Entry{Kind: Led, Height: block.Height})
+		} else if p.Lies == nil && block.Ahead && len(block.Eager) > 0 && hasty.Add(1)%hastyBlocks == 0 {
+			_ = raise(filepath.Join(p.Dir, hastyFlag)) // without it, the run fails
+		}
+	}
 	return liar.Tapped{Network: network, Open: func(ch transport.Channel, _ loop.Loop, _ bool, c transport.Conn, open transport.Opener) transport.Handler {
 		if ch.Name == order.Channel.Name {
-			c = hastyConn{c, sent, filepath.Join(p.Dir, hastyFlag)}
+			c = &watchedConn{c, see}
 		}
 		return open(c)
 	}}
 }
 
-type hastyConn struct {
+type watchedConn struct {
 	transport.Conn
-	sent *atomic.Int64
-	flag string
+	see func(*wire.Block)
 }
 
-func (c hastyConn) Send(head []byte, body ...[]byte) {
+func (c *watchedConn) Send(head []byte, body ...[]byte) {
 	var frame wire.OrderFrame
 	var block wire.Block
-	hasty := wire.Decode(head, &frame) == nil && wire.Decode(frame.GetAgreement().GetBlock(), &block) == nil && block.Ahead && len(block.Eager) > 0
-	if hasty && c.sent.Add(1)%hastyBlocks == 0 {
-		_ = os.WriteFile(c.flag, nil, 0o600) // without it, the run fails
+	if wire.Decode(head, &frame) == nil && wire.Decode(frame.GetAgreement().GetBlock(), &block) == nil && block.Height > 0 && frame.GetAgreement().Vote != nil {
+		c.see(&block)
 	}
 	c.Conn.Send(head, body...)
+}
+
+// predating is how long before its send an event at a height may be dated.
+func (j *judge) predating(height uint64) time.Duration {
+	switch {
+	case slices.ContainsFunc(j.of[Led], func(e Entry) bool { return e.Height == height }):
+		return time.Second
+	case slices.ContainsFunc(j.of[Operated], func(e Entry) bool { return e.Note == string(Sites) }):
+		return 150 * time.Millisecond
+	}
+	return 0
+}
+
+// loseSite twice cuts off every process of a site. The first time, its producers keep their backlog, and the second they give up.
+func (r *run) loseSite(ctx context.Context) error {
+	site := func(roles ...role) []*node {
+		return slices.DeleteFunc(r.all(roles...), func(n *node) bool { return n.Member%sites != busyMember || n.Profile != "" })
+	}
+	for _, span := range []time.Duration{sendPatience * 2 / 3, 2 * longestFault} {
+		r.noteFault("cut its site, "+deaf, site(everyRole...))
+		err := each(site(everyRole...), toFlags(raise, deaf, mute))
+		pause(ctx, span)
+		if err := errors.Join(err, each(site(everyRole...), toFlags(os.Remove, deaf, mute)), r.awaitWork(ctx, site(producer, worker), "its site's return")); err != nil {
+			return err
+		}
+	}
+	return inTurn(ctx, r.awaitWhole, r.awaitRest)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -104,4 +105,16 @@ func (j *judge) slowWorkersShed() {
 	j.commitWasHandled()
 	j.resumeAtCommit()
 	j.cleanHandoff()
+}
+
+// crowdBrokers slows the leader, which must give way. It then kills the liars, and brings back slowly an honest broker that
+// has fallen behind, so that the quorum needs it while it catches up.
+func (r *run) crowdBrokers(ctx context.Context) error {
+	leader, laggard := r.leader(ctx), append(r.storesOf(r.honest[0]), r.honest[0])
+	if err := r.stutter(leader, 2*longestFault)(ctx); err != nil {
+		return err
+	}
+	r.expect(!slices.Equal(leader, r.leader(ctx)), "a leader that is short of processors gives way", indexes(leader))
+	return inTurn(ctx, toEach(laggard, (*node).freeze), lasting(longestFault), toEach(r.liars, (*node).kill), r.stutter(laggard, longestFault),
+		r.awaitWhole, r.awaitFlow, r.awaitRest, toEach(r.liars, (*node).start))
 }

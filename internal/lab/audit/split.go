@@ -1,11 +1,16 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
 )
@@ -24,9 +29,6 @@ func (e *errand) splitTopic(ctx context.Context) error {
 		e.begin(ctx, e.hire("splitting-"+strconv.Itoa(member), member), do)
 	}
 	stopSending := meanwhile(ctx, func(context.Context) { _ = o.send(ctx, 100, 0) }) // the record tells
-	split := func(to int) step {
-		return e.proposal(func(c *tallylog.ClusterInfo) bool { return int(topicOf(c, e.topic).Lanes) == to }, "topic", "split", e.topic, "--lanes", strconv.Itoa(to))
-	}
 	look := func(paused ...int) step {
 		return func(ctx context.Context) error {
 			group, err := describe(ctx, u.client.DescribeGroup, e.topic)
@@ -35,7 +37,7 @@ func (e *errand) splitTopic(ctx context.Context) error {
 			return err
 		}
 	}
-	err = inTurn(ctx, look(), persist(e.govern, "group", "pause", e.topic, "--lanes", "1"), look(1), split(4), look(1, 3), split(lanes), look(1, 3, 15),
+	err = inTurn(ctx, look(), persist(e.govern, "group", "pause", e.topic, "--lanes", "1"), look(1), e.splitTo(4), look(1, 3), e.splitTo(lanes), look(1, 3, 15),
 		persist(e.govern, "group", "resume", e.topic), look())
 	stopSending()
 	if err := errors.Join(err, o.send(ctx, 100, 0), e.awaitCommitted(ctx, u.client, e.topic)); err != nil {
@@ -91,4 +93,66 @@ func (j *judge) pausedLanesStand() {
 			j.require(l.Paused && l.Owner == 0 && l.Committed == first[number].Committed, "a paused lane went from %+v to %+v", first[number], l)
 		}
 	}
+}
+
+// changeUnderKafka has an idempotent Kafka producer send through two splits, a dictionary and kills of the gateway, and then meet a recovery.
+func (e *errand) changeUnderKafka(ctx context.Context) (err error) {
+	gateway, u := e.newGateway(), e.hire(e.topic, e.honest[0].Member)
+	if err := errors.Join(e.setUp(ctx, unsplitLanes), gateway.start()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, gateway.kill()) }()
+	// It keeps to the first number of partitions, as one does that has yet to ask for metadata.
+	client, err := kgo.NewClient(kgo.SeedBrokers(e.gateway), kgo.DefaultProduceTopic(e.topic), kgo.UnknownTopicRetries(-1), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	working, stopWorking := context.WithCancel(ctx)
+	defer stopWorking()
+	e.begin(working, u, user.work)
+	e.note(Entry{Kind: Halted}) // which says that lanes have children
+	var number uint64
+	send := func() error {
+		var batch []*kgo.Record
+		for range rowsEachTime {
+			number++
+			key := fmt.Append(nil, "account-", number%50)
+			r := &kgo.Record{Partition: int32(laneOf(key) % unsplitLanes), Key: key, Value: invoice(fmt.Sprint(number), 5), Timestamp: time.Now().Truncate(time.Millisecond)}
+			e.note(Entry{Kind: Sent, Producer: e.topic, Number: number, Events: []Event{{Lane: laneOf(key), Sum: sum(u.member, key, r.Value, nil, r.Timestamp)}}})
+			batch = append(batch, r)
+		}
+		patient, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		defer context.AfterFunc(patient, client.Close)() // nothing else ends a batch that is under way
+		return client.ProduceSync(ctx, batch...).FirstErr()
+	}
+	stopSending := meanwhile(ctx, func(context.Context) {
+		err := send()
+		e.expect(err == nil, "a Kafka producer's records are taken across a split", err)
+	})
+	restart := steps(e.awaitFlow, toEach([]*node{gateway}, (*node).kill), toEach([]*node{gateway}, (*node).start), lasting(sendPatience))
+	err = inTurn(ctx, restart, e.splitTo(4), restart, e.compress, restart, e.splitTo(lanes), restart)
+	if stopSending(); err != nil {
+		return err
+	}
+	kept, err := describe(ctx, u.client.DescribeTopic, e.topic)
+	var stored uint64
+	for _, l := range kept {
+		stored += l.End
+	}
+	e.expect(stored == number, "each acknowledged Kafka record is stored", stored, " of ", number)
+	err = cmp.Or(err, e.awaitCommitted(ctx, u.client, e.topic))
+	stopWorking()
+	e.working.Wait()
+	if err := cmp.Or(err, e.noteAll(ctx, u.client, received), e.loseAndRecover(ctx)); err != nil {
+		return err
+	}
+	err = send()
+	e.expect(errors.Is(err, kerr.TopicAuthorizationFailed), "the gateway refuses records after a recovery", err)
+	return nil
+}
+
+func (e *errand) splitTo(lanes int) step {
+	return e.proposal(func(c *tallylog.ClusterInfo) bool { return int(topicOf(c, e.topic).Lanes) == lanes }, "topic", "split", e.topic, "--lanes", strconv.Itoa(lanes))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -133,7 +134,7 @@ func (u user) row(random *rand.Rand, id string) (events []tallylog.Event) {
 	for i := range 1 + random.IntN(maxSend) {
 		e := tallylog.Event{
 			Topic: devnet.Topic, Timestamp: time.Now(),
-			Key:     fmt.Append(nil, "account-", random.IntN(1000)),
+			Key:     fmt.Append(nil, "account-", int(math.Pow(1000, random.Float64()))), // a tenth are for one, and a third for nine
 			Value:   fmt.Append(nil, id, "/", i, strings.Repeat(".", random.IntN(u.padding(random)))),
 			Headers: []tallylog.Header{{Name: "place", Value: []byte{byte(i)}}},
 		}

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -126,5 +130,95 @@ func (j *judge) upgradeCarriesOver() {
 			j.require(slices.ContainsFunc(j.history.Ledger, func(c tallylog.LedgerEntry) bool { return c.Height < u.Height == side }),
 				"the ledger has no commit from %s the upgrade at height %d", when, u.Height)
 		}
+	}
+}
+
+// tryPowers has members and a participant try what they may not. A candidate then fails, and another is an eighth voter for a while.
+func (e *errand) tryPowers(ctx context.Context) (err error) {
+	failing, eighth, shop := e.newcomers[0], e.newcomers[1], &node{part: part{Member: members + 2}}
+	defer func() { err = errors.Join(err, eighth.stop()) }()
+	o, err := e.setUpFor(ctx, e.hire("founder", 0), 1)
+	if err != nil {
+		return err
+	}
+	send := func(ctx context.Context) error { return o.send(ctx, rowsEachTime, 0) }
+	refused := func(args ...string) step {
+		return func(context.Context) error {
+			e.expect(e.govern(args...) != nil, fmt.Sprint(args, " fails"))
+			return nil
+		}
+	}
+	// Each change is watched for moves and waits.
+	smoothly := func(what string, change step) step {
+		return func(ctx context.Context) error {
+			err := inTurn(ctx, e.awaitWhole, e.awaitRest)
+			watched := Entry{Began: now(), Height: e.height(ctx), Lanes: rand.Perm(lanes), Note: what}
+			err = cmp.Or(err, inTurn(ctx, change, e.awaitFlow))
+			for _, watched.Kind = range []Kind{Flowed, Weathered} {
+				watched.Number = e.height(ctx)
+				e.run.note(watched)
+			}
+			return cmp.Or(err, e.awaitRest(ctx))
+		}
+	}
+	outage := func(ctx context.Context) error {
+		return saboteur{e.run, broker, rand.New(rand.NewPCG(e.Seed, 0))}.killMany(ctx, append(slices.Clone(e.liars), eighth))
+	}
+	stopsByItself := func(ctx context.Context) error {
+		timer := time.AfterFunc(patience, func() { _ = eighth.signal(syscall.SIGKILL) }) // Wait tells
+		defer timer.Stop()
+		err := eighth.process.Wait()
+		e.expect(err == nil, "a leaver's broker stops by itself", err)
+		return ctx.Err()
+	}
+	return inTurn(ctx, e.tryMinority, refused("member", "remove", devnet.MemberName(6)), refused("member", "faulty", "3"),
+		smoothly("a dead candidate", steps(e.enrol(failing), send, refused("member", "faulty", "1"), persist(e.govern, "member", "cancel"), e.awaitVoters(failing, false))),
+		refused("member", "admit", filepath.Join(clusterDir(e.Dir).Member(failing.Member), member.CardFile)),
+		smoothly("a voter's joining", e.admit(eighth)), outage,
+		toEach(e.liars, (*node).kill), send, refused("broker", "safe-to-stop", devnet.MemberName(eighth.Member)), refused("status", "--check"), toEach(e.liars, (*node).start),
+		smoothly("a voter's leaving", steps(persist(e.govern, "member", "remove", devnet.MemberName(eighth.Member)), e.awaitVoters(eighth, false))), stopsByItself,
+		e.enrol(shop), e.tryParticipant(shop.Member), send, func(ctx context.Context) error { return e.noteLog(ctx, o.client, received, e.topic) })
+}
+
+// tryMinority has f members ask for a pause, and then approves a proposal member by member.
+func (e *errand) tryMinority(ctx context.Context) error {
+	var proposal *tallylog.Proposal
+	for m := range members - faulty {
+		var err error
+		client := e.hire("admin", m).client
+		if m == 0 {
+			proposal, err = client.Admin().Propose(ctx, "", tallylog.SplitTopic(e.topic, 2))
+		} else {
+			_, err = client.Admin().Approve(ctx, proposal.ID)
+		}
+		if m < faulty {
+			err = cmp.Or(err, client.Pause(ctx, e.topic))
+		}
+		group, unanswered := describe(ctx, client.DescribeGroup, e.topic)
+		if err := cmp.Or(err, unanswered); err != nil {
+			return err
+		}
+		e.expect((len(group.Lanes) == 2) == (m+1 == members-faulty), "a proposal takes force at a quorum's approvals", m+1, group.Lanes)
+		e.expect(!group.Lanes[0].Paused, "f members cannot pause a group")
+	}
+	return nil
+}
+
+func (e *errand) tryParticipant(m int) step {
+	const allowedProducers = 8
+	return func(ctx context.Context) error {
+		client := e.hire("shop", m).client
+		for i := range allowedProducers + 1 {
+			_, err := client.OpenProducer(ctx, fmt.Sprint("till-", i))
+			e.expect(err == nil && i < allowedProducers || errors.Is(err, tallylog.ErrLimit) && i == allowedProducers, "a participant gets just its allowance of producers", i, err)
+		}
+		proposal, err := e.client.Admin().Propose(ctx, "", tallylog.SplitTopic(e.topic, 4))
+		if err != nil {
+			return err
+		}
+		_, err = client.Admin().Approve(ctx, proposal.ID)
+		e.expect(errors.Is(err, tallylog.ErrDenied), "a participant approves nothing", err)
+		e.expect(e.tallylog("backup", e.backupDir()+"-of-shop", "--profile", clusterDir(e.Dir).MemberProfile(m)) != nil, "a participant takes no backup")
+		return nil
 	}
 }
