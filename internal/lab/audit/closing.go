@@ -69,7 +69,12 @@ func (e *errand) closeDay(ctx context.Context) error {
 		return err
 	}
 	key, stuck := "", o.last[0]
-	if err := cmp.Or(o.send(ctx, rowsEachTime, 0), e.bar(ctx, stuck), e.awaitCommitted(ctx, e.client, e.topic)); err != nil {
+	err = o.send(ctx, rowsEachTime, 0)
+	e.eventually(ctx, "a failing handler stops only its own lane", func(ctx context.Context) bool {
+		group, err := e.client.DescribeGroup(ctx, e.topic)
+		return err == nil && group.Lanes[1-stuck.Lane].Committed == group.Lanes[1-stuck.Lane].End
+	})
+	if err := cmp.Or(err, e.bar(ctx, stuck), e.awaitCommitted(ctx, e.client, e.topic)); err != nil {
 		return err
 	}
 	proof, err := prove(ctx, o.client, e.topic, 0, 0)

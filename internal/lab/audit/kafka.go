@@ -92,21 +92,23 @@ func (r *run) produceWith(ctx context.Context, client *kgo.Client, member string
 }
 
 func (r *run) fetchWith(client *kgo.Client) func(context.Context) {
-	return func(ctx context.Context) {
-		e := Entry{Kind: Fetched}
-		for record := range client.PollFetches(ctx).RecordsAll() {
-			got := tallylog.Record{Lane: int(record.Partition), Offset: uint64(record.Offset), Key: record.Key, Value: record.Value, Timestamp: record.Timestamp}
-			for _, h := range record.Headers {
-				if h.Key == records.MemberHeader {
-					got.Member = string(h.Value)
-				} else if !strings.HasPrefix(h.Key, "tallylog-") {
-					got.Headers = append(got.Headers, tallylog.Header{Name: h.Key, Value: h.Value})
-				}
+	return func(ctx context.Context) { r.noteFetches(client.PollFetches(ctx)) }
+}
+
+func (d diary) noteFetches(fetches kgo.Fetches) {
+	e := Entry{Kind: Fetched}
+	for record := range fetches.RecordsAll() {
+		got := tallylog.Record{Lane: int(record.Partition), Offset: uint64(record.Offset), Key: record.Key, Value: record.Value, Timestamp: record.Timestamp}
+		for _, h := range record.Headers {
+			if h.Key == records.MemberHeader {
+				got.Member = string(h.Value)
+			} else if !strings.HasPrefix(h.Key, "tallylog-") {
+				got.Headers = append(got.Headers, tallylog.Header{Name: h.Key, Value: h.Value})
 			}
-			e.Events = append(e.Events, received([]tallylog.Record{got})...)
 		}
-		r.note(e)
+		e.Events = append(e.Events, received([]tallylog.Record{got})...)
 	}
+	d.note(e)
 }
 
 // kafkaGetsTheLog: Kafka consumers get the log's events, and their group commits each offset once, after one of them got it.

@@ -9,38 +9,39 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyway/tallylog"
 )
 
-// lastWrites has when a client last wrote to each address, in Unix nanoseconds.
-type lastWrites struct{ sync.Map }
+// calls is the set of a client's open connections.
+type calls struct{ sync.Map }
 
-func (w *lastWrites) dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return timedConn{conn, w}, nil
+	c.Store(conn, address)
+	return listedConn{conn, c}, nil
 }
 
-// uses reports whether any of some servers was written to in the last two seconds.
-func (w *lastWrites) uses(servers []*node) bool {
-	return slices.ContainsFunc(servers, func(n *node) bool {
-		at, ever := w.Load(n.address)
-		return ever && now()-at.(int64) < int64(2*time.Second)
-	})
+func (c *calls) reach(servers []*node) bool {
+	for _, address := range c.Range {
+		if slices.ContainsFunc(servers, func(n *node) bool { return n.address == address }) {
+			return true
+		}
+	}
+	return false
 }
 
-type timedConn struct {
+type listedConn struct {
 	net.Conn
-	writes *lastWrites
+	calls *calls
 }
 
-func (c timedConn) Write(b []byte) (int, error) {
-	c.writes.Store(c.RemoteAddr().String(), now())
-	return c.Conn.Write(b)
+func (c listedConn) Close() error {
+	c.calls.Delete(c.Conn)
+	return c.Conn.Close()
 }
 
 // upsetRelays has clients that only produce use their member's two relays. Once they have hung up on the voters, one
@@ -49,10 +50,10 @@ func (e *errand) upsetRelays(ctx context.Context) error {
 	if err := e.createTopic(ctx, e.topic); err != nil {
 		return err
 	}
-	var writes [8]lastWrites
+	var tills [8]calls
 	using := func(servers ...*node) (clients int) {
-		for i := range writes {
-			if writes[i].uses(servers) {
+		for i := range tills {
+			if tills[i].reach(servers) {
 				clients++
 			}
 		}
@@ -60,8 +61,8 @@ func (e *errand) upsetRelays(ctx context.Context) error {
 	}
 	var split atomic.Bool
 	var senders []func(context.Context)
-	for i := range writes {
-		o, err := e.hire(fmt.Sprint("till-", i), e.honest[0].Member, tallylog.WithDialer(writes[i].dial)).openOutbox(ctx)
+	for i := range tills {
+		o, err := e.hire(fmt.Sprint("till-", i), e.honest[0].Member, tallylog.WithDialer(tills[i].dial)).openOutbox(ctx)
 		if err != nil {
 			return err
 		}
@@ -78,7 +79,7 @@ func (e *errand) upsetRelays(ctx context.Context) error {
 	defer stopSending()
 	pair := e.nodes[relay][1:]
 	e.eventually(ctx, "producers use both relays, and most hang up on the voters", func(context.Context) bool {
-		return using(pair[0]) > 0 && using(pair[1]) > 0 && using(e.nodes[broker]...) < len(writes)/2
+		return using(pair[0]) > 0 && using(pair[1]) > 0 && using(e.nodes[broker]...) < len(tills)/2
 	})
 	stopSlowing := meanwhile(ctx, func(ctx context.Context) { _ = e.stutter(pair[:1], patience)(ctx) }) // the producers tell
 	e.eventually(ctx, "producers leave a slow relay for its sibling", func(context.Context) bool { return using(pair[0]) == 0 && using(pair[1]) > 0 })

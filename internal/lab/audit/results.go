@@ -25,6 +25,8 @@ func (e *errand) emitResults(ctx context.Context) error {
 	if err := cmp.Or(e.setUp(ctx, 2*emitters), e.createTopic(ctx, nettedTopic, "--lanes", "5", "--readers", "bank-0,bank-1", "--only-from", e.topic)); err != nil {
 		return err
 	}
+	added := e.fill(ctx, nettedTopic, 1, 1)
+	e.expect(outcomeOf(added) == Refused, "a topic with only_from takes nothing but results", added)
 	u := e.hire("paying", 0)
 	u.Rate, u.rows = 200, func(random *rand.Rand, id string) []tallylog.Event {
 		return []tallylog.Event{stamped(e.topic, fmt.Append(nil, "account-", random.IntN(50)), []byte(id))}

@@ -19,6 +19,23 @@ const unsplitLanes = 2
 
 // splitTopic takes a topic from unsplitLanes to as many as the audit's own has, in two steps, and restarts none of its clients.
 // One lane is paused across the first step and a while after, so that its keys are far behind.
+// fetchAnew has a new Kafka reader fetch once from the first lane.
+func (e *errand) fetchAnew(ctx context.Context) {
+	before, err := e.client.DescribeTopic(ctx, e.topic)
+	if err != nil {
+		return
+	}
+	client, _ := kgo.NewClient(kgo.SeedBrokers(e.gateway), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{e.topic: {0: kgo.NewOffset().At(int64(max(before[0].End, 1) - 1))}})) // the options are sound
+	defer client.Close()
+	fetches := client.PollFetches(ctx)
+	e.noteFetches(fetches)
+	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
+		if len(p.Records) > 0 && p.HighWatermark != -1 {
+			e.expect(uint64(p.HighWatermark) >= before[0].End, "a high watermark covers all that was acknowledged", p.HighWatermark, before[0])
+		}
+	})
+}
+
 func (e *errand) splitTopic(ctx context.Context) error {
 	u := e.hire("splitting-3", 3)
 	o, err := e.setUpFor(ctx, u, unsplitLanes)
@@ -130,7 +147,7 @@ func (e *errand) changeUnderKafka(ctx context.Context) (err error) {
 	stopSending := meanwhile(ctx, func(context.Context) {
 		err := send()
 		e.expect(err == nil, "a Kafka producer's records are taken across a split", err)
-	})
+	}, e.fetchAnew)
 	restart := steps(e.awaitFlow, toEach([]*node{gateway}, (*node).kill), toEach([]*node{gateway}, (*node).start), lasting(sendPatience))
 	err = inTurn(ctx, restart, e.splitTo(4), restart, e.compress, restart, e.splitTo(lanes), restart)
 	if stopSending(); err != nil {
