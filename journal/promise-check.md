@@ -1,6 +1,6 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 165 promises](promises.md) on real processes. In its last runs 15 held, 103 held in the part that a check judges, none broke, and 47 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
+[The audit](../docs/testing.md#the-audit) judges [the 177 promises](promises.md) on real processes: 15 wholly, 136 in part, and 26 not at all. The whole script has yet to be run since [the audit was extended](#the-extension), and one of the single runs since then broke P9, P50 and P158. It plays one seed of each run at a light load, so a rare race can pass. No run of the audit cuts power: only the simulated disk and [a further checker](#a-further-checker) do that.
 
 **A promise that one of [the known issues](../docs/known-issues.md) contradicts is broken,** whatever its row says below. The audit does not provoke those bugs, but [a second checker](#a-second-checker) provoked some.
 
@@ -35,7 +35,27 @@ A model that did not write the code ran `JOBS=5 .ci/promises` once at c4d6bea6, 
 
 These rows were not exercised: P11, P19, P33, P38, P40, P42, P43, P44, P45, P56, P58, P82, P84, P86, P87, P91, P93, P101, P102, P103, P104, P105, P111, P114, P117, P118, P119, P120, P121, P122, P124, P130, P135, P141, P142, P151, P152, P154, P155, P157, P159, P160, P162, P164, P173, P174 and P175. So the audit says nothing of overload, mixed releases, hostile participants, failing buckets or private topics in archives. [The table](#each-promise) gives each reason. Rows that the four new runs do not bear on were carried over, since their checks all held again.
 
-Two checks [allow more](bugs/testing/audit-had-one-site.md) than at 6d6f4d5b. `fewest-moves` judges nothing for up to 90 s after a worker that was made deaf sheds lanes. In runs across sites, `proofs-hold` lets an event be dated a second before its send.
+## The extension
+
+A model that did not write the code added P176 to P187, and the runs from `members` on. Every run now also slows processes, kills the leader, and sends a tenth of its events to one key. [Three excuses](bugs/testing/audit-had-one-site.md#tightened) were narrowed.
+
+The runs were made singly on a crowded machine, most with other seeds than the script's. The new ones held, and so did `stores`, `no-stores`, `keys`, `sites` and `far-voters`. Three first tries broke by the audit's own faults: a client stopped while it dialled, a tap that could not be compared, and a recovery that an errand's record lacked.
+
+**`closing` broke, with seed 19.** Every server was killed about 10 s after a participant was admitted. As they started again, five brokers said that its certificate was from no member's CA, and its producer ended with `ErrDenied`. The likely cause is that they answered by their checkpoints' configuration.
+
+| Check | The planted faults that it caught |
+|---|---|
+| `archives-outlast-buckets` | An archiver never sampled its bucket. A private topic was compressed, which took removing two guards |
+| `kafka-follows-changes` | The gateway ignored a recovery. It halved high watermarks |
+| `powers-are-bounded` | f members could pause a group |
+| `producers-move-safely` | No client hung up. A first version, which watched writes and not connections, missed that |
+| `slow-brokers-give-way` | No leader resigned |
+| `only-the-lost-is-skipped` | A lost event came as an empty one |
+| `lost-proofs-lapse` | `verify` ignored eras |
+| `fence-settles-once` | A handler got only three of a batch's events |
+| `proofs-hold` | Dates were 400 ms early, on one site |
+
+None was planted for P179, P181 or P182, which only older checks judge.
 
 ## Earlier runs
 
@@ -168,7 +188,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P16 | held in part | `enough-copies` | all | f+1 sources, but while a quorum runs |
 | P17 | held in part | `one-order`, `full-disks-drain` | all, `full-disks` | Not `Since` |
 | P18 | held in part | `progress` | all | That lanes go on. Not that a convicted source is never used again |
-| P19 | not exercised | | | No handler stays stuck, and memory is not measured |
+| P19 | held in part | `only-the-barred-is-passed` | `closing` | Only that a failing handler stops no other lane |
 | P20 | held in part | `never-stale` | all | `DescribeGroup` only |
 | P21 | held | `one-owner` | all |  |
 | P22 | held | `one-owner`, `remade-group-is-another`, `loss-is-told` | all, `recovery`, `loss` |  |
@@ -182,7 +202,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P30 | held in part | `commit-was-handled`, `ledger-hides-nothing` | all, `readers` | Across retention, only `Ledger` is searched |
 | P31 | held in part | `one-owner`, `resume-at-commit`, `commit-was-handled` | all | No handler panics |
 | P32 | held in part | `clean-handoff`, `clients-go-on` | all | At most one loss for each grant, and the offset of an orderly one. Not the lease |
-| P33 | not exercised | | | There is no database |
+| P33 | held in part | `fence-settles-once` | all | The recipe for a shared database, replayed on the handlers' calls |
 | P34 | held in part | `clients-go-on`, `clients-come-back`, `remade-group-is-another` | all, `outages`, `recovery` | Not `LeaveTimeout` |
 | P35 | held in part | `lanes-keep-flowing` | `outages` | One worker's lanes wait under 2.5 s while the lanes of three others move |
 | P36 | held in part | `fewest-moves` | all | Single steps, with twice as many allowed after a stall. Nothing for up to 90 s after a deaf worker sheds lanes |
@@ -191,7 +211,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P39 | held in part | `silent-owners-lose-lanes` | `outages` | Only that frozen workers' lanes have moved after 15 s |
 | P40 | not exercised | | | No bound is judged |
 | P41 | held in part | `outages-cost-no-lane` | `outages` | Outages of 5 and 15 s, with four workers. Not slow calls |
-| P42 | not exercised | | | No burst |
+| P42 | held in part | `outages-cost-no-lane` | `outages` | Moves after an outage. No burst, and no penalties |
 | P43 | not exercised | | | No owner stalls on purpose |
 | P44 | not exercised | | | Under 9 workers |
 | P45 | not exercised | | | Penalties are not judged |
@@ -205,7 +225,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P53 | held in part | `catch-up-first` | `stores`, `no-stores` | Not a whole machine that is rolled back |
 | P54 | held in part | `one-order`, `acknowledged-is-stored`, `only-liars-accused` | all | Flipped bits. No failed sync or foreign folder |
 | P55 | held in part | `full-disks-drain` | `full-disks` | The disks' limit is the audit's, and not a file system's. Not the minute |
-| P56 | not exercised | | | No rolling restart |
+| P56 | held in part | `powers-are-bounded` | `members` | Only that it says no with f voters dead |
 | P57 | held in part | `progress` | all | That silent links are replaced, but not how soon |
 | P58 | not exercised | | | No request is replayed on purpose |
 | P59 | held in part | `progress`, `acknowledged-is-stored` | `stores`, `no-stores`, `siblings` | 0 to 4 stores, and only what the other rows judge |
@@ -231,7 +251,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P79 | held in part | `readers-skip-nothing` | `readers` | Only that a banned member's producer is refused, and its broker goes on |
 | P80 | held in part | `old-keys-are-shut-out`, `progress` | `keys` | A change of CA with renewals. No expiry |
 | P81 | held in part | `old-keys-are-shut-out` | `keys` | Only that the old certificates open no producer |
-| P82 | not exercised | | | Every member approves every proposal |
+| P82 | held in part | `powers-are-bounded` | `members` | That a proposal takes force at the fifth approval, and no sooner |
 | P83 | held in part | `only-readers-read` | `keys` | Reads, disks and logs. Not the wire |
 | P84 | not exercised | | | No hostile writer |
 | P85 | held in part | `readers-skip-nothing`, `only-readers-read` | `readers`, `keys` | A removed reader is refused, but its key is not tried on a disk. A replaced key is tried |
@@ -240,7 +260,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P88 | held in part | `proofs-hold`, `rejections-stay-proved` | all | Not after retention, nor what else a proof discloses |
 | P89 | held in part | `proofs-hold`, `rejections-stay-proved`, `only-liars-accused` | all | Proofs with a flipped bit or without their rejection |
 | P90 | held in part | `only-liars-accused` | all | That evidence holds, but not that every caught lie leaves some |
-| P91 | not exercised | | | Only the problem `recovery` is looked for, under P66 |
+| P91 | held in part | `powers-are-bounded` | `members` | Only that `--check` fails with f voters dead |
 | P92 | held in part | `upgrade-carries-over` | `upgrade`, `sites` | One build, from the fourth rules to the fifth |
 | P93 | not exercised | | | One build only |
 | P94 | held in part | `commands-keep-lines-whole` | `commands` | Exit code 0, order and acknowledgements. Not 3 and 4 |
@@ -253,7 +273,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P101 | not exercised | | | At most 9,000 events a second |
 | P102 | not exercised | | | Bytes and signatures are not counted |
 | P103 | not exercised | | | It is a matter of inspection |
-| P104 | not exercised | | | Seven members only |
+| P104 | held in part | `no-quorum-no-write`, `powers-are-bounded` | `members` | Eight voters, with two dead and with three |
 | P105 | not exercised | | | No whole machine is rolled back |
 | P106 | held in part | `backups-are-whole`, `commit-was-handled` | `backups` | No retention. Offsets and the configuration are judged only after the restore |
 | P107 | held in part | `backups-are-whole` | `backups` | Four killed runs, some of which may have ended first. No damage or foreign folder |
@@ -263,43 +283,43 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P111 | not exercised | | | No hostile publication |
 | P112 | held in part | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | Retries through one gateway that is killed. Not the bounds or the refusals |
 | P113 | held in part | `kafka-gets-the-log` | `kafka` | That commits pass only what some consumer fetched |
-| P114 | not exercised | | | Ends are not judged |
+| P114 | held in part | `kafka-follows-changes` | `gateway` | Readers outside groups |
 | P115 | held in part | `one-order`, `loss-is-told` | `recovery`, `loss`, `backups` | By what clients see, over one recovery. No signature is replayed on purpose |
 | P116 | held in part | `loss-is-told`, `stored-once-in-order` | `recovery`, `loss`, `backups` | No false certificate |
-| P117 | not exercised | | | One recovery in a run |
-| P118 | not exercised | | | No lost event's proof is verified |
-| P119 | not exercised | | | No run has both a gateway and a recovery |
+| P117 | held in part | `one-owner`, `recovery-is-called-for` | `recoveries` | Two recoveries that give up nothing |
+| P118 | held in part | `lost-proofs-lapse` | `loss`, `backups` | One recovery, and no evidence of a lie |
+| P119 | held in part | `kafka-follows-changes` | `gateway` | Only producing |
 | P120 | not exercised | | | No bundle loses every copy alone |
-| P121 | not exercised | | | No vote on lost events |
+| P121 | held in part | `only-the-lost-is-skipped` | `rot` | One event, a reader and a group. Not retention or backups |
 | P122 | not exercised | | | The limits are not approached |
 | P123 | held in part | `keys-keep-order` | `split` | Two splits, with one lane far behind |
-| P124 | not exercised | | | No run has both a gateway and a split |
-| P125 | held in part | `paused-lanes-stand` | `split` | Not who may ask |
+| P124 | held in part | `kafka-follows-changes` | `gateway` | franz-go, which keeps to the first number of partitions |
+| P125 | held in part | `paused-lanes-stand`, `powers-are-bounded` | `split`, `members` | No pause by vote |
 | P126 | held in part | `results-come-once` | `results` | Honest workers only |
-| P127 | held in part | `results-come-once` | `results` | That every event there is a result. Nobody tries to add another, and none is too large |
+| P127 | held in part | `results-come-once` | `results` | No result is too large |
 | P128 | held in part | `slow-workers-shed` | `closing` | One slow handler among one member's workers. Not the lanes' return |
 | P129 | held in part | `outages-cost-no-lane` | `outages` | Only after an outage |
 | P130 | not exercised | | | No bound is judged |
 | P131 | held in part | `own-groups-stop` | `closing` | One cut, asked for by two members. No split |
 | P132 | held in part | `own-groups-stop` | `closing` | A group with `--until`, but not `group wait` or a read |
 | P133 | held in part | `only-the-barred-is-passed` | `closing` | One event, and no pause |
-| P134 | held in part | `participants-are-named` | `closing` | Readers, workers and a proof. No Kafka client, split, recovery or damaged value |
-| P135 | not exercised | | | No private topic has a dictionary, and no value unpacks too far |
+| P134 | held in part | `participants-are-named`, `kafka-follows-changes` | `closing`, `gateway` | No recovery or damaged value |
+| P135 | held in part | `archives-outlast-buckets` | `buckets` | No value unpacks too far |
 | P140 | held in part | Every ordinary check | `voters`, `far-voters` | From seven voters to ten and back. No founder leaves |
-| P141 | not exercised | | | Moves and waits at a change are not judged |
-| P142 | not exercised | | | No unsafe change is tried, and a candidate's history is not judged |
+| P141 | held in part | `outages-cost-no-lane`, `lanes-keep-flowing` | `members` | A joining and a leaving. It allows 2.5 s to a handler, and moves for balance |
+| P142 | held in part | `powers-are-bounded` | `members` | Unsafe changes and a dead candidate. A live one's history is not judged |
 | P143 | held in part | `leavers-are-shut-out` | `voters` | Only that a leaver's certificate opens nothing |
 | P150 | held in part | `slow-workers-shed` | `closing` | That events are on time after 15 s, and not after 2 s |
-| P151 | not exercised | | | No choice of relay or store is judged |
+| P151 | held in part | `producers-move-safely` | `relays` | A slow relay, but no store |
 | P152 | not exercised | | | No choice of leader is judged |
 | P153 | held in part | `progress`, `clients-go-on` | `voters` | The voters of the clients' first file all stay |
-| P154 | not exercised | | | No change is cancelled |
-| P155 | not exercised | | | No check judges a leaver's broker |
+| P154 | held in part | `powers-are-bounded` | `members` | A dead candidate, a second change, a cancellation and a used name |
+| P155 | held in part | `powers-are-bounded` | `members` | That it stops by itself |
 | P156 | held in part | `leavers-are-shut-out` | `voters` | One expulsion, and only that its certificate opens nothing |
-| P157 | not exercised | | | No hostile participant |
+| P157 | held in part | `powers-are-bounded` | `members` | Only an approval and a backup |
 | P158 | held in part | `participants-are-named`, `leavers-are-shut-out` | `closing` | One participant |
 | P159 | not exercised | | | No flood by participants |
-| P160 | not exercised | | | No participant passes its allowance |
+| P160 | held in part | `powers-are-bounded` | `members` | Only the count of producers |
 | P161 | held in part | `participants-are-named` | `closing` | A renewal after the topic's deletion. No false or lapsed proof |
 | P162 | not exercised | | | The scrub's pace is not judged |
 | P163 | held in part | `acknowledged-is-stored` | all | That refills end, but not their pace |
@@ -308,13 +328,25 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P166 | held in part | `own-groups-stop` | `closing` | Only that it holds back no retention, and then stops |
 | P167 | held in part | `archives-are-whole` | `archives` | Two archives in folders. The recovery gives up nothing |
 | P168 | held in part | `archives-are-whole` | `archives` | The age, but not the size or a deleted topic |
-| P169 | held in part | `archives-are-whole` | `archives` | Whole reads of sound folders. No search |
-| P170 | held in part | `archives-are-whole` | `archives` | Only that a sound archive passes. A known issue broke this row, and has [since been fixed](bugs/archives/sound-archives-failed-verify.md) |
+| P169 | held in part | `archives-are-whole`, `archives-outlast-buckets` | `archives`, `buckets` | Searches, and one step missing and one cut short |
+| P170 | held in part | `archives-are-whole`, `archives-outlast-buckets` | `archives`, `buckets` | That a sound archive passes and a damaged one fails, but not what it names |
 | P171 | held in part | `archives-are-whole` | `archives` | Not the renewal |
 | P172 | held in part | `archives-are-whole` | `archives` | A reader, but no group or Kafka client |
-| P173 | not exercised | | | No bucket fails |
-| P174 | not exercised | | | The archived topic is not private |
-| P175 | not exercised | | | No archive is copied |
+| P173 | held in part | `archives-outlast-buckets` | `buckets` | A folder that cannot be made. No S3, and an archiver that exits is started again |
+| P174 | held in part | `archives-outlast-buckets` | `buckets` | A search of every file for the plain bytes |
+| P175 | held in part | `archives-outlast-buckets` | `buckets` | One copy between folders |
+| P176 | held in part | `archives-outlast-buckets` | `buckets` | That a lost step is stored again, but not the claims |
+| P177 | held in part | `producers-move-safely` | `relays` | No stranger advises a producer |
+| P178 | held in part | `producers-move-safely` | `relays` | A split, and dead and frozen relays. No renewal or private topic |
+| P179 | held in part | `acknowledged-is-stored`, `one-order`, `only-liars-accused` | all | Leaders are killed under load, but nothing shows that an executed block was then replaced |
+| P180 | held in part | `slow-brokers-give-way` | `relays` | Within 10 s, on one site |
+| P181 | held in part | `progress` | `relays` | A light load, and no jump to a checkpoint |
+| P182 | held in part | `clients-come-back`, `stored-once-in-order` | `return` | A light load on wide links |
+| P183 | held in part | `full-disks-drain` | `bursts` | Disks of 16 MiB. A traced build showed chapters giving up bundles there, but no check requires it |
+| P184 | held in part | `proofs-hold` | all | The events that are proved |
+| P185 | not exercised | | | No gateway has users, and no id is unknown |
+| P186 | not exercised | | | No server has an audit log |
+| P187 | not exercised | | | No foreign or old cluster file |
 
 ## What the check found
 

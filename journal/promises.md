@@ -257,6 +257,23 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | P173 | A bucket that is slow, full, down or refuses the key is reported and tried again, and loses nothing. `status` and the metrics show how far behind each archive is | archives.md; monitoring.md | A claim of what was not stored; a dead archive that nothing shows | none |
 | P174 | A private topic's keys, values and headers cannot be read in an archive or its index | archives.md, Reading and proving | Any of those in an object | none |
 | P175 | `archive copy` gives an archive what it lacks or has only damaged, and takes nothing away that has not expired | archives.md, Checking and mending | An event that could be read only before the copy | none |
+| P176 | An archiver stores lost steps again while brokers keep them. Until all are back, retention counts its archive as empty | archives.md, Retention | A claim that outlasts a loss which it has found | `archives-outlast-buckets` |
+
+## Relays, leaders, laggards and the rest of the manual
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P177 | A member's slower standalone relay hands its producers to a quicker one, and P4 holds across the move. No other member's relay can draw them | protocol.md, Streams; costs.md | A producer that stays, or follows a stranger; a send doubled or reordered | Part, `producers-move-safely` |
+| P178 | A client that only produces, through its member's standalone relays, hangs up on the voters. It still follows every change, leaves a silent relay and keeps its session. Writers of private topics stay connected (G29) | protocol.md, Streams | A connection that stays; a key in its old lane; a send that hangs | Part, `producers-move-safely` |
+| P179 | A broker shows the outcome of a block only once it is decided, though it executes it sooner | protocol.md, Agreement | An answer, event or signed root from a block that another replaced | Part, `acknowledged-is-stored`, `one-order`, `only-liars-accused` |
+| P180 | A leader resigns if f+1 others are clearly less short of processors | protocol.md, Changing the leader | A crowded leader that stays | `slow-brokers-give-way` |
+| P181 | A broker that lags catches up under load, also when the quorum needs it | guarantees.md, Faults cost only time; protocol.md, Flow control | A broker or group that stays behind | Part, `progress` |
+| P182 | A site that was cut off comes back unaided, and its producers' backlog is stored once and in order (G30) | guarantees.md, same; go-client.md, Failures | A client that stays idle; a send lost or doubled | `clients-come-back`, `stored-once-in-order` |
+| P183 | A full disk frees what has expired even with no room for a copy, and gives up no kept event (G31) | operations.md, A full disk; sizing.md, Disk | Appends that stay stopped; a kept event that cannot be read | Part, `full-disks-drain` |
+| P184 | No event is dated before its send, but by about 150 ms across sites, or about a second under a lying leader | protocol.md, Time | An earlier date while clocks are right | `proofs-hold` |
+| P185 | With `--users`, a Kafka client acts only under its own user's profile. An unknown `group.id` makes no group by default, and with `--unknown-groups` only for an admin | kafka.md, Users, An unknown `group.id` | Any act without a password or past a profile; a group that nobody asked for | none |
+| P186 | The audit log names each caller, and never has an event's contents | monitoring.md, The audit log | A key, header or value there | none |
+| P187 | A process accepts only a cluster file whose fingerprint its CA has signed or its settings name. A client that can save no file, or whose files are over a day old, first has a quorum confirm the keys | keys.md, Keeping the cluster file current | A client that believes another cluster, or f+1 old keys | none |
 
 ## Where the docs promise less than the brief, or than their own headline
 
@@ -285,3 +302,8 @@ P128 to P130 and P140 to P143 have the main promises on slow workers and on chan
 | G26 | P168 | A claim is only its member's word, and an archiver finds a lost step only [by sampling](bugs/archives/claims-outlived-lost-steps.md). `archive_age` waits for no group |
 | G27 | P169 | Until the archive is verified, an index rests on its archiver's word. A read ends where the head does, which may be an old one |
 | G28 | P170 | It reads no backup, and does not notice bytes that were added after an index's last page, which nothing reads |
+| G29 | P81, P122, P178 | A client that only produces used to hear of a change of keys from any honest broker. Now its member's own relay can keep that from it for under three minutes |
+| G30 | P182 | known-issues.md: at full load, that backlog delays the other sites' events by seconds |
+| G31 | P55, P183 | known-issues.md: a burst can still stop disks that are far smaller than the sizing page asks, until a vote |
+| G32 | P34, P81, P126 | The rewritten manual no longer says that results are in their commit's block, or that a client with a later cluster file never trusts replaced keys. It gives the causes of `Run`'s early return only by example |
+| G33 | P57, P84, P150, P152, P162, P164 | The manual lacks these rows' thresholds: for a lost packet, shedding, a far leader, the scrub and other reading. For an unopenable event it allows about a second, and not half of one |

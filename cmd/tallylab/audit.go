@@ -35,8 +35,8 @@ func auditCommand() *cobra.Command {
 				return errors.New("--rate and --seeds must be at least 1")
 			case cfg.Stores < 0 || cfg.Stores > audit.MaxStores:
 				return fmt.Errorf("--stores must be from 0 to %d", audit.MaxStores)
-			case cfg.FullDisks && len(operations) > 0:
-				return errors.New("--with cannot be used with --full-disks")
+			case slices.ContainsFunc(operations, func(o string) bool { return cfg.FullDisks != (o == string(audit.Bursts)) }):
+				return errors.New("--with cannot be used with --full-disks, except for bursts, which needs it")
 			}
 			if cfg.Operations, err = audit.ParseOperations(operations); err != nil {
 				return fmt.Errorf("--with: %w", err)

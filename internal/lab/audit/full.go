@@ -68,7 +68,8 @@ func (r *run) readKept(ctx context.Context) error {
 func (r *run) readTrimmed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	records, err := collect(r.client.Read(ctx, tallylog.Span{Topic: devnet.Topic, Lanes: []int{0}, From: map[int]uint64{0: 0}, UntilEnd: true}))
+	busiest := laneOf([]byte("account-1"))
+	records, err := collect(r.client.Read(ctx, tallylog.Span{Topic: devnet.Topic, Lanes: []int{busiest}, From: map[int]uint64{busiest: 0}, UntilEnd: true}))
 	e := Entry{Kind: Trimmed, Events: received(records), Outcome: Failed}
 	if errors.Is(err, tallylog.ErrTrimmed) {
 		e.Outcome = Refused
@@ -97,27 +98,33 @@ func (j *judge) fullDisksDrain() {
 	}
 }
 
-const (
-	smallDiskBytes = 256 << 20
-	smallRetention = 32 << 20
-)
+// diskBytes is the size of every disk, or 0 if they are not small. Retention keeps an eighth of that.
+func (c Config) diskBytes() int64 {
+	switch {
+	case !c.FullDisks:
+		return 0
+	case c.with(Bursts):
+		return 16 << 20
+	}
+	return 256 << 20
+}
 
 // A disk is full while a file of its process's name has this suffix. The file says how much the folder held then.
 const filled = ".filled"
 
-// smallDisk is a real folder whose files cannot grow past smallDiskBytes in all if it is small,
+// smallDisk is a real folder whose files cannot grow past its size in all, if it has one,
 // nor past what they were when it was filled. A small file system would need privileges to mount.
 type smallDisk struct {
 	disk.FS
 	folder, filled string
-	small          bool
+	size           int64
 	growing        sync.Mutex
 }
 
 func (d *smallDisk) Space() (free, total int64, err error) {
-	if d.small {
+	if d.size > 0 {
 		used, err := folderBytes(d.folder)
-		return max(smallDiskBytes-used, 0), smallDiskBytes, err
+		return max(d.size-used, 0), d.size, err
 	}
 	free, total, err = d.FS.Space()
 	text, _ := os.ReadFile(d.filled) // without it there is no number

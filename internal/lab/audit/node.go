@@ -157,7 +157,7 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 			h.Loop = p.withCalendar(h.Loop)
 		}
 		if h.Disk != nil {
-			h.Disk = &smallDisk{FS: h.Disk, folder: folder, small: p.FullDisks, filled: p.flag(filled)}
+			h.Disk = &smallDisk{FS: h.Disk, folder: folder, size: Config{FullDisks: p.FullDisks, Operations: p.Operations}.diskBytes(), filled: p.flag(filled)}
 		}
 		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return !cable.truthful.Load() }, Tally: tally})
 	})

@@ -54,6 +54,7 @@ const (
 	Relays     Operation = "relays"     // one of a member's two relays is slow, and then dead
 	Rot        Operation = "rot"        // every copy of an event is damaged, and it is voted lost
 	Crowding   Operation = "crowding"   // the leader is slow, and then a broker that the quorum needs
+	Bursts     Operation = "bursts"     // with full disks, those are tiny and events are large for the whole run
 	Return     Operation = "return"     // a site is cut off and comes back, and for the whole run no liar's WRITE counts
 )
 
@@ -71,7 +72,7 @@ var operations = map[Operation]func(*run, context.Context) error{
 	Archives: asErrand(Archives, (*errand).keepArchives), Buckets: asErrand(Buckets, (*errand).spoilBuckets),
 	Gateway: asErrand(Gateway, (*errand).changeUnderKafka), Members: inCalm(asErrand(Members, (*errand).tryPowers)),
 	Relays: inCalm(asErrand(Relays, (*errand).upsetRelays)), Rot: inCalm(asErrand(Rot, (*errand).loseEveryCopy)),
-	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite),
+	Crowding: inCalm((*run).crowdBrokers), Return: inCalm((*run).loseSite), Bursts: func(*run, context.Context) error { return nil },
 }
 
 // apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.

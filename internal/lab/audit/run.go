@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/liar"
@@ -154,7 +155,7 @@ func (r *run) lay(port int) error {
 	spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = 1<<40, 1<<20
 	spec.Terms.Groups[0].Copies = []string{"full", "digest"}[random.IntN(2)]
 	if r.FullDisks {
-		spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = smallRetention, 0
+		spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = config.Size(r.diskBytes()/8), 0
 	}
 	if r.with(Retention) {
 		spec.Terms.Settings.RetentionBytes = sharedRetention

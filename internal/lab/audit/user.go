@@ -154,6 +154,8 @@ func (u user) padding(random *rand.Rand) int {
 	switch {
 	case random.IntN(5000) == 0:
 		return tallylog.MaxEventSize / 3
+	case u.FullDisks && slices.Contains(u.Operations, Bursts):
+		return 400 << 10
 	case u.FullDisks:
 		return 8 << 10
 	}
