@@ -26,7 +26,7 @@ The brokers' own return cost nothing by itself: with only the servers cut off, t
 | Only 128 KiB beyond what is earned | The same | 571 | 352, and 769 without the row above |
 | A producer stays at its own relay for 2 s after an outage, and does not blame it for hanging up | Plain, on the seed that made guests | 1,150 | 695 |
 
-I did not time the first row's three changes apart. Each has a test that fails without it. With the whole site lost, the plain case went from 1,572 on one seed to 624 to 704 on four.
+I did not time the first row's three changes apart. Each has a test that fails without it. With the whole site lost, the plain case went from 1,572 on one seed to 624 to 704 on four. `TestASitesReturnKeepsNoOtherMemberASecondLate` holds that goal, but is too coarse to fail for any one of the last three rows.
 
 No f members gain by these. Only a member's own bytes make it need reports. The quickest peer sets the wait for relays, which ends at 500 ms. A hostile relay can lengthen that wait with huge bundles, but only at the f members that it can pass over, and only to four times what their pulls take anyway.
 
@@ -43,6 +43,17 @@ These are the worst member's p99 in the first second, on three seeds of the scal
 | Grants follow arrivals | 364, 349, 377 |
 | The window does not close on bytes that are too new to have been executed | 332, 286, 398 |
 
+The rest of the 1.4 s was probably TCP's own: far connections took 2 s to reach their rate, and stopped near 45 MB/s. These single runs at full size had the grants above. The run with the default settings failed, so their gain and the buffers' cannot be told apart.
+
+| Kernel's settings | First second | p50 / p99 |
+|---|---|---|
+| BBR, with wide buffers | 384 | 132 / 195 |
+| CUBIC, with wide buffers and no slow start after a pause | 189 | 114 / 160 |
+
+So sockets ask for CUBIC, which a kernel may refuse to all but root. The Debian package installs the other settings. A socket cannot: a buffer that it sets stops growing, and is cut to `wmem_max`. The chart leaves them to the operator, since Kubernetes refuses a pod with the setting for slow starts by default.
+
+With those settings and only the first three rows of the first table, a site's return at full size still kept the others 2.2 s late. One member's producers had crowded onto one relay, and guests had come. The cluster carried 520,000 events/s at most, so the backlog needed about 17 s, and the goal of 10 was out of reach.
+
 ## Power loss on links that carry twice the load
 
 These are seconds until all is normal after an outage of 5 s. No lane was lost. The last row also has others' work on brokers that trail.
@@ -51,7 +62,7 @@ These are seconds until all is normal after an outage of 5 s. No lane was lost. 
 |---|---|---|
 | Before | 13.0 | 18.0, 19.1 |
 | The first three rows | 14.4 | 20.6 |
-| All | 9.1, 8.9 | 15.0, 14.7 |
+| All | 9.1, 8.9, and 9.8 on a later build | 15.0, 14.7 |
 
 ## What failed
 
