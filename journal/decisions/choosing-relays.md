@@ -39,6 +39,8 @@ A relay whose link carries 94% of its load ends as before, with producers 290 to
 
 A member's only relay is still left when it says that it is slow. Its producers now go within a quarter of a second, and not a whole one, and do not wait for small batches in flight. With a relay frozen for 75 ms in each 100, the last of six had left after 0.7, 0.8 and 0.8 s, where it took 1.5, 1.1 and 1.2.
 
+On real processes, with only that fault, the first two seconds had a p99 of 114 and 41 ms, against 132 and 111. So the 500 to 900 ms of `slow-machines.toml` come from its other faults. With one of three relays frozen for 20 ms in each 100, its member's p99 from two seconds on was 44.8 ms and the others' 42 to 46. Before, it was 62 against 60. Each is one pair in which the old build had more time stolen, so they show little.
+
 At full size on crowded hosts, the first build left the seven members with p99s of 88 to 115, 95 to 105 and 88 to 100 ms, after 71, 48 and 50 moves in 20 s. Those were other machines than the problem's, so only the evenness can be compared.
 
 ## What I got wrong

@@ -129,3 +129,15 @@ I then tried the hazard that had ended the first attempt. A busy program with fo
 | **It oversleeps while over two calls are under way, which rouses the monitor** | 0.2, 0.2, 0.1 | 16,500, 17,000, 17,200 |
 
 So busy servers had that hazard already, which I had not expected.
+
+## What is left at a producer
+
+At full size, `Send` took 11% of the producers' machines. It now looks its topic up once for each configuration, and allocates its list of events at most once. In three pairs of different loads, its share of the clients' time fell from 10.7, 3.5 and 5.3% to 4.1, 3.3 and 3.5%. The whole cost of an event did not move by more than the noise.
+
+The rest is spread thinly: 18% in the scheduler, 14% in writes, 9% in checking results, 8% each in signing and hashing, and about 15% in the lab's own load. All but the hashing and the load go with the number of batches, which is what buys the latency. These were not built:
+
+| Idea | Why not |
+|---|---|
+| Skip the read that finds a socket empty, by staying within one poll and asking the kernel what is left | All reads are 5% of a relay, and a reset that came with the last bytes would be missed |
+| Gather results for longer | By estimate 8% of a producer, for acknowledgements that come 5 ms later |
+| Seal a bundle's seven copies on one thread | It saves wake-ups, but the last copy would leave half a millisecond later |

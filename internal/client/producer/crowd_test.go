@@ -1,13 +1,16 @@
 package producer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 func TestACrowdOfProducersOutgrowsTheBudgetOfAClusterThatHasRoom(t *testing.T) {
@@ -29,5 +32,30 @@ func TestACrowdOfProducersOutgrowsTheBudgetOfAClusterThatHasRoom(t *testing.T) {
 	}
 	if len(batches) < 5*budget/2 {
 		t.Errorf("the last second had %d batches", len(batches))
+	}
+}
+
+func TestACrowdSendsLargerBatchesToRelaysThatCannotTakeSoMany(t *testing.T) {
+	t.Parallel()
+	c := brokertest.StartCounted(t, identitytest.New(4, 1), 1)
+	relays := []*simhost.Process{c.Relay(0), c.Relay(1), c.Relay(2), c.Relay(3)}
+	var senders []*sender
+	for i := range wire.MemberID(800) {
+		senders = append(senders, openAlone(t, c, i%4))
+	}
+	c.RunFor(2 * time.Second)
+	for _, relay := range relays {
+		relay.Machine.Cores = &simhost.Cores{Count: 1, Costs: simhost.ServerCosts(5)}
+	}
+	for range 100 {
+		for some := range slices.Chunk(senders, len(senders)/25) {
+			for _, s := range some {
+				s.send(nil)
+			}
+			c.RunFor(time.Millisecond)
+		}
+	}
+	if late := quorum.Count(senders, func(s *sender) bool { return len(s.waiting()) > 20 }); late > 0 {
+		t.Errorf("%d producers are half a second behind", late)
 	}
 }

@@ -1,12 +1,14 @@
 package producer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -32,6 +34,7 @@ type watch struct {
 	alarm   *loop.Alarm
 	typical measure.Average[time.Duration] // from sending a batch to its result
 	lag     measure.Average[time.Duration] // the same, with the time that a guest waits for credit
+	least   time.Duration                  // of those times
 	worst   time.Duration                  // of those times, of late
 	heard   time.Time                      // when the relay last answered, or was dialled
 	came    time.Time                      // to this relay, which answers for no earlier wait
@@ -84,6 +87,7 @@ func (w *watch) answered(b *Batch) {
 	w.heard = w.p.loop.Now()
 	faded := w.worst.Seconds() * min(w.heard.Sub(w.began).Seconds()/worstFades.Seconds(), 1.0/64)
 	took := w.heard.Sub(b.sentAt)
+	w.least = min(cmp.Or(w.least, took), took)
 	w.longest, w.left = min(max(2*took, maxPatience), w.longest), 0
 	w.began, w.sending, w.rejoins = w.heard, false, time.Time{}
 	// One stall must not make the relay look slow after it.
@@ -143,6 +147,15 @@ func (w *watch) overdue() time.Duration {
 // the wait itself, since brokers must check every batch that was signed meanwhile just as they recover.
 func (w *watch) restraint() time.Duration {
 	return w.overdue()/2 + 2*max(w.overdue()-maxGrace, 0)
+}
+
+// queueing is the time that one of a crowd leaves between small batches: as long as they lately wait in queues. Whichever
+// machine is full, it then gets fewer and larger ones, and no server sees the queues in sockets or at the producer.
+func (w *watch) queueing() time.Duration {
+	if w.route.turn == 0 {
+		return 0
+	}
+	return min(w.typical.Mean-w.least-credit.MaxBeat/2, maxGrace)
 }
 
 // slow reports whether results take far longer than the brokers' own delay explains.
