@@ -39,7 +39,7 @@ These rows were not exercised: P11, P19, P33, P38, P40, P42, P43, P44, P45, P56,
 
 A model that did not write the code added P176 to P187, and the runs from `members` on. Every run now also slows processes, kills the leader, and sends a tenth of its events to one key. [Three excuses](bugs/testing/audit-had-one-site.md#tightened) were narrowed.
 
-The runs were made singly on a crowded machine, most with other seeds than the script's. The new ones held, and so did `stores`, `no-stores`, `keys`, `sites` and `far-voters`. Three first tries broke by the audit's own faults: a client stopped while it dialled, a tap that could not be compared, and a recovery that an errand's record lacked.
+The runs were made singly on a crowded machine, most with other seeds than the script's. The new ones held, and so did `stores`, `no-stores`, `keys`, `sites` and `far-voters`. Four first tries broke by the audit's own faults: a client stopped while it dialled, a tap that could not be compared, a recovery that an errand's record lacked, and a read of removed events from a lane that never had any.
 
 **`closing` broke, with seed 19.** Every server was killed about 10 s after a participant was admitted. As they started again, five brokers said that its certificate was from no member's CA, and its producer ended with `ErrDenied`. The likely cause is that they answered by their checkpoints' configuration.
 
@@ -53,9 +53,10 @@ The runs were made singly on a crowded machine, most with other seeds than the s
 | `only-the-lost-is-skipped` | A lost event came as an empty one |
 | `lost-proofs-lapse` | `verify` ignored eras |
 | `fence-settles-once` | A handler got only three of a batch's events |
+| `results-come-once` | Brokers ignored `only_from` |
 | `proofs-hold` | Dates were 400 ms early, on one site |
 
-None was planted for P179, P181 or P182, which only older checks judge.
+None was planted for P179, P181 or P182, which only older checks judge. **`bursts` missed its planted fault** on two seeds: chapters gave up their kept bundles too. Retention had probably removed those before the last read.
 
 ## Earlier runs
 
