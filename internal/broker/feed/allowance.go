@@ -15,13 +15,16 @@ const (
 )
 
 // allowance is what a subscription may be sent free of charge, if it is the lane's owner's. It
-// follows what is appended to the lane, so that traffic is bounded, and it is never less.
+// follows what is appended to the lane, so that traffic is bounded.
 type allowance struct {
 	earned uint64 // and not yet spent
 	from   uint64 // all events from this offset on are covered
 
 	opened time.Time
 	grown  uint64 // the cost of all that was appended since then
+
+	far          bool   // behind
+	end, arrived uint64 // the lane's at the last survey, and the events since the one before
 }
 
 // growthIn returns how much the lane has grown in such a time, on average.
@@ -32,8 +35,7 @@ func (a *allowance) growthIn(d time.Duration, now time.Time) uint64 {
 // behind reports whether the subscription's next event is older than those that its allowance covers.
 func (s *subscription) behind() bool { return s.next < s.allowance.from }
 
-// earn takes what was appended. An owner that is behind gains as fast as events arrive, whatever others
-// read, or half as fast while it holds up owners that are on time. The leeway may add more.
+// earn takes what was appended. The leeway may add more for an owner that is behind.
 func (s *subscription) earn(g Growth) {
 	a, cost := &s.allowance, g.Cost
 	a.grown += cost
@@ -43,18 +45,7 @@ func (s *subscription) earn(g Growth) {
 	if cost == 0 {
 		a.from = g.To
 	}
-	if s.behind() && s.consumer.feed.backlogHarms() {
-		cost += cost / 2
-	} else if s.behind() {
-		cost *= 2
-	}
-	a.earned += cost
-}
-
-// backlogHarms is false after an outage, when nearly all lanes are behind, and for a takeover, when few are.
-func (f *Feed) backlogHarms() bool {
-	onTime, behind := f.pace.live.rate.Mean, f.pace.catchUp.rate.Mean
-	return f.leeway.Pressed && behind < 8*onTime && behind > onTime/2
+	a.earned += uint64(float64(cost) * s.gain())
 }
 
 // spend returns how much is free of the part that was just sent from first on, in a lane with

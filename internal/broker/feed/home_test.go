@@ -64,7 +64,7 @@ func TestEventsThatABlockLacksAreFreeOnlyIfTheyAreOwed(t *testing.T) {
 func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
 	const lanes = 512
 	wants := 0
-	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) { wants++ }}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	r := newRig(t, Config{Want: func(*wire.HomeWant) { wants++ }}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
 	p := r.worker()
 	p.subscribe(plenty, firstLanes(lanes)...)
 	for i := range uint64(20_000) {
@@ -78,7 +78,7 @@ func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
 
 func TestIdleConnectionsInAWorkersNameDoNotMultiplyTheReviewOfItsLanes(t *testing.T) {
 	const lanes, idle = 512, 200
-	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) {}}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	r := newRig(t, Config{Want: func(*wire.HomeWant) {}}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
 	p := r.worker()
 	p.subscribe(plenty, firstLanes(lanes)...)
 	review := func() {

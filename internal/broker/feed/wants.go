@@ -8,7 +8,7 @@ import (
 
 // wants keeps a home's voter told of the lanes whose new events are to be gathered here.
 type wants struct {
-	told  map[wire.WorkerID][]uint32
+	told  map[wire.WorkerID]*wire.HomeWant
 	stale []*consumer
 }
 
@@ -42,21 +42,22 @@ func (f *Feed) tellWants() {
 }
 
 func (f *Feed) tellWant(id wire.WorkerID) {
-	var topic wire.TopicID
-	var lanes []uint32
+	want, told := &wire.HomeWant{Worker: uint64(id)}, f.wants.told[id]
 	if c := f.workers[id]; c != nil {
-		topic = wire.TopicID(c.hello.Topic)
+		want.Topic = c.hello.Topic
 		for _, g := range c.grantsHere() {
-			if c.subscriptions[g.Lane] != nil {
-				lanes = append(lanes, g.Lane)
+			if s := c.subscriptions[g.Lane]; s != nil {
+				if want.Lanes = append(want.Lanes, g.Lane); s.allowance.far {
+					want.FarBehind = append(want.FarBehind, g.Lane)
+				}
 			}
 		}
 	}
-	if slices.Equal(lanes, f.wants.told[id]) {
+	if slices.Equal(want.Lanes, told.GetLanes()) && slices.Equal(want.FarBehind, told.GetFarBehind()) {
 		return
 	}
-	if f.wants.told[id] = lanes; lanes == nil {
+	if f.wants.told[id] = want; want.Lanes == nil {
 		delete(f.wants.told, id)
 	}
-	f.cfg.Want(id, topic, lanes)
+	f.cfg.Want(want)
 }

@@ -58,7 +58,7 @@ func (s *subscription) setOwner(owner bool) {
 		return
 	}
 	w.owners = append(w.owners, s)
-	s.allowance = allowance{opened: f.cfg.Loop.Now(), from: f.block.Lanes.End(s.lane)}
+	s.allowance = allowance{opened: f.cfg.Loop.Now(), from: f.block.Lanes.End(s.lane), end: f.block.Lanes.End(s.lane)}
 }
 
 // These index a subscription's places.

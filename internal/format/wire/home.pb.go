@@ -27,6 +27,7 @@ type HomeWant struct {
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
 	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	FarBehind     []uint32               `protobuf:"varint,4,rep,packed,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"` // those of them that need no rows, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +79,13 @@ func (x *HomeWant) GetTopic() uint32 {
 func (x *HomeWant) GetLanes() []uint32 {
 	if x != nil {
 		return x.Lanes
+	}
+	return nil
+}
+
+func (x *HomeWant) GetFarBehind() []uint32 {
+	if x != nil {
+		return x.FarBehind
 	}
 	return nil
 }
@@ -1033,11 +1041,13 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"N\n" +
+	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"m\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\xdd\x01\n" +
+	"\x05lanes\x18\x03 \x03(\rR\x05lanes\x12\x1d\n" +
+	"\n" +
+	"far_behind\x18\x04 \x03(\rR\tfarBehind\"\xdd\x01\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +

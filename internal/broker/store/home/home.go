@@ -137,8 +137,8 @@ func (h *Home) delayed() bool {
 	return h.gatherer != nil && h.gatherer.delayed() || h.cfg.Delayed != nil && h.cfg.Delayed()
 }
 
-func (h *Home) want(worker wire.WorkerID, topic wire.TopicID, lanes []uint32) {
+func (h *Home) want(m *wire.HomeWant) {
 	if h.links != nil && h.links[0].Conn() != nil {
-		transport.Send(h.links[0].Conn(), &wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
+		transport.Send(h.links[0].Conn(), m)
 	}
 }

@@ -94,6 +94,24 @@ func TestASlowStoreDelaysOnlyTheLanesThatNeedIt(t *testing.T) {
 	}
 }
 
+func TestNothingIsGatheredForAnOwnerWhileItIsFarBehind(t *testing.T) {
+	r := newRig(t)
+	at := r.homes[0]
+	r.append(100, make([]uint32, 500)...)
+	r.spoil = func(payloads.Part, []byte) []byte { return nil }
+	p := r.dial(r.join(), at, 0, 1)
+	for _, gathered := range []int{1, 2} {
+		for range 20 {
+			r.append(100, 0)
+			r.RunFor(50 * ms)
+		}
+		if r.spoil = func(_ payloads.Part, b []byte) []byte { return b }; len(at.expected) != gathered {
+			t.Errorf("the home expects %v, not %d lanes", at.expected, gathered)
+		}
+	}
+	p.wantAll(0)
+}
+
 func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	r := newRig(t)
 	owner, at := r.join(), r.homes[0]

@@ -56,6 +56,7 @@ type served struct {
 	// These follow from all homes' wants and the grants, unless stale.
 	stale     bool
 	lanes     []lane.ID // in order
+	gathered  []lane.ID // those that get rows
 	told      []lane.ID // those, as the home knows them
 	elsewhere []uint64
 }
@@ -111,8 +112,8 @@ func (v *Homes) sendComplete(h *served) {
 }
 
 func (v *Homes) send(h *served, block *wire.HomeBlock, changes []byte) {
-	if !slices.Equal(h.lanes, h.told) {
-		block.Gathered, h.told = lane.List(h.lanes), slices.Clone(h.lanes)
+	if !slices.Equal(h.gathered, h.told) {
+		block.Gathered, h.told = lane.List(h.gathered), slices.Clone(h.gathered)
 	}
 	transport.Send(h.conn, block, changes)
 	h.sent = v.latest.Height
@@ -144,7 +145,8 @@ func (v *Homes) blockFor(h *served) *wire.HomeBlock {
 		fits := rows.Count+len(run.Rows) <= homelink.MaxBlockRows && rows.LocalBytes+local <= homelink.MaxBlockLocal
 		m := &messages[i]
 		m.Topic, m.Lane, m.Cost = uint32(run.Lane.Topic), run.Lane.Number, feed.GrowthBy(run).Cost
-		if block.Runs[i] = m; !fits {
+		block.Runs[i] = m
+		if _, gathered := slices.BinarySearchFunc(h.gathered, run.Lane, lane.ID.Compare); !gathered || !fits {
 			continue
 		}
 		if end := h.ends.Get(run.Lane); end == 0 || end != run.Before.End {
@@ -193,27 +195,31 @@ func runsOf(all []lane.Stretch, lanes []lane.ID) []*lane.Stretch {
 	return runs
 }
 
-// route finds the lanes that a home gathers: those that it wants for their owner, unless a later home wants that worker.
+// route finds the lanes that a home serves: those that it wants for their owner, unless a later home wants that worker.
 func (v *Homes) route(h *served) {
-	h.stale, h.lanes, h.elsewhere = false, h.lanes[:0], h.elsewhere[:0]
+	h.stale, h.lanes, h.gathered, h.elsewhere = false, h.lanes[:0], h.gathered[:0], h.elsewhere[:0]
 	for _, id := range slices.Sorted(maps.Keys(h.wants)) {
 		w, live := v.latest.Workers.Get(id)
 		if homes := v.claims[id]; homes[len(homes)-1] != h {
 			h.elsewhere = append(h.elsewhere, uint64(id))
 		} else if live {
-			h.lanes = appendOwned(h.lanes, h.wants[id], w.Assignment.GetGrants())
+			h.addOwned(h.wants[id], w.Assignment.GetGrants())
 		}
 	}
 	slices.SortFunc(h.lanes, lane.ID.Compare)
+	slices.SortFunc(h.gathered, lane.ID.Compare)
 }
 
-func appendOwned(lanes []lane.ID, want *wire.HomeWant, grants []*wire.Grant) []lane.ID {
+func (h *served) addOwned(want *wire.HomeWant, grants []*wire.Grant) {
 	for _, number := range want.Lanes {
 		if _, owned := slices.BinarySearchFunc(grants, number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) }); owned {
-			lanes = append(lanes, lane.ID{Topic: wire.TopicID(want.Topic), Number: number})
+			id := lane.ID{Topic: wire.TopicID(want.Topic), Number: number}
+			h.lanes = append(h.lanes, id)
+			if _, far := slices.BinarySearch(want.FarBehind, number); !far {
+				h.gathered = append(h.gathered, id)
+			}
 		}
 	}
-	return lanes
 }
 
 func (v *Homes) accept(conn transport.Conn) transport.Handler {

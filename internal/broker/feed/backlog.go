@@ -1,0 +1,95 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// An owner is far behind from farSpan of its lane's events, and at least farEvents, until it is within a quarter of both.
+	// A home gathers nothing for it meanwhile, since that would give way to nothing, and wait in memory.
+	farSpan, farEvents = 2 * time.Second, 64
+	// An owner that is behind earns fullGain times what is appended. A group that holds up others earns less.
+	leastGain, fullGain = 0.25, 2.0
+)
+
+// review takes the end of the subscription's lane at a survey, and reports whether far has changed.
+func (s *subscription) review(end uint64, now time.Time) (changed bool) {
+	a := &s.allowance
+	since := min(now.Sub(a.opened), statusPeriod)
+	if a.arrived, a.end = end-min(a.end, end), end; since < minRound {
+		return false
+	}
+	limit := max(a.arrived*uint64(farSpan/since), farEvents)
+	if a.far {
+		limit /= 4
+	}
+	far := end > s.next+limit
+	changed, a.far = far != a.far, far
+	return changed
+}
+
+// groupHere is what the feed sees of a group's owners.
+type groupHere struct {
+	farLanes    wire.PerMember[int] // less the others
+	far, onTime uint64              // events that arrived since the last survey
+}
+
+// isLate goes by members as the stall rules do, so that no owner is slowed for what it could be blamed for.
+func (g *groupHere) isLate(faulty int) bool {
+	members := g.farLanes.Values()
+	late := quorum.Count(members, func(lanes *int) bool { return *lanes > 0 })
+	return late == len(members) || late > faulty && len(members)-late <= faulty
+}
+
+// surveyBacklogs finds the groups that are far behind beside others that are on time, and sets what they earn.
+// After an outage all are behind, and then appends must wait for them.
+func (f *Feed) surveyBacklogs() {
+	now, groups := f.cfg.Loop.Now(), map[string]*groupHere{}
+	var onTime uint64
+	for _, c := range f.consumers {
+		for _, grant := range c.owned {
+			s, g := c.subscriptions[grant.Lane], groups[c.hello.Group]
+			if s == nil {
+				continue
+			} else if g == nil {
+				g = &groupHere{}
+				groups[c.hello.Group] = g
+			}
+			if s.review(f.block.Lanes.End(s.lane), now) {
+				c.reviewWant()
+			}
+			if a, lanes := &s.allowance, g.farLanes.OrNew(c.member, func() *int { return new(int) }); a.far {
+				*lanes, g.far = *lanes+1, g.far+a.arrived
+			} else {
+				*lanes, g.onTime, onTime = *lanes-1, g.onTime+a.arrived, onTime+a.arrived
+			}
+		}
+	}
+	anyYields := false
+	for _, c := range f.consumers {
+		g := groups[c.hello.GetGroup()]
+		c.yields = g != nil && g.far > 0 && g.far < 8*(onTime-g.onTime) && g.isLate(f.cfg.Trust.Cluster().Witnesses()-1)
+		anyYields = anyYields || c.yields
+	}
+	switch {
+	case !anyYields:
+		f.lateGain = 1
+	case f.leeway.Pressed:
+		f.lateGain = max(f.lateGain*0.75, leastGain)
+	default:
+		f.lateGain = min(f.lateGain*1.25, fullGain)
+	}
+}
+
+// gain returns how many times what is appended an owner earns.
+func (s *subscription) gain() float64 {
+	if c := s.consumer; s.allowance.far && c.yields {
+		return c.feed.lateGain
+	} else if s.behind() {
+		return fullGain
+	}
+	return 1
+}
