@@ -318,3 +318,26 @@ With links that carry twice the load, workers still took 4.8 copies of each even
 | **The same, for up to 3 s** | 13.1, 12.9, 13.8 | |
 
 An outage is a time with fewer than f+1 brokers in reach, so no f can cause one. Just after one, a liar that goes on sending can hold a lane up for 3 s longer than otherwise.
+
+## Workers that share a full link
+
+In a run of the worst day, 73 workers shared each machine's link, and delivery collapsed. I modelled seven workers of four lanes behind one link, for 60 s with a rush of 5 s. Most went to six or seven sources before they knew that the link was full. They kept those for 20 s, because with every source behind, some lane or commit rested on each.
+
+These are thousands of events handled, for two or three seeds. The link carries 3.6 copies of the load, which is enough for all 91, or two copies, which is enough for 56. The liars withhold and reorder.
+
+| Rule | 3.6 | With liars | 2 | With liars |
+|---|---|---|---|---|
+| Before | 65 to 68 | 73 to 83 | 43 to 45 | 42 to 46 |
+| As the link fills, all go but the f+1 that have sent most | 90, 91 | 84 to 90 | 53 | 30 to 37 |
+| In place of that, a new source starts from the committed offset | 65, 68 | 74, 75 | 45 | 44, 46 |
+| Both | 90 | 90 | 53 | 44, 48 |
+| And a lane's base credit is 256 KiB on a narrow link | 90 | 90, 91 | 55, 56 | 49, 53 |
+| **Those, within the two limits below** | 91 | 81, 88 | 55, 56 | 43, 46 |
+
+Shedding alone did harm beside liars. A liar's successor sent for 20 s, was then asked to vouch for 12 earlier events, and sent everything again. Meanwhile the other two sources ran megabytes ahead, and took two thirds of the link.
+
+Two older tests failed with the fifth row, and set the limits. Liars that drip could have honest sources shed, so it takes f+1 whose frames stand in a queue. And a source that starts early took credit from a commit, so it does that only while one is waiting.
+
+With the brokers' links full in place of the workers', the choice gave 68 and 76 against 57 to 66, but at two copies 36 and 42 against 39 to 45. Waiting 2 s between spares, hanging up on every dropped source, and trying no rival on a narrow link gained nothing clear.
+
+In the real backlog, each machine's workers also dismissed up to 20 sources a second for claims that nobody had confirmed. Those were most likely just the first to reach a lane. Claims of old events now cost nothing within 30 s of a backlog, so a liar can keep the spares in for that long. None of this has been run on real machines.
