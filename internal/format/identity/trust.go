@@ -17,6 +17,8 @@ type Trust struct {
 	// NewestRules are those of the process's build, and OldestRules the first that are not retired.
 	// A test may set others before it starts, to stand for an earlier release.
 	OldestRules, NewestRules Rules
+	// Behind is set while a broker that has started has yet to catch up, and so may lack members.
+	Behind atomic.Bool
 
 	cluster atomic.Pointer[Cluster]
 	agreed  atomic.Pointer[Cluster] // nil except in a voter
