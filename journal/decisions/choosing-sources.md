@@ -340,4 +340,4 @@ Two older tests failed with the fifth row, and set the limits. Liars that drip c
 
 With the brokers' links full in place of the workers', the choice gave 68 and 76 against 57 to 66, but at two copies 36 and 42 against 39 to 45. Waiting 2 s between spares, hanging up on every dropped source, and trying no rival on a narrow link gained nothing clear.
 
-In the real backlog, each machine's workers also dismissed up to 20 sources a second for claims that nobody had confirmed. Those were most likely just the first to reach a lane. Claims of old events now cost nothing within 30 s of a backlog, so a liar can keep the spares in for that long. None of this has been run on real machines.
+In the real backlog, each machine's workers also dismissed up to 20 sources a second for claims that nobody had confirmed. Those were most likely just the first to reach a lane. Claims of old events now cost nothing within 30 s of a backlog, so a liar can keep the spares in for that long. None of this has been run at full size. Ten real workers on links capped at 11 Mbit/s, for 5,000 events a second, kept every promise and every lane in one run of 15 s.

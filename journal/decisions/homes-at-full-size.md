@@ -17,9 +17,9 @@ So on the quiet cluster it is not, since the standing spare hides one late sourc
 | Part of the time frozen | None | 0.5% | 2% | 5% |
 |---|---|---|---|---|
 | p99 | 23.6 | 23.6 | 24.1 | 33.2 |
-| What freezing adds with no standing spare | | 0.8 | 3.1 | 9.6 |
+| With no standing spare, on a build whose blocks were later | 27.9 | 28.7 | 31.0 | 37.5 |
 
-At 5%, 4.4% of events waited over 16 ms for payloads, and 0.4% for gathering.
+At 5%, 4.4% of events waited over 16 ms for payloads, and 0.4% for gathering. In one light run on real processes, with each of 12 stores frozen for 5 to 50 ms every second or two, gathering had a p99 under 4 ms.
 
 ## A spare that only signs
 
