@@ -58,7 +58,7 @@ func (c refillCase) play(t testing.TB) (share, times float64) {
 
 func BenchmarkRefill(b *testing.B) {
 	for _, stores := range []int{0, 1, 4} {
-		for _, c := range []refillCase{{stores, 4, 60 * time.Millisecond, 40}, {stores, 1000, 0, 600}, {stores, 1000, 60 * time.Millisecond, 600}} {
+		for _, c := range []refillCase{{stores, 4, 60 * time.Millisecond, 40}, {stores, 100, 60 * time.Millisecond, 240}, {stores, 1000, 0, 600}, {stores, 1000, 60 * time.Millisecond, 600}} {
 			b.Run(fmt.Sprintf("stores=%d/Mbit=%d/%v", c.stores, c.megabits, c.roundTrip), func(b *testing.B) {
 				for b.Loop() {
 					share, times := c.play(b)
@@ -165,5 +165,12 @@ func BenchmarkRefillUnderLoad(b *testing.B) {
 				b.ReportMetric(100*share, "%-of-spare")
 			}
 		})
+	}
+}
+
+func TestADistantMemberRefillsOverTheLinksOfAllItsStores(t *testing.T) {
+	t.Parallel()
+	if share, _ := (refillCase{4, 100, 60 * time.Millisecond, 240}).play(t); share < 0.8 {
+		t.Errorf("the history took %.2f of the links", share)
 	}
 }

@@ -13,7 +13,7 @@ const (
 	// urgentPeriod is how often a gap that holds up retention is tried out of its turn.
 	urgentPeriod = time.Second
 	// So many chapters get their bundles at once while no new event is late, so that the links stay busy between one and the next.
-	maxMending = 4
+	maxMending = 8
 )
 
 // descent goes through the gaps from the newest down. Chapters come one at a time, since each proves the next.

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// Downloads run side by side in a window. It grows for as long as they take at most
-	// queueTarget longer than the quickest, and so follows the links and the disk. The most is for each store.
+	// Downloads run side by side in a window, which follows the links and the disk. The most is for each store.
 	minWindow, maxWindow = 4, 64
-	queueTarget          = 100 * time.Millisecond
+	// It shrinks while they queue for longer than a target, and grows below half of that. The target
+	// leaves time for one more on each link, within these bounds.
+	minQueueing, maxQueueing = 100 * time.Millisecond, 500 * time.Millisecond
 	// While new events are late, each download is followed by a rest that is so many times as long. On a
 	// full link, the refill would otherwise put the broker behind again, and so make the next gap.
 	restFactor = 7
@@ -23,6 +24,7 @@ const (
 type window struct {
 	extra, open int // how many may be under way beyond minWindow, and how many are
 	quickest    time.Duration
+	size        int       // of the downloads that it is the quickest of
 	streams     []*stream // that may have more to start
 
 	pace    fair.Pace
@@ -73,19 +75,25 @@ func (k *keeper) fillWindow() {
 func (k *keeper) startDownload(s *stream) {
 	l, w := k.cfg.Loop, &k.window
 	if w.open == 0 {
-		w.quickest = maxTimeout
+		w.quickest, w.size = maxTimeout, 0
 	}
 	w.open, s.open = w.open+1, s.open+1
-	since := l.Now()
-	bytes := s.start(func() {
+	since, ahead := l.Now(), time.Duration(w.open)
+	var bytes int
+	bytes = s.start(func() {
 		took := l.Now().Sub(since)
-		w.quickest = min(w.quickest, took)
+		if bytes > 2*w.size || 2*bytes >= w.size && took < w.quickest { // a small one is no measure for the rest
+			w.quickest, w.size = took, max(w.size, bytes)
+		}
+		target := min(max(w.quickest*3/2, minQueueing), maxQueueing)
 		switch {
 		case k.cfg.Delayed() || k.trailing():
 			w.extra = 0
-		case took > w.quickest+queueTarget:
-			w.extra = max(w.extra-1, 0)
-		case w.open >= minWindow+w.extra:
+		case took > w.quickest+target:
+			// All that queued together are late together, so stop at the window that would have been on time.
+			fits := int(ahead*(w.quickest+target)/took) - minWindow
+			w.extra = max(w.extra-1, min(w.extra, fits), 0)
+		case w.open >= minWindow+w.extra && took <= min(w.quickest+target/2, minTimeout): // or a narrow link would outlast all patience
 			w.extra = min(w.extra+1, maxWindow*max(len(k.stores.Conditions()), 1)-minWindow)
 		}
 		k.giveWay(took, func() {
