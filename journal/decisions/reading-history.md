@@ -23,4 +23,4 @@ One lane had been timed at 2.5 MB/s, with 130 MB read from the disks for 0.4 MB.
 | The second and the third | 23 MB | 1.5 to 1.9 s | 1,400 MB |
 | The first again | 23 MB | 0.55 s, or 1.3 with stores | Not counted |
 
-A lane's events lie apart, so each of two sources reads a page or two for every event. That is the factor of 14, and only another layout would remove it. The 1,400 MB are [zones that are read whole](disk-layout.md#prefetching) at their sixteenth small read. That rule wastes at most as much again on a disk whose requests are dear, and more on this one, where a zone cost about 50 small reads. Nothing was changed.
+A lane's events lie apart, so each of two sources reads a page or two for every event. That is the factor of 14, and only another layout would remove it. The 1,400 MB are [zones that are read whole](disk-layout.md#prefetching) at their sixteenth small read. That rule wastes at most as much again on a disk whose requests are dear, and more on this one, where a zone cost about 50 small reads. That rule [has changed since](history-gives-way.md#turns-at-the-disk).
