@@ -45,7 +45,7 @@ These are four stores of 1 Gbit/s, 60 ms away, on the simulated host.
 | Eight chapters at once | | 77% |
 | Late pieces shrink the window only to what would have been on time | 67% | 89% |
 
-The links are then 99% busy after 0.7 s. At 100 Mbit/s a small index passed for the quickest piece, so the window never grew: 58%, and now 90%. Letting it grow at 4 Mbit/s fetched each byte twice, so pieces of over a second do not.
+The links are then 99% busy after 0.7 s. At 100 Mbit/s a small index passed for the quickest piece, so the window never grew: 58%, and now 90%. Letting it grow at 4 Mbit/s fetched each byte twice, and merely stopping its growth 1.5 times, so pieces of over a second shrink it.
 
 ## A long backlog was bound by the voter
 

@@ -89,11 +89,13 @@ func (k *keeper) startDownload(s *stream) {
 		switch {
 		case k.cfg.Delayed() || k.trailing():
 			w.extra = 0
+		case took > minTimeout: // or a narrow link would outlast all patience
+			w.extra = max(w.extra-1, 0)
 		case took > w.quickest+target:
 			// All that queued together are late together, so stop at the window that would have been on time.
 			fits := int(ahead*(w.quickest+target)/took) - minWindow
 			w.extra = max(w.extra-1, min(w.extra, fits), 0)
-		case w.open >= minWindow+w.extra && took <= min(w.quickest+target/2, minTimeout): // or a narrow link would outlast all patience
+		case w.open >= minWindow+w.extra && took <= w.quickest+target/2:
 			w.extra = min(w.extra+1, maxWindow*max(len(k.stores.Conditions()), 1)-minWindow)
 		}
 		k.giveWay(took, func() {
