@@ -32,6 +32,18 @@ No f members gain by these. Only a member's own bytes make it need reports. The 
 
 A later run at full size showed each broker moving a stream between its stores every second while the site was lost. A new connection is slow for several round trips, and with a bare quorum every block needs it. Loads must now be uneven for a hundred round trips first. I did not measure that gain.
 
+## On real processes
+
+`faults/site-returns.toml` ran on one machine of 32 cores, in turn with the same build with these changes taken out, but for the grants that follow arrivals, the window for new bytes and the grant of a relay that comes back. Every run passed its audit and lost no lane, and at most 0.3 core was stolen.
+
+| p99 in ms | Without | With |
+|---|---|---|
+| The worst second after the return | 3,563, 3,440, 3,358 | 1,720, 1,495, 1,515 |
+| The tenth second after it | 1,699, 1,925, 1,413 | 312, 716, 337 |
+| Acknowledgements, over the whole run | 2,191, 2,949, 2,293 | 629, 1,013, 829 |
+
+In both, the p99 was 174 in the last second without the site. The longest stall of a lane that did not move was 764 to 1,110 ms without, and 825 to 1,154 with. So the goals for a stall and for being normal in 10 s are still missed.
+
 ## A step from no load
 
 These are the worst member's p99 in the first second, on three seeds of the scaled case.
