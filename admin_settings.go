@@ -35,8 +35,11 @@ type TopicConfig struct {
 	RetentionAge   Duration `toml:"retention_age,omitempty" json:"retention_age,omitzero"`
 	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
 	// OnlyFrom, if set, names a group. The topic then takes only what writers emit as its workers.
+	// It is off, since it refuses all producers. Turn it on for a topic of results. See journal/decisions/exactly-once.md.
 	OnlyFrom string `toml:"only_from,omitempty" json:"only_from,omitzero"`
 	// Archives names the members whose archives retention waits for. They keep its events for ArchiveAge, or if that is zero, for ever.
+	// None is listed by default, since dead archivers fill the disks. List them if events must outlast retention.
+	// See journal/decisions/archives-in-the-cluster.md.
 	Archives   []string `toml:"archives,omitempty" json:"archives,omitempty"`
 	ArchiveAge Duration `toml:"archive_age,omitempty" json:"archive_age,omitzero"`
 }

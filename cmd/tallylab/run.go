@@ -108,7 +108,7 @@ func (l *localRun) play(ctx context.Context, s *scenario.Scenario) error {
 
 func addJSONFlag(cmd *cobra.Command, into *bool) {
 	// It suits a program that reads the report (gain not measured), and is off since the text is for people.
-	// No journal entry covers it.
+	// See journal/decisions/switches.md.
 	cmd.Flags().BoolVar(into, "json", false, "print the report as JSON")
 }
 

@@ -66,10 +66,10 @@ func simCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&count, "seeds", 100, "how many seeds to run")
 	cmd.Flags().StringVar(&only, "only", "", "skip the seeds whose plans do not match this regular expression")
 	// It saves the rest of a failed run (gain not measured). It is off, so that every failing seed is listed.
-	// Turn it on when one is enough. No journal entry covers it.
+	// Turn it on when one is enough. See journal/decisions/switches.md.
 	cmd.Flags().BoolVar(&failFast, "fail-fast", false, "stop at the first seed that fails")
 	// It shows why a seed fails (gain not measured). It is off, since it plays only one seed and prints a
-	// great deal. Turn it on for a seed that has failed. No journal entry covers it.
+	// great deal. Turn it on for a seed that has failed. See journal/decisions/switches.md.
 	cmd.Flags().BoolVar(&logged, "log", false, "run only the first seed, and print every process's log")
 	cmd.Flags().BoolVar(&serving, "player", false, "play the seeds that another process sends")
 	cobra.CheckErr(cmd.Flags().MarkHidden("player"))

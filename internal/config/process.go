@@ -100,6 +100,8 @@ type BrokerFile struct {
 	// file grows without bound. Turn it on where that is rotated. See journal/decisions/oversight.md.
 	AuditLog string `toml:"audit_log,omitempty"`
 
+	// Archive lets clients read what retention has removed. It is off, since it needs an archive and more memory.
+	// Turn it on where groups or Kafka clients need old events. See journal/decisions/archives-in-the-cluster.md.
 	Archive          string `toml:"archive,omitempty"`
 	S3               string `toml:"s3,omitempty"`
 	ArchiveReadBytes Size   `toml:"archive_read_bytes,omitempty"`

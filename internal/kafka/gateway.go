@@ -72,7 +72,7 @@ type Config struct {
 	Advertise string
 	// AnyLane accepts a keyed record in another lane than its key's, and so admits producers with another
 	// partitioner (gain not measured). It is off, since a key in two lanes has no order. Turn it on only if
-	// that order does not matter. No journal entry covers it.
+	// that order does not matter. See journal/decisions/switches.md.
 	AnyLane bool
 	// Partitions hides some topics' splits from clients, so that no producer has a key's records queued in two partitions.
 	// It is off, since those topics cannot then be read here. Turn it on for producers that are not idempotent,

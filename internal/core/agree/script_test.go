@@ -16,7 +16,7 @@ import (
 )
 
 // It saves editing transcripts by hand (gain not measured), and is off since it accepts any output. Turn
-// it on after an intended change, and read the difference. No journal entry covers it.
+// it on after an intended change, and read the difference. See journal/decisions/switches.md.
 var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 
 // TestTranscripts runs each scenario on four brokers. Indented lines are what the

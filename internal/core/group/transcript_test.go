@@ -14,7 +14,7 @@ import (
 )
 
 // It saves editing transcripts by hand (gain not measured), and is off since it accepts any output. Turn
-// it on after an intended change, and read the difference. No journal entry covers it.
+// it on after an intended change, and read the difference. See journal/decisions/switches.md.
 var update = flag.Bool("update", false, "rewrite the indented lines of the transcripts")
 
 // TestTranscripts plays each file of testdata. A line that is not indented is a comment or

@@ -18,8 +18,8 @@ const tiedFlag = "until-stdin-closes"
 // addTiedFlag returns what makes a context obey the flag.
 func addTiedFlag(cmd *cobra.Command) func(context.Context) context.Context {
 	// It leaves no orphan behind a parent that is killed (gain not measured). It is off, since a service's
-	// input is closed from the start. Only a parent that holds the pipe turns it on. No journal entry covers
-	// it.
+	// input is closed from the start. Only a parent that holds the pipe turns it on. See
+	// journal/decisions/switches.md.
 	tied := cmd.Flags().Bool(tiedFlag, false, "")
 	cmd.Flags().Lookup(tiedFlag).Hidden = true
 	return func(ctx context.Context) context.Context {

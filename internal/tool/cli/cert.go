@@ -182,6 +182,8 @@ path that its settings name. It needs no restart and no vote.`,
 }
 
 func sshKeyFlag(cmd *cobra.Command, file *string, whose string) {
+	// It keeps the key off the disk. It is off, since each signature then needs a running agent. Turn it on for a
+	// key in a hardware token. See journal/decisions/switches.md.
 	cmd.Flags().StringVar(file, "ssh-key", "", "leave "+whose+" key to the SSH agent: the `FILE` with its public half")
 }
 

@@ -29,7 +29,7 @@ func (f *clientFlags) addClientFlags(root *cobra.Command) {
 	root.PersistentFlags().StringVar(&f.profile, "profile", "", "the client's profile `FILE` (default $"+profileVariable+")")
 	root.PersistentFlags().DurationVar(&f.timeout, "timeout", 30*time.Second, "the longest wait for the cluster: in all, or for each answer if the command streams")
 	// It shows why a command waits (gain not measured). It is off, since such changes are routine. Turn it on
-	// to trace a slow or stuck command. No journal entry covers it.
+	// to trace a slow or stuck command. See journal/decisions/switches.md.
 	root.PersistentFlags().BoolVar(&f.verbose, "verbose", false, "log each change of relay or source, and each rejoin, to standard error")
 }
 

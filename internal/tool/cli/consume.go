@@ -94,7 +94,11 @@ a line that is longer than the pipe holds needs Linux, and a pipe of the same us
 	})
 	f := cmd.Flags()
 	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
+	// It commits only what was handled, where a pipe shows only what was read. It is off, since each batch costs a
+	// process. Turn it on if the handler can fail. See journal/decisions/switches.md.
 	f.StringVar(&flags.command, "exec", "", "in a group, run `COMMAND` on each batch, and commit if it exits with 0")
+	// It stores each result once, where a pipe into produce can repeat it. It is off, since it needs the role producer.
+	// Turn it on if the results go to a topic. See journal/decisions/exactly-once.md.
 	f.StringVar(&flags.emit, "emit", "", "append the lines that the command prints to `TOPIC`, exactly once")
 	f.StringVar(&flags.emitFormat, "emit-format", "text", "of those lines, as produce takes them: text or json")
 	// It makes the command end by itself (gain not measured). It is off, since a consumer should also get

@@ -51,6 +51,7 @@ development only. Each server has its metrics 50 ports above its own.`,
 	requiredFlag(cmd, &dir, "dir", "the `FOLDER` for keys, settings and data")
 	cmd.Flags().Uint16Var(&basePort, "base-port", 7400, "the first broker's `PORT`, fixed by the first run")
 	cmd.Flags().Uint8Var(&brokers, "brokers", devBrokers, "the `NUMBER` of members, each with a broker, fixed by the first run")
+	// Stores gain nothing on one machine, so they are off. Turn them on to rehearse running them. See journal/decisions/stores.md.
 	cmd.Flags().Uint8Var(&stores, "stores", 0, "each broker's `NUMBER` of store processes, fixed by the first run")
 	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
 		if brokers < identity.MinSeats || brokers > identity.MaxVoters {

@@ -73,7 +73,7 @@ acts under its user's profile. It prints a line that starts with "ready".`,
 		"or a group that starts at oldest or end, if the profile has the role admin")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
-	// has no order. Turn it on only if that order does not matter. No journal entry covers it.
+	// has no order. Turn it on only if that order does not matter. See journal/decisions/switches.md.
 	flags.BoolVar(&config.AnyLane, "any-lane", false, "accept a keyed record in another lane than its key's, which can break that key's order")
 	// It spares producers the change to a new count. It is off, since the topic cannot then be read through the gateway.
 	// Turn it on for producers that are not idempotent or must not pause. See journal/decisions/splits.md.

@@ -43,6 +43,8 @@ With --resume, a second run on the same input goes on from exactly that place.`,
 	}
 	cmd.Flags().StringVar(&flags.keySep, "key-sep", "", "the text before a line's first `SEP` is its key")
 	cmd.Flags().StringVar(&flags.format, "format", "text", "of the input: text or json")
+	// It lets a killed run go on with no line lost or doubled. It is off, since a name fits only one input. Turn it on
+	// for input that can be read again. See journal/decisions/switches.md.
 	cmd.Flags().StringVar(&flags.resume, "resume", "", "skip the lines that earlier runs under this producer `NAME` appended")
 	return cmd
 }

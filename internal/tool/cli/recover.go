@@ -97,7 +97,7 @@ can only have left brokers out. Copies that were signed side by side can be join
 		}),
 	}
 	// It shows what a plan gives up before anything is signed (gain not measured). It is off, since the
-	// command's job is to sign. Turn it on to read a plan first. No journal entry covers it.
+	// command's job is to sign. Turn it on to read a plan first. See journal/decisions/switches.md.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only check and show the plan")
 	return cmd
 }

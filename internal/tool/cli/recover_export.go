@@ -69,6 +69,8 @@ for a private topic: that takes the --profile of one of its readers.`,
 		}),
 	}
 	requiredFlag(cmd, &clusterFile, "cluster", "the cluster `FILE`")
+	// It saves events that may have no other copy. It is off, since nothing proves them, and some may be in the log too.
+	// Turn it on after a recovery that gave up blocks. See journal/decisions/switches.md.
 	cmd.Flags().BoolVar(&givenUp, "given-up", false, "print the unproved events that brokers set aside after a recovery, and no others")
 	return cmd
 }

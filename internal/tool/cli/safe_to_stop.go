@@ -80,6 +80,8 @@ func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
 	// so that a question gets its answer at once. Turn it on in a restart loop. See "Stopping in good order"
 	// in journal/decisions/monitoring.md.
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is safe, for up to --timeout")
+	// It keeps a fault in hand during a restart. It is off, since fewer than seven voters have none to spare. Turn it
+	// on with seven or more. See journal/decisions/switches.md.
 	cmd.Flags().Uint8Var(&spare, "spare", 0, "demand that the cluster could then take `N` more faults")
 	return cmd
 }

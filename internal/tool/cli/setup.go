@@ -78,9 +78,13 @@ func (a *app) setupInit() *cobra.Command {
 	folderFlag(cmd, &dir)
 	requiredFlag(cmd, &name, "name", "the member's `NAME`")
 	cmd.Flags().StringVar(&address, "address", "", "the `HOST:PORT` at which others reach its broker")
+	// It lets an organisation take part with no server. It is off, since a founder must vote. Turn it on for a
+	// member that only runs programs. See journal/decisions/participants.md.
 	cmd.Flags().BoolVar(&noBroker, "no-broker", false, "make a participant, which has no broker, address or vote")
 	sshKeyFlag(cmd, &sshKey, "the CA's")
 	cmd.Flags().BytesHexVar(&fingerprint, "fingerprint", nil, "the cluster's fingerprint in `HEX`, if it is already founded")
+	// Stores take the events off the broker's link and disk. They are off, since each needs a machine. Turn them on
+	// above about 100,000 events of 1 KB a second. See journal/decisions/stores.md.
 	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `HOST:PORT,...` of its stores, if it starts with any")
 	return cmd
 }

@@ -56,7 +56,7 @@ signed evidence. A broker's word never counts against another by itself.`,
 		}),
 	}
 	// It puts health into the exit code (gain not measured). It is off, since a report of problems is no
-	// failure of the command. Turn it on in probes and scripts. No journal entry covers it.
+	// failure of the command. Turn it on in probes and scripts. See journal/decisions/switches.md.
 	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem but a relay's")
 	return cmd
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // It lets unreleased rules change (gain not measured), and is off since it accepts any execution. Turn it
-// on after an intended change to those rules. No journal entry covers it.
+// on after an intended change to those rules. See journal/decisions/switches.md.
 var record = flag.Bool("record", false, "record the newest rules anew, which is right only until they are released")
 
 const advice = "If these rules are released, raise identity.NewestRules and make the change only under the new ones. If not, run this test with -record."
