@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Every voter would have to keep a socket for every producer. So a client that only produces hangs up on them
-// while its member's relays tell it of changes, and dials them again when it has anything to ask. A relay's word only
-// ever wakes it: all that it believes is still proved by the brokers, whom it asks at each renewal of a session.
-// See journal/decisions/producers-off-voters.md.
+// Every voter would have to keep a socket for every producer. So a client that only produces, through its member's
+// relays, hangs up on all but f+1. One of those is honest, and tells it of any change. It then dials the rest
+// again, as it does when it has anything to ask. See journal/decisions/producers-off-voters.md.
 
 // The brokers are kept for restAfter ticks from the last use. After trouble with a relay they are
 // kept for waryFor, since the cause may be a shortage of processors, which handshakes would add to.
@@ -31,20 +31,45 @@ func (c *Client) mayRest() bool {
 	return !encrypts && !hasGroups && len(c.calls)+len(c.polls)+len(c.queries) == 0 && c.IsCurrent() && c.Loop.Now().Sub(c.troubled) > waryFor
 }
 
-func (c *Client) restIfIdle() {
+func (c *Client) tick() {
+	if slices.ContainsFunc(c.brokers, isHungUp) {
+		c.replaceWitness()
+		return
+	}
+	c.failIfUnwelcome()
+	c.follow()
 	if c.idle++; !c.mayRest() {
 		c.idle = 0
-	} else if c.idle == restAfter {
+	} else if c.idle >= restAfter {
 		c.hangUp()
 	}
 }
 
+func isHungUp(b *broker) bool { return b.hungUp }
+
+// hangUp keeps f+1 brokers, chosen at random.
 func (c *Client) hangUp() {
-	if c.ticker != nil {
-		c.ticker.Stop()
-		c.ticker = nil
+	kept := 0
+	for _, id := range c.Loop.Rand().Perm(len(c.brokers)) {
+		if b := c.brokers[id]; isUp(b) && b.heard && kept < c.Trust.Cluster().Witnesses() {
+			kept++
+		} else {
+			b.link.Close()
+			b.hungUp, b.heard = true, false
+		}
 	}
-	for _, b := range c.brokers {
-		b.link.Close()
+}
+
+// replaceWitness dials another broker if one of those that were kept is down.
+func (c *Client) replaceWitness() {
+	if quorum.Count(c.brokers, isUp) < c.Trust.Cluster().Witnesses() {
+		order := c.Loop.Rand().Perm(len(c.brokers))
+		c.redial(order[slices.IndexFunc(order, func(id int) bool { return c.brokers[id].hungUp })])
+	}
+}
+
+func (c *Client) redial(id int) {
+	if b := c.brokers[id]; b.hungUp {
+		b.link, b.hungUp = c.dial(wire.Seat(id)), false
 	}
 }

@@ -49,7 +49,7 @@ type watcher struct {
 }
 
 // WatchThroughRelay is WatchWelcome for a producer. While all who watch are informed by their
-// relays, the client may hang up on the brokers. One that ceases to be must call Connect.
+// relays, the client may hang up on most brokers. One that ceases to be must call Connect.
 func (c *Client) WatchThroughRelay(informed func() bool, unwelcome func(error)) (cancel func()) {
 	w := &watcher{informed, unwelcome}
 	wake := func() {

@@ -83,10 +83,8 @@ func (r *Relay) tellToWait(p *producerConn, wait time.Duration) {
 	m.Beat, m.NextBeat = int64(r.beat.every), int64(r.beat.until(r.loop.Now()))
 	if p.member.own {
 		m.Wait, m.MoveTo, p.moveTo = int64(wait), p.moveTo, nil
-		cluster := r.Client.Trust.Cluster()
-		if m.Era, m.Version = cluster.Stage().Serial, cluster.Stage().Version; !r.news.urgent {
-			m.Turn = int64(p.turn)
-		}
+		stage := r.Client.Trust.Cluster().Stage()
+		m.Era, m.Version, m.Turn = stage.Serial, stage.Version, int64(p.turn)
 	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)

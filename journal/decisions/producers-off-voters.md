@@ -1,4 +1,4 @@
-# A client that only produces hangs up on the voters
+# A client that only produces hangs up on most voters
 
 ## The problem
 
@@ -15,12 +15,12 @@ A producer uses voters to open and renew its session, to hear of changes, and to
 | Option | Verdict |
 |---|---|
 | Pass all requests through the relay | Results prove themselves, but the brokers' clocks, their list of relays and the absence of a later key do not. Each would need a new signed statement. Not built |
-| Stay connected to f+1 voters | It loses nothing, but only moves the limit from 16,000 producers to 39,000. Not built |
-| **Hang up once the session is open, and be woken by the relay** | Chosen. A relay's word only ever makes the client ask the brokers |
+| **Stay connected to f+1 voters, chosen at random** | Chosen in the end. It moves the limit only from 16,000 producers to 39,000 |
+| Hang up on all, and be woken by the relay | Built first. The relay could hide a change of keys until the next renewal, 155 s at most, which weakened a promise |
 
 The client hangs up after 1.5 s without a question, if all its users are producers at their own member's standalone relays. Guests stay, since another member's relay must not decide what they hear. So do writers of private topics, since a former reader could read what they encrypt before they hear of its going.
 
-**One thing is weaker.** A member's own relay can hide a change of keys until the next renewal, which is at most 155 s away. That matters only if f+1 of the keys that the client knows are also in hostile hands.
+Any one of the f+1 that names a later configuration has the client dial the rest at once. So a change has a whole crowd connect for a few seconds. All the runs below were of the first design, and this one has not run at scale.
 
 Renewals are spread by the session's number. For 20,000 producers they cost each voter about 130 handshakes a second.
 
@@ -28,7 +28,7 @@ Renewals are spread by the session's number. For 20,000 producers they cost each
 
 The first build dialled the voters whenever a result was late. On a full machine of 32 cores, with 3,000 producers at 60,000 events/s, handshakes then took 31% of the clients' time, against 13% for the start alone. The build before had a median of 750 ms there, and this one collapsed, though it also had four cores stolen and not one.
 
-Now a relay gives each producer past its 32nd a turn, 5 ms after the last, and up to 10 s. Until then the producer leaves the voters alone. In a stall its relay tells it to wait, and if the relay is silent it tries the sibling, for one handshake in place of seven. A client that did ask stays connected for a minute. News of a configuration is fetched in the same turns, unless a topic has become private.
+Now a relay gives each producer past its 32nd a turn, 5 ms after the last, and up to 10 s. Until then the producer leaves the voters alone. In a stall its relay tells it to wait, and if the relay is silent it tries the sibling, for one handshake in place of seven. A client that did ask stays connected for a minute.
 
 At full size, all 20,000 then began and no lane was lost, but the cluster fell behind at 348,000 events/s. Its relays' machines were full, and they called themselves slow. Every producer then sent a scout to another relay each second, and handshakes took 43% of the relays' time. Now only a relay's first 32 producers hear that it is slow, and the rest move up as those leave. A relay hands on at most 64 for each report, and a dead relay's crowd goes to its sibling without the voters.
 
@@ -53,3 +53,5 @@ One of a crowd now leaves as long between batches as they lately wait in queues,
 The rule needs results, so it does nothing for a relay that gives none. In the last two rows most producers recovered, probably at the brokers' own relays, whose processors were free. I did not trace those that stayed. I also left [the relay's own rule](many-producers.md) in place, since it acts only at longer paces than these runs had.
 
 **One machine cannot carry 3,000 producers at 60,000 events/s, before or after.** In one pair, with three cores stolen from each and without this last rule, the medians were 3.5 s before and 2.5 s after, and neither drained. Handshakes took 6.6% and 12.6% of the clients' time, and the new build ended with more events not yet committed.
+
+At full size, with twelve stores a member and 84 cores stolen, 20,000 producers then carried 401,000 events/s at a median of 105 ms and a p99 of 212, and lost no lane. So the goal of 100 is missed. The run also failed, since some producers were refused when the cluster did not answer in time. I did not trace that.

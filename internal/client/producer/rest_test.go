@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -23,7 +22,7 @@ func onVoters(s *sender) bool { return s.core.InReach() }
 
 func raiseLimit(c *wire.Cluster) { c.Settings.MaxProducers++ }
 
-func TestAProducerNeedsOnlyItsRelayAndStillFollowsTheConfiguration(t *testing.T) {
+func TestAProducerHangsUpOnMostVotersAndStillFollowsTheConfiguration(t *testing.T) {
 	t.Parallel()
 	c := start(t)
 	c.Relay(1)
@@ -95,17 +94,21 @@ func TestAProducerDoesNotBlameItsRelayForResultsUnderKeysThatItHadYetToLearn(t *
 	}
 }
 
-func TestARelayCanHideAChangeOnlyUntilTheSessionIsRenewed(t *testing.T) {
+func TestNeitherARelayNorTwoSilentBrokersCanHideAChange(t *testing.T) {
 	t.Parallel()
 	c := start(t)
 	c.Relay(1)
-	s := openAlone(t, c, 1, func(m *wire.ToProducer) { m.Version = 1 })
-	c.Await("it hangs up", 3*time.Second, func() bool { return !onVoters(s) })
-	s.change(raiseLimit)
-	c.Await("it has the change", state.SessionIdle/3, func() bool { return s.core.Trust.Cluster().Version() == 2 })
-	if c.RunFor(3 * time.Second); !onVoters(s) {
-		t.Error("it relies on the relay again")
+	var senders []*sender
+	for range 40 {
+		senders = append(senders, openAlone(t, c, 1, func(m *wire.ToProducer) { m.Version = 1 }))
 	}
+	c.Await("all hang up", 3*time.Second, func() bool { return quorum.Count(senders, onVoters) == 0 })
+	c.Nodes[5].Freeze()
+	c.Nodes[6].Freeze()
+	senders[0].change(raiseLimit)
+	c.Await("all have the change", 200*time.Millisecond, func() bool {
+		return quorum.Count(senders, func(s *sender) bool { return s.core.Trust.Cluster().Version() == 1 }) == 0
+	})
 }
 
 // startCrowd gives a member two relays with a hundred producers each, which have hung up on the voters.
@@ -124,8 +127,6 @@ func startCrowd(t *testing.T) (c *brokertest.Cluster, relays []*simhost.Process,
 	return c, relays, senders
 }
 
-func calledVoters(s *sender) bool { return s.calls > 0 }
-
 func TestStallsSendOnlyAPartOfACrowdToTheVotersAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	c, _, senders := startCrowd(t)
@@ -134,7 +135,7 @@ func TestStallsSendOnlyAPartOfACrowdToTheVotersAndOnlyOnce(t *testing.T) {
 		c.RunFor(3 * time.Second)
 	}
 	again := quorum.Count(senders, func(s *sender) bool { return s.calls > 1 })
-	if asked := quorum.Count(senders, calledVoters); asked == 0 || asked > 120 || again > 0 || moves(senders...) > 0 {
+	if asked := quorum.Count(senders, onVoters); asked == 0 || asked > 120 || again > 0 || moves(senders...) > 0 {
 		t.Errorf("%d producers dialled the voters, %d did so again, and %d moved", asked, again, moves(senders...))
 	}
 }
@@ -149,17 +150,10 @@ func TestACrowdLeavesAFrozenOrDeadRelayForItsSiblingWithoutTheVoters(t *testing.
 		}
 		c.RunFor(400 * time.Millisecond)
 		waiting := quorum.Count(senders, func(s *sender) bool { return len(s.waiting()) > 0 })
-		if asked := quorum.Count(senders, calledVoters); asked > 60 || waiting > 0 {
+		if asked := quorum.Count(senders, onVoters); asked > 60 || waiting > 0 {
 			t.Errorf("%d producers dialled the voters, and %d are still waiting", asked, waiting)
 		}
 	}
-}
-
-func dials(senders []*sender) (n int) {
-	for _, s := range senders {
-		n += s.dials - 1
-	}
-	return n
 }
 
 func TestOnlyAFewOfACrowdSearchWhileAllRelaysAreSlow(t *testing.T) {
@@ -171,7 +165,9 @@ func TestOnlyAFewOfACrowdSearchWhileAllRelaysAreSlow(t *testing.T) {
 		}
 		stutter(c, 100*time.Millisecond, 75*time.Millisecond, 25*time.Millisecond, relays)
 	}
-	if dials(senders) > 2*33*2 { // the first at each relay try both others
-		t.Errorf("they dialled relays %d times", dials(senders))
+	// Only the first 33 at each relay search, once a second.
+	dialled := func(times int) int { return quorum.Count(senders, func(s *sender) bool { return s.dials > times }) }
+	if dialled(1) > 2*33 || dialled(4) > 0 {
+		t.Errorf("%d producers searched, and %d over three times", dialled(1), dialled(4))
 	}
 }
