@@ -13,3 +13,7 @@ A bank's trial of the product found that its figures were all the whole cluster'
 | Where does `trace` find the owner at the append? | The lane's last move before it | That searches the history from its start | The first move after it names the previous owner. With none, it is the last owner |
 | Where is the audit log written? | In each part that serves | Voters and stores serve in a dozen places, and each would pay for it while it is off | A wrapper of the network, and one call after each block. So it shows what was asked, and not what was sent |
 | What if its disk is slow or full? | Stop serving | Any client could then stop a voter by filling the log | Lines are lost, and the server says so |
+
+## Status can be a second old
+
+A model that did not write the code saw `status` list a proposal as open just after it was applied, in one of five votes on real processes. A broker answers from figures that its executor sums up about once a second, and the same goes for archives and late groups. `proposal list` does not use those figures. The manual now gives that age, and the code is unchanged.
