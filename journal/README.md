@@ -81,6 +81,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [lab-network](decisions/lab-network.md) | The lab plays sites and slow machines on one machine |
 | [quick-ci](decisions/quick-ci.md) | CI runs its steps side by side, and clusters in made-up time |
 | [smaller-code](decisions/smaller-code.md) | What was cut, and what further cuts would cost |
+| [switches](decisions/switches.md) | Why the smaller switches are off by default |
 | [limits](decisions/limits.md) | What no design can promise, and who checked each argument |
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |
