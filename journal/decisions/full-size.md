@@ -28,6 +28,8 @@ The eighth has 260 again. It asks what the choice of relays, early execution, pr
 
 The ninth is the seventh with stores of 6 cores. It asks whether the worst day now holds, and whether BBR's pacing adds to the tail on one site, as it does across four.
 
+The tenth is the eighth again, after the fixes that those two called for. It asks about 2 million events/s, both crowds, a late group, a site's return, and the worst day with 60 workers' machines.
+
 Unless said, each run lasted 14 to 25 s, of which the first three are left out. "Stolen" is the cores that all hosts lost to other tenants, and "cores" those that servers used.
 
 ## The first cluster: the pace was the latency
