@@ -38,6 +38,13 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [voter-ceiling](decisions/voter-ceiling.md) | The voter keeps every lane's chain, in flat rows |
 | [full-size](decisions/full-size.md) | Stores shorten the gap between blocks, and a waiting broker holds only floods |
 | [standing-orders](decisions/standing-orders.md) | Peers forward a stream that its relay withholds |
+| [choosing-relays](decisions/choosing-relays.md) | A member's relays compare their times |
+| [earlier-figures](decisions/earlier-figures.md) | Figures of earlier builds |
+| [early-execution](decisions/early-execution.md) | From a held bundle to an executed block |
+| [history-gives-way](decisions/history-gives-way.md) | Backlogs and refills give way to new events |
+| [homes-at-full-size](decisions/homes-at-full-size.md) | What homes add to the tail and the cost at full size |
+| [producers-off-voters](decisions/producers-off-voters.md) | A client that only produces hangs up on most voters |
+| [site-return](decisions/site-return.md) | A backlog must not keep other members late |
 | **Consuming** | |
 | [lanes](decisions/lanes.md) | Execution assigns lanes, under a ceiling for each member |
 | [proofs](decisions/proofs.md) | Commits need vouchers, and proofs are signed answers |
@@ -85,3 +92,4 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [limits](decisions/limits.md) | What no design can promise, and who checked each argument |
 | [measurement](decisions/measurement.md) | Comparisons give the other side its best configuration |
 | [promises](promises.md), [promise-check](promise-check.md), [promise-gaps](promise-gaps.md) | Every promise is listed, and judged on real processes under faults |
+| [goals](goals.md) | Each goal is met, missed or not measured |

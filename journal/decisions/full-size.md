@@ -207,16 +207,16 @@ On the worst day, appends now kept up, and reached 670,000/s in the rush. But I 
 
 The workers' records were lost a second time. The lab now saves them when it is interrupted while reading back.
 
-## Against the goals
+## The tenth cluster
 
-| Goal | Result |
-|---|---|
-| A p99 of 40 on quiet hosts | Missed: 58 at best, and no cluster was quiet |
-| A quarter of `d94c1eb`'s on crowded ones | Missed: from a half to about the same |
-| 32 cores of servers | Missed: 54 to 56, against 71 to 74 |
-| 100 beside liars | Met in one run of two |
-| 150 at four sites, and 200 with one lost | Missed |
-| 2 million/s, and 3,000 workers, at 100 | Missed: 1,004 and 156 |
-| 20,000 producers | Not judged |
+The build was `5625c06`, and [the manual](../../docs/performance.md#the-full-load) has its figures. I meant to apply the package's TCP settings, but failed to copy the file, so the buffers were the kernel's defaults. Four sites again began with 1.5 to 1.9 s. So the buffers, and not the code, gave the eighth cluster's quick start.
+
+A site's return now cost the others 550 ms at worst, and every event was acknowledged. Its loss still cost over a second for six seconds.
+
+The worst day collapsed a third time, though appends reached 830,000/s in the rush. Honest stores' machines were full from the fifth second, when the liars' workers came to them. With no appends, the group drained only about 50,000/s. Stores' machines were then half busy with tunnels while they delivered almost nothing, and I did not find what they were sending.
+
+[The goals](../goals.md) gives each result.
+
+## Beside the first version
 
 One comparison with `d94c1eb` on one machine lost 4 to 19 cores in each run, and shows nothing. It was repeated on a quiet machine, and the manual has those figures. At 100,000 events/s, the first working version, `853549b`, had a p99 of 3,072 and 2,703 ms and did not finish a third run, while this build had 99, 105 and 95.

@@ -278,7 +278,7 @@ go run ./cmd/tallylab run scenarios/clearing.toml --rate 100000 --duration 15s \
 | 150,000 | 97, 88, 105 | **212, 156, 220** | 102, 95, 114 | 184, 182, 202 |
 | 200,000 | 115, 111, 125 | 276, 246, 532 | 124, 115, 166 | 225, 225, 737 |
 
-**The goal of half the second release's p99 is missed**, and the two differ by less than their runs do. [The manual](../../docs/performance.md#one-machine) says why.
+**The goal of half the second release's p99 is missed**, and the two differ by less than their runs do. [The manual](earlier-figures.md#one-machine) says why.
 
 The first working version, `853549b`, had a p99 of 2,867, 1,761 and 1,884 at 100,000 events/s, in turn with 127, 111 and 109 for the third release.
 

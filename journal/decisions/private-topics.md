@@ -104,7 +104,7 @@ A proof shows that a key opens an event, and not that the key follows from the e
 ## Cost
 
 With the first envelope, seven brokers and two clients in one process spent 61 µs on an open event of 1 KB, 72 µs with two readers, and 80 µs with six. The cost followed the bytes, which is why the envelope shrank.
-[Performance](../../docs/performance.md#private-topics) has the present figures, in which the p99 misses its goal by about 1 ms.
+[Performance](earlier-figures.md#private-topics) has the present figures, in which the p99 misses its goal by about 1 ms.
 
 To find the cause, I also ran an open topic whose events were padded by the same 136 bytes. These are medians of six runs at 50,000 events/s, on a host whose other tenants spread each p99 by 18 ms or more, so only the processor times are firm.
 

@@ -1,0 +1,39 @@
+# The fifth release's goals
+
+Times are p99 in ms unless said. Each is the latest figure. A star marks one from a build before `8451764` or of it, which was not measured again.
+
+| Goal | Result |
+|---|---|
+| **Full size** | |
+| 400,000/s at 40, on 32 cores | Missed: 108, 124 and 76, on 58 to 60. The best ever was 58* |
+| 100 beside two liars | 72 and 101* |
+| A quarter of `d94c1eb` on crowded hosts | Missed: 122, 91, 109 against 152, 127, 102* |
+| Four sites at 150; 200 with one lost | Missed: 160 with wide buffers and 323 without; 1,352 |
+| 2 million/s, 20,000 producers and 3,000 workers at 100 | Missed: 294, 212 and 136 |
+| The worst day | Missed: it collapsed three times |
+| **Slow machines** | |
+| `slow-machines.toml` under 250 | Met: 42 to 45* |
+| A worker with a tenth of the speed, or half the processor; flooded lanes | Met in simulation: 80; 110; 40 to 910. With 8 workers, an innocent member was briefly held back* |
+| A lost site's pauses, 0.5 s and 2 s | Met on one machine: 0.42 and 1.9* |
+| A load step under 250 | Missed: 88 to 645 on one site |
+| All killed, normal in three times the outage | Met in simulation: 9 to 15 s after 5 |
+| A late group in 5 s, adding a quarter | Missed: 4.9 to 6.9 s on one machine, adding 80%. At full load it had not caught up in 16 s |
+| Refills at 80% of what is spare | Missed in part: 54 to 92% in simulation |
+| A busy lane at 60 MiB/s; history at 25 MB/s | Met: 64*; 28 to 47 |
+| 256 topics at over half the rate | Met: 50 to 60%* |
+| A scrub within the retention | Not measured, but for a unit test |
+| **Cost** | |
+| Half the processor time; the same with stores | Missed: see [the manual](../docs/performance.md#one-machine) |
+| 200,000/s on one machine at 150 | Missed: 215 to 727* |
+| An idle broker at 5% | Missed: about 10% |
+| 13 members at twice the cost | Met: 1.5 to 1.6 times* |
+| Compression to a quarter, with less processor time | 23% of the bytes. It was cheaper in five pairs of six* |
+| The gateway adds under 10 | Borderline: 7 to 11 |
+| **Archives** | |
+| 100 MB/s a core, a quarter of the size, proofs in 2 s, replay at 200 MB/s | Met: 130; 14 to 20%; 0.4 s; 211 to 360* |
+| Over 400 MB/s, adding a tenth | Missed: 365 to 399, adding 12 to 58% |
+| **Other** | |
+| An emitting pass adds 120 | Borderline: 119, 123, 114* |
+| 1,000 participants within 1.25 times | Met: 0.98 to 1.15* |
+| 125,000 lines | Missed: 143,519 |
+| A marked test for each open bug | Missed: none has one |
