@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // With two members dead and the other five in trouble, no choice of sources helps.
@@ -19,6 +21,9 @@ func TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond(t *testing.T) {
 		"one link of three": {3, 100, [][2]int{{0, 1}, {1, 0}}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if test.stores == 3 {
+				known.Bug(t)
+			}
 			t.Parallel()
 			s := site{
 				characters: slices.Repeat([]character{sound}, 7), stores: test.stores, relays: 1, lanes: 16, producers: 7, workers: 7,

@@ -1,0 +1,14 @@
+# Failures of the last check
+
+All of these are open, at `af62766`.
+
+`TestSilentLinksBetweenSiblings…/one_link_of_three` takes 1.76 s against its limit of 1.5. It began to fail with `cfae218`, but undoing that made its other case take 2.4 s. So that commit only moved the timing. The case is unchanged, and is marked as a known bug.
+
+Seed 5000192 fails `lanes-on-time` under rules 4.
+
+Of the audit's 30 runs, 28 held. These are the beginnings of the other two reports:
+
+```
+BROKEN outages in 144 s (tallylab audit --with outages,pauses --duration 9s --rate 1000 --from 5); broke: outages-cost-no-lane
+BROKEN relays in 193 s (tallylab audit --with relays,crowding --duration 4s --rate 1000 --from 24); broke: producers-move-safely
+```
