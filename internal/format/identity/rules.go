@@ -26,8 +26,10 @@ const (
 	FourthRules Rules = 4
 	// FifthRules add eras, numbered runs and clusters of any size, among other things.
 	FifthRules Rules = 5
+	// SixthRules mend faults of the fifth that lie in execution.
+	SixthRules Rules = 6
 	// NewestRules are the highest that this build has. A new cluster starts with them.
-	NewestRules = FifthRules
+	NewestRules = SixthRules
 )
 
 // thirdRulesFields are those that requests gained with the third rules.
@@ -67,9 +69,14 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Cluster.own_groups": true, "tallylog.Revoke.own_group": true,
 }
 
+// sixthRulesFields are those that requests gained with the sixth rules.
+var sixthRulesFields = map[protoreflect.FullName]bool{}
+
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {
 	switch {
+	case wire.DroppedWithout(sixthRulesFields, s.Body, (*wire.Request)(nil)):
+		return SixthRules
 	case wire.DroppedWithout(fifthRulesFields, s.Body, (*wire.Request)(nil)):
 		return FifthRules
 	case wire.DroppedWithout(fourthRulesFields, s.Body, (*wire.Request)(nil)):
