@@ -23,7 +23,7 @@ type Dir struct {
 
 // OpenDir opens the folder at path, and makes it if it is missing.
 func OpenDir(path string) (*Dir, error) {
-	if err := makeDir(filepath.Clean(path)); err != nil {
+	if err := MakeDir(path, 0o700); err != nil {
 		return nil, err
 	}
 	return openLocked(path, os.O_RDWR)
@@ -34,7 +34,7 @@ func ReadDir(path string) (*Dir, error) { return openLocked(path, os.O_RDONLY) }
 
 // ShareDir is OpenDir without the lock, for a folder in which each process has files of its own.
 func ShareDir(path string) (*Dir, error) {
-	if err := makeDir(filepath.Clean(path)); err != nil {
+	if err := MakeDir(path, 0o700); err != nil {
 		return nil, err
 	}
 	folder, err := os.Open(path)
@@ -56,25 +56,6 @@ func openLocked(path string, access int) (*Dir, error) {
 		return nil, errors.Join(fmt.Errorf("data folder %s %w", path, err), folder.Close())
 	}
 	return &Dir{path, folder, access}, nil
-}
-
-// makeDir syncs the parent of each folder that it makes, or a power loss could
-// take the folder and every synced file in it.
-func makeDir(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := makeDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 // Close releases the folder's lock.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -162,8 +164,8 @@ func load(folder disk.FS, names []string) (*Dir, error) {
 	return s, nil
 }
 
-// sweep removes half-written files, and returns the names of the rest once they
-// are durable: a killed process may have left some unsynced.
+// sweep removes half-written files, and returns the names of the rest once they are durable, with their
+// contents. A killed process may have left some unsynced, and whatever moved or restored the folder left all so.
 func sweep(folder disk.FS) ([]string, error) {
 	names, err := folder.List()
 	if err != nil {
@@ -171,11 +173,25 @@ func sweep(folder disk.FS) ([]string, error) {
 	}
 	var whole []string
 	for _, name := range names {
-		if !strings.HasSuffix(name, disk.TempSuffix) {
-			whole = append(whole, name)
-		} else if err := folder.Remove(name); err != nil {
+		if strings.HasSuffix(name, disk.TempSuffix) {
+			err = folder.Remove(name)
+		} else {
+			whole, err = append(whole, name), syncFound(folder, name)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return whole, folder.SyncDir()
+}
+
+// syncFound passes over what cannot be one of the folder's sound files, such as lost+found.
+func syncFound(folder disk.FS, name string) error {
+	f, err := folder.Open(name, disk.Cached)
+	if errors.Is(err, syscall.EISDIR) || errors.Is(err, fs.ErrPermission) || errors.Is(disk.AsDamage(name, err), ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
