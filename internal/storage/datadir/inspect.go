@@ -108,7 +108,7 @@ func (in *Inspection) readLabel(folder disk.FS) error {
 	data, err := disk.ReadFile(folder, labelName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: it has no file named %s, so it is not a broker's", ErrForeign, labelName)
-	} else if err != nil {
+	} else if err != nil && !errors.Is(disk.AsDamage(labelName, err), ErrDamaged) {
 		return err
 	}
 	label, readable := parseLabel(data)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -72,7 +71,7 @@ func parseLabel(data []byte) (Label, bool) {
 // still be read, and whether it is exactly as written.
 func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
 	data, err := disk.ReadFile(folder, labelName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(disk.AsDamage(labelName, err), ErrDamaged) {
 		return false, false, err
 	}
 	got, readable := parseLabel(data)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -73,5 +75,44 @@ func TestAnEmptyFolderOpensOnAFullDiskAndTakesItsLabelOnceThereIsRoom(t *testing
 	must(t, st.Tend())
 	if _, err := datadir.Open(d.Mount(), cluster, 1); !errors.Is(err, datadir.ErrForeign) {
 		t.Errorf("another broker got %v", err)
+	}
+}
+
+// badSector fails every read of one file until that is replaced.
+type badSector struct {
+	disk.FS
+	name string
+}
+
+type unreadable struct{ disk.File }
+
+func (unreadable) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (b *badSector) Open(name string, mode disk.Mode) (disk.File, error) {
+	f, err := b.FS.Open(name, mode)
+	if name == b.name {
+		f = unreadable{f}
+	}
+	return f, err
+}
+
+func (b *badSector) Rename(from, to string) error {
+	if to == b.name {
+		b.name = ""
+	}
+	return b.FS.Rename(from, to)
+}
+
+func TestAnUnreadableLabelIsMendedLikeAGarbledOne(t *testing.T) {
+	script, d := newScript(10, 100), simhost.NewDisk(0)
+	must(t, script.Play(create(t, d.Mount()), 0, 10))
+	folder := &badSector{d.Mount(), "label"}
+	found, err := datadir.Inspect(folder, func(int, int) error { return nil })
+	if must(t, err); !slices.Equal(found.Problems, []string{"label is damaged"}) {
+		t.Errorf("inspecting it found %q", found.Problems)
+	}
+	st := open(t, folder)
+	if must(t, script.Verify(st, 0, 10)); !st.Votes.MustRejoin() || !datadir.Labelled(folder) {
+		t.Errorf("marked %v, labelled %v", st.Votes.MustRejoin(), datadir.Labelled(folder))
 	}
 }

@@ -206,9 +206,15 @@ func (s *placeFiles) withoutLost(k key, places []bundlelog.Place) []bundlelog.Pl
 // hasLost reports whether a chapter's places, or a bundle that they name, are known to be damaged.
 func (s *placeFiles) hasLost(k key) (lost bool) {
 	s.locked(func() {
-		lost = s.known.has(k) && !s.sound.has(k) || slices.ContainsFunc(slices.Collect(maps.Keys(s.lost)), func(l loss) bool { return l.chapter == k })
+		lost = slices.ContainsFunc(slices.Collect(maps.Keys(s.lost)), func(l loss) bool { return l.chapter == k })
 	})
-	return lost
+	return lost || s.isDamaged(k)
+}
+
+// isDamaged reports whether a chapter has a file, but no sound one.
+func (s *placeFiles) isDamaged(k key) (damaged bool) {
+	s.locked(func() { damaged = s.known.has(k) && !s.sound.has(k) })
+	return damaged
 }
 
 // beforeLoss returns the height at and below which no bundle is known to be damaged, up to a limit.

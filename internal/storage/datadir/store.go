@@ -189,7 +189,8 @@ func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err 
 			s.log.Discard(adopted...)
 			err = s.saveRestart()
 		}
-	} else if s.places.hasLost(keyOfChapter(c)) {
+	}
+	if err == nil && s.places.hasLost(keyOfChapter(c)) {
 		err = s.forgetLost(c)
 	}
 	places, askErr := s.places.of(c)
@@ -230,14 +231,16 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 	return adopted, nil
 }
 
-// forgetLost takes damaged bundles out of a chapter's places. If a sibling has sound copies, no mending
-// follows, and after a restart the damaged ones would be read in their stead.
+// forgetLost takes damaged bundles out of a chapter's places, or removes those if they are damaged themselves.
+// If a sibling has sound copies, no mending follows, and after a restart the damaged ones would be read in their stead.
 func (s *Store) forgetLost(c payloads.Chapter) error {
 	s.filing.Lock()
 	defer s.filing.Unlock()
 	k := keyOfChapter(c)
 	file, err := s.places.fileOf(c)
-	if file == nil {
+	if s.places.isDamaged(k) {
+		return s.places.forget(k)
+	} else if file == nil {
 		return err
 	}
 	return s.places.write(k, &placed{s.places.withoutLost(k, file.places), c.Hash[:], file.marks})

@@ -268,6 +268,28 @@ func TestAStoreStopsGivingADamagedCopyThatNobodyMends(t *testing.T) {
 	wantNothing("after a restart")
 }
 
+func TestDamagedPlacesGoThoughTheirBundlesAreMendedElsewhere(t *testing.T) {
+	script, own, other := newScript(15, 100), simhost.NewDisk(0), simhost.NewDisk(1)
+	voter := create(t, own.Mount())
+	must(t, script.Play(voter, 0, 5))
+	voter.NoteStores([]*wire.StoreCondition{{}})
+	_, err := playThrough(script, script.Blocks[5:], voter, openStore(t, other))
+	must(t, err)
+	for _, d := range []*simhost.Disk{own, other} {
+		if d.FlipBit(named(t, d.Mount(), "places")[0], 10); len(inspect(t, d).Problems) != 1 {
+			t.Fatalf("the damage shows as %q", inspect(t, d).Problems)
+		}
+	}
+	voter = open(t, own.Mount())
+	for _, height := range []uint64{5, 10} {
+		_, err := offer(voter, height, voter.Bundles.Store, openStore(t, other))
+		must(t, err)
+	}
+	if left := append(inspect(t, own).Problems, inspect(t, other).Problems...); len(left) > 0 {
+		t.Errorf("these are left: %q", left)
+	}
+}
+
 func TestInspectLeavesAVotersBundlesToItsStores(t *testing.T) {
 	script, own, other := newScript(12, 100), simhost.NewDisk(0), simhost.NewDisk(1)
 	voter := create(t, own.Mount())
