@@ -72,7 +72,7 @@ func scripts() testscript.Params {
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends,
+			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends, "durably": durably,
 			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "replace": replace, "start-previous": startPrevious,
 		},
 	}

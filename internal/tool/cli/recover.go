@@ -53,7 +53,7 @@ func (a *app) recoverPlan() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := os.WriteFile(out, file, 0o644); err != nil {
+			if err := config.Replace(out, file, config.Public); err != nil {
 				return badInput(err)
 			}
 			_, plan, err := a.readPlan(out)
@@ -89,7 +89,7 @@ can only have left brokers out. Copies that were signed side by side can be join
 				if err := operator.SignRecovery(profile, plan); err != nil {
 					return fmt.Errorf("cannot sign: %w", err)
 				}
-				if err := os.WriteFile(args[0], plan.File(), 0o644); err != nil {
+				if err := config.Replace(args[0], plan.File(), config.Public); err != nil {
 					return err
 				}
 			}

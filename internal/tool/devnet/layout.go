@@ -7,13 +7,13 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
@@ -110,7 +110,7 @@ func relayName(i int) string { return fmt.Sprint("relay-", i) }
 // Lay writes keys, certificates and settings. It makes no data folder: before its
 // first start each broker needs server.CreateData, on the machine where it will run.
 func (d Dir) Lay(spec Spec) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := disk.MakeDir(string(d), 0o700); err != nil {
 		return err
 	}
 	folders := make([]*member.Folder, len(spec.Brokers))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // DefaultValidity is how long a certificate lasts unless its issuer says otherwise.
@@ -162,7 +163,7 @@ func RequestFile(name string) string { return name + ".csr" }
 
 // Request writes NAME.key, NAME.toml, and a PKCS #10 request for NAME.crt. For sshKey, see config.CreateKey.
 func (f *Folder) Request(name, sshKey string, settings config.HolderFile) (identity.PublicKey, error) {
-	if err := cmp.Or(identity.CheckName("member", f.Card.Name), f.checkFree(name), os.MkdirAll(f.Dir, 0o700)); err != nil {
+	if err := cmp.Or(identity.CheckName("member", f.Card.Name), f.checkFree(name), disk.MakeDir(f.Dir, 0o700)); err != nil {
 		return identity.PublicKey{}, err
 	}
 	keyPath := f.Path(f.Identity(name).Key)

@@ -57,7 +57,7 @@ func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) 
 	if err := cmp.Or(identity.CheckName("member", name), unreachable); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MakeDir(dir, 0o700); err != nil {
 		return nil, err
 	}
 	key, err := config.CreateKey(f.Path(caKeyFile), sshKey)
@@ -131,7 +131,7 @@ func (f *Folder) keepSignature(fingerprint proof.Hash, signed config.Signature) 
 	path := filepath.Join(f.Path(signedFolder), fingerprint.String()+".toml")
 	var last config.Signature // all that earlier releases kept
 	again := config.Read(f.Path(SignatureFile), &last) == nil && bytes.Equal(last.Signature, signed.Signature)
-	err := os.MkdirAll(filepath.Dir(path), 0o700)
+	err := disk.MakeDir(filepath.Dir(path), 0o700)
 	if err == nil {
 		err = config.Create(path, config.Encode(signed), config.Public)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // No holder's file ends like these.
@@ -47,7 +48,10 @@ func (f *Folder) NewCA(sshKey string) error {
 		}
 		return err
 	}
-	return os.Rename(f.Path(nextKeyFile), f.Path(caKeyFile))
+	if err := os.Rename(f.Path(nextKeyFile), f.Path(caKeyFile)); err != nil {
+		return err
+	}
+	return disk.SyncName(f.Path(caKeyFile))
 }
 
 // putOnCard does all of a change of CA that needs room on the disk, and leaves the present key where it is.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // ReadingRoles are those whose holders get reading keys.
@@ -92,7 +93,7 @@ func (f *Folder) recordLeaver(holder identity.Peer, secrets []*ecdh.PrivateKey) 
 }
 
 func (f *Folder) writeGiven(holder identity.Peer, g given) error {
-	if err := os.MkdirAll(f.Path(givenFolder), 0o700); err != nil {
+	if err := disk.MakeDir(f.Path(givenFolder), 0o700); err != nil {
 		return err
 	}
 	return config.Replace(f.givenPath(holder.Key.Serial()), config.Encode(g), config.Public)

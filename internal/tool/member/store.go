@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // StoreFolder names the folder of a member's kth store, within the member's.
@@ -58,7 +59,7 @@ func createStore(dir string, file config.StoreFile) error {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: a store needs a folder of its own", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
 	file.Data = DataFolder
