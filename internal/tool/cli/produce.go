@@ -61,12 +61,6 @@ func (f produceFlags) check() error {
 
 func (a *app) runProduce(ctx context.Context, c *tallylog.Client, topic string, flags produceFlags) error {
 	p := &production{produceFlags: flags, timeout: a.timeout, client: c}
-	if flags.resume != "" {
-		var err error
-		if p.cursorKey, err = a.cursorKey(flags.resume); err != nil {
-			return badInput(err)
-		}
-	}
 	if err := p.open(ctx, topic); err != nil {
 		return unwritten(err)
 	}

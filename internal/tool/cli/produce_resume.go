@@ -6,9 +6,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 
-	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
@@ -36,14 +37,17 @@ func (p *production) cursor(line uint64) []byte {
 	if p.sum == nil {
 		return nil
 	}
-	p.masked = p.masked || p.client.Overhead(p.topic.Name) > 0
-	return p.cursorOf(p.sum, line, p.masked)
+	if p.masked = p.masked || p.client.Overhead(p.topic.Name) > 0; p.masked {
+		return cursorOf(p.sum, line, p.cursorKeys[0])
+	}
+	return cursorOf(p.sum, line, nil)
 }
 
-func (p *production) cursorOf(sum hash.Hash, line uint64, masked bool) []byte {
-	if masked {
+// cursorOf masks the sum with the key, if there is one.
+func cursorOf(sum hash.Hash, line uint64, key []byte) []byte {
+	if key != nil {
 		plain := sum.Sum(nil)
-		sum = hmac.New(sha256.New, p.cursorKey)
+		sum = hmac.New(sha256.New, key)
 		sum.Write(plain)
 	}
 	return sum.Sum(binary.BigEndian.AppendUint64(nil, line))
@@ -51,13 +55,19 @@ func (p *production) cursorOf(sum hash.Hash, line uint64, masked bool) []byte {
 
 const domainCursor identity.Domain = "tallylog/cursor/1"
 
-// cursorKey is a secret that every run with the profile's key can work out: a signature that is never sent.
-func (a *app) cursorKey(name string) ([]byte, error) {
-	profile, err := config.LoadProfile(a.profilePath())
-	if err != nil {
-		return nil, err
+// findCursorKeys works out the secrets that every run with the profile's key has: signatures that are never sent.
+// A signature names its era. The first era's comes first, and outlasts recoveries and upgrades. Stored cursors may have any.
+func (p *production) findCursorKeys() error {
+	conn := blocking.Of(p.client)
+	for then := range conn.Cluster().In(conn.Core.Era()).Eras() {
+		key, err := then.Sign(conn.Profile.Credential.Signer, domainCursor, []byte(p.resume))
+		if err != nil {
+			return badInput(err)
+		}
+		p.cursorKeys = append(p.cursorKeys, key)
 	}
-	return profile.Cluster.Sign(profile.Credential.Signer, domainCursor, []byte(name))
+	slices.Reverse(p.cursorKeys)
+	return nil
 }
 
 // skipAppended reads past the lines that earlier runs under the same name appended.
@@ -67,8 +77,8 @@ func (p *production) skipAppended() error {
 	}
 	p.sum = p.newSum()
 	cursor := p.producer.Cursor()
-	if len(cursor) == 0 {
-		return nil
+	if err := p.findCursorKeys(); err != nil || len(cursor) == 0 {
+		return err
 	}
 	// Earlier releases left blank lines of text out of the sum. No other input has both
 	// this sum and the count of lines of a run that took them in.
@@ -86,11 +96,12 @@ func (p *production) skipAppended() error {
 			addLine(withoutBlanks, line)
 		}
 	}
-	matches := func(masked bool) bool {
-		return bytes.Equal(cursor, p.cursorOf(p.sum, p.input.number, masked)) || bytes.Equal(cursor, p.cursorOf(withoutBlanks, p.input.number, masked))
+	matches := func(key []byte) bool {
+		return bytes.Equal(cursor, cursorOf(p.sum, p.input.number, key)) || bytes.Equal(cursor, cursorOf(withoutBlanks, p.input.number, key))
 	}
-	if p.masked = !matches(false); !matches(p.masked) {
-		return badInputf("producer %q has appended other input, or to another topic, or to a private topic with another profile's key: give --resume a new name", p.resume)
+	if p.masked = !matches(nil); p.masked && !slices.ContainsFunc(p.cursorKeys, matches) {
+		return badInputf("producer %q has appended other input, or to another topic, or to a private topic with another profile's key. "+
+			"To go on, give it the same input, topic and profile. A new name for --resume would append every line, even those that are stored", p.resume)
 	}
 	note("resuming after line %d", p.input.number)
 	return nil

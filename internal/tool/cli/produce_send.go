@@ -33,9 +33,9 @@ type production struct {
 	// sum covers the lines taken so far. It is nil unless the run can be resumed.
 	sum hash.Hash
 	// Brokers see cursors, and could try guesses against the sum. So once it covers a private
-	// topic's line, it is masked with cursorKey.
-	masked    bool
-	cursorKey []byte
+	// topic's line, it is masked with the first of cursorKeys.
+	masked     bool
+	cursorKeys [][]byte
 	// sending is held from a send until it is queued, so that none is overlooked.
 	sending sync.Mutex
 }
