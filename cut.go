@@ -26,12 +26,13 @@ type Cut struct {
 	Ends []uint64 `json:"ends"`
 }
 
-// Cut waits until no event from before a time can still be appended. It fails as [Client.OffsetsAt] does.
+// Cut waits until no event from before a time can still be appended. It fails as [Client.OffsetsAt] does,
+// and with ErrNotFound if some events that are voted lost could be on either side.
 func (c *Client) Cut(ctx context.Context, topic string, at time.Time) (Cut, error) {
 	if at.Unix() <= 0 {
 		return Cut{}, invalid(errors.New("a cut needs a time after 1970"))
 	}
-	ends, err := c.OffsetsAt(ctx, topic, at)
+	ends, err := c.offsetsAt(ctx, topic, at, true)
 	if err != nil {
 		return Cut{}, err
 	}

@@ -115,12 +115,16 @@ func (c *Client) DescribeTopic(ctx context.Context, name string) (lanes []LaneRa
 // OffsetsAt returns, for each lane, the first kept offset that was appended at or after
 // a time, or else the lane's end. It waits for a time that is still to come, and fails with
 // ErrInvalid if that is past ctx's deadline. If retention has passed the time, it returns
-// the offsets with an error that matches ErrTrimmed.
+// the offsets with an error that matches ErrTrimmed. Lost events that nothing dates count as after it.
 func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
+	return c.offsetsAt(ctx, name, at, false)
+}
+
+func (c *Client) offsetsAt(ctx context.Context, name string, at time.Time, exact bool) ([]uint64, error) {
 	if err := c.conn.AwaitBlockTime(ctx, at); err != nil {
 		return nil, err
 	}
-	_, spans, err := c.locate(ctx, Span{Topic: name, Since: at}, true)
+	_, spans, err := c.locate(ctx, spanQuery{Span: Span{Topic: name, Since: at}, current: true, exact: exact})
 	var offsets []uint64
 	for _, span := range spans {
 		offsets = append(offsets, span.From)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // Range is a lane's events below the offset To: from the offset From if that is given, or else from the first that was appended at Since or later.
@@ -237,9 +239,14 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 		return nil, err
 	}
 	read := func(ctx context.Context, p part) ([]lane.Run, error) { return p.runs(ctx) }
-	return ends, all(flat(inOrder(ctx, each(s.parts(s.lanes())), part.weight, read)), func(run lane.Run) {
-		ends[run.Lane.Number] = lanes[0].trim(s, run).Before.End
+	var undated error
+	err = all(flat(inOrder(ctx, each(s.parts(s.lanes())), part.weight, read)), func(run lane.Run) {
+		later := lanes[0].trim(s, run)
+		if ends[run.Lane.Number] = later.Before.End; s.Since < at && at <= s.Time && len(later.Entries) > 0 && later.Entries[0].Event == nil {
+			undated = datadir.ErrUndated
+		}
 	})
+	return ends, cmp.Or(err, undated)
 }
 
 func (t *Topic) endsBefore(at int64) error {

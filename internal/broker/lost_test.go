@@ -219,6 +219,27 @@ func TestTheExtractsAroundALostOneOutliveEveryDisk(t *testing.T) {
 	l.expectOther(want)
 }
 
+func TestATimeAmongTheEventsOfALostExtractGivesNoCut(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
+	want, ends := numbered(6), []int64{}
+	for values := range slices.Chunk(want, 2) {
+		l.appendOthers(values)
+		ends = append(ends, l.Now().UnixNano())
+		l.appendMany(30, 100_000)
+	}
+	l.appendMany(120, 100_000)
+	l.damage(l.Nodes, "extract-", want[3])
+	l.voteLost(2)
+	l.awaitNoGaps()
+	for i, cut := range [][]uint64{{2}, nil, {6}} {
+		q := &wire.OffsetsQuery{Topic: otherTopic, Time: ends[i], Lanes: []*wire.LaneRange{{To: 6}}, Exact: true}
+		if got := l.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: q}}); !slices.Equal(got.Offsets, cut) || (cut == nil) != (got.Refusal != nil) {
+			t.Errorf("the time after step %d gives %v", i, got)
+		}
+	}
+}
+
 // A proposal takes what every broker lacks, so one that names the extract and not its events keeps those out of it.
 func TestAVoteOnAnExtractThatLeavesOutItsEventsCanBeFollowedByAnother(t *testing.T) {
 	t.Parallel()

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -507,6 +508,7 @@ type OffsetsQuery struct {
 	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`        // each answer is moved into its range
 	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"`     // asks for each lane's running hash at its answer too
 	Archived      bool                   `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"` // looks in the archive too, and is trimmed if that begins after a time other than 0
+	Exact         bool                   `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`       // refuses a time among lost events that nothing dates, where the answer would be the first of them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (x *OffsetsQuery) GetChains() bool {
 func (x *OffsetsQuery) GetArchived() bool {
 	if x != nil {
 		return x.Archived
+	}
+	return false
+}
+
+func (x *OffsetsQuery) GetExact() bool {
+	if x != nil {
+		return x.Exact
 	}
 	return false
 }
@@ -1349,13 +1358,14 @@ const file_query_proto_rawDesc = "" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\x97\x01\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xad\x01\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x13.tallylog.LaneRangeR\x05lanes\x12\x16\n" +
 	"\x06chains\x18\x04 \x01(\bR\x06chains\x12\x1a\n" +
-	"\barchived\x18\x05 \x01(\bR\barchived\"C\n" +
+	"\barchived\x18\x05 \x01(\bR\barchived\x12\x14\n" +
+	"\x05exact\x18\x06 \x01(\bR\x05exact\"C\n" +
 	"\tLaneRange\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +

@@ -18,6 +18,9 @@ import (
 // ErrLost means that the index and ledger of some blocks went with their events, and that the members have voted so.
 var ErrLost = errors.New("voted lost")
 
+// ErrUndated is for a time that may lie before, among or after some lost events.
+var ErrUndated = errors.New("events near that time are lost, as the members have voted, and nothing dates them: give an earlier or later time")
+
 // Follow gives a folder that executes no blocks what its history has voted lost. It does not block.
 func (h *History) Follow(voted lost.Set) { h.voted.Store(&voted) }
 

@@ -164,11 +164,14 @@ func (h *History) spanOf(id lane.ID, offset uint64) (laneSpan, error) {
 }
 
 // OffsetAt returns a lane's first kept offset that was appended at or after a block
-// time, or the lane's end if there is none.
+// time, or the lane's end if there is none. With ErrUndated comes the first that may have been.
 func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
 	offset, err := h.firstOffset(id, h.Since(time))
-	if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) { // nothing dates those, so the reader is told of them all
+	switch {
+	case errors.Is(err, ErrTrimmed):
 		return offset, nil
+	case errors.Is(err, ErrLost):
+		return offset, ErrUndated
 	}
 	return offset, err
 }

@@ -65,7 +65,27 @@ func (r *consumption) openUntil(ctx context.Context, name string) error {
 	if err == nil {
 		err = r.open(ctx, name)
 	}
-	return cmp.Or(err, r.endAt(cut))
+	if err = cmp.Or(err, r.endAt(cut)); err != nil || !r.offset.fromEnd || !operator.Archived(r.client, name) {
+		return err
+	}
+	return r.reachIntoArchives(ctx, name)
+}
+
+// reachIntoArchives has the lanes start where the archives do, if their last events before the cut are not all kept.
+func (r *consumption) reachIntoArchives(ctx context.Context, topic string) error {
+	if !slices.ContainsFunc(r.ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 && l.End < l.Start+r.offset.n }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
+	defer cancel()
+	oldest, err := r.client.OffsetsAt(ctx, topic, time.Unix(0, 1))
+	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
+		return err
+	}
+	for i, l := range r.ranges {
+		r.ranges[i].Start = min(l.Start, lane.At(oldest, i))
+	}
+	return r.checkKept()
 }
 
 func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive, topic string) (err error) {
@@ -81,10 +101,19 @@ func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive
 }
 
 func (r *consumption) endAt(cut tallylog.Cut) error {
-	mayStartEarlier := r.client != nil && operator.Archived(r.client, cut.Topic) && (r.group != "" || !r.since.IsZero() || r.offset.text != "")
-	for i, l := range r.ranges {
-		if r.ranges[i].End = lane.At(cut.Ends, i); r.ranges[i].End < l.Start && !mayStartEarlier {
-			return fmt.Errorf("the events of lane %d before the cut are %w", i, tallylog.ErrTrimmed)
+	for i := range r.ranges {
+		r.ranges[i].End = lane.At(cut.Ends, i)
+	}
+	if r.client != nil && operator.Archived(r.client, cut.Topic) && (r.group != "" || !r.since.IsZero() || r.offset.text != "") {
+		return nil // it may start before the kept events
+	}
+	return r.checkKept()
+}
+
+func (r *consumption) checkKept() error {
+	for _, l := range r.ranges {
+		if l.End < l.Start {
+			return fmt.Errorf("the events of lane %d before the cut are %w", l.Lane, tallylog.ErrTrimmed)
 		}
 	}
 	return nil
@@ -152,8 +181,8 @@ func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
 			span.From[l.Lane] = from
 		}
 		if r.untilEnd {
-			span.To[l.Lane] = max(from, l.End)
-			total += int64(span.To[l.Lane] - from)
+			span.To[l.Lane] = l.End
+			total += int64(l.End - min(from, l.End))
 		}
 	}
 	if r.key != "" {

@@ -122,6 +122,9 @@ type timeFlag struct {
 }
 
 func (f *timeFlag) Set(text string) (err error) {
+	if strings.HasPrefix(text, "+") {
+		return errors.New("a length of time means so long ago: give a time to come as 17:00 or 2027-01-04T09:00:00Z")
+	}
 	if ago, err := config.ParseDuration(text); err == nil {
 		f.Time = time.Now().Add(-ago.Abs())
 		return nil

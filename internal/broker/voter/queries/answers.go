@@ -76,6 +76,21 @@ func (s *Server) offsets(h History, q *wire.OffsetsQuery, lookUp func(lane.ID) (
 	return answer, nil
 }
 
+func offsetAt(h History, q *wire.OffsetsQuery, id lane.ID) (offset uint64, err error) {
+	switch a, ok := h.(archived); {
+	case !q.Archived:
+		offset, err = h.OffsetAt(id, q.Time)
+	case ok:
+		offset, err = a.offsetAt(id, q.Time)
+	default:
+		err = datadir.ErrTrimmed
+	}
+	if errors.Is(err, datadir.ErrUndated) && !q.Exact { // a read that starts there is told of them all
+		err = nil
+	}
+	return offset, err
+}
+
 func (s *Server) event(h History, peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*wire.QueryAnswer, error) {
 	id := lane.ID{Topic: wire.TopicID(q.Topic), Number: q.Lane}
 	if denial := s.deny(peer, id.Topic, identity.Reader); denial != nil {

@@ -80,7 +80,7 @@ func (a archived) HeadAt(id lane.ID, offset uint64) (head lane.Head, err error) 
 
 // offsetAt is OffsetAt for a time that retention has passed. A time of 0 finds where the archive begins.
 func (a archived) offsetAt(id lane.ID, time int64) (offset uint64, err error) {
-	since := a.Since(time)
+	since, undated := a.Since(time), false
 	err = a.archive.Find(a.member, id, datadir.Reaching(since), func(s datadir.ArchivedStep) error {
 		offset = s.Start.End
 		begun := time == 0 || since(s.After, s.Since)
@@ -94,12 +94,17 @@ func (a archived) offsetAt(id lane.ID, time int64) (offset uint64, err error) {
 					offset = s.Start.End + uint64(i) + 1
 				}
 			}
+			rest := run.Entries[offset-s.Start.End:]
+			undated = len(rest) > 0 && rest[0].Event == nil
 		}
 		if time != 0 && offset > 0 && offset == s.Start.End && (begun || s.Cut) {
 			return datadir.ErrTrimmed
 		}
 		return nil
 	})
+	if err == nil && undated {
+		err = datadir.ErrUndated
+	}
 	return offset, err
 }
 

@@ -200,6 +200,8 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 		if answer = (&wire.QueryAnswer{Trimmed: true, Unarchived: s.cfg.Trust.Cluster().Archived(topic)}); answer.Unarchived && s.cfg.Archive != nil && j.line == &s.kept {
 			return nil
 		}
+	case errors.Is(err, datadir.ErrUndated):
+		answer = refuse(wire.Refusal_NOT_FOUND, datadir.ErrUndated.Error())
 	case errors.Is(err, datadir.ErrLost):
 		answer = refuse(wire.Refusal_NOT_FOUND, "that part of the history is lost, as the members have voted")
 	case err != nil:
@@ -229,14 +231,7 @@ func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle
 		if denial := s.deny(peer, wire.TopicID(q.Offsets.GetTopic()), historyRoles); denial != nil {
 			return denial, nil
 		}
-		return s.offsets(h, q.Offsets, func(id lane.ID) (uint64, error) {
-			if a, ok := h.(archived); ok && q.Offsets.Archived {
-				return a.offsetAt(id, q.Offsets.Time)
-			} else if q.Offsets.Archived {
-				return 0, datadir.ErrTrimmed
-			}
-			return h.OffsetAt(id, q.Offsets.Time)
-		})
+		return s.offsets(h, q.Offsets, func(id lane.ID) (uint64, error) { return offsetAt(h, q.Offsets, id) })
 	case *wire.Query_Ends:
 		return s.ends(peer, query.Height, q.Ends)
 	case *wire.Query_Records:
