@@ -2,24 +2,30 @@ package tallylog_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -276,6 +282,70 @@ func appendUntilDated(t *testing.T, c *tallylog.Client, end int, ahead time.Dura
 	}
 	t.Fatalf("block time did not come to %v from now", ahead)
 	return end
+}
+
+func TestAReadFromATimeSkipsNothingWhenClocksAreSetBack(t *testing.T) {
+	for name, from := range map[string]time.Duration{"that is past": -2 * time.Second, "that is to come": 5 * time.Second} {
+		madeup.Run(t, name, func(t *testing.T) {
+			ahead := new(atomic.Int64)
+			c := dialAll(t, serveWithClocks(t, ahead))
+			ahead.Store(int64(time.Hour))
+			time.Sleep(10 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			given := make(chan int)
+			go func() {
+				records, _ := collect(c.Read(ctx, tallylog.Span{Topic: tallytest.Topic, Since: time.Now().Add(time.Hour + from)}))
+				given <- len(records)
+			}()
+			time.Sleep(10 * time.Second)
+			ahead.Store(0)
+			time.Sleep(10 * time.Second)
+			appendPayments(t, c, 2, 0, 3)
+			if got := <-given; got != 6 {
+				t.Errorf("it was given %d events of 6", got)
+			}
+		})
+	}
+}
+
+// serveWithClocks runs a cluster whose brokers' calendars are all ahead.
+func serveWithClocks(t *testing.T, ahead *atomic.Int64) devnet.Dir {
+	dir := devnet.Dir(t.TempDir())
+	must(t, dir.Lay(devnet.Spec{Terms: devnet.DefaultTerms(2), Brokers: devnet.Loopback(7000, 4)}))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for m := range 4 {
+		settings, err := config.LoadBroker(dir.Broker(m))
+		must(t, cmp.Or(err, server.CreateData(settings)))
+		running.Go(func() {
+			stepped := func(h *server.Host) { h.Loop = clock.Stepped{Loop: h.Loop, Ahead: ahead} }
+			_ = madeup.Machine(t).RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), stepped)
+		})
+	}
+	return dir
+}
+
+func TestAReadFromATimeToComeOutlastsAnOutageAtThatTime(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c, given := cluster.Client(0), make(chan string)
+		go func() {
+			records, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, Since: time.Now().Add(10 * time.Second), To: map[int]uint64{0: 5}}))
+			given <- fmt.Sprint(len(records), err)
+		}()
+		time.Sleep(time.Second)
+		appendPayments(t, c, 1, 0, 2)
+		must(t, cluster.StopBroker(1))
+		must(t, cluster.StopBroker(2))
+		time.Sleep(2 * time.Minute)
+		cluster.StartBroker(1)
+		cluster.StartBroker(2)
+		appendPayments(t, c, 1, 2, 5)
+		if got := <-given; got != "3 <nil>" {
+			t.Errorf("it ended with %s", got)
+		}
+	})
 }
 
 // A program is started ahead of a cut-over, and asks for the events from then on. It may

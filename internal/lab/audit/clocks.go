@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
@@ -19,15 +20,6 @@ const stepped = ".stepped"
 
 // farAhead is past the age of retention, and within the dates of certificates.
 const farAhead = 100 * 24 * time.Hour
-
-// steppedLoop has a calendar that the audit sets. TLS goes by the machine's own.
-type steppedLoop struct {
-	loop.Loop
-	ahead *atomic.Int64
-}
-
-func (l steppedLoop) Wall() time.Time { return l.Loop.Wall().Add(time.Duration(l.ahead.Load())) }
-func (l steppedLoop) Fork() loop.Loop { return steppedLoop{l.Loop.Fork(), l.ahead} }
 
 func (p part) withCalendar(l loop.Loop) loop.Loop {
 	ahead := new(atomic.Int64)
@@ -42,7 +34,7 @@ func (p part) withCalendar(l loop.Loop) loop.Loop {
 			look()
 		}
 	}()
-	return steppedLoop{l, ahead}
+	return clock.Stepped{Loop: l, Ahead: ahead}
 }
 
 // stepClocks sets wrong the clocks of 2f members, which must not step block time, and then those of all.
