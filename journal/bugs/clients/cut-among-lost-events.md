@@ -1,0 +1,15 @@
+# A vote of loss moved a cut back
+
+This is row 1.13 of the list of known faults. An independent tester of lost data (a model) found it.
+
+**How it showed.** A cut was at offset 8. After the extract with offsets 4 to 7 was voted lost, the same time gave 4. `consume --until` then said nothing of the loss, and `group wait` succeeded early.
+
+**The cause.** The dates of those events went with them. A look-up by time answered with the first of them, which is safe for a start, since the reader is then told of them all. A cut used the same look-up as an end. Archives date no lost event at all, so the same mistake was in cuts that brokers take from an archive, and in `Archive.Cut`.
+
+**The fix.** A cut asks for an exact answer, and is refused if lost events that nothing dates could be on either side. Starts are as they were.
+
+**What was not chosen.** Counting the lost events as before the cut would move other cuts forward instead.
+
+**Tests.** `TestATimeAmongTheEventsOfALostExtractGivesNoCut`, and the end of `lost-events.txtar`, fail without the fix. In the tester's case all three commands are now refused, which it allows.
+
+**Cost.** Such times have no cut. The query has a new field, which brokers of the last release ignore, so they give the old answer until they are upgraded.

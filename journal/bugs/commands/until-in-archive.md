@@ -1,0 +1,15 @@
+# A read that began in the archives ran past its end
+
+This is row 1.4 of the list of known faults. An independent tester of archives (a model) found it.
+
+**How it showed.** `consume --since T1 --until T2` printed events from after T2, if retention had passed T2. With `--offset -1000` it printed none of 200. Both exited with 0.
+
+**The cause.** The command raised each lane's end to its start, so that a count for the progress bar would not be negative. It took the oldest kept offset for that start, though the read began before it. For `-N` it subtracted the kept start from an end below it, which wrapped round.
+
+**The fix.** The end goes to the reader unchanged, and only the count is clamped. If the last N events before a cut are not all kept, the command asks where the archives begin, and counts back as far as that.
+
+The same flags took `+5s` for five seconds ago. They now refuse it.
+
+**Test.** `until-in-archive.txtar` fails without the fix. Both of the tester's cases pass.
+
+**Cost.** One more query for such a read. No attempt failed.
