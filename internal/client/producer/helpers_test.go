@@ -35,6 +35,7 @@ type sender struct {
 	calls   int              // dials of the first voter
 	dials   int              // of relays
 	relay   transport.Target // the last of them
+	dialled []string         // all their addresses
 	used    int              // connections that have brought a result
 	// longest is the longest time between two outcomes, and last the time of the latest.
 	longest, last time.Duration
@@ -56,6 +57,7 @@ func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 		return
 	}
 	n.s.dials, n.s.relay = n.s.dials+1, to
+	n.s.dialled = append(n.s.dialled, to.Address)
 	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
 		h, used := open(c), false
 		if receive := h.Receive; receive != nil {

@@ -156,6 +156,16 @@ func TestACrowdLeavesAFrozenOrDeadRelayForItsSiblingWithoutTheVoters(t *testing.
 	}
 }
 
+// redials counts the dials of some relays, but for each producer's first.
+func redials(senders []*sender, relays []*simhost.Process) (n int) {
+	for _, s := range senders {
+		for _, relay := range relays {
+			n += quorum.Count(s.dialled[1:], func(address string) bool { return address == relay.Machine.Address })
+		}
+	}
+	return n
+}
+
 func TestOnlyAFewOfACrowdSearchWhileAllRelaysAreSlow(t *testing.T) {
 	t.Parallel()
 	c, relays, senders := startCrowd(t)
@@ -164,6 +174,9 @@ func TestOnlyAFewOfACrowdSearchWhileAllRelaysAreSlow(t *testing.T) {
 			s.send(nil)
 		}
 		stutter(c, 100*time.Millisecond, 75*time.Millisecond, 25*time.Millisecond, relays)
+	}
+	if n := redials(senders, relays); n == 0 || n > 2*33*2 { // the first at each relay try both others
+		t.Errorf("they dialled the slow relays %d times", n)
 	}
 	// Only the first 33 at each relay search, once a second.
 	dialled := func(times int) int { return quorum.Count(senders, func(s *sender) bool { return s.dials > times }) }

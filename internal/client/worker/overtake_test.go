@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
@@ -74,6 +75,11 @@ func playLateSources(t *testing.T, late func(broker, place int) bool, edits ...f
 // Each of a worker's lanes has f+1 copies, so it handles them all. But no broker could vouch for them together.
 func TestAWorkerKeepsItsLanesWhileEachSourceIsLateWithAnother(t *testing.T) {
 	wantLanesKeptThough(t, func(broker, place int) bool { return broker%3 == place }).wantEachEventOnce()
+}
+
+func TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith(t *testing.T) {
+	known.Bug(t)
+	wantLanesKeptThough(t, func(broker, _ int) bool { return broker > 0 })
 }
 
 // The worker gets nothing to handle. To the group, that is a worker that stops its lanes while another keeps up.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const slowLanes, otherLanes = 70, 8
@@ -70,4 +71,9 @@ func TestSlowCallsHoldAtMost64MiB(t *testing.T) {
 		t.Errorf("%d calls hold %d bytes each", len(w.held), size)
 	}
 	w.mend()
+}
+
+func TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane(t *testing.T) {
+	known.Bug(t)
+	startSlow(t, 1_000_000).expectOthersGoOn()
 }

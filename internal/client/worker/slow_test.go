@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAWorkerOnAMachineThatGrowsEverSlowerKeepsItsLanes(t *testing.T) {
@@ -91,6 +92,17 @@ func TestAWorkerWhoseTimersAreLateLosesLanesOnlyForItsLoad(t *testing.T) {
 			return cause == wire.Cause_CAUSE_LOAD || cause == wire.Cause_CAUSE_BALANCE
 		})
 	}
+	c.wantUndisturbed(members...)
+}
+
+func TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes(t *testing.T) {
+	known.Bug(t)
+	c := start(t, 4, 50*time.Millisecond)
+	members := c.settle(2)
+	members[0].process.Machine.TimerLag = 4 * time.Second
+	c.RunFor(10 * time.Second)
+	members[0].process.Machine.TimerLag = 0
+	c.RunFor(5 * time.Second)
 	c.wantUndisturbed(members...)
 }
 

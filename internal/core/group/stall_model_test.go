@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 var modelSeeds = flag.Uint64("model-seeds", 20, "how many seeds each test of the stalling model plays")
@@ -209,6 +210,25 @@ func TestAWideFloodHoldsNoMemberBackForOverAMinuteAfterItsBacklog(t *testing.T) 
 			t.Errorf("the worst lag is %v, and the penalties are %v", lag, c.describe().Penalties)
 		}
 	})
+}
+
+// In these seeds about half of 16 lanes are flooded, and a hostile member keeps up with any that it gets.
+func TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed(t *testing.T) {
+	known.Bug(t)
+	for _, seed := range []uint64{47, 132, 150} {
+		playSeed(t, seed, func(t *testing.T, c *contest) { c.flood(t, 12) })
+	}
+}
+
+// No member could keep up with the lane, so its moves gain nothing.
+func TestALastingFloodTakesNoLaneFromAnHonestWorker(t *testing.T) {
+	known.Bug(t)
+	c := newFleet(t, 64, 2, 2, 2, 2, 2, 2, 2)
+	c.setHabit(atMost(6 * usualRate))
+	c.rates[3] = 20 * usualRate
+	if c.run(3 * time.Minute); c.moves(wire.Cause_CAUSE_STALL) > 0 {
+		t.Errorf("%d lanes were taken", c.moves(wire.Cause_CAUSE_STALL))
+	}
 }
 
 // From outside, this is an owner that pads its lane and holds it back.

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // connFrom is a fakeConn at any address.
@@ -85,6 +86,14 @@ func newHostBesideHellos(t *testing.T, interval time.Duration) (lost bool) {
 
 func TestHellosThatKeepEveryPlaceTakenCrowdOutNoNewHost(t *testing.T) {
 	if newHostBesideHellos(t, time.Millisecond) {
+		t.Error("the new host lost a handshake")
+	}
+}
+
+// Until a handshake ends, nothing tells it from those of a flood that takes every place meanwhile.
+func TestHellosThatTakeEveryPlaceWithinAHandshakeCrowdOutNoNewHost(t *testing.T) {
+	known.Bug(t)
+	if newHostBesideHellos(t, 50*time.Microsecond) {
 		t.Error("the new host lost a handshake")
 	}
 }
