@@ -1,134 +1,183 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Steps lack relays' headers and refused batches, so no broker can start from them. A bucket therefore may also
-// have a backup's files, unchanged, in pieces that are named by their hashes. A signed list makes them count.
+// have a backup's files, unchanged, in pieces. A signed list makes them count.
+//
+// A bucket has no locks, and any archiver's put or delete may land after any delay. Three rules make that harmless:
+//
+//   - Each list is stored in a numbered turn, which at most one archiver gets, and the highest list is the backup.
+//     So a late list replaces nothing.
+//   - An archiver deletes only if no later turn had begun once its list was stored. So all later lists build on that one.
+//   - A new piece's name has the turn of the list that it builds on. So no later list takes up a name that is being deleted.
 const (
 	// BackupFolder is no topic's name.
 	BackupFolder = "_backup"
-	backupList   = "files"
+	recentList   = "files"
 	// BackupPiece is the size of all but a file's last.
 	BackupPiece = 16 << 20
 
 	domainBackup identity.Domain = "tallylog/archive-backup/1"
 )
 
-func pieceObject(hash []byte) string { return fmt.Sprintf("%x", hash) }
+var errNoBackup = fmt.Errorf("the archive has no backup: %w", bucket.ErrNotFound)
 
-func (f folder) backupList(ctx context.Context, chain *identity.Chain) (*wire.ArchiveBackup, wire.MemberID, error) {
-	signed, list := &wire.ArchiveSigned{}, &wire.ArchiveBackup{}
-	b, err := f.get(ctx, backupList, 0, maxObject)
-	if err != nil {
-		return nil, 0, err
-	} else if wire.Decode(b, signed) == nil && wire.DecodeAtMost(maxHeadFields<<2, signed.Body, list) == nil {
-		if chain, _ = chain.Follow(list.Chain...); vouched(chain.Cluster(), domainBackup, signed) {
-			return list, wire.MemberID(signed.Member), nil
-		}
-	}
-	return nil, 0, f.changed(backupList)
+func listObject(turn uint64) string  { return fmt.Sprintf("lists/%d", turn) }
+func turnObject(turn uint64) string  { return fmt.Sprintf("turns/%d", turn) }
+func takerObject(turn uint64) string { return fmt.Sprintf("takers/%d", turn) }
+
+// filePiece is the nth of a file.
+type filePiece struct {
+	file *wire.ArchiveFile
+	n    int
 }
 
-// PutBackup replaces the bucket's backup with the one in a folder, which nothing may change meanwhile. It sends only new pieces.
-func (a *Archiver) PutBackup(ctx context.Context, dir string) error {
-	chain, err := a.Source.Chain(ctx)
-	files, unread := os.ReadDir(dir)
-	if err = errors.Join(err, unread); err != nil {
-		return err
-	}
-	f, list, needed := folder{a.Bucket, BackupFolder}, &wire.ArchiveBackup{Chain: chain.Links()}, map[string]bool{}
+func piecesOf(files ...*wire.ArchiveFile) (pieces []filePiece) {
 	for _, file := range files {
-		pieces, err := f.putFile(ctx, filepath.Join(dir, file.Name()))
-		if list.Files = append(list.Files, &wire.ArchiveFile{Name: file.Name(), Pieces: pieces}); err != nil {
-			return err
-		}
-		for _, hash := range pieces {
-			needed[pieceObject(hash)] = true
+		for n := range file.Pieces {
+			pieces = append(pieces, filePiece{file, n})
 		}
 	}
-	old, _, _ := f.backupList(ctx, chain) // the pieces of one that cannot be read are left
-	if _, err := a.putSigned(ctx, f, backupList, domainBackup, list); err != nil {
-		return err
-	}
-	var spent []string
-	for _, file := range old.GetFiles() {
-		for _, hash := range file.Pieces {
-			spent = append(spent, pieceObject(hash))
-		}
-	}
-	return f.delete(ctx, slices.DeleteFunc(spent, func(name string) bool { return needed[name] }))
+	return pieces
 }
 
-func (f folder) putFile(ctx context.Context, path string) (pieces [][]byte, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+func (p filePiece) sum() string   { return string(p.file.Pieces[p.n]) }
+func (p filePiece) turn() uint64  { return lane.At(p.file.Turns, p.n) }
+func (p filePiece) offset() int64 { return int64(p.n) * BackupPiece }
+
+func (p filePiece) object() string {
+	if p.turn() == 0 {
+		return fmt.Sprintf("%x", p.sum())
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	size, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return nil, err
-	}
-	err = all(inOrder(ctx, between(0, uint64(size+BackupPiece-1)/BackupPiece), eighth, func(ctx context.Context, n uint64) ([]byte, error) {
-		piece := make([]byte, min(BackupPiece, size-int64(n)*BackupPiece))
-		if _, err := file.ReadAt(piece, int64(n)*BackupPiece); err != nil {
-			return nil, err
-		}
-		hash := sha256.Sum256(piece)
-		if end, err := f.get(ctx, pieceObject(hash[:]), int64(len(piece)-1), 2); err == nil && len(end) == 1 {
-			return hash[:], nil
-		}
-		return hash[:], f.put(ctx, pieceObject(hash[:]), piece)
-	}), func(hash []byte) { pieces = append(pieces, hash) })
-	return pieces, err
+	return fmt.Sprintf("%x-%d", p.sum(), p.turn())
 }
 
-// Restore writes a bucket's backup into a folder that it makes. A broker believes a backup, so it must be signed for a member that the caller names.
-func Restore(ctx context.Context, b bucket.Bucket, chain *identity.Chain, member wire.MemberID, dir string, progress func(done, total uint64)) error {
-	f := folder{b, BackupFolder}
-	list, signer, err := f.backupList(ctx, chain)
-	if err != nil {
-		return err
-	} else if signer != member {
-		return fmt.Errorf("the backup was stored by %s: give that as --archived-by if you trust it", chain.Cluster().Member(signer).GetName())
+func (p filePiece) read(ctx context.Context, f folder) ([]byte, error) {
+	data, err := f.get(ctx, p.object(), 0, BackupPiece+1)
+	if sum := sha256.Sum256(data); err == nil && string(sum[:]) != p.sum() {
+		return nil, f.changed(p.object())
 	}
-	temp, err := os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".partial-")
-	for i := 0; i < len(list.Files) && err == nil; i++ {
-		err = f.getFile(ctx, filepath.Join(temp, filepath.Base(list.Files[i].Name)), list.Files[i].Pieces)
-		progress(uint64(i+1), uint64(len(list.Files)))
-	}
-	if err == nil {
-		err = os.Rename(temp, dir)
-	}
-	return errors.Join(err, os.RemoveAll(temp))
+	return data, err
 }
 
-func (f folder) getFile(ctx context.Context, path string, pieces [][]byte) (err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
+// backupList is one that an archiver of the cluster signed. The zero value stands for none.
+type backupList struct {
+	*wire.ArchiveBackup
+	signer wire.MemberID
+	// current is set if the signer's certificate still counts.
+	current bool
+}
+
+func (l backupList) objects() (names []string) {
+	for _, p := range piecesOf(l.GetFiles()...) {
+		names = append(names, p.object())
 	}
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-	return all(inOrder(ctx, between(0, uint64(len(pieces))), eighth, func(ctx context.Context, n uint64) (int, error) {
-		piece, err := f.get(ctx, pieceObject(pieces[n]), 0, BackupPiece)
-		if hash := sha256.Sum256(piece); err != nil {
+	return union(names)
+}
+
+// backups is the part of a bucket that has a cluster's backup.
+type backups struct {
+	folder
+	chain *identity.Chain
+}
+
+func backupsIn(b bucket.Bucket, chain *identity.Chain) backups {
+	return backups{folder{b, BackupFolder}, chain}
+}
+
+func (b backups) readList(ctx context.Context, name string) (backupList, error) {
+	signed, list := &wire.ArchiveSigned{}, &wire.ArchiveBackup{}
+	stored, err := b.get(ctx, name, 0, maxObject)
+	if err != nil {
+		return backupList{}, err
+	} else if wire.Decode(stored, signed) == nil && wire.DecodeAtMost(maxHeadFields<<2, signed.Body, list) == nil && (name == recentList || name == listObject(list.Turn)) {
+		signedUnder := func(c *identity.Cluster) bool { return vouched(c, domainBackup, signed) }
+		if chain, _ := b.chain.Follow(list.Chain...); slices.ContainsFunc(chain.Clusters(), signedUnder) {
+			return backupList{list, wire.MemberID(signed.Member), signedUnder(chain.Cluster())}, nil
+		}
+	}
+	return backupList{}, b.changed(name)
+}
+
+// newest returns the list that was the backup at some moment of the call.
+func (b backups) newest(ctx context.Context) (backupList, error) {
+	for {
+		recent, unread := b.readList(ctx, recentList)
+		if unread == nil && recent.Turn == 0 || unread != nil && !isFault(unread) {
+			return recent, unread
+		}
+		last, err := b.lastTurn(ctx, recent.GetTurn())
+		if err != nil {
+			return backupList{}, err
+		} else if errors.Is(unread, bucket.ErrNotFound) {
+			unread = errNoBackup
+		}
+		// A list goes only once a higher one is there, so one that is found on the way up misses none that was.
+		for turn := recent.GetTurn() + 1; turn <= last; turn++ {
+			if list, err := b.readList(ctx, listObject(turn)); !errors.Is(err, bucket.ErrNotFound) {
+				recent, unread = list, err
+			}
+			if unread != nil && !isFault(unread) {
+				return backupList{}, unread
+			}
+		}
+		if later, err := b.begun(ctx, last+1); err != nil || !later {
+			return recent, cmp.Or(err, unread)
+		}
+	}
+}
+
+func (b backups) begun(ctx context.Context, turn uint64) (bool, error) {
+	_, err := b.get(ctx, turnObject(turn), 0, 1)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// lastTurn returns the last that has begun, given one that has.
+func (b backups) lastTurn(ctx context.Context, turn uint64) (uint64, error) {
+	for ; ; turn++ {
+		if begun, err := b.begun(ctx, turn+1); !begun {
+			return turn, err
+		}
+	}
+}
+
+// takeTurn returns one after a given one, that nobody else gets. This is Lamport's splitter: of those who find
+// that a turn has not begun, only the last to have left its mark can still find that afterwards.
+func (b backups) takeTurn(ctx context.Context, turn uint64) (uint64, error) {
+	for mark := []byte(rand.Text()); ; {
+		last, err := b.lastTurn(ctx, turn)
+		if turn = last + 1; err == nil {
+			err = b.put(ctx, takerObject(turn), mark)
+		}
+		if err != nil {
 			return 0, err
-		} else if !slices.Equal(hash[:], pieces[n]) {
-			return 0, f.changed(pieceObject(pieces[n]))
 		}
-		return file.WriteAt(piece, int64(n)*BackupPiece)
-	}), func(int) {})
+		var found []byte
+		begun, err := b.begun(ctx, turn)
+		if err == nil && !begun {
+			if err = b.put(ctx, turnObject(turn), []byte{'\n'}); err == nil {
+				found, err = b.get(ctx, takerObject(turn), 0, int64(len(mark)))
+			}
+		}
+		if slices.Equal(found, mark) || err != nil && !isFault(err) {
+			return turn, err
+		}
+	}
 }

@@ -2,8 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -30,47 +31,76 @@ func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, pr
 		v.note(v.copy(ctx, t, folder{to, t.name}, &c))
 		copied = append(copied, c)
 	}
+	v.note(to.Sync(ctx))
 	return copied, v.faults
 }
 
+// copy stores the head last, and only if the target then has all that it had.
 func (v *verifier) copy(ctx context.Context, t *Topic, to folder, c *Copied) error {
-	own, _, err := readHead(ctx, to, t.chain)
-	if c.Head = isFault(err); err != nil && !c.Head {
-		return err
-	} else if !c.Head {
-		from := t.listing().From
-		if own.End > 0 { // the source may have been listed later, and nothing but the target's head leads to its steps
-			from = min(from, own.head.Origin.GetAfter())
-		}
-		c.Head = t.checkAbove(ctx, from) == nil && (own.Member == t.Member && own.Time <= t.Time || errors.Is(own.checkStart(ctx), errLateStart))
+	stored, err := to.get(ctx, headObject, 0, maxObject)
+	var own *Topic
+	if err == nil {
+		own, _, err = parseHead(ctx, to, t.chain, stored)
 	}
-	target := *t
-	target.folder, t.tiles = to, newTileCache()
+	if err != nil && !isFault(err) {
+		return err
+	}
+	whole, err := v.copySteps(ctx, t, to, c)
+	if err != nil {
+		return err
+	} else if own == nil {
+		return v.copyOntoNoHead(ctx, t, to, stored, c)
+	}
+	v.note(own.mendTiles(ctx, t))
+	replace, err := t.outdoes(ctx, own)
+	for _, x := range t.head.Indexes {
+		if err == nil && (replace || hasIndex(own.head, x)) {
+			fault := t.copyIndex(ctx, x, to)
+			whole = whole && fault == nil
+			v.note(fault)
+		}
+	}
+	switch {
+	case err != nil || !replace:
+		return cmp.Or(err, list(ctx, to.bucket, t.name))
+	case !whole:
+		return fmt.Errorf("%s/%s: the target keeps its own, since the source lacks some of what its head names", t.name, headObject)
+	case !own.kept(own.head.Last.GetHeight()):
+		err = own.setAside(ctx)
+	}
+	if err == nil {
+		err = t.copyHead(ctx, to, stored, c)
+	}
+	for _, x := range own.head.Indexes {
+		if err == nil && !hasIndex(t.head, x) {
+			err = to.delete(ctx, indexObjects(x))
+		}
+	}
+	return err
+}
+
+// copySteps reports whether the target then has every step of the source's head.
+func (v *verifier) copySteps(ctx context.Context, t *Topic, to folder, c *Copied) (whole bool, err error) {
+	target, seen := *t, make([]bool, t.End-t.First)
+	target.folder, target.tiles, t.tiles = to, newTileCache(), newTileCache()
 	t.tiles.loaded = func(name string, object []byte) error { return to.ensure(ctx, name, object) }
 	err = v.loadEach(ctx, t, t.First, t.End, func(ctx context.Context, l loaded) (func(), error) {
-		if target.has(ctx, l) {
-			return func() {}, nil
+		seen[l.n-t.First] = true
+		if has, err := target.has(ctx, l); has || err != nil {
+			return func() {}, err
 		}
 		bytes := uint64(len(l.object))
 		return func() { c.Steps, c.Bytes = c.Steps+1, c.Bytes+bytes }, to.put(ctx, idOf(l.Seals[0]).object(), l.object)
 	})
-	for _, x := range t.head.Indexes {
-		if err == nil && (c.Head || hasIndex(own.head, x)) {
-			v.note(t.copyIndex(ctx, x, to))
+	for n := t.First; n < t.End && err == nil; n++ {
+		if !seen[n-t.First] {
+			var p probe
+			if p, err = target.probeWhole(ctx, n); p.Step == nil {
+				return false, err
+			}
 		}
 	}
-	if err != nil || !c.Head {
-		return err
-	}
-	if err = errors.Join(to.put(ctx, headObject, t.stored), list(ctx, to.bucket, t.name)); err != nil || own == nil {
-		return err
-	}
-	for _, x := range own.head.Indexes {
-		if !hasIndex(t.head, x) {
-			err = errors.Join(err, to.delete(ctx, indexObjects(x)))
-		}
-	}
-	return err
+	return true, err
 }
 
 func hasIndex(h *wire.ArchiveHead, x *wire.ArchiveIndex) bool {
@@ -78,13 +108,17 @@ func hasIndex(h *wire.ArchiveHead, x *wire.ArchiveIndex) bool {
 }
 
 // has reports whether the topic's own object of a step is sound, and has no less.
-func (t *Topic) has(ctx context.Context, l loaded) bool {
+func (t *Topic) has(ctx context.Context, l loaded) (bool, error) {
+	var own whole
+	var object []byte
 	s, err := t.openStep(ctx, idOf(l.Seals[0]))
-	if err != nil {
-		return false
+	if err == nil {
+		own, object, err = s.load(ctx)
 	}
-	_, object, err := s.load(ctx)
-	return err == nil && (s.follows || s.Events() > l.Events() || bytes.Equal(object, l.object))
+	if isFault(err) {
+		return false, nil
+	}
+	return err == nil && (s.follows || own.Events() > l.Events() || bytes.Equal(object, l.object)), err
 }
 
 func (f folder) ensure(ctx context.Context, name string, object []byte) error {

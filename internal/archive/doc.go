@@ -29,6 +29,11 @@
 // That of commit is a u32 lane and a u64 block of 64 offsets, and its entry has the first and last that were
 // committed in place of a lane.
 //
-// In S3, _backup has a backup's files in pieces of 16 MiB that are named by their SHA-256 sums, and files, which
-// is a signed ArchiveBackup.
+// In S3, _backup has these objects. backup.go says how they keep a backup whole.
+//
+//	SUM or SUM-TURN  16 MiB of a file, named by its SHA-256 sum, and by the turn of the list that it followed unless that is 0
+//	lists/TURN       a signed ArchiveBackup; the highest is the backup
+//	files            a copy of a recent list, or the only one if its turn is 0
+//	turns/TURN       one byte, never deleted, which says that the turn has begun
+//	takers/TURN      a random text, while an archiver tries to take the turn
 package archive

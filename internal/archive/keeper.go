@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,14 +34,18 @@ type keeper struct {
 	draft     *Topic
 	dirty     bool // it has more than the bucket's
 	published time.Time
-	unfiled   bool   // the last seal that was asked for did not come
-	lateStart error  // why the last head was not claimed
-	pending   []*job // the steps after the draft's last
+	extended  time.Time // when it last looked for steps before the first
+	unfiled   bool      // the last seal that was asked for did not come
+	lateStart error     // why the last head was not claimed
+	pending   []*job    // the steps after the draft's last
 	target    *uint64
 	progress  Progress
 
 	// fetching has one place for each core. Steps that were all fetched together would then all be compressed together, while the servers idled.
 	fetching *semaphore.Weighted
+
+	// found is set if the draft has come to rest on objects that this run did not store.
+	found atomic.Bool
 
 	audit
 	turn uint64 // of the audit
@@ -97,12 +102,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if last := t.head.Last.GetHeight(); last < listed.Claim.GetHeight() && (last == 0 || last > listed.From) {
 		err = k.withdraw(ctx, listed)
 	}
-	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.auditDraft(ctx, floor, listed),
-		k.indexSteps(ctx), k.mergeIndexes(ctx), k.expire(ctx), k.publish(ctx, now), k.sweep(ctx))
+	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.extendBack(ctx, listed), k.expire(ctx), k.auditDraft(ctx, floor, listed),
+		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, now), k.sweep(ctx))
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
 		k.draft = nil
-	case k.Patience > 0 && !k.dirty && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
+	case k.Patience > 0 && !k.dirty && t.head.Lacking == 0 && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
 		return finished, cmp.Or(err, k.lateStart)
 	case indexed > before, err == nil && t.head.Lacking > 0 && k.sound > 0:
 		return gained, err
@@ -152,6 +157,9 @@ func (k *keeper) empty() *Topic {
 }
 
 func (k *keeper) begin(t *Topic) {
+	if t.head.End > 0 {
+		k.found.Store(true)
+	}
 	k.draft, k.dirty, k.pending, k.merges, k.audit = t, true, nil, map[string]*merge{}, audit{}
 }
 

@@ -26,22 +26,13 @@ type audit struct {
 	sound uint64
 }
 
-// probe is a step, or the fault of one that is lost.
-type probe struct {
-	n uint64
-	*Step
-	fault error
-}
-
 func (k *keeper) probes(ctx context.Context, places iter.Seq2[uint64, error]) iter.Seq2[probe, error] {
 	return inOrder(ctx, places, lightest, func(ctx context.Context, n uint64) (probe, error) {
-		s, err := k.draft.Step(ctx, n)
-		if !isFault(err) {
-			return probe{n, s, nil}, err
-		} else if k.draft.hasExpired(ctx, n) {
+		p, err := k.draft.probe(ctx, n)
+		if p.fault != nil && k.draft.hasExpired(ctx, n) {
 			return probe{}, errOvertaken
 		}
-		return probe{n, nil, err}, nil
+		return p, err
 	})
 }
 

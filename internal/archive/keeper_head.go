@@ -70,9 +70,9 @@ func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
 	if t.kept(h.Last.GetHeight()) {
 		return true, nil
 	}
-	end, err := t.Search(ctx, func(s *Step) bool { return !t.kept(s.Height) })
+	end, err := t.keptEnd(ctx)
 	if err == nil {
-		err = t.put(ctx, fmt.Sprintf("%s-given-up-%x", headObject, idOf(h.Last).hash.OrNil()[:16]), t.stored)
+		err = t.setAside(ctx)
 	}
 	if err != nil || end <= max(h.First, h.Early) {
 		return false, err
@@ -86,22 +86,33 @@ func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
 	return true, t.cutTree(ctx, end, last.Seal)
 }
 
+// keptEnd returns the first step that a recovery may have given up, or End.
+func (t *Topic) keptEnd(ctx context.Context) (uint64, error) {
+	return t.search(ctx, func(e edge) bool { return !t.kept(e.height) })
+}
+
+// setAside keeps a copy of a head that has given-up steps.
+func (t *Topic) setAside(ctx context.Context) error {
+	return t.put(ctx, fmt.Sprintf("%s-given-up-%x", headObject, idOf(t.head.Last).hash.OrNil()[:16]), t.stored)
+}
+
 // expire lets go of the steps that are past the topic's archive_age, both by an attested time and by this machine's clock. The last one stays.
-func (k *keeper) expire(ctx context.Context) (err error) {
+func (k *keeper) expire(ctx context.Context) error {
 	t, h := k.draft, k.draft.head
 	if t.Config.ArchiveAge == 0 || h.End == 0 {
 		return nil
 	}
-	kept := func(s *Step) bool { return s.Time > min(t.Time, time.Now().UnixNano())-t.Config.ArchiveAge }
-	first := h.First
-	for s, unread := range inOrder(ctx, between(first, min(h.Swept+maxSwept, h.End-1)), func(uint64) int64 { return window / 2 }, t.Step) {
-		if err = unread; err != nil || kept(s) {
-			break
-		}
-		first, k.dirty = first+1, true
+	kept := func(e edge) bool { return e.time > min(t.Time, time.Now().UnixNano())-t.Config.ArchiveAge }
+	if oldest, err := t.probe(ctx, h.First); err != nil || oldest.fault == nil && kept(oldest.end()) {
+		return err
 	}
-	h.First = first
-	t.cover(h.Indexes)
+	first, err := t.search(ctx, kept)
+	if first = min(first, h.End-1); first > h.First {
+		h.First, k.dirty = first, true
+	}
+	if t.cover(h.Indexes); isFault(err) { // which the audit deals with
+		return nil
+	}
 	return err
 }
 
@@ -193,10 +204,16 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 	t.describe()
 	h.Spent = t.spent()
 	h.Topics = union(h.Topics, k.withHeads())
+	if k.found.Load() {
+		if err := k.bucket.Sync(ctx); err != nil {
+			return err
+		}
+		k.found.Store(false)
+	}
 	// Any head is true, but one that another archiver has stored meanwhile may have more.
-	if stored, err := k.get(ctx, headObject, 0, maxObject); err == nil && !slices.Equal(stored, t.stored) {
+	if err := k.checkHead(ctx, t.stored); err != nil {
 		k.dirty = true
-		return errOvertaken
+		return err
 	}
 	stored, err := k.putSigned(ctx, k.folder, headObject, domainHead, h)
 	if err != nil {
@@ -204,6 +221,17 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 	}
 	err = list(ctx, k.bucket, k.withHeads(k.name)...)
 	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
+	return err
+}
+
+// checkHead fails unless the bucket's head is still one that was read, or is absent.
+func (f folder) checkHead(ctx context.Context, read []byte) error {
+	stored, err := f.get(ctx, headObject, 0, maxObject)
+	if err == nil && !slices.Equal(stored, read) {
+		return errOvertaken
+	} else if isFault(err) {
+		return nil
+	}
 	return err
 }
 

@@ -188,6 +188,7 @@ func (k *keeper) store(ctx context.Context, j *job, x indexer) (*wire.ArchiveNot
 	if err == nil && !s.follows && !j.first {
 		err = s.changed
 	} else if err == nil {
+		k.found.Store(true)
 		w, _, err = s.load(ctx)
 	}
 	if isFault(err) && j.seal != nil {
@@ -228,16 +229,22 @@ func (k *keeper) fetch(ctx context.Context, j *job) (s *Step, w whole, err error
 	if err != nil {
 		return nil, w, err
 	}
-	object := w.encode(previous)
-	if s = (&Step{sections: []int64{0}}); !s.parseFront(object[4:][:le.Uint32(object)], j.id.hash) || !s.follows && !j.first {
-		return nil, w, fmt.Errorf("part of the step at block %d is %w: fetch it from another archive with tallylog archive copy", j.height, client.ErrTrimmed)
+	s, err = k.putStep(ctx, w, previous, j.first)
+	return s, w, err
+}
+
+// putStep fails with ErrTrimmed if the step does not go on from the previous one, unless it is to be the first.
+func (k *keeper) putStep(ctx context.Context, w whole, previous *wire.ExtractSeal, first bool) (s *Step, err error) {
+	id, object := idOf(w.Seals[0]), w.encode(previous)
+	if s = (&Step{sections: []int64{0}}); !s.parseFront(object[4:][:le.Uint32(object)], id.hash) || !s.follows && !first {
+		return nil, fmt.Errorf("part of the step at block %d is %w: fetch it from another archive with tallylog archive copy", w.Height, client.ErrTrimmed)
 	}
-	if err = k.put(ctx, j.id.object(), object); err == nil {
+	if err = k.put(ctx, id.object(), object); err == nil {
 		atomic.AddUint64(&k.progress.Steps, 1)
 		atomic.AddUint64(&k.progress.Bytes, uint64(w.Table.Offset))
 		atomic.AddUint64(&k.progress.Stored, uint64(len(object)))
 	}
-	return s, w, err
+	return s, err
 }
 
 // indexer keeps the fields and the secret of the archive's newest index, since only those that are alike can be merged.

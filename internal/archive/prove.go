@@ -21,7 +21,7 @@ var errEarly = errors.New("the event is from before version 5 of the rules, so a
 
 // Prove returns the proof of an event, with the commits of it that the archive has.
 func (t *Topic) Prove(ctx context.Context, number uint32, offset uint64) (*wire.EventProof, error) {
-	n, err := t.Search(ctx, func(s *Step) bool { return s.Extent(number).End.End > offset })
+	n, err := t.search(ctx, func(e edge) bool { return e.offset(number) > offset })
 	if err != nil {
 		return nil, err
 	} else if n == t.End {

@@ -47,7 +47,7 @@ func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) 
 			}
 			return step.parts(slices.DeleteFunc(step.lanes(), func(number uint32) bool {
 				r, e := s.Lanes[number], step.Extent(number)
-				return !r.begunBy(step, number) || e.Start.End >= r.To || h.lanes != nil && !slices.Contains(h.lanes, number)
+				return !r.begunBy(step.end(), number) || e.Start.End >= r.To || h.lanes != nil && !slices.Contains(h.lanes, number)
 			})), nil
 		})
 		flat(inOrder(ctx, flat(parts), part.weight, func(ctx context.Context, p part) (used []T, _ error) {
@@ -62,11 +62,11 @@ func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) 
 	}
 }
 
-func (r Range) begunBy(s *Step, number uint32) bool {
+func (r Range) begunBy(e edge, number uint32) bool {
 	if r.From != nil {
-		return *r.From < min(r.To, s.Extent(number).End.End)
+		return *r.From < min(r.To, e.offset(number))
 	}
-	return r.To > 0 && s.Time >= r.Since
+	return r.To > 0 && e.time >= r.Since
 }
 
 func (r Range) trim(s *Step, run lane.Run) lane.Run {
@@ -96,21 +96,31 @@ func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end 
 		return false
 	}
 	first, end = t.First, t.End
-	if first < end && some(func(_ uint32, r Range) bool { return r.From != nil || r.Since > 0 }) {
-		if err = t.checkKept(ctx, lanes); err == nil {
-			first, err = t.Search(ctx, func(s *Step) bool { return some(func(number uint32, r Range) bool { return r.begunBy(s, number) }) })
+	if some(func(_ uint32, r Range) bool { return r.From != nil || r.Since > 0 }) {
+		first, err = t.search(ctx, func(e edge) bool { return some(func(number uint32, r Range) bool { return r.begunBy(e, number) }) })
+		if err == nil && first == t.First {
+			err = t.checkKept(ctx, lanes)
 		}
 	}
 	if err == nil && !some(func(_ uint32, r Range) bool { return r.To == math.MaxUint64 }) {
-		end, err = t.Search(ctx, func(s *Step) bool {
-			return !some(func(number uint32, r Range) bool { return s.Extent(number).Start.End < r.To })
-		})
+		end, err = t.search(ctx, func(e edge) bool { return !some(func(number uint32, r Range) bool { return e.offset(number) < r.To }) })
 	}
-	return first, end, err
+	return first, min(end+1, t.End), err
+}
+
+// checkNoneBefore is for an archive with no step. It fails unless the topic has had no events, since the head does not say where the lanes stand.
+func (t *Topic) checkNoneBefore() error {
+	if t.head.Attested.Attested.Answer.GetLanes().GetHeight() == 0 && t.listing().From == 0 {
+		return nil
+	}
+	return fmt.Errorf("the archive has no step yet, and the topic's events up to %s are %w", moment(t.Time), client.ErrTrimmed)
 }
 
 // checkKept fails if a range may have events from before the archive's first.
 func (t *Topic) checkKept(ctx context.Context, lanes map[uint32]Range) error {
+	if t.End == 0 {
+		return t.checkNoneBefore()
+	}
 	oldest, err := t.Step(ctx, t.First)
 	for number := uint32(0); err == nil && number < oldest.Seal.Lanes; number++ {
 		r, start, whole := lanes[number], oldest.Extent(number).Start.End, oldest.Since
@@ -160,6 +170,13 @@ type stretch struct {
 	index      *wire.ArchiveIndex
 }
 
+func (s stretch) everyStep() (hits []hit) {
+	for n := s.first; n < s.end; n++ {
+		hits = append(hits, hit{step: n})
+	}
+	return hits
+}
+
 func (t *Topic) stretches(first, end uint64) (all []stretch) {
 	add := func(to uint64, x *wire.ArchiveIndex) {
 		for to = min(to, end); first < to; first = all[len(all)-1].end {
@@ -179,10 +196,7 @@ func (t *Topic) hits(ctx context.Context, first, end uint64, terms terms) iter.S
 	return flat(inOrder(ctx, each(t.stretches(first, end)), lightest, func(ctx context.Context, s stretch) (hits []hit, _ error) {
 		wanted := terms(s.index.GetScheme())
 		if s.index == nil || wanted == nil {
-			for n := s.first; n < s.end; n++ {
-				hits = append(hits, hit{step: n})
-			}
-			return hits, nil
+			return s.everyStep(), nil
 		}
 		var places []uint64
 		err := t.consult(ctx, s.index, func(x *wire.ArchiveIndex) (err error) {
@@ -195,6 +209,9 @@ func (t *Topic) hits(ctx context.Context, first, end uint64, terms terms) iter.S
 			}
 			return err
 		})
+		if isFault(err) { // an index only saves reading
+			return s.everyStep(), nil
+		}
 		slices.Sort(places)
 		for _, place := range places {
 			if len(hits) == 0 || hits[len(hits)-1].step != place>>laneBits {
@@ -211,6 +228,8 @@ func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) 
 	var steps []*Step
 	if starts, ends = make([]uint64, t.Config.Lanes), make([]uint64, t.Config.Lanes); t.End > 0 {
 		err = all(inOrder(ctx, each([]uint64{t.First, t.End - 1}), lightest, t.Step), func(s *Step) { steps = append(steps, s) })
+	} else {
+		err = t.checkNoneBefore()
 	}
 	for number := uint32(0); len(steps) == 2 && number < t.Config.Lanes; number++ {
 		starts[number], ends[number] = steps[0].Extent(number).Start.End, steps[1].Extent(number).End.End
@@ -222,9 +241,11 @@ func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) 
 func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 	if at > t.Time {
 		return nil, t.endsBefore(at)
+	} else if t.End == 0 {
+		return make([]uint64, t.Config.Lanes), t.checkNoneBefore()
 	}
-	n, err := t.Search(ctx, func(s *Step) bool { return s.Time >= at })
-	if err != nil || t.End == 0 {
+	n, err := t.search(ctx, func(e edge) bool { return e.time >= at })
+	if err != nil {
 		return nil, err
 	}
 	s, err := t.Step(ctx, min(n, t.End-1))
@@ -235,8 +256,10 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 	for number := range s.Seal.Lanes {
 		ends[number], lanes[number] = s.Extent(number).End.End, Range{Since: max(at, 1), To: math.MaxUint64}
 	}
-	if err := t.checkKept(ctx, lanes); err != nil {
-		return nil, err
+	if n == t.First {
+		if err := t.checkKept(ctx, lanes); err != nil {
+			return nil, err
+		}
 	}
 	read := func(ctx context.Context, p part) ([]lane.Run, error) { return p.runs(ctx) }
 	var undated error

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 )
@@ -125,6 +127,49 @@ func TestNoChangeToAProofShowsAnythingElse(t *testing.T) {
 			}
 			if e, err := dispute.VerifyEvent(c.Keys.Cluster, p); err == nil && (e.Lane != sound.Lane || e.Offset != sound.Offset || !proto.Equal(e.Facts, sound.Facts)) {
 				c.Fatalf("with a change to byte %d it shows %+v", bit/8, e)
+			}
+		}
+	})
+}
+
+func TestAnArchiveWithNoStepDoesNotSayThatThereWereNoEvents(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(2)
+		c.listed = c.seal(1).Height
+		a := c.archiver(newMemory(), 0)
+		attested, err := c.Attest(c.Context(), 1, c.listed)
+		must(c, err)
+		_, err = a.putSigned(c.Context(), folder{a.Bucket, topic}, headObject, domainHead, &wire.ArchiveHead{Format: headFormat, Attested: attested})
+		must(c, err)
+		t := c.open(a.Bucket)
+		_, byOffset := c.read(t, c.everyLane(Range{From: new(uint64), To: math.MaxUint64}))
+		_, byTime := c.read(t, c.everyLane(Range{Since: 1, To: math.MaxUint64}))
+		_, _, ranges := t.Offsets(c.Context())
+		_, cut := t.EndsAt(c.Context(), t.Time)
+		for i, err := range []error{byOffset, byTime, ranges, cut} {
+			if !errors.Is(err, client.ErrTrimmed) {
+				c.Errorf("question %d gave %v", i, err)
+			}
+		}
+	})
+}
+
+func TestAReadFailsOnlyOnALostStepThatItNeeds(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(20)
+		sound, hot := c.archive(newMemory()), c.keyed("hot", "").Lane.Number
+		for step := range uint64(20) {
+			b := sound.clone()
+			s, err := c.open(b).Step(c.Context(), step)
+			must(c, err)
+			span := Selection{Lanes: map[uint32]Range{hot: {From: new(s.Extent(hot).Start.End), To: s.Extent(hot).End.End}}}
+			want, err := c.read(c.open(b), span)
+			must(c, err)
+			for i := range 20 { // its own goes last
+				c.lose(b, (int(step)+7*(i+1))%20)
+				if got, err := c.read(c.open(b), span); len(want) < 2 || (err != nil) != (i == 19) || err == nil && !slices.Equal(got, want) {
+					c.Fatalf("with %d steps lost, step %d gives %v: %v", i+1, step, got, err)
+				}
 			}
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -42,6 +43,7 @@ type memory struct {
 	sync.Mutex
 	objects map[string][]byte
 	gets    int
+	synced  bool
 	delay   time.Duration
 	// write, if set, may fail each Put and Delete before it takes effect.
 	write func() error
@@ -71,6 +73,25 @@ func (m *memory) Put(_ context.Context, name string, data []byte) error {
 
 func (m *memory) Delete(_ context.Context, name string) error {
 	return m.change(func() { delete(m.objects, name) })
+}
+
+func (m *memory) List(_ context.Context, folder string, visit func(string) bool) error {
+	m.Lock()
+	names := m.names()
+	m.Unlock()
+	for _, name := range names {
+		if strings.HasPrefix(name, folder+"/") && !visit(name) {
+			break
+		}
+	}
+	return nil
+}
+
+func (m *memory) Sync(context.Context) error {
+	m.Lock()
+	defer m.Unlock()
+	m.synced = true
+	return nil
 }
 
 func (m *memory) change(do func()) (err error) {

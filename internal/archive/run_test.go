@@ -331,3 +331,27 @@ func TestPartsDoNotSleepWhileTheOthersFinish(t *testing.T) {
 		c.wantWhole(b, 0)
 	})
 }
+
+func TestARunEndsOnlyOnceAllLostStepsAreBack(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(24)
+		b := c.archive(newMemory())
+		for step := range 24 {
+			c.lose(b, step)
+		}
+		b.delay = time.Second / 2
+		c.wantWhole(c.archive(b), 0)
+	})
+}
+
+func TestLostStepsThatArePastTheirAgeStopNothing(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(40)
+		b := c.archive(newMemory())
+		c.lose(b, 0, 1, 18, 19)
+		c.trimmed, c.config.ArchiveAge = 30, c.seal(39).Time-c.seal(19).Time
+		if c.wantWhole(c.archive(b), 20); b.count("steps") != 20 {
+			c.Errorf("it has %v", b.names())
+		}
+	})
+}

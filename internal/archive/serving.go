@@ -24,11 +24,11 @@ func (t *Topic) Lost() lost.Set { return t.lost }
 
 // BackupFiles lists the backup in a bucket, whichever member signed it.
 func BackupFiles(ctx context.Context, b bucket.Bucket, chain *identity.Chain) ([]*wire.ArchiveFile, error) {
-	list, _, err := folder{b, BackupFolder}.backupList(ctx, chain)
+	list, err := backupsIn(b, chain).newest(ctx)
 	return list.GetFiles(), err
 }
 
-// ReadBackupPiece checks nothing.
-func ReadBackupPiece(ctx context.Context, b bucket.Bucket, hash []byte) ([]byte, error) {
-	return folder{b, BackupFolder}.get(ctx, pieceObject(hash), 0, BackupPiece)
+// ReadBackupPiece checks nothing, since a damaged piece may still have sound bundles.
+func ReadBackupPiece(ctx context.Context, b bucket.Bucket, file *wire.ArchiveFile, n int) ([]byte, error) {
+	return folder{b, BackupFolder}.get(ctx, filePiece{file, n}.object(), 0, BackupPiece)
 }

@@ -107,6 +107,39 @@ func (t *Topic) tileRoot(level int, column uint64, tile []byte) proof.Hash {
 	return t.above(func(_ int, index uint64) proof.Hash { return proof.Hash(tile[index%tileWidth*proof.Size:]) }).Joined(level+tileHeight, column)
 }
 
+// mendTiles makes again the tiles that are missing or changed, if another archive has their hashes. That one's
+// own tiles will not do, since one in which an archive begins is its own.
+func (t *Topic) mendTiles(ctx context.Context, other *Topic) error {
+	if t.head.Base == nil || other.head.Base == nil {
+		return nil
+	}
+	count := min(t.head.Last.Number, other.head.Last.Number)
+	for level := (tileLevels - 1) * tileHeight; level >= 0; level -= tileHeight {
+		column := t.base() >> level / tileWidth
+		if other.base() > t.base() || column >= count>>level/tileWidth {
+			continue
+		}
+		var fault, err error
+		if t.tree(ctx, &fault)(level, t.base()>>level); !isFault(fault) {
+			if fault != nil {
+				return fault
+			}
+			continue
+		}
+		tile, theirs := make([]byte, t.unknown(level, column)*proof.Size), other.tree(ctx, &err)
+		for index := t.base() >> level; index < (column+1)*tileWidth; index++ {
+			tile = append(tile, new(theirs(level, index))[:]...)
+		}
+		if err == nil {
+			err = t.put(ctx, t.tileObject(level, column, t.tileRoot(level, column, tile)), tile)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // fringeFits reports whether the head's own hashes lead to its last seal, which is true.
 func (t *Topic) fringeFits(ctx context.Context) bool {
 	h, count := t.head, t.head.Last.GetNumber()

@@ -74,6 +74,10 @@ func readHead(ctx context.Context, f folder, chain *identity.Chain) (*Topic, *wi
 	if err != nil {
 		return nil, nil, err
 	}
+	return parseHead(ctx, f, chain, stored)
+}
+
+func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []byte) (*Topic, *wire.ArchiveSigned, error) {
 	signed, h := &wire.ArchiveSigned{}, &wire.ArchiveHead{}
 	if wire.Decode(stored, signed) != nil || wire.Dropped(stored, signed) || wire.DecodeAtMost(maxHeadFields, signed.Body, h) != nil || h.Format == 0 {
 		return nil, nil, f.changed(headObject)
@@ -177,27 +181,4 @@ func (t *Topic) Step(ctx context.Context, n uint64) (*Step, error) {
 		}
 	}
 	return s, nil
-}
-
-// Search returns the first step of which something holds that then holds of all later ones, or End.
-func (t *Topic) Search(ctx context.Context, holds func(*Step) bool) (uint64, error) {
-	const probes = 7
-	from, to := t.head.First, t.head.End
-	for from < to {
-		var at []uint64
-		for i := range uint64(probes) {
-			at = append(at, from+(to-from)*(i+1)/(probes+1))
-		}
-		at = slices.Compact(at)
-		for s, err := range inOrder(ctx, each(at), lightest, t.Step) {
-			if err != nil {
-				return 0, err
-			} else if holds(s) {
-				to = at[0]
-				break
-			}
-			from, at = at[0]+1, at[1:]
-		}
-	}
-	return from, nil
 }

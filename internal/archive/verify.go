@@ -162,6 +162,7 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 		}
 		reports = append(reports, r)
 	}
+	v.note(backupsIn(b, chain).verify(ctx))
 	return reports, v.faults
 }
 

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -101,26 +99,4 @@ func TestAHeadUnderFormerKeysIsOutOfDate(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestABackupComesBackWholeOrNotAtAll(t *testing.T) {
-	t.Parallel()
-	c, b, dir := newCluster(t, 1), newMemory(), t.TempDir()
-	large := append(make([]byte, BackupPiece), "end"...)
-	for _, small := range []string{"old", "new"} {
-		must(t, errors.Join(os.WriteFile(filepath.Join(dir, "large"), large, 0o600), os.WriteFile(filepath.Join(dir, "small"), []byte(small), 0o600)))
-		must(t, c.archiver(b, 0).PutBackup(t.Context(), dir))
-	}
-	restore := func(member wire.MemberID, to string) error {
-		return Restore(t.Context(), b, c.chain(), member, filepath.Join(dir, to), func(_, _ uint64) {})
-	}
-	wantError(t, restore(1, "other"), "stored by")
-	must(t, restore(0, "whole"))
-	if got, err := os.ReadFile(filepath.Join(dir, "whole", "large")); err != nil || !slices.Equal(got, large) || len(b.objects) != 4 {
-		t.Fatalf("%d bytes come of %v: %v", len(got), b.names(), err)
-	}
-	b.objects[b.names()[0]] = nil
-	if wantError(t, restore(0, "damaged"), b.names()[0]); func() int { all, _ := os.ReadDir(dir); return len(all) }() != 3 {
-		t.Error("part of a backup is left")
-	}
 }

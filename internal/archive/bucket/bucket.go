@@ -1,6 +1,6 @@
 // Package bucket stores named objects in a folder, or in a service that speaks S3.
 //
-// It needs no listing, and promises nothing about what it reads: the caller checks every byte.
+// It promises nothing about what it reads: the caller checks every byte.
 package bucket
 
 import (
@@ -29,6 +29,10 @@ type Bucket interface {
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// Delete succeeds if the object is absent afterwards.
 	Delete(ctx context.Context, name string) error
+	// List calls visit with the name of each object below a folder, in any order and perhaps twice, until that returns false.
+	List(ctx context.Context, folder string, visit func(name string) bool) error
+	// Sync makes durable the objects that no Put has: those of a writer that was killed, or of a folder that was moved.
+	Sync(ctx context.Context) error
 }
 
 // Access says how to reach an S3 service. Nothing else is consulted, and a folder needs none of it.

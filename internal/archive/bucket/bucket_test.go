@@ -58,6 +58,12 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 	if err := b.Put(ctx, "../outside", nil); err == nil {
 		t.Error("a name led out of the bucket")
 	}
+	for folder, want := range map[string]string{"payments": name, "pay": "", "refunds/steps": ""} {
+		got := ""
+		if err := b.List(ctx, folder, func(name string) bool { got += name; return true }); err != nil || got != want {
+			t.Errorf("%s has %q: %v", folder, got, err)
+		}
+	}
 
 	var writers sync.WaitGroup
 	for i := range byte(4) {

@@ -23,7 +23,7 @@ type folder string
 func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	return f.at(ctx, name, func(path string) error {
 		unfinished := filepath.Join(string(f), unfinishedFolder)
-		if err := cmp.Or(makeFolder(filepath.Dir(path)), makeFolder(unfinished)); err != nil {
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o750), os.MkdirAll(unfinished, 0o750)); err != nil {
 			return err
 		}
 		sweep(unfinished)
@@ -39,7 +39,7 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 		if err != nil {
 			return errors.Join(err, os.Remove(temp))
 		}
-		return syncParent(path)
+		return disk.SyncName(path)
 	})
 }
 
@@ -69,6 +69,31 @@ func (f folder) Delete(ctx context.Context, name string) error {
 	})
 }
 
+func (f folder) List(ctx context.Context, below string, visit func(string) bool) error {
+	return f.at(ctx, below, func(string) error {
+		return fs.WalkDir(os.DirFS(string(f)), below, func(name string, e fs.DirEntry, err error) error {
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err == nil && !e.IsDir() && !visit(name) {
+				return fs.SkipAll
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	})
+}
+
+func (f folder) Sync(ctx context.Context) error {
+	return f.at(ctx, ".", func(path string) error {
+		dir, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return errors.Join(syncFileSystem(dir), dir.Close()) // there may be millions of files
+	})
+}
+
 // at runs use on an object's path, and classes its error.
 func (f folder) at(ctx context.Context, name string, use func(path string) error) error {
 	local, err := filepath.Localize(name)
@@ -92,26 +117,4 @@ func sweep(path string) {
 			_ = os.Remove(filepath.Join(path, e.Name()))
 		}
 	}
-}
-
-// makeFolder is os.MkdirAll for folders that must survive a power loss.
-func makeFolder(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
-		return err
-	}
-	if err := makeFolder(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncParent(path)
-}
-
-func syncParent(path string) error {
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }

@@ -110,6 +110,19 @@ func (b *s3) Delete(ctx context.Context, name string) error {
 	return err
 }
 
+func (b *s3) List(ctx context.Context, folder string, visit func(string) bool) error {
+	return b.retry(ctx, folder, func(ctx context.Context, key string, w *watchdog) error {
+		for o := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: key + "/", Recursive: true}) {
+			if w.timer.Reset(w.patience); o.Err != nil || !visit(folder+strings.TrimPrefix(o.Key, key)) {
+				return o.Err
+			}
+		}
+		return ctx.Err() // with which the library only stops
+	})
+}
+
+func (*s3) Sync(context.Context) error { return nil }
+
 // retry makes a few attempts at a request, unless the bucket gives an answer that another would not change.
 func (b *s3) retry(ctx context.Context, name string, attempt func(ctx context.Context, key string, w *watchdog) error) error {
 	if !fs.ValidPath(name) {
@@ -142,6 +155,9 @@ func classify(err error) (lasting bool, _ error) {
 	switch {
 	case r.StatusCode < http.StatusMultipleChoices:
 		return false, err
+	// The library gives this code to any 404 that it cannot parse, such as a proxy's.
+	case r.Code == minio.NoSuchKey && r.XMLName.Local == "":
+		return false, errors.New("the bucket is failing: a 404 came that is no answer of S3's")
 	case r.Code == minio.NoSuchKey:
 		return true, ErrNotFound
 	// Amazon has no quotas, and the other services differ.

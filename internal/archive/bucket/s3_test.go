@@ -100,3 +100,12 @@ func TestASilentBucketIsGivenUp(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyTheBucketsOwnWordMakesAnObjectAbsent(t *testing.T) {
+	for body, absent := range map[string]bool{"<Error><Code>NoSuchKey</Code></Error>": true, "": false, "<html>no such route</html>": false} {
+		b, _ := mock(t, func(_ int32, w http.ResponseWriter, _ *http.Request) { http.Error(w, body, http.StatusNotFound) })
+		if _, err := b.Get(t.Context(), "step", 0, 1); errors.Is(err, bucket.ErrNotFound) != absent || (b.Delete(t.Context(), "step") == nil) != absent {
+			t.Errorf("a 404 with %q gave %v", body, err)
+		}
+	}
+}

@@ -99,9 +99,9 @@ func (a *Archive) backupFiles(b bucket.Bucket, url string) (files, error) {
 			if at < 0 || at/archive.BackupPiece >= int64(len(f.Pieces)) {
 				return nil, nil
 			}
-			hash := f.Pieces[at/archive.BackupPiece]
-			piece, err := load(a.stored, pieceKey(hash), func() ([]byte, int64, error) {
-				piece, err := archive.ReadBackupPiece(a.ctx, b, hash)
+			n := int(at / archive.BackupPiece)
+			piece, err := load(a.stored, pieceKey(f.Pieces[n]), func() ([]byte, int64, error) {
+				piece, err := archive.ReadBackupPiece(a.ctx, b, f, n)
 				return piece, int64(len(piece)), err
 			})
 			return piece[min(at%archive.BackupPiece, int64(len(piece))):], err

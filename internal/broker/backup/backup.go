@@ -141,18 +141,7 @@ func (r *run) top() uint64 { return max(r.folder.Manifest.Height(), r.folder.Lat
 // keptIn reports whether an era is sure to have every block that the folder has.
 func (r *run) keptIn(era *identity.Era) bool {
 	m := r.folder.Manifest
-	then, err := r.Genesis.Opened(m.Opening)
-	if err != nil {
-		return false
-	}
-	top := identity.Position{Era: then.Era(), Height: r.top()}
-	for e := era; e.Parent != nil && top.Era.Parent == nil; e = e.Parent {
-		// Any term of the first era's history that the cut goes on from stands for the one that began it.
-		if top.Term = m.Term; m.Term >= e.Term && !agree.Supersedes(m.Term, e.Term) {
-			top.Term = e.Term
-		}
-	}
-	return era.Judge(top) == identity.Kept
+	return datadir.KeptIn(r.Genesis.In(era), &wire.BackupReach{Opening: m.Opening, Term: m.Term, Height: r.top()})
 }
 
 // denial is asked for only once brokers have turned the run away, since the cluster file may be old.

@@ -697,9 +697,13 @@ func (x *ArchiveFront) GetPlainSizes() []uint32 {
 
 // ArchiveBackup lists the files of a backup.
 type ArchiveBackup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chain         []*Link                `protobuf:"bytes,1,rep,name=chain,proto3" json:"chain,omitempty"`
-	Files         []*ArchiveFile         `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain []*Link                `protobuf:"bytes,1,rep,name=chain,proto3" json:"chain,omitempty"`
+	Files []*ArchiveFile         `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// The fifth release wrote none of the rest.
+	Turn          uint64       `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"` // in which the list was stored
+	Reach         *BackupReach `protobuf:"bytes,4,opt,name=reach,proto3" json:"reach,omitempty"`
+	Spent         []string     `protobuf:"bytes,5,rep,name=spent,proto3" json:"spent,omitempty"` // objects that may still be there, and that this list does not need
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,17 +752,124 @@ func (x *ArchiveBackup) GetFiles() []*ArchiveFile {
 	return nil
 }
 
+func (x *ArchiveBackup) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *ArchiveBackup) GetReach() *BackupReach {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
+func (x *ArchiveBackup) GetSpent() []string {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
+// BackupReach says which history a backup has, and how much of it.
+type BackupReach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Opening       []byte                 `protobuf:"bytes,1,opt,name=opening,proto3" json:"opening,omitempty"`  // of its era
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`       // which tells apart the histories of the first era
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`   // of the last block
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`       // likewise
+	Chapter       uint64                 `protobuf:"varint,5,opt,name=chapter,proto3" json:"chapter,omitempty"` // the height of the last chapter, or 0
+	ChapterHash   []byte                 `protobuf:"bytes,6,opt,name=chapter_hash,json=chapterHash,proto3" json:"chapter_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupReach) Reset() {
+	*x = BackupReach{}
+	mi := &file_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupReach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupReach) ProtoMessage() {}
+
+func (x *BackupReach) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupReach.ProtoReflect.Descriptor instead.
+func (*BackupReach) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BackupReach) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+func (x *BackupReach) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BackupReach) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *BackupReach) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *BackupReach) GetChapter() uint64 {
+	if x != nil {
+		return x.Chapter
+	}
+	return 0
+}
+
+func (x *BackupReach) GetChapterHash() []byte {
+	if x != nil {
+		return x.ChapterHash
+	}
+	return nil
+}
+
 type ArchiveFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Pieces        [][]byte               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"` // their SHA-256 sums
+	Pieces        [][]byte               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`       // their SHA-256 sums
+	Turns         []uint64               `protobuf:"varint,3,rep,packed,name=turns,proto3" json:"turns,omitempty"` // for each, that of the list after which it was stored; 0 if there is none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveFile) Reset() {
 	*x = ArchiveFile{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +881,7 @@ func (x *ArchiveFile) String() string {
 func (*ArchiveFile) ProtoMessage() {}
 
 func (x *ArchiveFile) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +894,7 @@ func (x *ArchiveFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFile.ProtoReflect.Descriptor instead.
 func (*ArchiveFile) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveFile) GetName() string {
@@ -796,6 +907,13 @@ func (x *ArchiveFile) GetName() string {
 func (x *ArchiveFile) GetPieces() [][]byte {
 	if x != nil {
 		return x.Pieces
+	}
+	return nil
+}
+
+func (x *ArchiveFile) GetTurns() []uint64 {
+	if x != nil {
+		return x.Turns
 	}
 	return nil
 }
@@ -863,13 +981,24 @@ const file_archive_proto_rawDesc = "" +
 	"\bprevious\x18\x02 \x01(\v2\x15.tallylog.ExtractSealR\bprevious\x12!\n" +
 	"\fstored_sizes\x18\x03 \x03(\rR\vstoredSizes\x12\x1f\n" +
 	"\vplain_sizes\x18\x04 \x03(\rR\n" +
-	"plainSizes\"b\n" +
+	"plainSizes\"\xb9\x01\n" +
 	"\rArchiveBackup\x12$\n" +
 	"\x05chain\x18\x01 \x03(\v2\x0e.tallylog.LinkR\x05chain\x12+\n" +
-	"\x05files\x18\x02 \x03(\v2\x15.tallylog.ArchiveFileR\x05files\"9\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.tallylog.ArchiveFileR\x05files\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12+\n" +
+	"\x05reach\x18\x04 \x01(\v2\x15.tallylog.BackupReachR\x05reach\x12\x14\n" +
+	"\x05spent\x18\x05 \x03(\tR\x05spent\"\xa4\x01\n" +
+	"\vBackupReach\x12\x18\n" +
+	"\aopening\x18\x01 \x01(\fR\aopening\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x18\n" +
+	"\achapter\x18\x05 \x01(\x04R\achapter\x12!\n" +
+	"\fchapter_hash\x18\x06 \x01(\fR\vchapterHash\"O\n" +
 	"\vArchiveFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06pieces\x18\x02 \x03(\fR\x06piecesB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x06pieces\x18\x02 \x03(\fR\x06pieces\x12\x14\n" +
+	"\x05turns\x18\x03 \x03(\x04R\x05turnsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -883,7 +1012,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_archive_proto_goTypes = []any{
 	(*ArchiveSigned)(nil), // 0: tallylog.ArchiveSigned
 	(*ArchiveHead)(nil),   // 1: tallylog.ArchiveHead
@@ -894,37 +1023,39 @@ var file_archive_proto_goTypes = []any{
 	(*ArchiveNote)(nil),   // 6: tallylog.ArchiveNote
 	(*ArchiveFront)(nil),  // 7: tallylog.ArchiveFront
 	(*ArchiveBackup)(nil), // 8: tallylog.ArchiveBackup
-	(*ArchiveFile)(nil),   // 9: tallylog.ArchiveFile
-	(*Link)(nil),          // 10: tallylog.Link
-	(*AttestedSeal)(nil),  // 11: tallylog.AttestedSeal
-	(*Attested)(nil),      // 12: tallylog.Attested
-	(*ExtractSeal)(nil),   // 13: tallylog.ExtractSeal
-	(*Query)(nil),         // 14: tallylog.Query
+	(*BackupReach)(nil),   // 9: tallylog.BackupReach
+	(*ArchiveFile)(nil),   // 10: tallylog.ArchiveFile
+	(*Link)(nil),          // 11: tallylog.Link
+	(*AttestedSeal)(nil),  // 12: tallylog.AttestedSeal
+	(*Attested)(nil),      // 13: tallylog.Attested
+	(*ExtractSeal)(nil),   // 14: tallylog.ExtractSeal
+	(*Query)(nil),         // 15: tallylog.Query
 }
 var file_archive_proto_depIdxs = []int32{
-	10, // 0: tallylog.ArchiveHead.chain:type_name -> tallylog.Link
-	11, // 1: tallylog.ArchiveHead.attested:type_name -> tallylog.AttestedSeal
-	12, // 2: tallylog.ArchiveHead.aids:type_name -> tallylog.Attested
-	13, // 3: tallylog.ArchiveHead.last:type_name -> tallylog.ExtractSeal
-	13, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
-	13, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
+	11, // 0: tallylog.ArchiveHead.chain:type_name -> tallylog.Link
+	12, // 1: tallylog.ArchiveHead.attested:type_name -> tallylog.AttestedSeal
+	13, // 2: tallylog.ArchiveHead.aids:type_name -> tallylog.Attested
+	14, // 3: tallylog.ArchiveHead.last:type_name -> tallylog.ExtractSeal
+	14, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
+	14, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
 	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
-	11, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
-	11, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
+	12, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
+	12, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
 	3,  // 9: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
 	4,  // 10: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
 	4,  // 11: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
-	13, // 12: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
+	14, // 12: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
 	2,  // 13: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
-	14, // 14: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
-	13, // 15: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
-	10, // 16: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
-	9,  // 17: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 14: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
+	14, // 15: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
+	11, // 16: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
+	10, // 17: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
+	9,  // 18: tallylog.ArchiveBackup.reach:type_name -> tallylog.BackupReach
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -942,7 +1073,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -196,7 +196,7 @@ func (a *app) archiveRestore() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			show, stop := counting("fetching", "files")
+			show, stop := counting("fetching", "pieces")
 			defer stop()
 			return archive.Restore(ctx, from, chain, member, filepath.Clean(args[1]), show)
 		}),

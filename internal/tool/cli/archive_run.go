@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
@@ -121,7 +122,7 @@ func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, erro
 
 func (f *archiveRunFlags) run(ctx context.Context, a *app, conn *blocking.Conn, archiver *archive.Archiver) error {
 	backUp := func() error {
-		err := os.MkdirAll(filepath.Dir(f.backupDir), 0o750)
+		err := disk.MakeDir(filepath.Dir(f.backupDir), 0o750)
 		if err == nil {
 			_, err = server.Backup(ctx, conn.Profile.Identity, f.backupDir, a.timeout, nil)
 		}
