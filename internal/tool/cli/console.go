@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -29,10 +30,10 @@ func (a *app) console() *cobra.Command {
 		Short: "Serve a read-only web page of brokers, rates, lanes, moves and lies",
 		Long: `Serve a read-only web page of brokers, rates, lanes, moves and lies, until interrupted.
 
-The page shows no event's key or value. It has no login, and on loopback answers only
-your own user. To see it from another machine, forward its port with ssh, or put it
-behind a proxy that checks who asks.`,
-		Example: "  tallylog console\n  tallylog console --listen :8080 --host console.bank-a.example",
+The page shows no event's key or value. It has no login, so it listens only on loopback, and answers
+only your own user. To see it from another machine, forward its port with ssh, or put it
+behind a proxy on this machine that checks who asks.`,
+		Example: "  tallylog console\n  tallylog console --listen :8080 --any-user --host console.bank-a.example",
 		Args:    arguments(0),
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, _ []string) error {
 			listener, err := listenLocally(address)
@@ -46,12 +47,12 @@ behind a proxy that checks who asks.`,
 			return serveConsole(ctx, console.New(c), listener, hosts, anyUser)
 		}),
 	}
-	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7390", "the `HOST:PORT` to serve on; with no host, loopback")
+	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7390", "the `HOST:PORT` to serve on, which must be on loopback")
 	cmd.Flags().StringSliceVar(&hosts, "host", nil, "a host `NAME` by which visitors reach it, besides localhost and IP addresses")
 	// It admits a proxy under another account (gain not measured). It is off, since the page has no login.
 	// Turn it on behind a proxy that checks who asks, on a machine whose other users may see the page. See
 	// "Text that members chose" in journal/decisions/monitoring.md.
-	cmd.Flags().BoolVar(&anyUser, "any-user", false, "on loopback, answer every user of the machine, such as a proxy's")
+	cmd.Flags().BoolVar(&anyUser, "any-user", false, "answer every user of the machine, such as a proxy's")
 	return cmd
 }
 
@@ -61,12 +62,19 @@ func listenLocally(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return net.Listen("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	at, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	if err != nil {
+		return nil, err
+	}
+	if !at.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s is not on loopback, and the page has no login: forward its port with ssh, or give --any-user behind a proxy on this machine that checks who asks", host)
+	}
+	return net.Listen("tcp", at.String())
 }
 
 func serveConsole(ctx context.Context, c *console.Console, listener net.Listener, hosts []string, anyUser bool) error {
 	server := web.NewServer(c.Handler(hosts...), visitorTimeout, maxVisitors)
-	if !anyUser && listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if !anyUser {
 		console.AdmitOwnUser(server)
 	}
 	running, ctx := errgroup.WithContext(ctx)

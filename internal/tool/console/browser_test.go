@@ -90,12 +90,12 @@ func TestAgesInABrowser(t *testing.T) {
 	}
 }
 
-// patientCluster never takes a lane from a worker for being slow.
-func patientCluster(t *testing.T, lanes uint32) *tallytest.Cluster {
+// patientCluster takes a lane from a slow worker only at the stall age.
+func patientCluster(t *testing.T, lanes uint32, stallAge time.Duration) *tallytest.Cluster {
 	all, hour := []string{"*"}, tallylog.Duration{Duration: time.Hour}
 	return tallytest.New(t, tallytest.Config{
 		Topics: []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: lanes, Writers: all, Readers: all}},
-		Groups: []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: all, SessionTimeout: hour, HandoffDeadline: hour, StallAge: hour}},
+		Groups: []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: all, SessionTimeout: hour, HandoffDeadline: hour, StallAge: tallylog.Duration{Duration: stallAge}}},
 	})
 }
 
@@ -110,7 +110,7 @@ func TestAProposalInABrowser(t *testing.T) {
 func succeed(context.Context, tallylog.Batch) error { return nil }
 
 func TestManyMovesAndAWorkerThatHasGoneInABrowser(t *testing.T) {
-	cluster := patientCluster(t, 1024)
+	cluster := patientCluster(t, 1024, time.Hour)
 	b := newTab(t)
 	b.do(chromedp.Navigate(serve(t, watch(t, cluster.Client(0)))))
 	leave := work(t, cluster.Client(1), "the first", succeed)
@@ -186,7 +186,7 @@ func TestTheVerdictCoversEveryGroupInABrowser(t *testing.T) {
 		Topics: []tallylog.TopicConfig{topic("open", "*"), topic("closed", "bank-1")},
 		Groups: []tallylog.GroupConfig{
 			{Name: "calm", Topic: "open", Members: []string{"*"}},
-			{Name: "patient", Topic: "open", Members: []string{"*"}, StallAge: tallylog.Duration{Duration: time.Hour}},
+			{Name: "patient", Topic: "open", Members: []string{"*"}, StallAge: tallylog.Duration{Duration: 8 * time.Second}},
 			{Name: "hidden", Topic: "closed", Members: []string{"bank-1"}, StallAge: tallylog.Duration{Duration: time.Second}},
 		},
 	})

@@ -4,7 +4,7 @@
 // The caller runs Watch, and serves Handler. The page has no login, so the caller must
 // listen only where every visitor may see what the client's profile can.
 //
-// It watches 8 groups at once, and checks one other each second for late lanes. It keeps a group's newest 16,384 moves
+// It watches 8 groups at once, and checks one other each second for late or paused lanes. It keeps a group's newest 16,384 moves
 // and rejected events, and lists 200 of each. Its requests count toward the member's share.
 package console
 
@@ -36,13 +36,13 @@ type Console struct {
 	client *tallylog.Client
 
 	// Slices and pointers under mu are replaced, never changed, so a view may share them.
-	mu      sync.Mutex
-	status  answer[tallylog.Status]
-	cluster answer[tallylog.ClusterInfo]
-	lies    []lie
-	relays  []tallylog.Problem
-	watched *simplelru.LRU[string, *group]
-	late    map[string]lateGroup // as each group was last described
+	mu        sync.Mutex
+	status    answer[tallylog.Status]
+	cluster   answer[tallylog.ClusterInfo]
+	lies      []lie
+	relays    []tallylog.Problem
+	watched   *simplelru.LRU[string, *group]
+	standings map[string]standing
 	// These go by the calendar, since the steady clock stops while a machine sleeps.
 	lastRan, woke time.Time
 }
@@ -94,7 +94,7 @@ type lie struct {
 // New returns a console that knows nothing until Watch runs.
 func New(client *tallylog.Client) *Console {
 	watched, _ := simplelru.NewLRU[string, *group](maxWatched, nil) // fails only for a size under 1
-	return &Console{client: client, watched: watched, late: map[string]lateGroup{}}
+	return &Console{client: client, watched: watched, standings: map[string]standing{}}
 }
 
 // Watch asks the cluster until ctx ends. Each kind of question has its own round, so
@@ -192,7 +192,7 @@ func (c *Console) askCluster(ctx context.Context) {
 		return
 	}
 	names := c.groupNames()
-	maps.DeleteFunc(c.late, func(name string, _ lateGroup) bool { return !slices.Contains(names, name) })
+	maps.DeleteFunc(c.standings, func(name string, _ standing) bool { return !slices.Contains(names, name) })
 	for _, name := range c.watched.Keys() {
 		if !slices.Contains(names, name) {
 			c.watched.Remove(name)

@@ -177,16 +177,20 @@ func TestItWatchesFewGroupsAndTakesUpAnyThatIsAskedFor(t *testing.T) {
 	})
 }
 
-func TestALateGroupIsNamedWhateverItsStallAgeAndThoughItIsNotWatched(t *testing.T) {
+func TestALateGroupIsNamedFromItsStallAgeOnThoughItIsNotWatched(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		var groups []tallylog.GroupConfig
 		for i := range maxWatched + 2 {
-			groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}, StallAge: tallylog.Duration{Duration: time.Hour}})
+			groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}, StallAge: tallylog.Duration{Duration: 30 * time.Second}})
 		}
 		cluster := madeup.Cluster(t, tallytest.Config{Groups: groups})
 		send(t, cluster, tallytest.Topic, 3)
 		c := watch(t, cluster.Client(0))
-		var late []lateGroup
+		time.Sleep(20 * time.Second)
+		late := c.view("", pickAll).Late
+		if slices.ContainsFunc(late, func(g lateGroup) bool { return g.Group != tallytest.Group }) {
+			t.Errorf("before their stall age, these are late: %+v", late)
+		}
 		eventually(t, "every group late", func() bool {
 			late = c.view("", pickAll).Late
 			return len(late) == len(groups)+1 && !slices.ContainsFunc(late, func(g lateGroup) bool { return g.Worst == nil })

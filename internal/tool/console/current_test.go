@@ -109,7 +109,7 @@ func TestAnotherGroupIsNotShownWithTheFirstOnesLanesInABrowser(t *testing.T) {
 	b.shows("#verdict", "The console is not answering")
 	b.evaluate(`import("./address.js").then(({ go, addressOf }) => (go(addressOf({ group: "another" })), ""))`)
 	b.holds(`document.getElementById("group").hidden`)
-	b.evaluate(`document.getElementById("pause").click(), ""`)
-	b.shows("#verdict", "Paused")
+	b.evaluate(`document.getElementById("freeze").click(), ""`)
+	b.shows("#verdict", "This page is frozen")
 	b.holds(grey("#brokers") + ` && document.getElementById("group").hidden`)
 }

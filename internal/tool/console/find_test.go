@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -29,7 +30,7 @@ import (
 func TestFindingWhyOneOfManyLanesIsLateInABrowser(t *testing.T) {
 	const late, columns = 137, 64
 	name, trouble := "ledger-"+strings.Repeat("x", 50), "no database at "+strings.Repeat("y", 200)
-	cluster := patientCluster(t, identity.MaxLanes)
+	cluster := patientCluster(t, identity.MaxLanes, 5*time.Second)
 	send(t, cluster, tallytest.Topic, late, late)
 	work(t, cluster.Client(1), name, func(_ context.Context, b tallylog.Batch) error {
 		if b.Offset == 0 {
@@ -52,15 +53,14 @@ func TestFindingWhyOneOfManyLanesIsLateInABrowser(t *testing.T) {
 			b.holds(`document.getElementById("details").hidden`)
 		}
 		b.do(chromedp.Navigate(page))
-		b.pauseWhen(showing("#behind", name, trouble), showing(`#behind [data-lag="3"]`, " "), showing("#moves", "vacant"), showing("#rejected", "account closed"))
-		b.fits()
-
 		square := func(lane int) (x, y float64) {
 			return b.locate("#by-lag", (float64(lane%columns)+0.5)/columns, (float64(lane/columns)+0.5)/columns)
 		}
-		if !b.isRedAt(square(late)) || b.isRedAt(square(late+1)) {
-			b.t.Error("the map does not pick out the late lane")
-		}
+		b.shows(`#behind [data-lag="3"]`, " ")
+		eventually(b.t, "the map pick out the late lane", func() bool { return b.isRedAt(square(late)) && !b.isRedAt(square(late+1)) })
+		b.pauseWhen(showing("#behind", name, trouble), showing(`#behind [data-lag="3"]`, " "), showing("#moves", "vacant"), showing("#rejected", "account closed"))
+		b.fits()
+
 		b.pressAt(square(late))
 		explains()
 		b.press(`#details a[href$="worker=1"]`)

@@ -34,20 +34,24 @@ type assignment struct {
 	Lanes     []lane    `json:"lanes"`
 	Workers   []worker  `json:"workers"`
 	Penalties []penalty `json:"penalties"`
+	Overtaken bool      `json:"overtaken"`
 
 	id, version uint64
 }
 
 type lane struct {
-	Lane      int            `json:"lane"`
-	Owner     uint64         `json:"owner"`
-	Epoch     uint64         `json:"epoch"`
-	Committed uint64         `json:"committed"`
-	Lag       uint64         `json:"lag"`
-	Oldest    float64        `json:"oldest"`
-	Late      bool           `json:"late"`
-	Moving    tallylog.Cause `json:"moving,omitempty"`
-	Trouble   string         `json:"trouble,omitempty"`
+	Lane         int            `json:"lane"`
+	Owner        uint64         `json:"owner"`
+	Epoch        uint64         `json:"epoch"`
+	Committed    uint64         `json:"committed"`
+	Lag          uint64         `json:"lag"`
+	Oldest       float64        `json:"oldest"`
+	Late         bool           `json:"late"`
+	Moving       tallylog.Cause `json:"moving,omitempty"`
+	Trouble      string         `json:"trouble,omitempty"`
+	Paused       bool           `json:"paused,omitempty"`
+	PauseAskedBy []string       `json:"pause_asked_by,omitempty"`
+	WaitsFor     *position      `json:"waits_for,omitempty"`
 	// WaitedWith is the earlier owner with which the oldest event began its wait, if there is one.
 	WaitedWith uint64 `json:"waited_with,omitempty"`
 	// Own is the part of Oldest that its present owner answers for.
@@ -57,11 +61,17 @@ type lane struct {
 	ownedSince time.Time // zero if that was before the console looked
 }
 
+type position struct {
+	Lane   int    `json:"lane"`
+	Offset uint64 `json:"offset"`
+}
+
 type worker struct {
 	ID      uint64 `json:"id"`
 	Member  string `json:"member"`
 	Name    string `json:"name"`
 	Leaving bool   `json:"leaving,omitempty"`
+	Unheard bool   `json:"unheard,omitempty"`
 	Gone    bool   `json:"gone,omitempty"`
 }
 
@@ -110,6 +120,7 @@ func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 func newLane(l tallylog.GroupLane, lateAge time.Duration) lane {
 	return lane{
 		Lane: l.Lane, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, Lag: l.End - l.Committed, Moving: l.Moving, Trouble: l.Trouble,
+		Paused: l.Paused, PauseAskedBy: l.PauseAskedBy, WaitsFor: (*position)(l.WaitsFor),
 		Oldest: l.Lag.Seconds(), Late: l.Late(lateAge), Own: l.Lag.Seconds(), OwnLate: l.Late(lateAge),
 	}
 }
@@ -121,7 +132,7 @@ func (l *lane) follow(old lane, lateAge time.Duration) {
 		l.ownedSince, l.WaitedWith = time.Now(), cmp.Or(old.WaitedWith, old.Owner)
 	}
 	if held := time.Since(l.ownedSince); held.Seconds() < l.Oldest {
-		l.Own, l.OwnLate = held.Seconds(), held >= lateAge
+		l.Own, l.OwnLate = held.Seconds(), l.Late && held >= lateAge
 	} else {
 		l.WaitedWith = 0
 	}
@@ -129,7 +140,7 @@ func (l *lane) follow(old lane, lateAge time.Duration) {
 
 // newAssignment lists the present workers, and then those of the old one that have gone, latest first.
 func newAssignment(info *tallylog.GroupInfo, old *assignment, lateAge time.Duration) *assignment {
-	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, id: info.ID, version: info.Version}
+	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, Overtaken: info.Overtaken, id: info.ID, version: info.Version}
 	for i, l := range info.Lanes {
 		if a.Lanes = append(a.Lanes, newLane(l, lateAge)); old != nil && i < len(old.Lanes) {
 			a.Lanes[i].follow(old.Lanes[i], lateAge)
@@ -140,7 +151,7 @@ func newAssignment(info *tallylog.GroupInfo, old *assignment, lateAge time.Durat
 	}
 	present := map[uint64]bool{}
 	for _, w := range info.Workers {
-		a.Workers, present[w.ID] = append(a.Workers, worker{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving}), true
+		a.Workers, present[w.ID] = append(a.Workers, worker{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard}), true
 	}
 	for _, w := range cmp.Or(old, &assignment{}).Workers {
 		if !present[w.ID] && len(a.Workers) < len(present)+maxGone {

@@ -13,7 +13,7 @@ func TestALaneThatCameLateIsChargedToWhoeverMadeItSo(t *testing.T) {
 		const stuck, heir = 1, 2
 		var a *assignment
 		look := func(owner uint64, lag time.Duration) lane {
-			a = newAssignment(&tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Owner: owner, End: 1, Lag: lag}}}, a, maxLateAge)
+			a = newAssignment(&tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Owner: owner, End: 1, Lag: lag}}}, a, 5*time.Second)
 			return a.Lanes[0]
 		}
 		if l := look(stuck, 9*time.Second); !l.OwnLate || l.WaitedWith != 0 {

@@ -2,24 +2,33 @@ package console
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
 )
 
-// maxLateAge is when a lane is shown as late, however long its group's stall age.
-const maxLateAge = 5 * time.Second
-
+// lateAge is the group's stall age, by which the commands go too. A group that has been deleted is never late.
 func (c *Console) lateAge(name string) time.Duration {
-	if c.cluster.Value != nil {
-		for _, g := range c.cluster.Value.Groups {
-			if g.Name == name {
-				return min(g.StallAge.Duration, maxLateAge)
-			}
-		}
+	if i := slices.Index(c.groupNames(), name); i >= 0 {
+		return c.cluster.Value.Groups[i].StallAge.Duration
 	}
-	return maxLateAge
+	return math.MaxInt64
+}
+
+// haltedGroup is a group with lanes that no worker may handle.
+type haltedGroup struct {
+	Group     string `json:"group"`
+	Lanes     int    `json:"lanes"`
+	Paused    int    `json:"paused"`
+	Overtaken bool   `json:"overtaken"`
+}
+
+// standing is how a group was when it was last described.
+type standing struct {
+	late   lateGroup
+	halted haltedGroup
 }
 
 // lateGroup is a group with late lanes.
@@ -29,18 +38,27 @@ type lateGroup struct {
 	Worst *lane `json:"worst"`
 }
 
-// describe also notes how late the group is.
+// describe also notes how the group stands.
 func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInfo, error) {
 	info, err := c.client.DescribeGroup(ctx, name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
-		delete(c.late, name)
+		delete(c.standings, name)
 		return nil, err
 	}
+	c.noteStanding(name, info)
+	return info, nil
+}
+
+func (c *Console) noteStanding(name string, info *tallylog.GroupInfo) {
+	halted := haltedGroup{Group: name, Lanes: len(info.Lanes), Overtaken: info.Overtaken}
 	late, lateAge := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, c.lateAge(name)
 	for _, l := range info.Lanes {
-		if !l.Late(lateAge) {
+		if l.Paused {
+			halted.Paused++
+		}
+		if !l.Late(lateAge) || info.Overtaken {
 			continue
 		}
 		if late.Lanes++; l.Owner != 0 {
@@ -50,8 +68,17 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 			late.Worst = new(newLane(l, lateAge))
 		}
 	}
-	c.late[name] = late
-	return info, nil
+	c.standings[name] = standing{late, halted}
+}
+
+func (c *Console) haltedGroups() []haltedGroup {
+	all := []haltedGroup{}
+	for _, name := range c.groupNames() {
+		if g := c.standings[name].halted; g.Paused > 0 || g.Overtaken {
+			all = append(all, g)
+		}
+	}
+	return all
 }
 
 // askUnwatched returns a round that describes one group that is not watched, each in turn.
@@ -67,8 +94,7 @@ func (c *Console) askUnwatched() func(context.Context) {
 	}
 }
 
-// lateGroups also heeds the brokers' counts, which go by the stall age and cover groups
-// that the profile may not read.
+// lateGroups also heeds the brokers' counts, which cover groups that the profile may not read.
 func (c *Console) lateGroups() []lateGroup {
 	counted := map[string]tallylog.LateGroup{}
 	if status := c.status.Value; status != nil {
@@ -78,7 +104,7 @@ func (c *Console) lateGroups() []lateGroup {
 	}
 	all := []lateGroup{}
 	for _, name := range c.groupNames() {
-		late := c.late[name]
+		late := c.standings[name].late
 		if counted[name].Lanes > late.Lanes {
 			late.LateGroup = counted[name]
 		}

@@ -68,7 +68,7 @@ func (b tab) shows(selector string, texts ...string) {
 // moves between finding a place and pressing it.
 func (b tab) pauseWhen(expressions ...string) {
 	b.t.Helper()
-	b.holds(strings.Join(expressions, " && ") + ` && !document.querySelector(".stale") && (document.getElementById("pause").click(), true)`)
+	b.holds(strings.Join(expressions, " && ") + ` && !document.querySelector(".stale") && (document.getElementById("freeze").click(), true)`)
 }
 
 // updates waits until the page has shown a later second.

@@ -18,6 +18,7 @@ type view struct {
 	Cluster answer[tallylog.ClusterInfo] `json:"cluster"`
 	Lies    []lie                        `json:"lies"`
 	Late    []lateGroup                  `json:"late"`
+	Halted  []haltedGroup                `json:"halted"`
 	// Group is nil if the cluster has none of the name asked for.
 	Group *group `json:"group"`
 	// History is the whole group's, and Picked that of the lane or worker asked for.
@@ -56,7 +57,7 @@ func (c *Console) view(name string, picked pick) view {
 	c.mu.Lock()
 	c.noteRunning()
 	woke := c.woke
-	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
+	v := view{Now: time.Now(), Status: c.status.aged(woke), Cluster: c.cluster.aged(woke), Lies: c.lies, Late: c.lateGroups(), Halted: c.haltedGroups(), Group: c.show(name)}
 	if s := v.Status.Value; s != nil {
 		v.Status.Value = new(*s)
 		v.Status.Value.Problems = append(slices.Clip(s.Problems), c.relays...)

@@ -4,7 +4,7 @@ import { addressOf, link, place } from "./address.js";
 import { brokerDetails, storeDetails } from "./brokers.js";
 import { $, chosen, facts, html, show } from "./dom.js";
 import { age, count, plural } from "./format.js";
-import { inherited, isLate, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
+import { inherited, isLate, lagLevel, overtaken, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
 import { heldList, moveList, rejectedList } from "./lists.js";
 
 const missing = (title, why) => ({ title, level: "warn", why });
@@ -15,12 +15,21 @@ function penalty(group, member) {
   return p && `${member}, ${penaltyName(p)}: ${p.reason}`;
 }
 
+// hindrance gives the level and the reason of a lane that stands still whatever its handler does.
+function hindrance(group, lane, owner) {
+  if (group.overtaken) return { level: "bad", why: overtaken };
+  if (lane.paused) return { level: "warn", why: "It is paused, so no worker gets it until it is resumed." };
+  if (lane.waits_for) return { level: "warn", why: `A split made it, and it waits for lane ${lane.waits_for.lane} to reach offset ${lane.waits_for.offset}.` };
+  if (owner?.unheard) return { level: isLate(lane) ? "bad" : "warn", why: "Its owner's heartbeats have lately failed to come." };
+  return null;
+}
+
 function whyLane(group, lane, owner) {
   if (!lane.lag) return "Every event is committed.";
   if (!owner) return group.present ? "It waits for an owner." : "Nobody handles it, since the group has no workers.";
   if (lane.trouble) return `Its owner's handler keeps failing at offset ${lane.committed}.`;
   if (lane.moving) return `Its owner has been asked to hand it over (${lane.moving}).`;
-  if (!isLate(lane)) return "It is on time.";
+  if (!isLate(lane)) return lagLevel(lane) > 1 ? `Offset ${lane.committed} has waited ${age(lane.oldest)}, which is within the stall age.` : "It is on time.";
   if (!lane.own_late) return `Offset ${lane.committed} has waited ${age(lane.oldest)}, but only ${age(lane.own)} with its present owner.`;
   return `Offset ${lane.committed} has waited ${age(lane.oldest)}. The owner reports no error, and is late in ${lateLanes(owner)}.`;
 }
@@ -32,9 +41,10 @@ function laneDetails(group, number, picked) {
   const flag = ` --lane ${lane.lane}`;
   return {
     title: `Lane ${lane.lane} of ${group.name}`,
-    beside: [lane.lane - 1, lane.lane + 1].filter((n) => group.lanes[n]).map((n) => link({ lane: n }, n < lane.lane ? `‹ ${n}` : `${n} ›`)),
-    level: isLate(lane) ? "bad" : lane.trouble ? "warn" : "good",
+    beside: [lane.lane - 1, lane.lane + 1].map((n) => html("span", { class: "beside" }, group.lanes[n] && link({ lane: n }, n < lane.lane ? `‹ ${n}` : `${n} ›`))),
+    level: isLate(lane) ? "bad" : lane.trouble || (lane.lag && !owner) ? "warn" : "good",
     why: whyLane(group, lane, owner),
+    ...hindrance(group, lane, owner),
     facts: facts({
       Owner: html("span", {}, workerLink(group, lane.owner), inherited(group, lane)),
       "Last error": lane.trouble && html("span", { class: "trouble" }, chosen(lane.trouble)),
@@ -43,6 +53,7 @@ function laneDetails(group, number, picked) {
       Oldest: html("span", {}, waited(lane), html("span", { class: "quiet" }, ` · the stall age is ${group.stall_age}`)),
       Epoch: `${lane.epoch}`,
       Moving: lane.moving,
+      "Pause asked by": lane.pause_asked_by?.join(", "),
       Penalty: penalty(group, owner?.member),
       "Next event": lane.lag && html("code", {}, `tallylog consume ${group.topic} --lanes ${lane.lane} --offset ${lane.committed} -n 1`),
     }),
@@ -53,6 +64,7 @@ function laneDetails(group, number, picked) {
 function whyWorker(worker) {
   const failing = worker.lanes.filter((lane) => lane.trouble).length;
   if (worker.gone) return "It is not in the group now.";
+  if (worker.unheard) return "Its heartbeats have lately failed to come, so lanes go to other workers first.";
   if (failing) return `Its handler keeps failing in ${plural(failing, "lane")}.`;
   if (isLate(worker)) return `It is late in ${lateLanes(worker)}, and reports no error.`;
   return worker.leaving ? "It is handing its lanes over, to leave." : "It is on time.";
@@ -64,7 +76,7 @@ function workerDetails(group, id, picked) {
   const flag = ` --worker ${id}`;
   return {
     title: `Worker #${id} of ${group.name}`,
-    level: worker.gone ? "idle" : isLate(worker) ? "bad" : worker.lanes.some((lane) => lane.trouble) ? "warn" : "good",
+    level: worker.gone ? "idle" : isLate(worker) ? "bad" : worker.unheard || worker.lanes.some((lane) => lane.trouble) ? "warn" : "good",
     why: whyWorker(worker),
     facts: facts({
       Member: worker.member, Name: worker.name && chosen(worker.name), Penalty: penalty(group, worker.member),

@@ -16,17 +16,20 @@ export const total = (lanes) => ({
 // groupOf returns null until the group has been described.
 export function groupOf({ group, cluster }) {
   if (!group?.assignment.value) return null;
-  const { lanes, workers, penalties } = group.assignment.value;
+  const { lanes, workers, penalties, overtaken } = group.assignment.value;
   const held = Map.groupBy(lanes, (lane) => lane.owner);
   return {
     ...cluster.value.groups.find((g) => g.name === group.name),
     lanes,
     penalties,
+    overtaken,
     members: cluster.value.members.map((m) => m.name),
     workers: new Map(workers.map((w) => [w.id, { ...w, lanes: held.get(w.id) ?? [], ...total(held.get(w.id) ?? []) }])),
     present: workers.filter((w) => !w.gone).length,
   };
 }
+
+export const overtaken = "Retention has removed events that the group had not committed, so it cannot go on. Delete it, and create it again.";
 
 export const laneLink = (lane) => link({ lane }, `${lane}`);
 

@@ -3,6 +3,7 @@
 import { link } from "./address.js";
 import { $, chosen, html, show } from "./dom.js";
 import { age, clock, count, plural } from "./format.js";
+import { overtaken } from "./group.js";
 
 export function showVerdict(level, text) {
   $("verdict").className = level;
@@ -10,7 +11,12 @@ export function showVerdict(level, text) {
   document.title = `${text} · Tallylog`;
 }
 
-function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late }) {
+function haltOf(g) {
+  if (g.overtaken) return `Retention has overtaken ${g.group}`;
+  return g.paused === g.lanes ? `Group ${g.group} is paused` : `${plural(g.paused, "lane")} paused in ${g.group}`;
+}
+
+function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late, halted }) {
   if (unheard) return ["bad", "The brokers' state is not known"];
   if (!status) return ["", "Asking the brokers…"];
   const voting = status.brokers.filter((b) => b.state === "voting").length;
@@ -23,6 +29,7 @@ function verdictOf({ status: { value: status, problem: unheard }, cluster, group
     const lanes = late.reduce((sum, g) => sum + g.lanes, 0);
     return ["warn", `${plural(lanes, "lane")} late in ${late.length > 1 ? plural(late.length, "group") : late[0].group}; the cluster can ${spare}`];
   }
+  if (halted.length) return ["warn", `${halted.length > 1 ? `Lanes of ${plural(halted.length, "group")} stand still` : haltOf(halted[0])}; the cluster can ${spare}`];
   if (group?.assignment.problem) return ["warn", `The group cannot be read; the cluster can ${spare}`];
   return status.problems.length ? ["warn", `Can ${spare}`] : ["good", `Healthy: can ${spare}`];
 }
@@ -43,17 +50,23 @@ function lateProblem({ group, lanes, owned, worst }) {
   return problem("warn", group, text, worst ? link({ group, lane: worst.lane }, `See lane ${worst.lane}`) : link({ group }, "See the group"));
 }
 
+function haltedProblem(g) {
+  const text = g.overtaken ? overtaken : `${count(g.paused)} of its ${plural(g.lanes, "lane")} paused: tallylog group resume ends that`;
+  return problem(g.overtaken ? "bad" : "warn", g.group, text, link({ group: g.group }, "See the group"));
+}
+
 function unanswered(subject, answer) {
   return answer?.problem && problem("warn", subject, `${answer.at ? `Last known at ${clock(answer.at)}` : "Not known"}: ${answer.problem}`);
 }
 
 export function showHealth(view) {
-  const { status, cluster, group, lies, late } = view;
+  const { status, cluster, group, lies, late, halted } = view;
   showVerdict(...verdictOf(view));
   show($("problems"),
     ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").sort((a, b) => urgency(b) - urgency(a)).map((p) => brokerProblem(p, lies)),
     status.value?.change && problem("warn", "voters", status.value.change),
     ...late.map(lateProblem),
+    ...halted.map(haltedProblem),
     ...(status.value?.proposals ?? []).map((p) => problem("warn", "proposal", `It awaits ${p.awaits.join(", ")}: run tallylog proposal show ${p.id}`)),
     unanswered("brokers", status),
     unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),

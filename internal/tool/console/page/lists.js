@@ -34,15 +34,17 @@ const laneList = (lanes, heading, cell, ifEmpty) =>
 
 export const heldList = (worker) => laneList(worker.lanes, "Last error", (lane) => trouble(lane.trouble), "None.");
 
+const standstill = (lane) => (lane.paused || lane.waits_for) && html("mark", { class: "warn" }, lane.paused ? "paused" : `waits for lane ${lane.waits_for.lane}`);
+
 const behindList = (group) =>
-  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), inherited(group, lane), trouble(lane.trouble)), "Every event is committed.");
+  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), inherited(group, lane), trouble(lane.trouble), standstill(lane)), "Every event is committed.");
 
 // Workers that are on time keep their places, or the list would never be still enough to read.
 function workerList(group) {
   const lateness = (w) => (isLate(w) ? w.oldest : 0);
   const workers = [...group.workers.values()].filter((w) => !w.gone).sort((a, b) => lateness(b) - lateness(a) || a.id - b.id);
   return firstOf(workers, { Worker: "wide", Lanes: "figure", Lag: "figure", Oldest: "figure" },
-    (w) => [html("span", {}, workerLink(group, w.id), w.leaving && html("mark", {}, "leaving")), count(w.lanes.length), count(w.lag), waited(w)],
+    (w) => [html("span", {}, workerLink(group, w.id), w.leaving && html("mark", {}, "leaving"), w.unheard && html("mark", { class: "warn" }, "unheard")), count(w.lanes.length), count(w.lag), waited(w)],
     "The group has no workers.");
 }
 

@@ -15,20 +15,21 @@ import { showMaps } from "./maps.js";
 const period = 1000;
 const patience = 5000;
 
-let paused = false;
+let frozen = false;
 let shown = null;
 let answeredAt = Date.now();
 let refused = false; // the last question
-let silent = false; // a pause leaves it as it was
+let silent = false; // freezing leaves it as it was
 let opener = null; // where the focus was before the panel took it
 
 // showAge overrules the verdict of a view that is not current. It goes by the last answer, since
 // each click starts a new question, and so no single one need ever run out of patience.
 function showAge() {
   const since = shown ? ` since ${clock(shown.now)}` : "";
-  if (!paused) silent = refused || Date.now() - answeredAt > period + patience;
+  if (!frozen) silent = refused || Date.now() - answeredAt > period + patience;
   document.querySelector("main").classList.toggle("stale", silent);
-  if (paused) showVerdict("", `Paused${since}`);
+  document.querySelector("main").classList.toggle("frozen", frozen);
+  if (frozen) showVerdict("", `This page is frozen${since}`);
   else if (silent) showVerdict("bad", `The console is not answering${since && `, and nothing is known${since}`}`);
 }
 
@@ -65,8 +66,8 @@ async function fetchView(search) {
   return response.json();
 }
 
-// A paused page still needs the history of what is chosen on it.
-const wantsView = () => !paused || !shown?.picked;
+// A frozen page still needs the history of what is chosen on it.
+const wantsView = () => !frozen || !shown?.picked;
 
 async function update() {
   const { search } = location;
@@ -74,13 +75,13 @@ async function update() {
   if (search !== location.search || !wantsView()) return;
   refused = !view;
   if (refused) return showAge();
-  if (!paused) answeredAt = Date.now();
-  showView(paused && shown ? { ...shown, picked: view.picked } : view);
+  if (!frozen) answeredAt = Date.now();
+  showView(frozen && shown ? { ...shown, picked: view.picked } : view);
 }
 
-function pause(on) {
-  $("pause").ariaPressed = paused = on;
-  if (paused) showAge();
+function freeze(on) {
+  $("freeze").ariaPressed = frozen = on;
+  if (frozen) showAge();
   else update().catch(reportError);
 }
 
@@ -88,7 +89,7 @@ function pause(on) {
 function hideGroup() {
   $("group").hidden = $("details").hidden = true;
   $("groups").value = place().group;
-  pause(false);
+  freeze(false);
 }
 
 // The arrow keys stay with a map or menu. Whoever followed a link goes on from the panel, and comes back.
@@ -114,7 +115,7 @@ addEventListener("keydown", (event) => {
 
 $("groups").addEventListener("change", () => go(addressOf({ group: $("groups").value })));
 
-$("pause").addEventListener("click", () => pause(!paused));
+$("freeze").addEventListener("click", () => freeze(!frozen));
 
 setInterval(showAge, period);
 
