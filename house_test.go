@@ -34,7 +34,7 @@ var below = map[string][]string{
 	"storage":  {"format", "host", "core"},
 	"archive":  {"format", "host", "core", "protocol", "client", "storage"},
 	"broker":   {"format", "host", "core", "protocol", "client", "relay", "storage"},
-	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "storage", "broker", "archive"},
+	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "storage", "broker", "archive", "sdk"},
 	"sdk":      {"format", "host", "core", "config", "protocol", "client"},
 	public:     {"format", "host", "core", "config", "protocol", "client", "sdk", "archive"},
 	"kafka":    {"format", "host", "core", "config", "protocol", "client", "sdk", public},

@@ -3,6 +3,7 @@ package tallylog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -88,11 +89,11 @@ const (
 	ProblemUnheard       ProblemKind = health.ProblemUnheard       // it answers clients, but a quorum of brokers do not hear it
 	ProblemNoStore       ProblemKind = health.ProblemNoStore       // each of its stores is full, hung or not connected
 	ProblemBehind        ProblemKind = health.ProblemBehind        // its last executed block is over 5 s old
-	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full, or will fill within a day
-	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers
+	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full, or it or its stores will fill within a day
+	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers, or cannot fetch their members' events
 	ProblemStore         ProblemKind = health.ProblemStore         // one of its stores is not connected, or is slow or full
 	ProblemHistory       ProblemKind = health.ProblemHistory       // it has yet to fetch part of the kept history
-	ProblemCertificate   ProblemKind = health.ProblemCertificate   // its certificate ends within 30 days
+	ProblemCertificate   ProblemKind = health.ProblemCertificate   // its certificate, or a store's, ends within 30 days
 	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
 	ProblemClock ProblemKind = health.ProblemClock
 )
@@ -163,6 +164,9 @@ func (s Status) ClockAhead() time.Duration {
 func (s Status) SafeToStop(broker, spare int) error {
 	if s.report == nil {
 		return errors.New("this Status is not from Client.Status")
+	}
+	if !slices.ContainsFunc(s.Brokers, func(b BrokerStatus) bool { return b.ID == broker }) {
+		return fmt.Errorf("broker %d %w", broker, ErrNotFound)
 	}
 	return s.report.SafeToStop(s.report.SeatOf(broker), spare)
 }

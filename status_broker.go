@@ -55,7 +55,7 @@ type BrokerStatus struct {
 	Stored   int64 `json:"stored_bytes"`
 	DiskRoom int64 `json:"disk_room_bytes"`
 	DiskLow  bool  `json:"disk_low"`
-	// DiskFullIn is when DiskRoom will be gone at the recent rate, or 0 if it will not.
+	// DiskFullIn is when DiskRoom, or that of all its stores, will be gone at the recent rate, or 0 if it will not.
 	DiskFullIn Duration `json:"disk_full_in"`
 	// MissingBlocks is the part of kept history that it has yet to get from its peers.
 	MissingBlocks uint64 `json:"missing_blocks"`

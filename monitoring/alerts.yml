@@ -30,13 +30,27 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }}, or block time, is {{ $value | humanizeDuration }} off"
           runbook: docs/monitoring.md#tallylogclockwrong
+      - alert: TallylogNoQuorum
+        expr: tallylog_problems{kind="quorum"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds too few sound brokers for appends to go on"
+          runbook: docs/monitoring.md#tallylognoquorum
       - alert: TallylogNoSpareFaults
         expr: tallylog_voters_with_room <= tallylog_quorum
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} hears only {{ $value }} brokers that vote and have room"
+          summary: "{{ $labels.instance }} finds only {{ $value }} brokers that are sound and take events"
           runbook: docs/monitoring.md#tallylognosparefaults
+      - alert: TallylogProblem
+        expr: tallylog_problems{kind!="quorum"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "tallylog status shows {{ $value }} problems of the kind {{ $labels.kind }}"
+          runbook: docs/monitoring.md#tallylogproblem
       - alert: TallylogPeerDown
         expr: tallylog_peer_voting == 0
         for: 10m

@@ -65,3 +65,16 @@ func TestEachTopicFillsADiskByItsOwnRateAndAge(t *testing.T) {
 		}
 	}
 }
+
+func TestAMembersStoresAreSaidToFillTogether(t *testing.T) {
+	o, large := grown((*outlook)(nil).with(&state.Figures{}), time.Minute, megabyte, group.Figures{Workers: 1}), datadir.Usage{Room: 1 << 40}
+	settings := &wire.Settings{RetentionBytes: 1000 * megabyte, RetentionAge: int64(time.Hour)}
+	for other, want := range map[wire.StoreCondition_State]time.Duration{
+		wire.StoreCondition_SERVING: 0, wire.StoreCondition_UNLISTED: 10 * time.Minute, wire.StoreCondition_UNREACHABLE: 10 * time.Minute,
+	} {
+		stores := []*wire.StoreCondition{{State: wire.StoreCondition_SERVING, DiskRoom: 600 * megabyte}, {State: other, DiskRoom: 900 * megabyte}}
+		if got := o.firstFullIn(large, stores, settings); got != want {
+			t.Errorf("beside a store that is %v: full in %v, want %v", other, got, want)
+		}
+	}
+}

@@ -638,3 +638,23 @@ func TestAMemberWhoseStoresTakeNothingIsNoSpareFault(t *testing.T) {
 		}
 	}
 }
+
+// The last member gets no bundles, but catches up at each checkpoint.
+func TestAMemberWhoseStoreIsCutOffIsNeverASpareFault(t *testing.T) {
+	t.Parallel()
+	l := startLoadedWith(t, 4, identitytest.Stores(0, 0, 0, 1))
+	l.Await("a fault is spare", 5*time.Second, func() bool { return l.judgedBesideBadStores().SafeToStop(1, 0) == nil })
+	store := l.Nodes[3].Stores[0].Machine
+	for _, n := range l.Nodes[:3] {
+		l.Cut(n.Machine, store)
+		l.Cut(store, n.Machine)
+	}
+	l.RunFor(5 * time.Second)
+	for range 150 {
+		if l.RunFor(time.Second); l.judgedBesideBadStores().SafeToStop(1, 0) == nil {
+			t.Fatalf("after %v it is safe to stop another broker", l.Elapsed())
+		}
+	}
+	l.Heal()
+	l.Await("no problem is left", time.Minute, func() bool { return l.judgedBesideBadStores().Spare == 1 })
+}

@@ -32,7 +32,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
-		Lacking: b.repair.Lacking(), WholeIn: int64(refill), ScrubbedIn: int64(scrub),
+		Lacking: b.repair.Lacking(), WholeIn: int64(refill), ScrubbedIn: int64(scrub), Unreached: b.stores.Unreached(),
 	}
 	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Member)
 	if doubts := b.lastRecoveries(); status.Rules >= uint32(identity.FourthRules) && len(doubts.Listed()) < len(doubts) {
@@ -43,7 +43,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	status.MustRejoin, status.Marked = known.MustRejoin && !voting, b.store.Votes.MustRejoin()
 	status.Sealed, status.Awaited, status.Era, status.StuckAt = known.Sealed, known.Awaited, known.Era, b.intake.StuckAt()
 	if o := b.outlook.Load(); o != nil {
-		status.DiskFullIn = int64(o.fullIn(usage, b.cfg.Trust.Cluster().Config.GetSettings()))
+		status.DiskFullIn = int64(o.firstFullIn(usage, stores, b.cfg.Trust.Cluster().Config.GetSettings()))
 		status.Archives, status.Proposals = o.latest.Archives, o.latest.Proposals
 		for _, g := range o.latest.Groups {
 			if g.Holding {
@@ -170,6 +170,22 @@ func (o *outlook) with(f *state.Figures) *outlook {
 		return &outlook{o.older, f, f}
 	}
 	return &outlook{o.oldest, o.older, f}
+}
+
+// firstFullIn is fullIn for the broker's own disk, or for its stores' together if that is sooner.
+// Streams leave a full store, so the member takes events until the last has filled.
+func (o *outlook) firstFullIn(own datadir.Usage, stores []*wire.StoreCondition, settings *wire.Settings) time.Duration {
+	var together datadir.Usage
+	for _, s := range stores {
+		if s.State != wire.StoreCondition_UNLISTED && s.State != wire.StoreCondition_UNREACHABLE {
+			together.Room, together.Bundles = together.Room+s.DiskRoom, together.Bundles+s.StoredBytes
+		}
+	}
+	first := o.fullIn(own, settings)
+	if theirs := o.fullIn(together, settings); together.Room > 0 && theirs > 0 {
+		return min(cmp.Or(first, theirs), theirs)
+	}
+	return first
 }
 
 // fullIn returns when the disk will refuse bundles at the recent rate, or 0 if it will

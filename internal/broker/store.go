@@ -29,7 +29,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	}
 	var h *home.Home
 	s := store.Start(store.Config{
-		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Member,
+		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Member, Credential: cfg.Credential,
 		Address: address, Disk: folder, Archive: cfg.Archive, SendBytes: cfg.sendBytes(), Log: cfg.Log, Fatal: fatal,
 		Serving: func(serving bool) { h.SetServing(serving) },
 	})

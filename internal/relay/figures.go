@@ -14,7 +14,7 @@ type Figures struct {
 	Producers, Brokers int
 	// Outstanding is the bytes that it has sent and that are not yet executed.
 	Outstanding int
-	// Trip is what a bundle typically takes from being sent to its result.
+	// Trip is what a bundle typically takes from being sent to its result, or what the oldest has waited if that is more.
 	Trip time.Duration
 }
 
@@ -27,12 +27,12 @@ func (r *Relay) publishFigures() {
 		f.Producers += len(m.producers)
 	}
 	for _, b := range r.brokers {
-		if b.link.Conn() != nil {
+		if b.votes && b.link.Conn() != nil {
 			f.Brokers++
 		}
 	}
 	if s := r.stream; s != nil {
-		f.Outstanding, f.Trip = s.bytes, s.trip.Mean
+		f.Outstanding, f.Trip = s.bytes, max(s.trip.Mean, s.waited())
 	}
 	r.figures.Store(&f)
 }

@@ -180,3 +180,26 @@ func (p *Peers) Arriving() (seats []uint32) {
 	}
 	return seats
 }
+
+// Unreached gives, by seat, a bit for each of that member's servers to which there is no connection.
+func (p *Peers) Unreached() (bySeat []uint32) {
+	for _, s := range p.servers {
+		if s.link.Conn() == nil {
+			seat, _ := p.follows.Roster().PlaceOf(s.Member)
+			bySeat = append(bySeat, make([]uint32, max(int(seat)+1-len(bySeat), 0))...)
+			bySeat[seat] |= 1 << slices.Index(Channel.ServersOf(p.follows, s.Member), s.Target)
+		}
+	}
+	return bySeat
+}
+
+// Reached counts the members to which there is a connection.
+func (p *Peers) Reached() int {
+	members := map[wire.MemberID]bool{}
+	for _, s := range p.servers {
+		if s.link.Conn() != nil {
+			members[s.Member] = true
+		}
+	}
+	return len(members)
+}

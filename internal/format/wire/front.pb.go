@@ -499,6 +499,9 @@ type BrokerStatus struct {
 	Marked             bool                   `protobuf:"varint,102,opt,name=marked,proto3" json:"marked,omitempty"`                     // its disk has the must-rejoin mark
 	Unlisted           uint64                 `protobuf:"varint,103,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                 // as in ClusterInfo
 	Lacking            []byte                 `protobuf:"bytes,120,opt,name=lacking,proto3" json:"lacking,omitempty"`                    // an encoded Lost: what it has failed to get, with what is voted lost already. Only admins get it
+	// By seat, a bit for each of that member's stores, or else for its broker, that it has no connection to pull from.
+	// It is empty if the broker lists stores, which pull in its place.
+	Unreached []uint32 `protobuf:"varint,160,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -851,6 +854,13 @@ func (x *BrokerStatus) GetLacking() []byte {
 	return nil
 }
 
+func (x *BrokerStatus) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -878,10 +888,12 @@ type StoreCondition struct {
 	Problem     string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // why it is unreachable, if the voter knows
 	Version     string                 `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	// A store stays slow for a while after the cause has passed. These say which cause holds now.
-	Silent        bool `protobuf:"varint,10,opt,name=silent,proto3" json:"silent,omitempty"`
-	Stalled       bool `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"` // a write is overdue
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Silent             bool     `protobuf:"varint,10,opt,name=silent,proto3" json:"silent,omitempty"`
+	Stalled            bool     `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"`                                                 // a write is overdue
+	Unreached          []uint32 `protobuf:"varint,12,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                                      // as in BrokerStatus
+	CertificateExpires int64    `protobuf:"varint,13,opt,name=certificate_expires,json=certificateExpires,proto3" json:"certificate_expires,omitempty"` // 0 from a store of an earlier release
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreCondition) Reset() {
@@ -991,6 +1003,20 @@ func (x *StoreCondition) GetStalled() bool {
 	return false
 }
 
+func (x *StoreCondition) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+func (x *StoreCondition) GetCertificateExpires() int64 {
+	if x != nil {
+		return x.CertificateExpires
+	}
+	return 0
+}
+
 // LateGroup has lanes whose oldest uncommitted event is past its stall age.
 type LateGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1058,7 +1084,6 @@ type BrokerLink struct {
 	Voting        bool                   `protobuf:"varint,2,opt,name=voting,proto3" json:"voting,omitempty"`
 	RoundTrip     int64                  `protobuf:"varint,3,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	Late          bool                   `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"` // its votes or reports do not come in time
-	Full          bool                   `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"` // by its last report, it takes no new bundles
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,13 +1146,6 @@ func (x *BrokerLink) GetLate() bool {
 	return false
 }
 
-func (x *BrokerLink) GetFull() bool {
-	if x != nil {
-		return x.Full
-	}
-	return false
-}
-
 var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
@@ -1159,7 +1177,7 @@ const file_front_proto_rawDesc = "" +
 	"\x04link\x18\x1b \x01(\v2\x0e.tallylog.LinkR\x04link\x12!\n" +
 	"\fown_revision\x18( \x01(\x04R\vownRevision\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x89\f\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xa8\f\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1213,6 +1231,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06marked\x18f \x01(\bR\x06marked\x12\x1a\n" +
 	"\bunlisted\x18g \x01(\x04R\bunlisted\x12\x18\n" +
 	"\alacking\x18x \x01(\fR\alacking\x12\x1d\n" +
+	"\tunreached\x18\xa0\x01 \x03(\rR\tunreached\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +
@@ -1222,7 +1241,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\x9b\x03\n" +
+	"\x06VOTING\x10\x02\"\xea\x03\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1236,7 +1255,9 @@ const file_front_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\tR\aversion\x12\x16\n" +
 	"\x06silent\x18\n" +
 	" \x01(\bR\x06silent\x12\x18\n" +
-	"\astalled\x18\v \x01(\bR\astalled\"G\n" +
+	"\astalled\x18\v \x01(\bR\astalled\x12\x1c\n" +
+	"\tunreached\x18\f \x03(\rR\tunreached\x12/\n" +
+	"\x13certificate_expires\x18\r \x01(\x03R\x12certificateExpires\"G\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\b\n" +
@@ -1246,15 +1267,14 @@ const file_front_proto_rawDesc = "" +
 	"\tLateGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05lanes\x18\x02 \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05owned\x18\x03 \x01(\rR\x05owned\"\x83\x01\n" +
+	"\x05owned\x18\x03 \x01(\rR\x05owned\"u\n" +
 	"\n" +
 	"BrokerLink\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x03 \x01(\x03R\troundTrip\x12\x12\n" +
-	"\x04late\x18\x04 \x01(\bR\x04late\x12\x12\n" +
-	"\x04full\x18\x05 \x01(\bR\x04fullB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x04late\x18\x04 \x01(\bR\x04lateJ\x04\b\x05\x10\x06B3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_front_proto_rawDescOnce sync.Once

@@ -110,7 +110,8 @@ func TestLiarsNeitherHideNorInventTroubleOfHonestBrokers(t *testing.T) {
 				State: wire.BrokerStatus_State(rapid.Int32Range(0, 3).Draw(t, "state")), Leader: rapid.Uint32().Draw(t, "leader"),
 				Clock: number.Draw(t, "clock"), ClockAhead: number.Draw(t, "ahead"), ExecutedTime: number.Draw(t, "executed"),
 				CertificateExpires: number.Draw(t, "expires"), Links: rapid.SliceOf(link).Draw(t, "links"),
-				HeldBy: rapid.SliceOf(rapid.SampledFrom([]string{"settlement", "audit"})).Draw(t, "held by"),
+				Unreached: rapid.SliceOf(rapid.Uint32()).Draw(t, "unreached"),
+				HeldBy:    rapid.SliceOf(rapid.SampledFrom([]string{"settlement", "audit"})).Draw(t, "held by"),
 			}
 		}
 		s := all.judged()

@@ -115,7 +115,7 @@ func (s *Report) recoveryAdvice() string {
 }
 
 // fault returns the first reason not to count on a broker, if there is one.
-func (s *Report) fault(b *Broker) (kind, text string) {
+func (s *Report) fault(b *Broker, now time.Time) (kind, text string) {
 	switch {
 	case b.Member == "":
 		return ProblemSeat, "an empty seat counts as a fault: fill it with tallylog member admit, or close it with member remove"
@@ -125,6 +125,8 @@ func (s *Report) fault(b *Broker) (kind, text string) {
 		return ProblemDown, "it does not answer"
 	case !b.votes():
 		return ProblemUnready, "it is not ready"
+	case now.UnixNano() > b.CertificateExpires:
+		return ProblemCertificate, "its certificate has expired, so it can make and take no new connection"
 	case b.DiskLow: // before what may only follow from it
 		return ProblemDisk, "its disk is full, or has run out of inodes"
 	case s.deafTo(b.ID) >= s.Quorum:
@@ -147,13 +149,21 @@ func (s *Report) warn(b *Broker, now time.Time) {
 	if left := time.Duration(b.DiskFullIn); !b.DiskLow && left > 0 && left < fillWarning {
 		s.complain(ProblemDisk, b.Member, "its disk fills in %v at the recent rate", left)
 	}
-	s.warnOfStores(b)
+	s.warnOfStores(b, now)
 	if b.MissingBlocks > 0 {
 		s.complain(ProblemHistory, b.Member, "%s", b.lacking())
 	}
-	if expires := time.Unix(0, b.CertificateExpires).UTC(); expires.Sub(now) < config.ExpiryWarning {
-		s.complain(ProblemCertificate, b.Member, "its certificate expires at %s: run tallylog cert renew", expires.Format(time.RFC3339))
+	if when := Expiring(time.Unix(0, b.CertificateExpires), now); when != "" {
+		s.complain(ProblemCertificate, b.Member, "its certificate %s: run tallylog cert renew", when)
 	}
+}
+
+// Expiring words a certificate's end if that is near enough to be a problem, and is otherwise empty.
+func Expiring(end, now time.Time) string {
+	if end.Sub(now) >= config.ExpiryWarning {
+		return ""
+	}
+	return "expires at " + end.UTC().Format(time.RFC3339)
 }
 
 // Awaited names the members whose brokers hold up a recovery plan. It takes the word of f+1 brokers, so that liars can blame nobody.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -14,7 +16,7 @@ import (
 // SafeToStop returns nil if the cluster can do without one broker and then still take
 // spare more faults, and otherwise says why not.
 func (s *Report) SafeToStop(broker, spare int) error {
-	if s.SpareWithout(broker) < spare {
+	if spare = max(spare, 0); s.SpareWithout(broker) < spare {
 		return s.tooFewSound(quorum.Count(s.Brokers, func(b Broker) bool { return b.Sound && b.ID != broker }), "other brokers", spare)
 	}
 	return cmp.Or(s.doubt, s.readableWithout(broker, spare))
@@ -31,7 +33,7 @@ func (s *Report) SafeToStopStore(broker int, address string, spare int) (left in
 	b := s.Brokers[broker]
 	i := slices.IndexFunc(b.Stores, func(store *wire.StoreCondition) bool { return store.Address == address })
 	switch {
-	case i < 0 && b.State == wire.BrokerStatus_RECOVERING: // its list may be that of a configuration which it is replaying
+	case i < 0 && !b.votes(): // only it knows of unlisted stores, and its list may be one that it is replaying
 		return s.Spare, errors.New("its broker is not ready, and does not know of it yet")
 	case i < 0:
 		return s.Spare, fmt.Errorf("store %q of %s %w: it is neither listed nor connected", address, b.Member, client.ErrNotFound)
@@ -39,11 +41,18 @@ func (s *Report) SafeToStopStore(broker int, address string, spare int) (left in
 		return s.Spare, cmp.Or(s.doubt, b.drained())
 	case !slices.ContainsFunc(b.Stores, func(other *wire.StoreCondition) bool { return other.Address != address && takesEvents(other) }):
 		return s.SpareWithout(broker), s.SafeToStop(broker, spare)
-	case s.Spare < spare:
-		return s.Spare, s.tooFewSound(len(s.sound()), "brokers", spare)
+	}
+	// Its siblings may be cut off from members that it reaches.
+	sound := s.sound()
+	if own := slices.Index(sound, &s.Brokers[broker]); own >= 0 {
+		b.BrokerStatus = proto.CloneOf(b.BrokerStatus)
+		b.Stores[i].State, sound[own] = wire.StoreCondition_UNREACHABLE, &b
+	}
+	if left = linked(sound) - s.Quorum; left < spare {
+		return left, s.tooFewSound(len(sound), "brokers", spare)
 	}
 	// The member stays sound, but every lane's history has holes until they are repaired.
-	return s.Spare, cmp.Or(s.doubt, s.readableWithout(broker, spare))
+	return left, cmp.Or(s.doubt, s.readableWithout(broker, spare))
 }
 
 func (s *Report) tooFewSound(sound int, of string, spare int) error {

@@ -76,3 +76,21 @@ func TestASpareFaultMustLeaveTheHistoryReadable(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreMayNotStopIfOnlyItReachesAMemberThatIsNeeded(t *testing.T) {
+	all := healthyAnswers().withStores(serving, serving)
+	all[2], all[3], all[4].Unreached = &wire.BrokerStatus{}, &wire.BrokerStatus{}, []uint32{1: 0b10}
+	for store, safe := range map[string]bool{"s0:1": false, "s1:1": true} {
+		if left, err := all.judged().SafeToStopStore(1, store, 0); (err == nil) != safe {
+			t.Errorf("%s: %d faults left, and %v", store, left, err)
+		}
+	}
+}
+
+func TestAStoreIsNotCalledUnknownWhileItsBrokerIsDown(t *testing.T) {
+	all := healthyAnswers()
+	all[1] = &wire.BrokerStatus{}
+	if _, err := all.judged().SafeToStopStore(1, "s0:1", 0); err == nil || errors.Is(err, client.ErrNotFound) {
+		t.Errorf("got %v", err)
+	}
+}

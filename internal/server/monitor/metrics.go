@@ -80,6 +80,7 @@ func (m *Monitor) collect(s scrape) {
 		s.disk(status)
 		s.stores(status.Stores)
 		s.peers(status, m.cluster())
+		s.judgement(m.judge(status))
 		if figures := b.Figures(); figures != nil {
 			s.state(figures, m.cluster(), m.id.Credential.Member)
 			for _, g := range figures.Groups {
@@ -96,7 +97,7 @@ func (s scrape) relay(f relay.Figures) {
 	s.add("relay_producers", float64(f.Producers), "Producers connected.")
 	s.add("relay_brokers", float64(f.Brokers), "Brokers connected.")
 	s.add("relay_outstanding_bytes", float64(f.Outstanding), "Bytes sent and not yet executed.")
-	s.add("relay_trip_seconds", f.Trip.Seconds(), "Typical time from sending a bundle to its result.")
+	s.add("relay_trip_seconds", f.Trip.Seconds(), "Typical time from sending a bundle to its result, or the wait of the oldest if that is longer.")
 }
 
 func (s scrape) agreement(b *wire.BrokerStatus) {
@@ -134,7 +135,7 @@ func (s scrape) space(b *wire.BrokerStatus) {
 
 func (s scrape) peers(b *wire.BrokerStatus, cluster *identity.Cluster) {
 	votes := b.State == wire.BrokerStatus_VOTING && cluster.Broker(wire.Seat(b.Broker)) != nil
-	voters, withRoom := measure.Flag(votes), measure.Flag(votes && !b.DiskLow)
+	voters := measure.Flag(votes)
 	for _, seat := range cluster.Roster().Held() {
 		id, member := int(seat), cluster.Broker(seat)
 		if id == int(b.Broker) {
@@ -149,10 +150,8 @@ func (s scrape) peers(b *wire.BrokerStatus, cluster *identity.Cluster) {
 			peer.add("peer_round_trip_seconds", seconds(b.Links[i].RoundTrip), "The latest round trip to the peer.")
 		}
 		voters += measure.Flag(voting)
-		withRoom += measure.Flag(voting && !b.Links[i].Full)
 	}
 	s.add("voters", voters, "Brokers that vote, as far as this one hears.")
-	s.add("voters_with_room", withRoom, "Those of them that have room for new events.")
 }
 
 func (s scrape) state(f *state.Figures, cluster *identity.Cluster, self wire.MemberID) {

@@ -25,6 +25,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/host/web"
 	"github.com/tallyway/tallylog/internal/relay"
 )
@@ -41,6 +42,8 @@ type Monitor struct {
 	relay    atomic.Pointer[relay.Relay]
 	measures atomic.Pointer[measure.Set]
 	trust    atomic.Pointer[identity.Trust]
+	polled   atomic.Pointer[poll]
+	serves   atomic.Bool
 }
 
 // New returns a monitor of a server that is still starting.
@@ -96,6 +99,9 @@ func newHandler(ready func() readiness, own prometheus.Collector) http.Handler {
 func (m *Monitor) WatchBroker(b *broker.Broker) {
 	m.broker.Store(b)
 	m.relay.Store(b.Relay())
+	if m.serves.Load() {
+		m.keepPolling(b.Relay().Client)
+	}
 }
 
 // WatchRelay takes a standalone relay that has started.
@@ -115,10 +121,22 @@ type progress struct {
 }
 
 func (m *Monitor) readiness() readiness {
+	r, own := m.serverReadiness(), m.id.Credential.Current().Peer
+	// A server that is still starting may know only a configuration from before its certificate.
+	if err := transport.Admit(m.cluster(), own, own.Roles, time.Now()); err != nil && (r.Ready || time.Now().After(m.id.Expires())) {
+		r.Ready, r.Problem = false, "others refuse its certificate: "+err.Error()
+	}
+	return r
+}
+
+func (m *Monitor) serverReadiness() readiness {
 	r, b, store := m.relay.Load(), m.broker.Load(), m.store.Load()
 	switch {
 	case store != nil:
 		problem := store.Problem()
+		if problem == "" && store.Alone() {
+			problem = "it reaches its voter, but too few other members"
+		}
 		return readiness{Ready: problem == "", Problem: problem}
 	case b != nil:
 		s := b.Status()
@@ -148,6 +166,7 @@ const (
 
 // Serve answers on a listener until stop is called.
 func (m *Monitor) Serve(listener net.Listener, log *slog.Logger) (stop func()) {
+	m.serves.Store(true)
 	server := web.NewServer(m.handler, scrapeTimeout, maxScrapers)
 	server.IdleTimeout, server.ErrorLog = 5*time.Minute, slog.NewLogLogger(log.Handler(), slog.LevelWarn)
 	isProfile := func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, profilesPath) }

@@ -250,7 +250,7 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 	defer slow.Stop()
 	err = poll(ctx, func() (bool, error) {
 		status, err := c.Status(ctx)
-		if err != nil || slices.ContainsFunc(status.Brokers, notServing) {
+		if err != nil || slices.ContainsFunc(status.Brokers, notServing) || slices.ContainsFunc(status.Problems, lacksLink) {
 			return false, err
 		}
 		cluster, err := c.DescribeCluster(ctx)
@@ -276,6 +276,8 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 }
 
 func shellQuoted(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+func lacksLink(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemLink }
 
 func notServing(b tallylog.BrokerStatus) bool {
 	return !attends(b) && b.State != tallylog.Voting || b.State == tallylog.Voting && slices.ContainsFunc(b.Stores, func(s tallylog.StoreStatus) bool { return s.State == tallylog.StoreUnreachable })

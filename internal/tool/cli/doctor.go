@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -60,21 +61,44 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 	if err != nil {
 		return badInput(err)
 	}
-	// The first round trips would include the other brokers' handshakes.
-	if _, err := c.Status(ctx); err != nil {
-		return err
-	}
-	status, err := c.Status(ctx)
+	all, err := checkCluster(ctx, c)
 	if err != nil {
 		return err
 	}
+	return a.printCheckups(append(all, checkCertificate(thisMachine, profile.Expires())))
+}
+
+func checkCluster(ctx context.Context, c *tallylog.Client) ([]checkup, error) {
+	// The first round trips would include the other brokers' handshakes.
+	if _, err := c.Status(ctx); err != nil {
+		return nil, err
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	status.Brokers = slices.DeleteFunc(status.Brokers, attends)
-	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()), checkRules(status))
+	all := append(examine(status), checkRules(status))
 	// Only a quorum can list the relays. Asking also brings this client's list of stores up to date.
 	if status.Spare >= 0 {
 		all = append(all, examineRelays(ctx, c)...)
 	}
-	return a.printCheckups(append(all, examineStores(ctx, c, status)...))
+	return withProblems(append(all, examineStores(ctx, c, status)...), status.Problems), nil
+}
+
+// checkOf names the check that finds a kind of problem, where the two names differ.
+var checkOf = map[tallylog.ProblemKind]string{tallylog.ProblemDown: "reach", tallylog.ProblemLink: "links"}
+
+// withProblems adds those of the status that no check has failed for, so that the doctor never passes what that does not.
+func withProblems(checks []checkup, problems []tallylog.Problem) []checkup {
+	all := checks
+	for _, p := range problems {
+		name := cmp.Or(checkOf[p.Kind], string(p.Kind))
+		if !slices.ContainsFunc(checks, func(c checkup) bool { return !c.OK && c.Check == name && (p.Member == "" || c.Subject == p.Member) }) {
+			all = append(all, checkup{Check: name, Subject: cmp.Or(p.Member, "(cluster)"), Found: p.Text}.passes(false, "see tallylog status"))
+		}
+	}
+	return all
 }
 
 func examineStores(ctx context.Context, c *tallylog.Client, status tallylog.Status) []checkup {
@@ -98,7 +122,7 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 	var dials []func() checkup
 	for _, relay := range cluster.Relays {
 		if !relay.Embedded {
-			dials = append(dials, func() checkup { return checkRelay(relay, operator.ReachRelay(ctx, c, relay)) })
+			dials = append(dials, func() checkup { return checkRelay(ctx, c, relay) })
 		}
 	}
 	all := together(dials)
@@ -223,7 +247,7 @@ func checkSync(subject string, takes time.Duration) checkup {
 
 func checkCertificate(subject string, expires time.Time) checkup {
 	return checkup{Check: "certificate", Subject: subject, Found: "expires " + cellText(expires)}.
-		passes(time.Until(expires) >= config.ExpiryWarning, "run tallylog cert renew")
+		passes(health.Expiring(expires, time.Now()) == "", "run tallylog cert renew")
 }
 
 func checkRules(status tallylog.Status) checkup {
@@ -238,10 +262,14 @@ func checkRules(status tallylog.Status) checkup {
 
 func brief(d time.Duration) string { return fmt.Sprintf("%.1f ms", d.Seconds()*1000) }
 
-func checkRelay(relay tallylog.RelayInfo, err error) checkup {
+func checkRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) checkup {
+	expires, err := operator.ReachRelay(ctx, client, relay)
 	c := checkup{Check: "relay", Subject: relay.Member, Found: relay.Address + " answers"}
 	if err != nil {
 		c.Found = err.Error()
+	} else if when := health.Expiring(expires, time.Now()); when != "" {
+		c.Found += ", but its certificate " + when
+		return c.passes(false, "run tallylog cert renew")
 	}
 	return c.passes(err == nil, reachFix(relay.Address))
 }

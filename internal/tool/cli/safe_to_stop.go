@@ -7,13 +7,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
+
+// redialPatience is ample for a store to find its old connection dead, and to make a new one.
+const redialPatience = 2 * transport.DeadAfter
 
 // stopVerdict says whether the cluster can do without one broker or store.
 type stopVerdict struct {
@@ -61,10 +66,17 @@ func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
 	var spare uint8
 	cmd.RunE = a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		var verdict *stopVerdict
+		known := time.Now()
 		err := poll(ctx, func() (bool, error) {
 			status, err := operator.Health(ctx, c)
 			if err == nil {
 				verdict, err = judgeStop(status, args[0], args[1:], int(spare))
+			}
+			// A broker that has just started knows of an unlisted store only once that has dialled again.
+			if !errors.Is(err, tallylog.ErrNotFound) {
+				known = time.Now()
+			} else if wait && time.Since(known) < redialPatience {
+				return false, nil
 			}
 			if err == nil && verdict.Listed && verdict.Safe {
 				err = verdict.confirmListed(ctx, c)
@@ -92,7 +104,8 @@ func judgeStop(status *health.Report, member string, store []string, spare int) 
 		names = append(names, b.Member)
 	}
 	id := slices.Index(names, member)
-	if id < 0 {
+	if id < 0 || member == "" { // which would be an empty seat
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
 		return nil, badInputf("member %q not found: the cluster has %s", member, strings.Join(names, ", "))
 	}
 	verdict := &stopVerdict{Member: member, Safe: true, Problems: []tallylog.Problem{}}

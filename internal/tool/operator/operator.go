@@ -34,13 +34,13 @@ func PeekTopic(ctx context.Context, client *tallylog.Client, name string) (lanes
 	return lanes, err
 }
 
-// ReachRelay dials a relay as a producer would, and hangs up. It returns nil if a relay
-// of that member answers at that address. It needs no role.
-func ReachRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) error {
+// ReachRelay dials a relay as a producer would, and hangs up. If a relay of that member answers
+// at that address, it returns when its certificate expires. It needs no role.
+func ReachRelay(ctx context.Context, client *tallylog.Client, relay tallylog.RelayInfo) (time.Time, error) {
 	c := blocking.Of(client)
 	member, err := blocking.MemberNamed(c.Cluster(), relay.Member)
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	return reach(ctx, c, channel.Produce, transport.Target{Member: member, Address: relay.Address})
 }
@@ -63,8 +63,14 @@ func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallyl
 	var dials sync.WaitGroup
 	for i, relay := range cluster.Relays {
 		dials.Go(func() {
-			if !relay.Embedded && ReachRelay(ctx, client, relay) != nil {
+			if relay.Embedded {
+				return
+			}
+			expires, err := ReachRelay(ctx, client, relay)
+			if err != nil {
 				problems[i] = tallylog.Problem{Kind: kind, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
+			} else if when := health.Expiring(expires, time.Now()); when != "" {
+				problems[i] = tallylog.Problem{Kind: kind, Member: relay.Member, Text: "the certificate of its relay at " + relay.Address + " " + when + ": run tallylog cert renew"}
 			}
 		})
 	}
@@ -87,16 +93,18 @@ func ReachStore(ctx context.Context, client *tallylog.Client, member, address st
 	if !slices.Contains(cluster.Stores(id), address) {
 		return fmt.Errorf("store %q of %s %w in the configuration", address, member, tallylog.ErrNotFound)
 	}
-	return reach(ctx, c, delivery.Channel, transport.Target{Member: id, Address: address})
+	_, err = reach(ctx, c, delivery.Channel, transport.Target{Member: id, Address: address})
+	return err
 }
 
-func reach(ctx context.Context, c *blocking.Conn, ch transport.Channel, target transport.Target) error {
-	_, err := c.Greet(ctx, ch, target)
+func reach(ctx context.Context, c *blocking.Conn, ch transport.Channel, target transport.Target) (expires time.Time, err error) {
+	server, err := c.Greet(ctx, ch, target)
 	// A server turns away callers without the channel's role, but only once it has shown who it is.
-	if errors.Is(err, transport.ErrUnwelcome) && !c.Core.Credential.Peer.Roles.Has(ch.Callers) {
-		return nil
+	var refused *transport.HandshakeError
+	if errors.As(err, &refused) && errors.Is(err, transport.ErrUnwelcome) && !c.Core.Credential.Peer.Roles.Has(ch.Callers) {
+		server, err = refused.Server, nil
 	}
-	return err
+	return time.Unix(0, server.NotAfter), err
 }
 
 // RetentionLimit names one of a topic's two limits.

@@ -79,7 +79,7 @@ func (o *Order) publishHealth() {
 	for _, p := range o.voters {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{
-				Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip), Late: p.voting && o.isLate(p), Full: p.full,
+				Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip), Late: p.voting && o.isLate(p),
 			})
 		}
 	}
