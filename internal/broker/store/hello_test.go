@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -32,7 +33,7 @@ func TestAStoreWithMillionsOfLooseBundlesIsAccepted(t *testing.T) {
 	s.Process, s.trust, s.disk = r.start(s.Machine)
 	s.Store = Start(Config{
 		Loop: s.Loop, Network: s.Network, Trust: s.trust, Self: self, Address: address, Disk: listing{s.disk, loose},
-		Log: s.Log, Fatal: r.fatal, Serving: func(bool) {},
+		Log: s.Log, Fatal: r.fatal, Credential: r.keys.Credential(self, identity.Broker), Serving: func(bool) {},
 	})
 	r.awaitServing()
 	if got := r.voter.connected[r.id(s)]; !slices.Equal(got, loose) {
