@@ -95,7 +95,10 @@ func (v *verifier) copySteps(ctx context.Context, t *Topic, to folder, c *Copied
 	for n := t.First; n < t.End && err == nil; n++ {
 		if !seen[n-t.First] {
 			var p probe
-			if p, err = target.probeWhole(ctx, n); p.Step == nil {
+			if p, err = target.probe(ctx, n); err == nil {
+				p, err = p.whole(ctx)
+			}
+			if p.Step == nil {
 				return false, err
 			}
 		}

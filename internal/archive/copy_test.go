@@ -83,11 +83,11 @@ func TestACopyFromAnArchiveThatEndsSoonerTakesNothingAway(t *testing.T) {
 func TestACopyMendsATileFromAnArchiveThatBeganEarlier(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(258)
-		beginningAt := func(step int) *memory {
-			c.trimmed, c.listed = step, c.seal(step-1).Height
-			return c.archive(newMemory())
-		}
-		source, b := beginningAt(240), beginningAt(250)
+		source := newMemory()
+		c.trimmed, c.listed = 240, c.seal(239).Height
+		must(c, c.archiver(source, 1).Run(c.Context()))
+		c.trimmed, c.listed = 250, c.seal(249).Height
+		b := c.archive(newMemory())
 		for _, name := range b.names() {
 			if strings.Contains(name, "/tiles/") {
 				delete(b.objects, name)

@@ -39,7 +39,9 @@ type keeper struct {
 	lateStart error     // why the last head was not claimed
 	pending   []*job    // the steps after the draft's last
 	target    *uint64
+	spare     []byte // what it last stored as spareHead
 	progress  Progress
+	stoodIn   map[uint64]time.Time // when it last took up a step of each other part
 
 	// fetching has one place for each core. Steps that were all fetched together would then all be compressed together, while the servers idled.
 	fetching *semaphore.Weighted
@@ -88,7 +90,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if k.target == nil {
 		k.target = new(now.GetCheckpoint() + min(now.GetNext().GetDisk(), 1))
 	}
-	if k.rests() && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
+	if k.rests() && k.caughtUp && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
 		return waiting, sleep(ctx, time.Since(k.published)/4) // each look is an ordered request
 	}
 	if err := k.adopt(ctx, c); err != nil {
@@ -102,14 +104,14 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if last := t.head.Last.GetHeight(); last < listed.Claim.GetHeight() && (last == 0 || last > listed.From) {
 		err = k.withdraw(ctx, listed)
 	}
-	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.extendBack(ctx, listed), k.expire(ctx), k.auditDraft(ctx, floor, listed),
+	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.extendBack(ctx, listed), k.expire(ctx), k.auditDraft(ctx, floor, now),
 		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, now), k.sweep(ctx))
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
 		k.draft = nil
-	case k.Patience > 0 && !k.dirty && t.head.Lacking == 0 && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
+	case k.Patience > 0 && !k.dirty && t.head.Lacking == 0 && k.caughtUp && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
 		return finished, cmp.Or(err, k.lateStart)
-	case indexed > before, err == nil && t.head.Lacking > 0 && k.sound > 0:
+	case indexed > before, err == nil && (t.head.Lacking > 0 && k.sound > 0 || !k.caughtUp):
 		return gained, err
 	}
 	return waiting, err
@@ -139,7 +141,7 @@ func (k *keeper) adopt(ctx context.Context, c *identity.Cluster) error {
 			k.begin(k.empty())
 		}
 	case errors.Is(err, ErrChanged), errors.Is(err, errForeign):
-		return fmt.Errorf("%w: if this is the right archive, delete that object, and it is made again from the steps", err)
+		return fmt.Errorf("%w: if this is the right archive, delete that object, and it is made again", err)
 	case err != nil:
 		return err
 	case k.draft == nil || !bytes.Equal(stored.stored, k.draft.stored):

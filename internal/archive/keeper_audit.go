@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/bits"
 	"slices"
 	"time"
@@ -24,16 +23,26 @@ type audit struct {
 	kept, owed uint64
 	// The steps from sound on, unless that is 0, have all been seen since the loss that the head names.
 	sound uint64
+	// unread is set if the bucket failed the last look, so that nothing more may be claimed.
+	unread bool
+	scrub
 }
 
-func (k *keeper) probes(ctx context.Context, places iter.Seq2[uint64, error]) iter.Seq2[probe, error] {
-	return inOrder(ctx, places, lightest, func(ctx context.Context, n uint64) (probe, error) {
-		p, err := k.draft.probe(ctx, n)
-		if p.fault != nil && k.draft.hasExpired(ctx, n) {
-			return probe{}, errOvertaken
-		}
-		return p, err
-	})
+// look is probe, for a step that another archiver may have let go.
+func (k *keeper) look(ctx context.Context, n uint64) (probe, error) {
+	p, err := k.draft.probe(ctx, n)
+	if p.fault != nil && k.draft.hasExpired(ctx, n) {
+		return probe{}, errOvertaken
+	}
+	return p, err
+}
+
+func (k *keeper) noteLoss(ctx context.Context, p probe) {
+	h := k.draft.head
+	if h.Lacking == 0 {
+		k.Log.WarnContext(ctx, "the archive has lost a step", "error", p.fault)
+	}
+	h.Lacking, k.sound, k.dirty = min(cmp.Or(h.Lacking, p.n+1), p.n+1), 0, true
 }
 
 // spread has a stride that seldom changes as the steps grow, so that successive turns come to each.
@@ -46,8 +55,8 @@ func spread(first, end, turn uint64) (places []uint64) {
 }
 
 // auditDraft leaves the draft's Lacking set while a step is lost. The head carries that to other parts, and past a restart.
-func (k *keeper) auditDraft(ctx context.Context, floor uint64, listed *wire.ArchiveStanding) error {
-	h := k.draft.head
+func (k *keeper) auditDraft(ctx context.Context, floor uint64, now *wire.TopicRetention) error {
+	h, listed := k.draft.head, listing(now, k.draft.Member)
 	see := func(p probe) {
 		if p.After <= floor {
 			k.kept = max(k.kept, p.n)
@@ -56,30 +65,35 @@ func (k *keeper) auditDraft(ctx context.Context, floor uint64, listed *wire.Arch
 			k.owed = max(k.owed, p.n)
 		}
 	}
+	var unread error
 	if h.Last.GetHeight() <= listed.From {
+		h.Lacking, k.caughtUp = 0, true
 		return nil
 	} else if first, kept := max(h.First, k.owed), max(h.First, k.owed, k.kept); h.Lacking == 0 && !k.rests() {
 		k.turn++
-		if err := all(k.probes(ctx, each(slices.Concat(spread(first, kept, k.turn), spread(kept, h.End, k.turn)))), func(p probe) {
+		unread = all(inOrder(ctx, each(slices.Concat(spread(first, kept, k.turn), spread(kept, h.End, k.turn))), lightest, k.look), func(p probe) {
 			if p.fault == nil {
 				see(p)
-			} else if h.Lacking == 0 {
-				h.Lacking = p.n + 1
-				k.Log.WarnContext(ctx, "the archive has lost a step", "error", p.fault)
+			} else {
+				k.noteLoss(ctx, p)
 			}
-		}); err != nil {
-			return err
-		}
+		})
 	}
-	if h.Lacking == 0 {
-		return nil
+	if unread == nil && (!k.rests() || !k.caughtUp) {
+		unread = k.scrubDraft(ctx, max(floor, listed.From), now)
 	}
-	if err := k.withdraw(ctx, listed); err != nil {
+	if k.unread = unread != nil; h.Lacking == 0 {
+		return unread
+	}
+	if err := cmp.Or(k.withdraw(ctx, listed), unread); err != nil {
 		return err
 	}
 	// Others may have gone with it. Each step has the seal of the one before, so the newest come first.
 	began := time.Now()
-	for p, err := range k.probes(ctx, backward(h.First, cmp.Or(k.sound, h.End))) {
+	for p, err := range inOrder(ctx, backward(h.First, cmp.Or(k.sound, h.End)), lightest, k.look) {
+		if err == nil && k.suspects(p.n) {
+			p, err = p.whole(ctx)
+		}
 		if err == nil && p.fault != nil {
 			p.Step, err = k.storeAgain(ctx, p)
 		}
@@ -92,7 +106,9 @@ func (k *keeper) auditDraft(ctx context.Context, floor uint64, listed *wire.Arch
 			return nil
 		}
 	}
-	h.Lacking, k.sound = 0, 0
+	if k.caughtUp {
+		h.Lacking, k.sound, k.damaged = 0, 0, nil
+	}
 	return nil
 }
 

@@ -141,8 +141,10 @@ func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
 			return k.lateStart
 		}
 	}
-	err = k.Source.Claim(ctx, h.Last, attested)
-	k.dirty = err != nil
+	if !k.unread {
+		err = k.Source.Claim(ctx, h.Last, attested)
+	}
+	k.dirty = err != nil || k.unread
 	return err
 }
 

@@ -46,7 +46,7 @@ type job struct {
 func (j *job) noteObject() string { return fmt.Sprintf("notes/%d-%x", j.id.number, j.id.hash[:16]) }
 
 // turn decides whose part a step is.
-func (j *job) turn() uint64 { return cmp.Or(j.id.number, le.Uint64(j.id.hash[:])) }
+func (id stepID) turn() uint64 { return cmp.Or(id.number, le.Uint64(id.hash[:])) }
 
 // listSteps goes back from the open step to the last that is known. Each seal names the one before, so all are
 // true. Below what brokers keep, it goes on in the bucket, which may have more than its head says.
@@ -100,10 +100,10 @@ func (k *keeper) storeSteps(ctx context.Context) (err error) {
 	var own, late []*job
 	ahead := k.pending[:min(len(k.pending), stepsAhead*int(k.Parts))]
 	for _, j := range ahead {
-		if j.seen = cmp.Or(j.seen, time.Now()); j.note == nil && j.turn()%k.Parts == k.Part {
+		if j.seen = cmp.Or(j.seen, time.Now()); j.note == nil && j.id.turn()%k.Parts == k.Part {
 			own = append(own, j)
-		} else if j.note == nil && k.due(j.turn(), j.seen, k.Overdue) {
-			late = append(late, j)
+		} else if j.note == nil && k.due(j.id.turn(), j.seen, k.Overdue) {
+			late, k.stoodIn[j.id.turn()%k.Parts] = append(late, j), time.Now()
 		}
 	}
 	failed := k.work(ctx, append(own, late...), k.Parts > 1)
@@ -133,6 +133,11 @@ func (k *keeper) storeSteps(ctx context.Context) (err error) {
 	return failed
 }
 
+// weightOf is what a step takes of the memory, where its extract and its object are together.
+func (a *Archiver) weightOf(disk uint64) int64 {
+	return min(max(2*int64(disk), a.Memory/maxJobs), a.Memory)
+}
+
 // work does as many jobs as it can start in one round.
 func (k *keeper) work(ctx context.Context, jobs []*job, shared bool) error {
 	if len(jobs) == 0 {
@@ -142,8 +147,7 @@ func (k *keeper) work(ctx context.Context, jobs []*job, shared bool) error {
 	x := k.indexer(ctx)
 	var began time.Time
 	for _, j := range jobs {
-		// The extract and its object are in memory together.
-		weight := min(max(2*int64(j.disk), k.Memory/maxJobs), k.Memory)
+		weight := k.weightOf(j.disk)
 		if k.memory.Acquire(ctx, weight) != nil {
 			break
 		} else if began = cmp.Or(began, time.Now()); time.Since(began) > roundTime {

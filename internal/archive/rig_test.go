@@ -118,8 +118,9 @@ type cluster struct {
 	// The brokers keep the steps [trimmed, shown), and archives were listed at the floor listed.
 	trimmed, shown int
 	listed         uint64
-	expired        int64      // under earlier ages
-	sent           [][]string // each step's events, as describe gives them
+	limits         *wire.TopicRetention // if it is set, what brokers say of the age and size
+	expired        int64                // under earlier ages
+	sent           [][]string           // each step's events, as describe gives them
 
 	mu        sync.Mutex
 	claimed   uint64
@@ -229,6 +230,7 @@ func (c *cluster) retention() *wire.TopicRetention {
 
 func (c *cluster) Describe(context.Context, string) (*wire.Topic, *wire.TopicInfo, uint64, error) {
 	r, last := c.retention(), extract.Last(c.seal(c.shown-1))
+	r.Age, r.KeptBytes, r.LimitBytes = c.limits.GetAge(), c.limits.GetKeptBytes(), c.limits.GetLimitBytes()
 	r.Next, r.Checkpoint = &wire.ExtractSeal{After: last.Height, Previous: last.Hash[:], Number: uint64(c.shown + 1)}, last.Height
 	if claimed := c.claims(); claimed > 0 {
 		r.Archives[0].Claim = &wire.ArchiveClaim{Height: c.seal(int(claimed) - 1).Height}

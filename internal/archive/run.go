@@ -90,7 +90,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 		for _, name := range names {
 			if !slices.Contains(started, name) {
 				started = append(started, name)
-				k := &keeper{Archiver: a, folder: folder{a.Bucket, name}, turn: uint64(time.Now().Unix())} // so that short runs audit different steps
+				k := &keeper{Archiver: a, folder: folder{a.Bucket, name}, stoodIn: map[uint64]time.Time{}, turn: uint64(time.Now().Unix())} // so that short runs audit different steps
 				group.Go(func() error { return k.run(ctx) })
 			}
 		}

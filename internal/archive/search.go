@@ -36,12 +36,11 @@ func (t *Topic) probe(ctx context.Context, n uint64) (probe, error) {
 	return probe{n, s, nil}, err
 }
 
-// probeWhole reads and checks all of the step.
-func (t *Topic) probeWhole(ctx context.Context, n uint64) (probe, error) {
-	p, err := t.probe(ctx, n)
+// whole reads and checks the rest of the step.
+func (p probe) whole(ctx context.Context) (_ probe, err error) {
 	if p.Step != nil {
 		if _, _, err = p.load(ctx); isFault(err) {
-			return probe{n, nil, err}, nil
+			return probe{p.n, nil, err}, nil
 		}
 	}
 	return p, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,18 +19,57 @@ import (
 // lagAtEnd is how far a head may be behind its unlisting. No archiver gets the step that is open then, nor any that it has yet to fetch.
 const lagAtEnd = 5 * time.Minute
 
+// spareHead is a copy of such a head. Brokers attest no step that retention has removed, so it could not be made again.
+const spareHead = headObject + "-spare"
+
 var errGivenUp = errors.New("a recovery has given up all its steps")
 
 // keepUp only renews the head of a topic that no longer lists the member.
 func (k *keeper) keepUp(ctx context.Context) error {
-	if k.rests() {
+	if k.rests() && slices.Equal(k.spare, k.draft.stored) {
 		return nil
 	}
 	c := k.Source.Trust().Cluster()
 	k.draft = nil
-	if err := k.adopt(ctx, c); err != nil || k.draft.stored == nil {
+	err := k.adopt(ctx, c)
+	if err == nil && k.draft.stored == nil {
+		if err = k.bringBack(ctx); err == nil {
+			k.draft = nil
+			err = k.adopt(ctx, c)
+		}
+	}
+	if err != nil || k.draft.stored == nil {
 		return err
 	}
+	unrenewed := k.renewUnlisted(ctx, c)
+	if err = k.put(ctx, spareHead, k.draft.stored); err == nil {
+		k.spare = k.draft.stored
+	}
+	return cmp.Or(unrenewed, err)
+}
+
+// bringBack puts the spare in place of a head that is missing, unless the archive has never had one.
+func (k *keeper) bringBack(ctx context.Context) error {
+	spare, err := k.get(ctx, spareHead, 0, maxObject)
+	if err == nil {
+		_, _, err = parseHead(ctx, k.folder, k.chain, spare)
+	}
+	if err == nil {
+		return k.put(ctx, headObject, spare)
+	} else if !isFault(err) {
+		return err
+	}
+	names, err := listedTopics(ctx, k.bucket)
+	if slices.Contains(names, k.name) {
+		return fmt.Errorf("%s/%s is missing, and the topic no longer lists this archive: put back an older copy of that object, "+
+			"fetch one with tallylog archive copy, or have the archive listed again", k.name, headObject)
+	} else if isFault(err) {
+		return nil
+	}
+	return err
+}
+
+func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	t, h := k.draft, k.draft.head
 	word, unasked := k.Source.Ask(ctx, &wire.Query{Attest: true, Question: &wire.Query_Listing{Listing: &wire.ListingQuery{Topic: k.name, Time: time.Now().UnixNano()}}})
 	if unasked == nil {
