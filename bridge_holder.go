@@ -1,10 +1,12 @@
 package tallylog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -117,13 +119,12 @@ func (h *Holder) Close(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.client.conn.Loop.Post(func() { h.core.StopWaiting(ErrClosed) }) })()
 	select {
 	case <-h.stopped:
+		if !errors.Is(h.err, ErrClosed) {
+			return h.err
+		}
 	case <-h.client.conn.Done():
-		return ErrClosed
 	}
-	if errors.Is(h.err, ErrClosed) && ctx.Err() != nil {
-		return fmt.Errorf("%w: lanes were not handed over: %w", ErrUnknown, ctx.Err())
-	}
-	return h.err
+	return fmt.Errorf("%w: lanes were not handed over: %w", ErrUnknown, cmp.Or(ctx.Err(), ErrClosed))
 }
 
 func (h *Holder) committing() bool {
@@ -186,6 +187,8 @@ type HeldLane struct {
 	core         *worker.Lane
 	wanted, lost atomic.Bool
 	committed    atomic.Uint64
+	// passed has the gaps that no commit has reached yet, in order. It belongs to the client's loop.
+	passed []passedGap
 }
 
 func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
@@ -223,7 +226,7 @@ func (l *HeldLane) Rewind() {
 	l.client.conn.Loop.Post(func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.start > l.core.Next() {
+		if l.passed = nil; l.start > l.core.Next() {
 			l.drop()
 			l.start = l.core.Next()
 			l.room.notify()
@@ -234,10 +237,21 @@ func (l *HeldLane) Rewind() {
 // Gap is the offsets [From, To) of events that were passed over.
 type Gap struct{ From, To uint64 }
 
-// CommitPast is Commit for a caller that passed over some events. Those below the offset
-// are listed as rejected, with the reason. The gaps must be in order.
+type passedGap struct {
+	Gap
+	reason string
+}
+
+// CommitPast is Commit for a caller that passed over some events. Those below the offset are listed as
+// rejected, with the reason, by this commit or by the later one that reaches them. The gaps must be in order.
 func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
+	var passed []passedGap
+	for _, gap := range gaps {
+		passed = append(passed, passedGap{Gap{min(gap.From, offset), min(gap.To, offset)}, reason})
+	}
 	l.client.conn.Loop.Post(func() {
+		l.passed = append(l.passed, passed...)
+		slices.SortStableFunc(l.passed, func(a, b passedGap) int { return cmp.Compare(a.From, b.From) })
 		end, unreadable := l.settle(offset)
 		finish := func(to uint64) {
 			for ; len(unreadable) > 0 && unreadable[0].Offset < to; unreadable = unreadable[1:] {
@@ -248,14 +262,15 @@ func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 			}
 			l.core.Finish(to)
 		}
-		for _, gap := range gaps {
+		for _, gap := range l.passed {
 			to := min(gap.To, end)
 			finish(min(gap.From, end))
 			for range to - min(max(gap.From, l.core.Next()), to) {
-				l.core.Reject(reason)
+				l.core.Reject(gap.reason)
 			}
 		}
 		finish(end)
+		l.passed = slices.DeleteFunc(slices.Compact(l.passed), func(gap passedGap) bool { return gap.To <= l.core.Next() })
 		l.core.Hurry()
 		if l.core.Owes() {
 			l.fill()

@@ -3,6 +3,7 @@ package tallylog_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -268,5 +269,54 @@ func TestPeekBelowACommitGivesTheEventOrSaysThatItIsGone(t *testing.T) {
 			t.Error("no lane had dropped its event")
 		}
 		must(t, h.Close(t.Context()))
+	})
+}
+
+// holdLane joins the group of a topic with one lane.
+func holdLane(t *testing.T, c *tallylog.Client) (h *tallylog.Holder, l *tallylog.HeldLane, until func(func() bool)) {
+	ring, until := news()
+	h, err := c.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: ring, OnEvents: ring})
+	must(t, err)
+	until(func() bool { return h.Lanes()[0] != nil })
+	return h, h.Lanes()[0], until
+}
+
+func TestAGapIsListedThoughItsEventsComeAfterItsCommit(t *testing.T) {
+	for name, want := range map[string][]uint64{"passed": {1, 2, 3}, "given again": {1}} {
+		madeup.Run(t, name, func(t *testing.T) {
+			c := oneLane(t, "a", "b").Client(0)
+			h, l, until := holdLane(t, c)
+			until(gives(l.Stream, 1, "b"))
+			_, err := l.Peek(4)
+			must(t, err)
+			l.CommitPast(4, []tallylog.Gap{{From: 1, To: 4}}, "passed over")
+			if until(func() bool { return l.Committed() == 2 }); name == "given again" {
+				l.Rewind()
+			}
+			appendPayments(t, c, 1, 2, 5)
+			until(gives(l.Stream, 4, "0/4"))
+			l.Commit(5)
+			must(t, h.Close(t.Context()))
+			var listed []uint64
+			for event, err := range c.Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}) {
+				if must(t, err); event.Reason == "passed over" {
+					listed = append(listed, event.Offset)
+				}
+			}
+			if !slices.Equal(listed, want) {
+				t.Errorf("the offsets %v are listed, and not %v", listed, want)
+			}
+		})
+	}
+}
+
+func TestAHolderWhoseClientIsClosedDoesNotKnowOfItsHandover(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c := oneLane(t, "a").Client(0)
+		h, _, _ := holdLane(t, c)
+		must(t, c.Close())
+		if err := h.Close(t.Context()); !errors.Is(err, tallylog.ErrUnknown) || !errors.Is(err, tallylog.ErrClosed) {
+			t.Errorf("Close gave %v", err)
+		}
 	})
 }
