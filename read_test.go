@@ -348,6 +348,30 @@ func TestAReadFromATimeToComeOutlastsAnOutageAtThatTime(t *testing.T) {
 	})
 }
 
+func TestAReadGoesOnWithAVoterThatIsYetToLeave(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "a", "b")
+		c := madeup.Dial(t, cluster.AdminProfile())
+		_, err := c.Admin().Propose(t.Context(), "", tallylog.SwapMember(candidateCard(t, cluster), "bank-3"))
+		must(t, err)
+		time.Sleep(time.Second)
+		must(t, errors.Join(cluster.StopBroker(1), cluster.StopBroker(2)))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if records, err := collect(c.Read(ctx, tallylog.Span{Topic: tallytest.Topic, To: map[int]uint64{0: 2}})); len(records) != 2 {
+			t.Errorf("it was given %d events, and then %v", len(records), err)
+		}
+	})
+}
+
+func candidateCard(t *testing.T, cluster *tallytest.Cluster) tallylog.Card {
+	profile, err := config.LoadProfile(cluster.AdminProfile())
+	must(t, err)
+	folder, err := member.Create(t.TempDir(), config.Card{Name: "bank-4", Address: "127.0.0.1:1"}, "", profile.Cluster.ID)
+	must(t, err)
+	return tallylog.Card(folder.Card)
+}
+
 // A program is started ahead of a cut-over, and asks for the events from then on. It may
 // wait or be refused, but the earlier ones are another system's to settle.
 func TestAReadFromATimeToComeGivesNoEarlierEvent(t *testing.T) {
