@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -212,6 +213,23 @@ func TestLeavingWithNoQuorumReturnsByItsTimeoutAndLeaksNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	goleak.VerifyNone(t, before)
+}
+
+func TestALeaveThatTimesOutTellsOfEachLossBeforeRunReturns(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "a")
+		handler, called, _ := blocking()
+		var losses atomic.Int32
+		leave, result := runWorker(t, cluster.Client(0), tallylog.WorkerConfig{LeaveTimeout: 100 * time.Millisecond, OnLoss: func(tallylog.Loss) {
+			time.Sleep(10 * time.Millisecond)
+			losses.Add(1)
+		}}, handler)
+		<-called
+		must(t, errors.Join(cluster.StopBroker(2), cluster.StopBroker(3)))
+		if leave(); !errors.Is(result(), tallylog.ErrUnknown) || losses.Load() != 1 {
+			t.Errorf("Run gave %v, after %d losses", result(), losses.Load())
+		}
+	})
 }
 
 func TestBadWorkersAreRefused(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 var errImpatient = errors.New("the time to leave is up")
@@ -153,5 +154,17 @@ func TestALeaveThatLostALaneFailsWhenItsTimeIsUp(t *testing.T) {
 	}
 	if l.StopWaiting(errImpatient); !errors.Is(l.err, client.ErrFenced) {
 		t.Errorf("it stopped with %v", l.err)
+	}
+}
+
+func TestALeaveThatSucceedsReportsItsLastCommitThoughItsResultIsLate(t *testing.T) {
+	known.Bug(t)
+	l := startLeaver(t)
+	l.leaveInOutage()
+	l.endOutage()
+	l.RunFor(time.Second)
+	l.StopWaiting(errImpatient)
+	if l.wantHandedOver(); l.credited != 10*lanes {
+		t.Errorf("%d events were reported, of %d", l.credited, 10*lanes)
 	}
 }

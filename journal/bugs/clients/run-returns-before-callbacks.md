@@ -1,0 +1,15 @@
+# `Run` returned before its last callbacks
+
+This is row G8 of the list of known faults, which came from the journal. An independent tester of clients (a model) showed the case of `OnLoss`.
+
+**How it showed.** When a leave timed out, `Run` returned before `OnLoss` had been called for its lanes, so a program that then exited never heard of them.
+
+**The cause.** The handover and the wait for callbacks shared one deadline. A leave that times out queues its losses only once that has passed.
+
+**The fix.** The callbacks get what is left of `LeaveTimeout`, and at least a second. Waiting for them without a bound was not chosen, since they may block. The comments of `Run` and `Read` now also name `ErrHistoryLost`.
+
+**Test.** `TestALeaveThatTimesOutTellsOfEachLossBeforeRunReturns` fails without the fix, and the tester's case passes.
+
+**Cost.** If a callback blocks, `Run` can take a second longer than `LeaveTimeout`.
+
+**Still open.** If a leave succeeds but the result of its last commit outlasts `LeaveTimeout`, `Run` returns nil and `OnCommit` never gets that commit. The commit is in the ledger. No fix has been tried. `TestALeaveThatSucceedsReportsItsLastCommitThoughItsResultIsLate` is marked for it.
