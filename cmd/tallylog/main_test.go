@@ -72,7 +72,7 @@ func scripts() testscript.Params {
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends, "durably": durably,
+			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends, "durably": durably, "append-period": appendPeriod, "reads-agree": readsAgree,
 			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "replace": replace, "start-previous": startPrevious,
 		},
 	}
@@ -107,6 +107,7 @@ func setUp(env *testscript.Env) error {
 	env.Setenv("GORACE", raceOptions)
 	env.Setenv(previousRelease, os.Getenv(previousRelease))
 	env.Values[processesKey{}] = processes{}
+	env.Values[modelsKey{}] = models{}
 	return nil
 }
 

@@ -10,6 +10,6 @@ This is row 1.4 of the list of known faults. An independent tester of archives (
 
 The same flags took `+5s` for five seconds ago. They now refuse it.
 
-**Test.** `until-in-archive.txtar` fails without the fix. Both of the tester's cases pass.
+**Test.** `until-in-archive.txtar` fails without the fix. So does `reads-agree.txtar`, which compares six ways of reading with a plain model of the log, over seeded starts and ends. Its history has no event that a vote rejected. Both of the tester's cases pass.
 
 **Cost.** One more query for such a read. No attempt failed.
