@@ -3,9 +3,11 @@ package server
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/backup"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -19,7 +21,7 @@ func MarkRestored(cfg *config.Broker) error {
 		return fmt.Errorf("%s is missing or empty, so nothing was marked: restore or mount it first", cfg.Data)
 	}
 	return withData(cfg, func(dir *disk.Dir) error {
-		s, err := datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
+		s, err := openData(dir, cfg)
 		if err != nil {
 			return err
 		}
@@ -47,6 +49,13 @@ func AdoptData(brokers []*config.Broker) error {
 		}
 	}
 	return nil
+}
+
+func openData(dir *disk.Dir, cfg *config.Broker) (*datadir.Dir, error) {
+	if err := backup.Check(dir, cfg.Genesis, cfg.Chain, slog.Default()); err != nil {
+		return nil, err
+	}
+	return datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
 }
 
 type folderUse func(*disk.Dir, datadir.Anchor) error
@@ -125,7 +134,7 @@ func FoundData(cfg *config.Broker, isSole func() (bool, error)) error {
 // JoinData makes that of a candidate. It is marked, as an empty one is, so its broker votes only after an ordered rejoin.
 func JoinData(cfg *config.Broker) error {
 	return withData(cfg, func(dir *disk.Dir) error {
-		_, err := datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
+		_, err := openData(dir, cfg)
 		return err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -25,20 +26,29 @@ type tail struct {
 	later    []uint64 // the checkpoints that it proves
 }
 
+// tailAfter has no block yet. It takes a checkpoint and its state.
+func tailAfter(genesis *identity.Cluster, chain *identity.Chain, base control.Checkpoint, encoded []byte) (_ *tail, err error) {
+	t := &tail{base: base, ordering: control.New(genesis), course: control.CourseOf(chain, chain.Cluster().Era())}
+	if t.Checkpoint, t.proved = base.Height, base.Height == 0; !t.proved {
+		if t.ordering, err = state.ControlOf(genesis, encoded); err != nil {
+			return nil, fmt.Errorf("the checkpoint of height %d: %w", base.Height, err)
+		}
+	}
+	return t, nil
+}
+
 // newTail starts from a newer checkpoint, or else from the folder's, and the blocks that the folder has after that. It blocks.
 func (r *run) newTail(newer *datadir.Snapshot) (_ *tail, err error) {
-	chain := r.Client.Trust.Chain()
-	t := &tail{ordering: control.New(r.Genesis), course: control.CourseOf(chain, chain.Cluster().Era())}
+	var base control.Checkpoint
 	var encoded []byte
 	if newer != nil {
-		t.base, encoded = newer.Checkpoint, newer.State
-	} else if t.base, encoded, err = r.folder.LatestCheckpoint(); err != nil {
+		base, encoded = newer.Checkpoint, newer.State
+	} else if base, encoded, err = r.folder.LatestCheckpoint(); err != nil {
 		return nil, err
 	}
-	if t.Checkpoint, t.proved = t.base.Height, t.base.Height == 0; !t.proved {
-		if t.ordering, err = state.ControlOf(r.Genesis, encoded); err != nil {
-			return nil, fmt.Errorf("the checkpoint of height %d: %w", t.base.Height, err)
-		}
+	t, err := tailAfter(r.Genesis, r.Client.Trust.Chain(), base, encoded)
+	if err != nil {
+		return nil, err
 	}
 	// After a recovery the folder's blocks may be given up. The cluster's next ones show that, by their terms.
 	if m := r.folder.Manifest; m != nil && m.Checkpoint == t.Checkpoint {

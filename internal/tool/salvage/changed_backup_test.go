@@ -1,0 +1,88 @@
+package salvage_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+)
+
+// rewrite edits the message in the first checked file of a kind, and mends its checksum.
+func rewrite[M proto.Message](kind string, m M, edit func(M)) func(disk.FS) error {
+	return func(dir disk.FS) error {
+		names, _ := dir.List()
+		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, kind) })]
+		section, end, unread := disk.ReadChecked(dir, name)
+		file, err := disk.ReadFile(dir, name)
+		if err = errors.Join(err, unread, wire.Decode(section, m)); err != nil {
+			return err
+		}
+		edit(m)
+		return disk.WriteChecked(dir, name, wire.Encode(m), file[end:])
+	}
+}
+
+// rewriteBundles changes the last byte of each, and mends its frame's checksum.
+func rewriteBundles(dir disk.FS) error {
+	names, err := dir.List()
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "bundles-") }) {
+		file, unread := disk.ReadFile(dir, name)
+		tag, _ := strconv.ParseUint(name[strings.LastIndex(name, "-")+1:], 16, 64)
+		for _, frame := range bytes.Split(file, binary.LittleEndian.AppendUint64(nil, tag))[1:] {
+			if body := frame[8:][:binary.LittleEndian.Uint32(frame)]; len(body) > 100 {
+				body[len(body)-1]++
+				binary.LittleEndian.PutUint32(frame[4:], disk.Checksum(disk.Checksum(0, frame[:4]), body))
+			}
+		}
+		err = errors.Join(err, unread, disk.WriteFile(dir, name, file))
+	}
+	return err
+}
+
+func TestABrokerRefusesABackupThatHasBeenChanged(t *testing.T) {
+	t.Parallel()
+	s := start(t, newest, twoTopics)
+	s.load(firstLane, 10, 200*time.Millisecond)
+	s.load(lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())}, 100_000, 100*time.Millisecond)
+	s.RunFor(6 * time.Second)
+	to := s.Machine("backup")
+	s.Backup(to)
+	var settings broker.Config
+	s.Nodes[0].Kill()
+	s.Restart(0, func(c *broker.Config) { settings = *c })
+	for part, change := range map[string]func(disk.FS) error{
+		"its checkpoint": rewrite("checkpoint-", &wire.StoredCheckpoint{}, func(c *wire.StoredCheckpoint) {
+			var state wire.StateSnapshot
+			_ = wire.Decode(c.Content.State, &state)
+			state.Control.Time++
+			c.Content.State = wire.Encode(&state)
+		}),
+		"block":    rewrite("backup", &wire.StoredBackup{}, func(m *wire.StoredBackup) { m.Decisions[len(m.Decisions)-1].Certificate = nil }),
+		"chapter-": rewrite("chapter-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ }),
+		"extract-": rewrite("extract-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ }),
+		"bundle":   rewriteBundles,
+	} {
+		d := simhost.NewDisk(0)
+		d.Restore(to.Disk.Snapshot())
+		settings.Disk = d.Mount()
+		if err := change(settings.Disk); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := broker.Start(settings); !errors.Is(err, datadir.ErrBackup) || !strings.Contains(err.Error(), part) || !datadir.IsBackup(settings.Disk) {
+			t.Errorf("with a change to %s, the start gave %v", part, err)
+		}
+	}
+}
