@@ -105,7 +105,7 @@ func (v *View) checkBundle(name payloads.Name) error {
 	if IsAbsent(err) {
 		return nil
 	} else if _, fault := parseStored(stored, name.Ref); err == nil && fault != nil {
-		return Changed(fmt.Sprintf("bundle %d of stream %d", name.Ref.Number, name.Ref.Stream))
+		return Changed(fmt.Sprintf("bundle %d of stream %d", name.Number, name.Stream))
 	}
 	return err
 }
