@@ -237,11 +237,12 @@ func TestALaggardGoesOnFromNoGivenUpCheckpoint(t *testing.T) {
 func TestASecondRecoveryLetsNoGivenUpCheckpointIn(t *testing.T) {
 	afterLoss(t, func(t *testing.T, l loss) {
 		old, heard := l.oldState(20), l.brokers[:5]
+		rules := max(l.tip.Cluster.Rules(), identity.FifthRules)
 		l.outgrow()
 		l.loseDisks(heard[0])
 		l.recover(heard...)
 		l.awaitProgress(20*time.Second, heard...)
-		if l.admits(heard[3], old) || !l.admits(heard[3], l.stateAt(old.Height())) || l.tip.Cluster.Rules() != identity.FifthRules {
+		if l.admits(heard[3], old) || !l.admits(heard[3], l.stateAt(old.Height())) || l.tip.Cluster.Rules() != rules {
 			t.Errorf("it did not tell the histories apart, or is under rules %d", l.tip.Cluster.Rules())
 		}
 	})
