@@ -58,6 +58,14 @@ func (g *group) passRejected(env Env, number int) bool {
 	if l.Owner != 0 || l.Birth != nil || r.Offset != l.Committed || r.Offset >= g.laneEnd(env, number) {
 		return false
 	}
+	if env.sixthRules() {
+		if env.Height == g.Identity.GetId() { // that block may have records of the last group of the name too
+			return false
+		}
+		// The vote has an epoch of its own, so that the ledger credits nothing that the last owner staged.
+		l.Epoch = max(l.Epoch, env.IDFloor) + 1
+		g.unsettled, g.changed = true, true
+	}
 	lists := func(c *wire.Cluster) bool {
 		return slices.ContainsFunc(c.GetGroups(), func(config *wire.Group) bool {
 			return config.Name == g.Name && slices.ContainsFunc(identity.BoundsOf(config).Rejections, func(x *wire.VotedRejection) bool { return proto.Equal(x, r) })

@@ -38,6 +38,8 @@ type Env struct {
 	Approvers func(holds func(*wire.Cluster) bool) []uint32
 	// OwnLedgersFull, if set, reports whether a topic has no room for more records of members' own groups.
 	OwnLedgersFull func(*identity.Cluster, wire.TopicID) bool
+	// Accounts, if set, takes its place from the sixth rules.
+	Accounts Accounts
 	// Room is that of the block.
 	Room wire.Room
 	// Reserve is nil unless the disks are known to be down to it, under the fourth rules.
@@ -51,6 +53,8 @@ func (env Env) thirdRules() bool { return env.Cluster.Rules() >= identity.ThirdR
 func (env Env) fourthRules() bool { return env.Cluster.Rules() >= identity.FourthRules }
 
 func (env Env) fifthRules() bool { return env.Cluster.Rules() >= identity.FifthRules }
+
+func (env Env) sixthRules() bool { return env.Cluster.Rules() >= identity.SixthRules }
 
 // Lanes gives each lane's oldest kept offset and its end.
 type Lanes interface {
@@ -181,6 +185,9 @@ func (gs *Groups) EndBlock(env Env) Changes {
 			if len(g.Workers) > 0 && g.overtaken(env) != nil {
 				g.endAll(env, wire.Cause_CAUSE_DENIED) // their next joins learn why
 			}
+			if len(g.Workers) > 0 && g.own() && g.overdrawn(env, g.owner(env), 2) {
+				g.endAll(env, wire.Cause_CAUSE_FULL) // or its lanes would go on moving
+			}
 			g.review(env)
 		}
 		if g.unsettled {
@@ -191,20 +198,6 @@ func (gs *Groups) EndBlock(env Env) Changes {
 	changes := Changes{Records: gs.records, Workers: gs.view}
 	gs.records = nil
 	return changes
-}
-
-// Committed returns the lowest offset that any group has committed in a lane, and
-// whether any group reads it. Members' own groups do not count.
-func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
-	for _, g := range gs.groups {
-		if wire.TopicID(g.Topic) != id.Topic || g.own() || int(id.Number) >= len(g.Lanes) || finished(g.Lanes[id.Number]) {
-			continue
-		}
-		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {
-			lowest, read = committed, true
-		}
-	}
-	return lowest, read
 }
 
 func (gs *Groups) named(name string) *group {

@@ -10,6 +10,8 @@ import (
 // own reports whether one member made the group alone. Retention does not wait for such a one.
 func (g *group) own() bool { return identity.OwnerOf(g.Name) != "" }
 
+func (g *group) owner(env Env) wire.MemberID { return wire.MemberID(g.config(env).Members[0]) }
+
 // overtaken refuses an own group that could go on only by skipping events.
 func (g *group) overtaken(env Env) *wire.Refusal {
 	if !g.own() {
@@ -33,7 +35,10 @@ func (g *group) closed(env Env) *wire.Refusal {
 }
 
 func (g *group) ledgerFull(env Env) *wire.Refusal {
-	if g.own() && env.OwnLedgersFull != nil && env.OwnLedgersFull(env.Cluster, wire.TopicID(g.Topic)) {
+	if g.own() && g.overdrawn(env, g.owner(env), 1) {
+		return wire.Refuse(wire.Refusal_LIMIT, "its member's ledgers have their part of the topic's size, so group %q waits for new events or a larger size", g.Name)
+	}
+	if g.own() && !env.sixthRules() && env.OwnLedgersFull != nil && env.OwnLedgersFull(env.Cluster, wire.TopicID(g.Topic)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "the ledgers of members' own groups have their part of the topic's size, so group %q waits for new events or a larger size", g.Name)
 	}
 	return nil

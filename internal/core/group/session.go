@@ -116,6 +116,8 @@ func (g *group) chargeMoves(env Env, member wire.MemberID, lanes, shares int) *w
 		if refusal := g.chargeReserve(env, member, moveBytes*lanes/shares); refusal != nil {
 			return refusal
 		}
+	} else if refusal := g.chargeHistory(env, member, moveBytes*lanes/shares); refusal != nil {
+		return refusal
 	}
 	standing.MovesPaidAt, g.all.state.JoinsPaidAt[member] = movesPaidAt, joinsPaidAt
 	return nil

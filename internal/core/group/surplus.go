@@ -30,6 +30,36 @@ const (
 	maxSurplusDilution = 16
 )
 
+// Accounts has, for each member, the bytes that its joins, pauses and own groups have added to a topic's history ahead of new events.
+type Accounts interface {
+	Charge(topic wire.TopicID, member wire.MemberID, bytes uint64)
+	Debt(c *identity.Cluster, topic wire.TopicID, member wire.MemberID) (debt, most uint64)
+}
+
+// overdrawn reports whether a member owes the group's topic more than so many times what it may.
+func (g *group) overdrawn(env Env, member wire.MemberID, times uint64) bool {
+	if !env.sixthRules() || env.Accounts == nil {
+		return false
+	}
+	debt, most := env.Accounts.Debt(env.Cluster, wire.TopicID(g.Topic), member)
+	return debt > times*most
+}
+
+// chargeHistory takes the records that a join or a pause may cause from its member's account. A group that was voted for must
+// go on, so there a member that is overdrawn is only slowed. An own group is charged for each record as it is made.
+func (g *group) chargeHistory(env Env, member wire.MemberID, bytes int) *wire.Refusal {
+	switch {
+	case !env.sixthRules() || env.Accounts == nil:
+		return nil
+	case g.own():
+		return g.ledgerFull(env)
+	case g.overdrawn(env, member, 1) && !g.spend(env, member, min(bytes, surplusBytes/env.surplusDilution(member))):
+		return wire.Refuse(wire.Refusal_LIMIT, "the joins and pauses of member %d have added far more to the topic's history than its events, so it must wait some minutes", member)
+	}
+	env.Accounts.Charge(wire.TopicID(g.Topic), member, uint64(bytes))
+	return nil
+}
+
 // chargeSurplus refuses a commit that would add to history more than its events account
 // for, once its member's allowance for that is used up.
 func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) *wire.Refusal {
@@ -48,8 +78,12 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 
 func (g *group) spend(env Env, member wire.MemberID, bytes int) bool {
 	cost := time.Duration(bytes) * (surplusPeriod / surplusBytes)
-	slower := time.Duration(min(env.Cluster.Dilution(member), maxSurplusDilution))
+	slower := time.Duration(env.surplusDilution(member))
 	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[member], env.Elapsed, slower*cost, surplusPeriod)
+}
+
+func (env Env) surplusDilution(member wire.MemberID) int {
+	return min(env.Cluster.Dilution(member), maxSurplusDilution)
 }
 
 // keptBytes is about what a commit adds to history.

@@ -147,9 +147,9 @@ func TestEarlierRulesKnowNoArchiverAndNoClaim(t *testing.T) {
 	}
 }
 
-func TestAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave(t *testing.T) {
+func TestUnderTheFifthRulesAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave(t *testing.T) {
 	var group *wire.Group
-	l := newLog(func(c *wire.Cluster) { group = c.Groups[0] }, noGroups, retain(4*time.Second, 64*megabyte, 1000))
+	l := newLog(func(c *wire.Cluster) { group, c.Rules = c.Groups[0], uint32(identity.FifthRules) }, noGroups, retain(4*time.Second, 64*megabyte, 1000))
 	appendLarge(l, 2)
 	wantStart(t, l, "with no archive", 2)
 	floor := describeTopic(l, 1).Floor
@@ -167,6 +167,29 @@ func TestAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave(t *testing.T) {
 	for _, s := range describeTopic(l, 1).GetTopic().GetRetention().GetArchives() {
 		if s.From != floor {
 			t.Errorf("an archive was listed at the floor %d, and stands at %v", floor, s)
+		}
+	}
+}
+
+func TestAGroupThatReplaysAnArchiveHoldsEveryKeptEventBeforeItsEnd(t *testing.T) {
+	for name, c := range map[string]struct{ until, want uint64 }{"no end": {0, 2}, "an end among those kept": {3, 2}, "an end in the archive": {2, 5}} {
+		var group *wire.Group
+		l := newLog(func(c *wire.Cluster) { group = c.Groups[0] }, noGroups, retain(4*time.Second, 64*megabyte, 1000), archivedBy(0, 1, 2))
+		appendLarge(l, 2)
+		claim(l, newestStep(l), 0, 1, 2)
+		wantStart(t, l, "with no group", 2)
+		replayed := func() bool { return describeTopic(l, 1).GetTopic().GetRetention().GetReplayed() }
+		before := replayed()
+		l.Execute(nil, l.Change(func(next *wire.Cluster) {
+			if group.Start = make([]uint64, next.Topics[0].Lanes); c.until > 0 {
+				group.Bounds = wire.Encode(&wire.GroupBounds{Until: append([]uint64{c.until}, group.Start[1:]...)})
+			}
+			next.Groups = []*wire.Group{group}
+		})...)
+		appendLarge(l, 3)
+		claim(l, newestStep(l), 0, 1, 2)
+		if wantStart(t, l, "with "+name, c.want); before || !replayed() {
+			t.Errorf("with %s, archivers are told of a replay before it (%t), or not during it", name, before)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -27,8 +26,11 @@ type topicHistory struct {
 	removedBy wire.RetentionLimit
 	inner     []*wire.RetentionMark // inside the open step; they have no time yet
 	records   uint64                // what that step's group records count for
-	ownPaidAt uint64                // the value of disk at which other history has matched all records of members' own groups
+	ownPaidAt uint64                // before the sixth rules, the value of disk at which other history has matched all records of members' own groups
 	archives  archives
+
+	ledgers       ledgers
+	mostUnmatched uint64 // for the block in hand
 }
 
 // Removal is events that one checkpoint took from a topic.
@@ -40,6 +42,13 @@ type Removal struct {
 
 func (t *topicHistory) kept() uint64 { return t.after(t.floor, t.disk) }
 
+func (r *retention) kept() (all uint64) {
+	for i := range r.topics {
+		all += r.topics[i].kept()
+	}
+	return all
+}
+
 // after returns what the disks hold of the topic after a mark, of so much history.
 func (t *topicHistory) after(mark *wire.RetentionMark, disk uint64) uint64 {
 	return disk - mark.GetDisk() + t.extracted - min(t.extracted, mark.GetLeaves())
@@ -49,6 +58,7 @@ func (t *topicHistory) snapshot() *wire.TopicHistory {
 	return &wire.TopicHistory{
 		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
 		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives, OwnPaidAt: t.ownPaidAt,
+		Ledgers: t.ledgers.added, Matched: t.ledgers.matched, Events: t.ledgers.events, Debts: slices.Clone(t.ledgers.debts),
 	}
 }
 
@@ -71,7 +81,8 @@ func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
 	var sharing []uint64
 	for i := range r.topics {
 		if limits[i] = c.Topic(topicID(i)).GetRetentionBytes(); limits[i] == 0 {
-			sharing = append(sharing, r.topics[i].kept())
+			t := &r.topics[i]
+			sharing = append(sharing, t.counted(t.floor, t.disk))
 		}
 		left -= limits[i]
 	}
@@ -88,7 +99,7 @@ func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
 }
 
 // ownLedgersFull reports whether members' own groups have added a quarter of a topic's size more than all else has.
-// Any reader can make those again and again, and could otherwise push out every event.
+// It is the only bound on those under the fifth rules.
 func (r *retention) ownLedgersFull(c *identity.Cluster, id wire.TopicID) bool {
 	if int(id) > len(r.topics) {
 		return false
@@ -108,7 +119,7 @@ func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
 	if len(t.above) == 0 {
 		return false
 	}
-	if past := t.after(t.above[0], disk) >= limit; past || env.Cluster.Rules() >= identity.FourthRules {
+	if past := t.counted(t.above[0], disk) >= limit; past || env.Cluster.Rules() >= identity.FourthRules {
 		return past
 	}
 	share := env.Cluster.Config.GetSettings().GetRetentionBytes() / uint64(len(env.Cluster.Config.GetTopics()))
@@ -129,10 +140,10 @@ func (t *topicHistory) expiry(env group.Env, id wire.TopicID, size uint64) wire.
 
 // free reports whether no group or archive holds the events before the oldest mark, which is past a limit.
 func (t *topicHistory) free(env group.Env, groups *group.Groups, id wire.TopicID, limit wire.RetentionLimit) bool {
-	if len(t.archives) > 0 && reach(t.above[0]) <= t.archives.claimedBy(env.Cluster.Witnesses()) {
-		groups = groups.WithinKept(env, id) // a replay of years would otherwise fill the disks
+	if env.Cluster.Rules() < identity.SixthRules && len(t.archives) > 0 && reach(t.above[0]) <= t.archives.claimedBy(env.Cluster.Witnesses()) {
+		groups = groups.WithinKept(env, id)
 	}
-	return t.archived(env, limit) && committedPast(groups, id, t.above[0].GetEnds())
+	return t.archived(env, limit) && groups.HeldLane(env, id, t.above[0].GetEnds()) == nil
 }
 
 // removeExpired moves each topic's floor to its last mark that is past its age or its size,
@@ -184,7 +195,7 @@ func (r *retention) released(env group.Env, groups *group.Groups) bool {
 		}
 	}
 	return pressed(env) && r.lastChapterToGo(env) >= 0 || releasedByFirstRules(env, groups, r.firstRulesMarks, r.latest.GetDisk()) ||
-		r.crowdedByFirstRules(env) && allCommittedPast(groups, r.firstRulesMarks[0])
+		r.crowdedByFirstRules(env) && allCommittedPast(env, groups, r.firstRulesMarks[0])
 }
 
 // expiredEnds returns, for each topic, the offsets below which events would go next if
@@ -207,7 +218,8 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 	t := &r.topics[id-1]
 	d := &wire.TopicRetention{
 		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[id-1], Age: env.Cluster.RetentionAge(id),
-		RemovedBy: t.removedBy, HeldLane: heldLane(groups, id, r.expiredEnds(env)[id-1]), Archives: r.standings(env, id),
+		RemovedBy: t.removedBy, HeldLane: groups.HeldLane(env, id, r.expiredEnds(env)[id-1]), Archives: r.standings(env, id),
+		Replayed: groups.Replays(env, id),
 	}
 	if o := t.open; env.Cluster.Rules() >= identity.FifthRules {
 		d.Next, d.Checkpoint = &wire.ExtractSeal{After: o.After, Previous: o.Previous, Number: o.Number, Disk: o.Disk}, r.stepStart(t)
@@ -225,18 +237,4 @@ func (r *retention) removedSince(env group.Env, steps control.Steps, id wire.Top
 	}
 	height := max(floor.GetHeight(), floor.GetInside())
 	return moment > 0 && height > 0 && steps.Since(moment)(height, floor.GetBlockTime())
-}
-
-func committedPast(groups *group.Groups, topic wire.TopicID, ends []uint64) bool {
-	return heldLane(groups, topic, ends) == nil
-}
-
-// heldLane returns the first lane in which a group has not committed up to its end, if any.
-func heldLane(groups *group.Groups, topic wire.TopicID, ends []uint64) *uint32 {
-	for number, end := range ends {
-		if committed, read := groups.Committed(lane.ID{Topic: topic, Number: uint32(number)}); read && committed < end {
-			return new(uint32(number))
-		}
-	}
-	return nil
 }

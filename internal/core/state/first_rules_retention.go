@@ -22,7 +22,7 @@ func (m *Machine) retainByFirstRules(env group.Env, block *control.Block, out *O
 		return releasedByFirstRules(env, m.groups, r.chapters.above, r.latest.GetBytes())
 	})
 	if out.Checkpoint {
-		for mark, _ := r.oldestFirstRulesMark(env); !leaving && mark != nil && allCommittedPast(m.groups, mark); mark, _ = r.oldestFirstRulesMark(env) {
+		for mark, _ := r.oldestFirstRulesMark(env); !leaving && mark != nil && allCommittedPast(env, m.groups, mark); mark, _ = r.oldestFirstRulesMark(env) {
 			r.chapters = marks{withoutEnds(mark), slices.Delete(r.chapters.above, 0, 1)}
 			for i, topic := range mark.GetTopics() {
 				m.lanes.startAt(i, topic.GetEnds())
@@ -122,7 +122,7 @@ func (r *retention) passFirstRulesMark(mark *wire.RetentionMark) {
 // removeFirstRulesHistory is for after the switch.
 func (m *Machine) removeFirstRulesHistory(env group.Env, out *Outcome) {
 	r := &m.retention
-	for mark, limit := r.oldestFirstRulesMark(env); mark != nil && allCommittedPast(m.groups, mark); mark, limit = r.oldestFirstRulesMark(env) {
+	for mark, limit := r.oldestFirstRulesMark(env); mark != nil && allCommittedPast(env, m.groups, mark); mark, limit = r.oldestFirstRulesMark(env) {
 		r.passFirstRulesMark(mark)
 		r.firstRulesMarks = slices.Delete(r.firstRulesMarks, 0, 1)
 		for i, topic := range mark.GetTopics() {
@@ -180,12 +180,12 @@ func (r *retention) expiredByFirstRules(env group.Env) [][]uint64 {
 }
 
 func releasedByFirstRules(env group.Env, groups *group.Groups, all []*wire.RetentionMark, bytes uint64) bool {
-	return len(all) > 0 && bytes-all[0].GetBytes() >= env.Cluster.Config.GetSettings().GetRetentionBytes() && allCommittedPast(groups, all[0])
+	return len(all) > 0 && bytes-all[0].GetBytes() >= env.Cluster.Config.GetSettings().GetRetentionBytes() && allCommittedPast(env, groups, all[0])
 }
 
-func allCommittedPast(groups *group.Groups, mark *wire.RetentionMark) bool {
+func allCommittedPast(env group.Env, groups *group.Groups, mark *wire.RetentionMark) bool {
 	for i, topic := range mark.GetTopics() {
-		if !committedPast(groups, topicID(i), topic.GetEnds()) {
+		if groups.HeldLane(env, topicID(i), topic.GetEnds()) != nil {
 			return false
 		}
 	}

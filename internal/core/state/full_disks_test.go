@@ -17,13 +17,21 @@ import (
 )
 
 // idleWithFull is idle, while so many of the seven brokers report that their disks are full.
-func idleWithFull(l *statetest.Log, full int, d time.Duration) (last *state.Outcome) {
+func idleWithFull(l *statetest.Log, full int, d time.Duration) *state.Outcome {
+	return idleReporting(l, full, d, func(r *wire.Report) { r.Room = wire.Room_ROOM_RESERVE })
+}
+
+func idleWithRoom(l *statetest.Log, room uint64, d time.Duration) {
+	idleReporting(l, 5, d, func(r *wire.Report) { r.BundleBytes = room })
+}
+
+func idleReporting(l *statetest.Log, brokers int, d time.Duration, edit func(*wire.Report)) (last *state.Outcome) {
 	for range d / time.Second {
 		l.Advance(time.Second)
 		reports := l.Reports()
-		for broker, r := range reports[:full] {
+		for broker, r := range reports[:brokers] {
 			body := proto.CloneOf(r.Body)
-			body.Room = wire.Room_ROOM_RESERVE
+			edit(body)
 			reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.Seat(broker)), body)
 		}
 		last = l.Machine.Execute(l.State.Apply(l.Block(reports)).Block, nil)

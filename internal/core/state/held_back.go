@@ -15,10 +15,7 @@ type heldBack []bool
 // holdBack picks the topics that keep expired events for a group or an archive, once the disks have no more room
 // than the other topics may yet need. Full disks could not tell one topic's bundles from another's.
 func (r *retention) holdBack(env group.Env, groups *group.Groups, room uint64) heldBack {
-	var kept uint64
-	for i := range r.topics {
-		kept += r.topics[i].kept()
-	}
+	kept := r.kept()
 	// Disks that are not half full ride out a group's outage, even if the sizes promise more than they have.
 	if env.Cluster.Rules() < identity.FourthRules || len(r.topics) < 2 || room >= kept {
 		return nil
@@ -53,12 +50,17 @@ func (r *retention) roomNeeded(c *identity.Cluster, limits []uint64, stuck heldB
 		}
 		unused -= min(r.topics[i].kept(), limit, unused)
 	}
-	// History goes in steps, and batches that are turned away stay until their chapters go.
-	needed := unused + settings.GetRetentionBytes()/farShare + 2*settings.GetCheckpointBytes()
+	needed := unused + slack(c)
 	if fifth {
 		return max(needed, 2*uint64(batch.MaxBundleBytes)) // results come in whole batches
 	}
 	return needed
+}
+
+// slack is the room needed beyond the sizes. History goes in steps, and batches that are turned away stay until their chapters go.
+func slack(c *identity.Cluster) uint64 {
+	settings := c.Config.GetSettings()
+	return settings.GetRetentionBytes()/farShare + 2*settings.GetCheckpointBytes()
 }
 
 // stops reports whether a batch that passed CheckLanes must wait.

@@ -87,7 +87,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
 	env.Room, env.IDFloor, env.Checkpoints, env.Splits = d.Disks.Room(cluster), d.IDFloor, m.retention.checkpointsOf, m.lanes.Splits
-	env.Approvers, env.OwnLedgersFull = m.control.Approvers, m.retention.ownLedgersFull
+	env.Approvers, env.OwnLedgersFull, env.Accounts = m.control.Approvers, m.retention.ownLedgersFull, accounts{m}
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	if env.IDFloor != floor && (cluster.Rules() >= identity.FourthRules || block.Opens()) {
 		m.producers.suspend()
@@ -99,6 +99,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	if block.CarriedBy != nil { // its own era may have decided another, and no root may contradict that one's
 		out.Cluster, out.Recoveries, out.Doubts = d.Cluster.In(block.CarriedBy), nil, nil
 	}
+	m.retention.limitUnmatched(cluster, d.Disks.RoomBytes(cluster))
 	m.heldBack = m.retention.holdBack(env, m.groups, d.Disks.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)
 	env.Reserve = m.reserve(env, d.Disks.ReserveBytes(cluster))
@@ -113,7 +114,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		m.retainByFirstRules(env, d.Block, out)
 	} else {
 		m.retention.addTopics(d.Cluster)
-		m.retention.chargeRecords(env.Cluster.Rules(), out.Records)
+		m.chargeRecords(env, out.Records)
 		m.retain(env, d.Block, out)
 	}
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {

@@ -379,6 +379,7 @@ type TopicRetention struct {
 	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`              // of the open step, with only its number, its disk and its link to the last one
 	Checkpoint    uint64             `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the height at which that step began
 	Archives      []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
+	Replayed      bool               `protobuf:"varint,9,opt,name=replayed,proto3" json:"replayed,omitempty"` // from the sixth rules: a group that was voted for has yet to commit events that only archives have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *TopicRetention) GetArchives() []*ArchiveStanding {
 		return x.Archives
 	}
 	return nil
+}
+
+func (x *TopicRetention) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
 }
 
 // ArchiveClaim is a member's word that its archive has a topic's steps up to one. With no height, it takes all earlier ones back.
@@ -689,7 +697,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xcd\x02\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xe9\x02\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -703,7 +711,8 @@ const file_retention_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\b \x01(\x04R\n" +
 	"checkpoint\x125\n" +
-	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchivesB\f\n" +
+	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12\x1a\n" +
+	"\breplayed\x18\t \x01(\bR\breplayedB\f\n" +
 	"\n" +
 	"_held_lane\"v\n" +
 	"\fArchiveClaim\x12\x14\n" +

@@ -1373,6 +1373,7 @@ type RetentionMark struct {
 	// From the fourth rules, a mark of one topic may lie inside a step, in the block at this height.
 	// Its own height is then that of the checkpoint before, and as a floor it keeps its ends.
 	Inside        uint64 `protobuf:"varint,12,opt,name=inside,proto3" json:"inside,omitempty"`
+	Ledgers       uint64 `protobuf:"varint,13,opt,name=ledgers,proto3" json:"ledgers,omitempty"` // in a mark of one topic, as in TopicHistory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,19 +1492,31 @@ func (x *RetentionMark) GetInside() uint64 {
 	return 0
 }
 
+func (x *RetentionMark) GetLedgers() uint64 {
+	if x != nil {
+		return x.Ledgers
+	}
+	return 0
+}
+
 // TopicHistory is what retention knows of one topic.
 type TopicHistory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disk          uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	Floor         *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"` // without ends, which are the lanes' starts
-	Marks         []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
-	Open          *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
-	RemovedBy     RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
-	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`                           // bytes that other topics' events in its batches would add to its extracts
-	Inner         []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`                              // inside the open step
-	Records       uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`                         // what that step's group records count for, from the fourth rules
-	Archives      []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"`                        // from the fifth rules
-	OwnPaidAt     uint64                 `protobuf:"varint,10,opt,name=own_paid_at,json=ownPaidAt,proto3" json:"own_paid_at,omitempty"` // the value of disk at which other history has matched all records of members' own groups
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Disk      uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Floor     *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"` // without ends, which are the lanes' starts
+	Marks     []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	Open      *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
+	RemovedBy RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
+	Leaves    uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`                           // bytes that other topics' events in its batches would add to its extracts
+	Inner     []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`                              // inside the open step
+	Records   uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`                         // what that step's group records count for, from the fourth rules
+	Archives  []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"`                        // from the fifth rules
+	OwnPaidAt uint64                 `protobuf:"varint,10,opt,name=own_paid_at,json=ownPaidAt,proto3" json:"own_paid_at,omitempty"` // the value of disk at which other history has matched all records of members' own groups
+	// The sixth rules have these instead.
+	Ledgers       uint64   `protobuf:"varint,11,opt,name=ledgers,proto3" json:"ledgers,omitempty"`    // the part of disk that is group records, and steps with nothing else
+	Matched       uint64   `protobuf:"varint,12,opt,name=matched,proto3" json:"matched,omitempty"`    // the part of that which later events have matched
+	Events        uint64   `protobuf:"varint,13,opt,name=events,proto3" json:"events,omitempty"`      // the rest of disk, when they were last matched
+	Debts         []uint64 `protobuf:"varint,14,rep,packed,name=debts,proto3" json:"debts,omitempty"` // for each member, the unmatched bytes that it chose to add
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1606,6 +1619,34 @@ func (x *TopicHistory) GetOwnPaidAt() uint64 {
 		return x.OwnPaidAt
 	}
 	return 0
+}
+
+func (x *TopicHistory) GetLedgers() uint64 {
+	if x != nil {
+		return x.Ledgers
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetMatched() uint64 {
+	if x != nil {
+		return x.Matched
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetDebts() []uint64 {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
 }
 
 type TopicEnds struct {
@@ -1784,7 +1825,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\x12\x1f\n" +
 	"\vin_segments\x18\n" +
 	" \x01(\x04R\n" +
-	"inSegments\"\xd1\x02\n" +
+	"inSegments\"\xeb\x02\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -1800,7 +1841,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06leaves\x18\n" +
 	" \x01(\x04R\x06leaves\x12!\n" +
 	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
-	"\x06inside\x18\f \x01(\x04R\x06inside\"\x9c\x03\n" +
+	"\x06inside\x18\f \x01(\x04R\x06inside\x12\x18\n" +
+	"\aledgers\x18\r \x01(\x04R\aledgers\"\xfe\x03\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1813,7 +1855,11 @@ const file_snapshot_proto_rawDesc = "" +
 	"\arecords\x18\b \x01(\x04R\arecords\x125\n" +
 	"\barchives\x18\t \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12\x1e\n" +
 	"\vown_paid_at\x18\n" +
-	" \x01(\x04R\townPaidAt\"\x1f\n" +
+	" \x01(\x04R\townPaidAt\x12\x18\n" +
+	"\aledgers\x18\v \x01(\x04R\aledgers\x12\x18\n" +
+	"\amatched\x18\f \x01(\x04R\amatched\x12\x16\n" +
+	"\x06events\x18\r \x01(\x04R\x06events\x12\x14\n" +
+	"\x05debts\x18\x0e \x03(\x04R\x05debts\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 

@@ -1,0 +1,90 @@
+package state
+
+import (
+	"math"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Members that may only read a topic add to its history too, through their groups. From the sixth rules that
+// counts toward the topic's size only as new events match it, byte for byte. So only a writer can make
+// events pass the size, and they always have half of it.
+
+// ledgers is the account of a topic's group records, and of its steps that have nothing else.
+type ledgers struct {
+	added, matched uint64
+	events         uint64   // what the rest of the topic's history counted for when they were last matched
+	debts          []uint64 // for each member, what it chose to add that events have yet to match; nil if none has any
+}
+
+// unmatched returns how much of the history after a mark does not count.
+func (t *topicHistory) unmatched(mark *wire.RetentionMark) uint64 {
+	return min(t.ledgers.added-max(t.ledgers.matched, mark.GetLedgers()), t.mostUnmatched)
+}
+
+// counted returns what counts toward the topic's size after a mark, of so much history.
+func (t *topicHistory) counted(mark *wire.RetentionMark, disk uint64) uint64 {
+	after := t.after(mark, disk)
+	return after - min(after, t.unmatched(mark))
+}
+
+// limitUnmatched lets ledgers outgrow their topics freely while the disks have room. Otherwise they get a part
+// of the quarter that disks have to spare, since even honest workers' commits can be many times their events.
+func (r *retention) limitUnmatched(c *identity.Cluster, room uint64) {
+	bytes, most := c.Config.GetSettings().GetRetentionBytes(), uint64(math.MaxUint64)
+	if kept := r.kept(); room < kept && room < bytes-min(bytes, kept)+slack(c) {
+		most = bytes / wasteShare / uint64(len(r.topics))
+	}
+	for i := range r.topics {
+		r.topics[i].mostUnmatched = most
+	}
+}
+
+// matchLedgers sets the topic's new events against its ledgers, and in equal parts against members' debts.
+// What has gone by its age needs no match.
+func (t *topicHistory) matchLedgers() {
+	l := &t.ledgers
+	fresh := t.disk - l.added - l.events
+	l.events, l.matched = l.events+fresh, min(max(l.matched, t.floor.GetLedgers())+fresh, l.added)
+	debtors := uint64(quorum.Count(l.debts, func(debt uint64) bool { return debt > 0 }))
+	if debtors == 0 {
+		l.debts = nil
+	}
+	for member, debt := range l.debts {
+		l.debts[member] = min(debt-min(debt, fresh/debtors), l.added-l.matched)
+	}
+}
+
+// accounts is group.Accounts.
+type accounts struct{ *Machine }
+
+func (a accounts) Charge(id wire.TopicID, member wire.MemberID, bytes uint64) {
+	if int(id) > len(a.retention.topics) {
+		return
+	}
+	t := &a.retention.topics[id-1]
+	if t.open.Disk == 0 { // a step's own files can be hundreds of times one record
+		bytes += stepDisk(&a.lanes.topics[id-1], t.open)
+	}
+	t.ledgers.debts = append(t.ledgers.debts, make([]uint64, max(int(member)+1-len(t.ledgers.debts), 0))...)
+	t.ledgers.debts[member] += bytes
+}
+
+// Debt lets a member owe what others leave of a quarter of the topic's size, and always an equal share of that.
+func (a accounts) Debt(c *identity.Cluster, id wire.TopicID, member wire.MemberID) (debt, most uint64) {
+	if int(id) > len(a.retention.topics) {
+		return 0, minOverheadBytes
+	}
+	var others uint64
+	for m, owed := range a.retention.topics[id-1].ledgers.debts {
+		if wire.MemberID(m) == member {
+			debt = owed
+		} else {
+			others += owed
+		}
+	}
+	quarter := a.retention.sizeLimits(c)[id-1] / 4
+	return debt, max(quarter-min(quarter, others), quarter/uint64(c.Members()), minOverheadBytes)
+}

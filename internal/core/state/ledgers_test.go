@@ -1,0 +1,147 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// churner is a member's only worker in a group. It commits nothing, so all that it adds to history is moves.
+type churner struct {
+	*statetest.Log
+	author *identity.Credential
+	group  string
+}
+
+func quickHandoff(g *wire.Group) { g.HandoffDeadline = int64(100 * time.Millisecond) }
+
+// quietTopic has 30 events, which are most of its size.
+func quietTopic(edits ...func(*wire.Cluster)) *statetest.Log {
+	l := newLog(append([]func(*wire.Cluster){retain(24*time.Hour, 2*megabyte, megabyte), func(c *wire.Cluster) {
+		c.Topics[0].Lanes = 512
+		quickHandoff(c.Groups[0])
+	}}, edits...)...)
+	appendLarge(l, 30)
+	return l
+}
+
+func ownChurner(l *statetest.Log, member wire.MemberID) churner {
+	l.Execute(nil, l.MakeOwn(member, "g", func(c *wire.OwnGroupChange) { quickHandoff(c.Group) }))
+	return churner{l, l.Keys.Credential(member, identity.Worker), fmt.Sprint(l.Keys.Cluster.Member(member).Name, "/g")}
+}
+
+// votedChurner has a group that begins after the topic's events, and so holds none.
+func votedChurner(l *statetest.Log) churner {
+	l.Execute(nil, l.Change(func(c *wire.Cluster) {
+		c.Groups[0].Name, c.Groups[0].Start = "late", append([]uint64{30}, make([]uint64, 511)...)
+	})...)
+	return churner{l, l.Keys.Credential(1, identity.Worker), "late"}
+}
+
+func (c churner) ask(op *wire.GroupRequest) *wire.Result {
+	defer idle(c.Log, time.Second)
+	return c.Do(c.author, &wire.Request{Op: &wire.Request_Group{Group: op}})
+}
+
+func (c churner) join() *wire.Result {
+	return c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: c.group}}})
+}
+
+func (c churner) joinAndLeave() *wire.Refusal {
+	joined := c.join()
+	c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: &wire.Commit{Worker: joined.GetGroup().GetWorker(), Leaving: true}}})
+	return joined.Refusal
+}
+
+func (c churner) pauseAndResume() *wire.Refusal {
+	pause := func(resume bool) *wire.Result {
+		return c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Pause{Pause: wire.Encode(&wire.Pause{Group: c.group, Resume: resume})}})
+	}
+	defer pause(true)
+	return pause(false).Refusal
+}
+
+func keptOf(l *statetest.Log, topic wire.TopicID) (start, bytes uint64) {
+	info := describeTopic(l, topic).GetTopic()
+	return info.Starts[0], info.Retention.KeptBytes
+}
+
+func TestMovesOfLanesPushOutNoEventAndAreBounded(t *testing.T) {
+	for name, begin := range map[string]func() (churner, func(churner) *wire.Refusal){
+		"pauses of an own group": func() (churner, func(churner) *wire.Refusal) {
+			c := ownChurner(quietTopic(noGroups), 1)
+			c.join()
+			return c, churner.pauseAndResume
+		},
+		"joins of an own group": func() (churner, func(churner) *wire.Refusal) {
+			return ownChurner(quietTopic(noGroups), 1), churner.joinAndLeave
+		},
+		"joins of a voted group": func() (churner, func(churner) *wire.Refusal) { return votedChurner(quietTopic()), churner.joinAndLeave },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, churn := begin()
+			refused := 0
+			for range 100 {
+				if refusal := churn(c); refusal != nil {
+					wantRefusal(t, refusal, wire.Refusal_LIMIT)
+					refused++
+				}
+				restart(t, c.Log)
+			}
+			if start, bytes := keptOf(c.Log, identitytest.TopicID); start > 0 || bytes < 2*megabyte || bytes > 4*megabyte || refused == 0 {
+				t.Errorf("after %d refusals, %d events are gone, and %d bytes are kept", refused, start, bytes)
+			}
+		})
+	}
+}
+
+func TestOneTopicsLedgersTakeNothingOfAnothersShare(t *testing.T) {
+	l := quietTopic(threeTopics, retain(24*time.Hour, 4*megabyte, megabyte))
+	for range 42 {
+		l.Append(large(2))
+	}
+	c := votedChurner(l)
+	for range 60 {
+		c.joinAndLeave()
+	}
+	if start, _ := keptOf(l, 2); start > 0 {
+		t.Errorf("the other topic lost %d events", start)
+	}
+}
+
+func TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn(t *testing.T) {
+	l := quietTopic(noGroups)
+	greedy, other := ownChurner(l, 1), ownChurner(l, 2)
+	for range 50 {
+		greedy.joinAndLeave()
+	}
+	wantRefusal(t, greedy.joinAndLeave(), wire.Refusal_LIMIT)
+	if refusal := other.joinAndLeave(); refusal != nil {
+		t.Errorf("the other member is refused: %v", refusal)
+	}
+	appendLarge(l, 60)
+	l.Execute(nil, l.DeleteOwn(1, "g"))
+	if refusal := ownChurner(l, 1).joinAndLeave(); refusal != nil {
+		t.Errorf("after new events, it is refused: %v", refusal)
+	}
+	idle(l, time.Minute)
+	if _, bytes := keptOf(l, 1); bytes > 5*megabyte/2 {
+		t.Errorf("the topic still keeps %d bytes", bytes)
+	}
+}
+
+func TestLedgersGiveWayBeforeTheDisksFill(t *testing.T) {
+	c := votedChurner(quietTopic())
+	for range 60 {
+		c.joinAndLeave()
+	}
+	idleWithRoom(c.Log, megabyte, 2*time.Minute)
+	if _, bytes := keptOf(c.Log, 1); bytes > 5*megabyte/2 {
+		t.Errorf("the topic keeps %d bytes", bytes)
+	}
+}
