@@ -91,7 +91,7 @@ func (c *Client) checkStart(ctx context.Context, g *wire.Group) error {
 	}
 	for lane, start := range g.Start {
 		at := info.Lanes[lane].Committed
-		if at == start {
+		if group.VotedPast(g, lane, at) {
 			continue
 		}
 		for _, err := range c.Ledger(ctx, HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: id + 1}) {

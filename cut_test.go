@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -105,4 +107,74 @@ func TestAVotePassesAnEventThatNoHandlerCanGetPast(t *testing.T) {
 			})
 		})
 	}
+}
+
+func rejectAt(group string, offset uint64) tallylog.Change {
+	return tallylog.RejectEvent(group, tallylog.Position{Offset: offset}, "poison")
+}
+
+// drain runs a worker until its group has committed so many events of the only lane, and returns the offsets that the ledger calls rejected.
+func drain(t *testing.T, c *tallylog.Client, group string, end uint64) (rejected []uint64) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	w, err := c.NewWorker(tallylog.WorkerConfig{Group: group}, acceptAll)
+	must(t, err)
+	go func() { _ = w.Run(ctx) }()
+	must(t, c.AwaitCommitted(ctx, group, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{end}}))
+	for r, err := range c.Rejected(ctx, tallylog.HistoryFilter{Group: group}) {
+		must(t, err)
+		rejected = append(rejected, r.Offset)
+	}
+	return rejected
+}
+
+func TestAGroupWorksThoughItsFirstEventIsRejectedAsItIsMade(t *testing.T) {
+	for _, rules := range []identity.Rules{identity.FifthRules, identity.NewestRules} {
+		t.Run(fmt.Sprint(rules), func(t *testing.T) {
+			madeup.Test(t, func(t *testing.T) {
+				c := foundedWith(t, rules)
+				appendPayments(t, c, 1, 0, 4)
+				lanes, err := c.DescribeTopic(t.Context(), tallytest.Topic)
+				must(t, err)
+				start := append([]uint64{1}, make([]uint64, len(lanes)-1)...)
+				_, err = c.Admin().Propose(t.Context(), "",
+					tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, start), rejectAt("replay", 1))
+				if must(t, err); rules != identity.NewestRules {
+					_, err = c.Admin().Upgrade(t.Context(), "", tallylog.NewestRules)
+					must(t, err)
+				}
+				time.Sleep(5 * time.Second)
+				if rejected := drain(t, c, "replay", 4); !slices.Equal(rejected, []uint64{1}) {
+					t.Errorf("the group rejected %v", rejected)
+				}
+			})
+		})
+	}
+}
+
+func TestAVoteThatFollowsACommitInItsBlockHasItsOwnEpochAndCanBeProved(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster, voted := oneLane(t, "a"), make(chan struct{})
+		c := cluster.Client(1)
+		runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { <-voted; return nil })
+		time.Sleep(time.Second)
+		appendPayments(t, c, 1, 0, 1)
+		applyChanges(t, cluster, rejectAt(tallytest.Group, 1))
+		time.Sleep(200 * time.Millisecond)
+		close(voted)
+		must(t, c.AwaitCommitted(t.Context(), tallytest.Group, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{2}}))
+		ledger, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))
+		if must(t, err); len(ledger) != 2 || ledger[0].Height != ledger[1].Height || ledger[0].Epoch >= ledger[1].Epoch {
+			t.Errorf("the ledger is %+v", ledger)
+		}
+		proof, err := c.Prove(t.Context(), tallytest.Topic, 0, 1)
+		must(t, err)
+		if f, err := c.Verify(proof); err != nil || len(f.Event.Rejections) != 1 {
+			t.Errorf("the proof shows %+v: %v", f.Event, err)
+		}
+		if p, _, _ := dispute.Decode(proof); len(p.Requests) > 0 {
+			t.Error("the proof discloses the commit of another event")
+		}
+	})
 }

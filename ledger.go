@@ -48,7 +48,7 @@ type HistoryEntry struct {
 }
 
 // LedgerEntry credits a worker with the offsets [From, To). Each committed offset is in exactly one of its group's.
-// One that a vote rejected has no Worker or Member.
+// One that a vote rejected has no Worker or Member, and credits nobody, whatever its Epoch.
 type LedgerEntry struct {
 	HistoryEntry
 	From uint64 `json:"from"`
@@ -185,9 +185,12 @@ func (c *Client) keepToPresentGroup(ctx context.Context, described *wire.Result,
 	if identity.GetId() == 0 {
 		return c.keepToPresentGroupOfFirstRules(ctx, described, q)
 	}
-	q.From.Height = max(q.From.Height, identity.Id+1)
+	q.From.Height = max(q.From.Height, firstHeight(identity.Id, identity.Follows))
 	return identity.Follows, nil
 }
+
+// firstHeight is where a group's records begin. Under the fifth rules, a vote can pass an event in the block that makes the group.
+func firstHeight(id, follows uint64) uint64 { return max(id, follows+1) }
 
 // scanPages visits the pages of a query for records until visit returns false.
 func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.Attested) bool) error {

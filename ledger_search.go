@@ -58,9 +58,9 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	reachesFloor := max(filter.FromHeight, id+1) <= floor && q.From.Height == floor+1
 	if allGone := g.deleted && g.described.Height <= floor; reachesFloor && filter.wantsRemoved(kept, allGone) {
 		s.gap = fmt.Errorf("the history of group %q up to height %d is %w", filter.Group, floor, ErrTrimmed)
-		if c.conn.Cluster().Archived(g.topic) && id != 0 {
+		if c.conn.Cluster().Archived(g.topic) {
 			s.archived = proto.CloneOf(s.query)
-			s.archived.GetRecords().From.Height = max(filter.FromHeight, id+1)
+			s.archived.GetRecords().From.Height = max(filter.FromHeight, firstHeight(id, follows))
 		}
 	}
 	return s, nil

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -52,6 +54,9 @@ type ProvenEvent struct {
 	Rejections  []RejectedEvent
 	// Inputs is nil unless a worker emitted the event.
 	Inputs *ProvenInputs
+	// PossibleInputs is set instead if the worker emitted equal results for several lanes at once, and the proof
+	// does not say which this is. One that is made under version 6 of the rules or later always does.
+	PossibleInputs []ProvenInputs
 }
 
 // ProvenInputs are the events that a worker committed together with a result, and says that it came of: the offsets [From, To) of a lane.
@@ -108,8 +113,14 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	}
 	asked := &wire.EventQuery{Topic: topic.Id, Lane: uint32(laneNumber), Offset: offset}
 	p := &wire.EventProof{Opening: o.Basis.Era.Opening}
-	if p.Event, err = c.conn.Ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
+	query := &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}
+	if p.Event, err = c.conn.Ask(ctx, proto.CloneOf(query)); err != nil {
 		return nil, err
+	}
+	if asked.Indexed = dispute.NeedsIndex(p) && c.conn.Cluster().Rules() >= identity.SixthRules; asked.Indexed {
+		if p.Event, err = c.conn.Ask(ctx, query); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.disclose(ctx, p); err != nil {
 		return nil, err
@@ -207,6 +218,9 @@ func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group str
 		return err
 	}
 	p.Records = append(p.Records, rejections) // even if it is empty, to show that
+	if commit.Worker == 0 {
+		return nil // a vote made it, with no request
+	}
 	named := &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: wire.GroupRecord_REQUEST, Request: commit.Request}
 	requests, err := c.firstRecords(ctx, named, commit.Height, commit.Height)
 	for _, r := range requests.GetAnswer().GetRecords() {
@@ -251,9 +265,12 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: e.Discloser,
 		SpareSigners: e.Spare, Renew: e.Spare < cluster.Faulty(),
 	}
-	if in := e.Inputs(); in != nil {
+	for _, in := range e.Inputs() {
 		topic := cmp.Or(cluster.Topic(wire.TopicID(in.Topic)).GetName(), fmt.Sprint(in.Topic))
-		p.Inputs = &ProvenInputs{in.Group, in.Worker, topic, int(in.Lane), in.From, in.To}
+		p.PossibleInputs = append(p.PossibleInputs, ProvenInputs{in.Group, in.Worker, topic, int(in.Lane), in.From, in.To})
+	}
+	if len(p.PossibleInputs) == 1 {
+		p.Inputs, p.PossibleInputs = &p.PossibleInputs[0], nil
 	}
 	switch {
 	case e.Plain != nil:

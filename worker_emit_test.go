@@ -222,6 +222,27 @@ func TestAResultsProofNamesItsInputs(t *testing.T) {
 	})
 }
 
+func TestEqualResultsProveTheirOwnInputs(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		client := withNetted(t, 4).Client(0)
+		appendPayments(t, client, 4, 0, 1)
+		runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
+			return b.Emit(tallylog.Event{Topic: netted, Lane: new(0), Value: []byte("fee"), Timestamp: time.Unix(1, 0)})
+		})
+		var lanes []int
+		for _, r := range allNetted(t, client) {
+			file, err := client.Prove(t.Context(), netted, r.Lane, r.Offset)
+			must(t, err)
+			finding, err := client.Verify(file)
+			must(t, err)
+			lanes = append(lanes, finding.Event.Inputs.Lane)
+		}
+		if slices.Sort(lanes); !slices.Equal(lanes, []int{0, 1, 2, 3}) {
+			t.Errorf("the proofs name the lanes %v", lanes)
+		}
+	})
+}
+
 func TestOnlyItsGroupWritesATopicOfResults(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster := withNetted(t, 1)

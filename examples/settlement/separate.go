@@ -235,10 +235,11 @@ func eachCommit(ctx context.Context, client *tallylog.Client, id, height uint64,
 
 // resolve applies what was staged in a commit's own epoch, and drops the earlier copies of its
 // offsets. Later ones are a later group's. Only the process that deletes a row applies it.
+// A commit with no worker is a vote to reject a payment, so it applies nothing.
 func resolve(ctx context.Context, db *pgxpool.Pool, commit tallylog.LedgerEntry) error {
 	_, err := db.Exec(ctx, `
 		WITH resolved AS (DELETE FROM staged WHERE lane = $1 AND at >= $2 AND at < $3 AND epoch <= $4 RETURNING *)
 		INSERT INTO journal (id, payer, payee, cents)
-		SELECT id, payer, payee, cents FROM resolved WHERE epoch = $4 ORDER BY at`, commit.Lane, commit.From, commit.To, commit.Epoch)
+		SELECT id, payer, payee, cents FROM resolved WHERE epoch = $4 AND $5 ORDER BY at`, commit.Lane, commit.From, commit.To, commit.Epoch, commit.Worker != 0)
 	return err
 }

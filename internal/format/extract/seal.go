@@ -25,6 +25,7 @@ func (b Appended) Facts(index int) *wire.EventFacts {
 	facts := &wire.EventFacts{
 		Event: b.Events[index].Event, Member: uint32(b.Member), Height: b.Height, Time: b.Time, Trailer: b.Trailer.Append(nil),
 		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(), Readership: b.Readership,
+		Index: new(uint64(index)),
 	}
 	for i := range b.Events {
 		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)

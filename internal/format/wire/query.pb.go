@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -445,6 +444,7 @@ type EventQuery struct {
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Indexed       bool                   `protobuf:"varint,4,opt,name=indexed,proto3" json:"indexed,omitempty"` // asks for the event's index too, which only brokers that have the sixth rules give
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +498,13 @@ func (x *EventQuery) GetOffset() uint64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *EventQuery) GetIndexed() bool {
+	if x != nil {
+		return x.Indexed
+	}
+	return false
 }
 
 // OffsetsQuery asks for each lane's first offset that was appended at or after a time.
@@ -1178,6 +1185,7 @@ type EventFacts struct {
 	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
 	Readership    uint32                 `protobuf:"varint,13,opt,name=readership,proto3" json:"readership,omitempty"`
 	Trailer       []byte                 `protobuf:"bytes,14,opt,name=trailer,proto3" json:"trailer,omitempty"`
+	Index         *uint64                `protobuf:"varint,15,opt,name=index,proto3,oneof" json:"index,omitempty"`                   // of the event among the leaves, which may have it several times
 	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"` // a cluster file knows only the topics of its time
 	Dictionary    *Dictionary            `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`                // if the event is packed
 	unknownFields protoimpl.UnknownFields
@@ -1305,6 +1313,13 @@ func (x *EventFacts) GetTrailer() []byte {
 	return nil
 }
 
+func (x *EventFacts) GetIndex() uint64 {
+	if x != nil && x.Index != nil {
+		return *x.Index
+	}
+	return 0
+}
+
 func (x *EventFacts) GetTopicName() string {
 	if x != nil {
 		return x.TopicName
@@ -1353,12 +1368,13 @@ const file_query_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"N\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
 	"\n" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xad\x01\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
+	"\aindexed\x18\x04 \x01(\bR\aindexed\"\xad\x01\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -1423,7 +1439,7 @@ const file_query_proto_rawDesc = "" +
 	"\x04time\x18  \x01(\x03R\x04time\x12\x1e\n" +
 	"\n" +
 	"unarchived\x18! \x01(\bR\n" +
-	"unarchived\"\xa1\x03\n" +
+	"unarchived\"\xc6\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1441,12 +1457,14 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"readership\x18\r \x01(\rR\n" +
 	"readership\x12\x18\n" +
-	"\atrailer\x18\x0e \x01(\fR\atrailer\x12\x1d\n" +
+	"\atrailer\x18\x0e \x01(\fR\atrailer\x12\x19\n" +
+	"\x05index\x18\x0f \x01(\x04H\x00R\x05index\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"topic_name\x18\f \x01(\tR\ttopicName\x124\n" +
 	"\n" +
 	"dictionary\x18\x14 \x01(\v2\x14.tallylog.DictionaryR\n" +
-	"dictionaryB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"dictionaryB\b\n" +
+	"\x06_indexB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -1546,6 +1564,7 @@ func file_query_proto_init() {
 		(*Query_StartOf)(nil),
 	}
 	file_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -29,6 +29,9 @@ const (
 
 // EncodeEvent returns the file for the proof of an event.
 func EncodeEvent(p *wire.EventProof) []byte {
+	if facts := p.GetEvent().GetAnswer().GetEvent(); facts != nil && p.Sealed != nil {
+		facts.Index = nil // the seal shows it, and earlier releases refuse a proof that has it
+	}
 	return pem.EncodeToMemory(&pem.Block{Type: eventType, Bytes: wire.Encode(p)})
 }
 
@@ -203,6 +206,10 @@ func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte, pages []*
 		}
 		named := func(r *wire.GroupRecord) bool { return bytes.Equal(r.Request, request.ID[:]) }
 		if !slices.ContainsFunc(e.Records, named) {
+			// With a vote's commit, the fifth release put every request of its block in the proof. They show nothing.
+			if slices.ContainsFunc(e.Records, func(r *wire.GroupRecord) bool { return r.Worker == 0 }) {
+				continue
+			}
 			return errors.New("a worker's request is of no record")
 		}
 		for _, r := range e.Records {
@@ -270,31 +277,5 @@ func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFact
 	}
 	hash = terms.Sum(facts.Leaves)
 	signedIn := func(then *identity.Cluster) bool { return terms.Signed(then, hash, facts.Signature) }
-	return hash, indexIn(facts, event) >= 0 && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
-}
-
-// Inputs returns the commit of the lane that a verified event is a result of, or nil if it is none.
-// The producer's signature covers that, and no batch is appended unless its commit is accepted as it stands.
-func (e *Event) Inputs() *wire.GroupRecord {
-	var signed wire.SignedRequest
-	var request wire.Request
-	trailer, err := batch.ParseTrailer(e.Facts.Trailer, len(e.Facts.Leaves)/proof.Size)
-	if err != nil || wire.Decode(trailer.Commit, &signed) != nil || wire.Decode(signed.Body, &request) != nil {
-		return nil
-	}
-	commit := request.GetGroup().GetCommit()
-	emission, index := commit.OpenEmission(), int64(indexIn(e.Facts, e.Event))
-	for i := range min(len(commit.GetLanes()), len(emission.GetFrom()), len(emission.GetResults())) {
-		if index -= int64(emission.Results[i]); index < 0 {
-			l := commit.Lanes[i]
-			return &wire.GroupRecord{Group: emission.Group, Topic: emission.Topic, Worker: commit.Worker, Lane: l.Lane, From: emission.From[i], To: l.Offset}
-		}
-	}
-	return nil
-}
-
-// indexIn returns an event's place in its batch, or -1.
-func indexIn(facts *wire.EventFacts, event lane.Event) int {
-	leaf := lane.Leaf(new(event.Digest()))
-	return slices.IndexFunc(slices.Collect(slices.Chunk(facts.Leaves, proof.Size)), func(b []byte) bool { return proof.Hash(b) == leaf })
+	return hash, len(indexesIn(facts, event)) > 0 && slices.ContainsFunc(slices.Collect(c.Eras()), signedIn)
 }

@@ -65,6 +65,7 @@ func (e *Event) inBatch(s *wire.Sealed, hash proof.Hash) bool {
 	}
 	for index, offset := range places.All() {
 		if offset == e.Offset && proof.Hash(e.Facts.Leaves[index*proof.Size:]) == leaf {
+			e.Facts.Index = new(uint64(index))
 			return true
 		}
 	}

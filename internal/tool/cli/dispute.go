@@ -119,6 +119,7 @@ type provenView struct {
 	Session     uint64                   `json:"session"`
 	Spare       int                      `json:"spare_signers"`
 	Inputs      *tallylog.ProvenInputs   `json:"inputs,omitempty"`
+	Possible    []tallylog.ProvenInputs  `json:"possible_inputs,omitempty"`
 	Commits     []tallylog.ProvenCommit  `json:"commits"`
 	Rejections  []tallylog.RejectedEvent `json:"rejections"`
 	Fingerprint string                   `json:"fingerprint"`
@@ -133,7 +134,7 @@ func newProvenView(e *tallylog.ProvenEvent, fingerprint string, replaced []strin
 	return provenView{
 		DisclosedBy: e.DisclosedBy, Claimed: claimed, Spare: e.SpareSigners,
 		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Fingerprint: fingerprint, Replaced: replaced,
-		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session, Inputs: e.Inputs,
+		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session, Inputs: e.Inputs, Possible: e.PossibleInputs,
 		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
 	}
 }
@@ -160,8 +161,11 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 	if e.DisclosedBy != "" {
 		t.row("Opened by", "member "+e.DisclosedBy)
 	}
-	if in := e.Inputs; in != nil {
-		t.row("Result of", fmt.Sprintf("topic %s, lane %d, offsets %d to %d, committed with it by worker %d of group %s", in.Topic, in.Lane, in.From, in.To-1, in.Worker, in.Group))
+	if e.Inputs != nil {
+		t.row("Result of", inputsText(*e.Inputs))
+	}
+	for _, in := range e.PossibleInputs {
+		t.row("Perhaps of", inputsText(in))
 	}
 	for _, c := range e.Commits {
 		if c.Worker == 0 {
@@ -178,6 +182,10 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 	if len(e.Commits) == 0 {
 		t.row("Committed", "the proof shows no commit")
 	}
+}
+
+func inputsText(in tallylog.ProvenInputs) string {
+	return fmt.Sprintf("topic %s, lane %d, offsets %d to %d, committed with it by worker %d of group %s", in.Topic, in.Lane, in.From, in.To-1, in.Worker, in.Group)
 }
 
 // groupOf tells apart the groups that have had one name.

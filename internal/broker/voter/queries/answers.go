@@ -103,6 +103,9 @@ func (s *Server) event(h History, peer identity.Peer, q *wire.EventQuery, bundle
 	if err != nil {
 		return nil, err
 	}
+	if !q.Indexed {
+		facts.Index = nil
+	}
 	facts.TopicName = s.cfg.Trust.Cluster().Topic(id.Topic).GetName()
 	if number, _ := lane.Event(facts.Event).Packing(); number > 0 {
 		if facts.Dictionary, err = s.dictionary(&wire.Dictionary{Number: uint32(number)}); err != nil {

@@ -1,0 +1,50 @@
+package dispute
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Inputs returns the commit of each lane that a verified event may be a result of. There are several only if the proof lacks an index that it needs.
+// The producer's signature covers them, and no batch is appended unless its commit is accepted as it stands.
+func (e *Event) Inputs() (inputs []*wire.GroupRecord) {
+	var signed wire.SignedRequest
+	var request wire.Request
+	trailer, err := batch.ParseTrailer(e.Facts.Trailer, len(e.Facts.Leaves)/proof.Size)
+	if err != nil || wire.Decode(trailer.Commit, &signed) != nil || wire.Decode(signed.Body, &request) != nil {
+		return nil
+	}
+	commit := request.GetGroup().GetCommit()
+	emission, indexes := commit.OpenEmission(), indexesIn(e.Facts, e.Event)
+	var end uint64
+	for i := range min(len(commit.GetLanes()), len(emission.GetFrom()), len(emission.GetResults())) {
+		end += uint64(emission.Results[i])
+		if within, _ := slices.BinarySearch(indexes, end); within > 0 {
+			l := commit.Lanes[i]
+			inputs = append(inputs, &wire.GroupRecord{Group: emission.Group, Topic: emission.Topic, Worker: commit.Worker, Lane: l.Lane, From: emission.From[i], To: l.Offset})
+			indexes = indexes[within:]
+		}
+	}
+	return inputs
+}
+
+// NeedsIndex reports whether a proof is of a result that equals another lane's in its batch.
+func NeedsIndex(p *wire.EventProof) bool {
+	e, err := EventOf(p)
+	return err == nil && len(e.Inputs()) > 1
+}
+
+// indexesIn returns the places in its batch that an event may have.
+func indexesIn(facts *wire.EventFacts, event lane.Event) (indexes []uint64) {
+	leaf := lane.Leaf(new(event.Digest()))
+	for i := range uint64(len(facts.Leaves) / proof.Size) {
+		if proof.Hash(facts.Leaves[i*proof.Size:]) == leaf && (facts.Index == nil || *facts.Index == i) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
