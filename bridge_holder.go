@@ -209,6 +209,10 @@ func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 // piece of work. When a lapsed lease is renewed, OnEvents is called.
 func (l *HeldLane) Leased() bool { return !l.Lost() && l.core.Lease().Holds(l.client.conn.Loop) }
 
+// Left returns how many events from an offset on the epoch may be given. It stops at the group's end,
+// and before an event that the members have rejected.
+func (l *HeldLane) Left(offset uint64) uint64 { return l.core.Left(offset) }
+
 // Lost reports whether the epoch has ended.
 func (l *HeldLane) Lost() bool { return l.lost.Load() }
 

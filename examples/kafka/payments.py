@@ -9,6 +9,7 @@ import signal
 import sqlite3
 import sys
 import threading
+import uuid
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -57,6 +58,7 @@ def settle(gateway, path):
     consumer = Consumer({
         "bootstrap.servers": gateway,
         "group.id": GROUP,
+        "client.id": f"settle-{uuid.uuid4()}",  # tells its fetches from other programs'
         "enable.auto.offset.store": False,  # commits only what has been settled
         "auto.commit.interval.ms": 1000,  # well within the group's stall age
     })

@@ -28,7 +28,7 @@ func archivedRig(t *testing.T) (r *rig, secondAt time.Time) {
 	time.Sleep(time.Second)
 	secondAt = time.Now()
 	time.Sleep(time.Second)
-	r.fill(0, tallylog.Event{}, tallylog.Event{})
+	r.fill(0, tallylog.Event{}, tallylog.Event{Timestamp: secondAt.Add(time.Hour)}) // its producer's clock is ahead
 	conn := blocking.Of(r.client)
 	must(0, (&archive.Archiver{
 		Source: must(steps.Open(conn))(t), Bucket: must(bucket.Open(dir, bucket.Access{}))(t), Credential: conn.Core.Credential,
@@ -47,7 +47,7 @@ func TestArchivedEventsAreFetchedAndFoundByTime(t *testing.T) {
 		if records, code := w.fetch(0, 1<<20, 5*time.Second); code != 0 || len(records) == 0 || records[0].Offset != 0 {
 			t.Errorf("a fetch from 0 gives %v, with the code %d", records, code)
 		}
-		for millis, want := range map[int64]int64{0: 0, secondAt.UnixMilli(): 1, -2: 3} {
+		for millis, want := range map[int64]int64{0: 0, secondAt.UnixMilli(): 1, secondAt.UnixMilli() + 2000: 2, secondAt.Add(time.Hour).UnixMilli(): 2, -2: 3} {
 			if got := w.listOffset(0, millis); got.Offset != want {
 				t.Errorf("the offset for %d is %+v, want %d", millis, got, want)
 			}

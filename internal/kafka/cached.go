@@ -55,17 +55,6 @@ func (c *cached[T]) since(ctx context.Context, oldest time.Time) (T, error) {
 	}
 }
 
-// recent returns a value that came within some time. It goes by the arrival, so that a slow cluster's answers will do.
-func (c *cached[T]) recent(ctx context.Context, within time.Duration) (T, error) {
-	c.mu.Lock()
-	value, asOf, got := c.value, c.asOf, c.got
-	c.mu.Unlock()
-	if time.Since(got) < within {
-		return value, nil
-	}
-	return c.since(ctx, asOf.Add(1))
-}
-
 // latest returns the value at hand. If that is too old it asks again, and asking closes when that ends.
 func (c *cached[T]) latest(oldest time.Time) (value T, asking <-chan struct{}) {
 	c.mu.Lock()

@@ -121,17 +121,8 @@ func (c *catalog) newTopic(v *view, config tallylog.TopicConfig) *topic {
 	return t
 }
 
-// cluster returns the configuration in force or, during an outage, the last one known.
-func (c *catalog) cluster(ctx context.Context) (*view, error) {
-	const patience = time.Second
-	if c.info.peek() == nil {
-		return c.info.since(ctx, time.Now())
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	v, _ := c.info.since(ctx, time.Now())
-	return v, nil
-}
+// cluster returns the configuration in force. It waits out an outage, since an older one may lack topics, lanes and groups.
+func (c *catalog) cluster(ctx context.Context) (*view, error) { return c.info.since(ctx, time.Now()) }
 
 // known returns a topic that the catalog has heard of, or nil.
 func (c *catalog) known(name string) *topic {
@@ -171,19 +162,6 @@ func (c *catalog) group(ctx context.Context, id string) (group, error) {
 	v, err := c.cluster(ctx)
 	if err != nil {
 		return group{}, err
-	}
-	return c.groupIn(ctx, v, id)
-}
-
-// groupIn is group, given what may be only the last configuration known. Clients
-// stop at a group that is not found, so that is said only of a recent one.
-func (c *catalog) groupIn(ctx context.Context, v *view, id string) (group, error) {
-	g, err := v.group(id)
-	if err == nil {
-		return g, nil
-	}
-	if v, err = c.info.since(ctx, time.Now().Add(-configMaxAge)); err != nil {
-		return g, err
 	}
 	return v.group(id)
 }

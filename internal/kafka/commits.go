@@ -34,7 +34,7 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 	}
 	if member.Crawls() {
 		c.warn("a consumer commits after each event, so it handles only one for each block: in kafka-go, set CommitInterval",
-			"client", c.caller.ClientID, "from", c.origin, "group", q.Group)
+			"client", c.clientID, "from", c.origin, "group", q.Group)
 	}
 	// The client's heartbeats queue behind this request, and it gives up its lanes if none is answered for its session.
 	ctx, cancel := context.WithTimeout(ctx, member.Session/2)
@@ -55,12 +55,12 @@ func (c call) startCommit(member *consumer.Consumer, generation int32, topic str
 	commit, err := member.Commit(generation, p.Partition, uint64(p.Offset), c.catalog.allowsSkips(member.GroupName))
 	switch {
 	case errors.Is(err, groups.ErrSentBack):
-		c.warn("refused a commit", "client", c.caller.ClientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset, "error", err)
+		c.warn("refused a commit", "client", c.clientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset, "error", err)
 	case errors.Is(err, groups.ErrRewind):
 		c.metrics.rewinds.Inc()
 	case err == nil && commit.Behind:
 		c.metrics.rewinds.Inc()
-		c.warn("a commit below the group's offset moved nothing", "client", c.caller.ClientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset)
+		c.warn("a commit below the group's offset moved nothing", "client", c.clientID, "from", c.origin, "group", member.Group, "lane", p.Partition, "offset", p.Offset)
 	}
 	return commit, err
 }
@@ -157,7 +157,7 @@ func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGro
 }
 
 func (c call) describeGroup(ctx context.Context, info *view, name string) (*topic, *tallylog.GroupInfo, error) {
-	g, err := c.catalog.groupIn(ctx, info, name)
+	g, err := info.group(name)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,7 @@ type conn struct {
 	socket  net.Conn
 	link    context.Context // ends with the connection
 	origin  string
+	process func() account.Process // looked up once, and only for a client that reads
 	self    address
 	turns   chan turn
 	spacing spacing
@@ -67,7 +69,7 @@ type conn struct {
 // call is one request's context.
 type call struct {
 	*conn
-	caller consumer.Caller
+	clientID string
 }
 
 // turn is a request that awaits its answer. If that is nil, none is sent.
@@ -80,6 +82,7 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
+	c.process = sync.OnceValue(c.findProcess)
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
 	if err := c.greet(); err != nil {
@@ -213,9 +216,9 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 		return turn{}, fmt.Errorf("%w: Kafka has no API %d", errProtocol, key)
 	}
 	request.SetVersion(b.Int16())
-	t, call := turn{correlation: b.Int32()}, call{c, consumer.Caller{Origin: c.origin}}
+	t, call := turn{correlation: b.Int32()}, call{conn: c}
 	if id := b.NullableString(); id != nil {
-		call.caller.ClientID = *id
+		call.clientID = *id
 	}
 	if request.IsFlexible() {
 		kmsg.SkipTags(&b)

@@ -9,6 +9,7 @@ import (
 )
 
 // The ends of lanes that a consumer holds are asked for again after endsRenewal, and not used after endsMaxAge.
+// Both count from the question, since its answer may have been long on its way.
 const (
 	endsRenewal = 500 * time.Millisecond
 	endsMaxAge  = 2 * endsRenewal
@@ -22,7 +23,7 @@ type ends struct {
 	// held has where it is in those, of which it began on the last at heldSince.
 	held      map[int]position
 	heldSince time.Time
-	// due is when a fetch came whose ends have yet to. Until they do, the cluster may be in an outage.
+	// due is from when on a fetch wanted ends that have yet to come. Until they do, the cluster may be in an outage.
 	due time.Time
 }
 
@@ -59,21 +60,18 @@ func (e *ends) ask(came time.Time, held bool) {
 func (e *ends) get(ctx context.Context, came time.Time, wait time.Duration, held bool) (ranges []tallylog.LaneRange, stale bool, err error) {
 	waiting, cancel := context.WithDeadline(ctx, came.Add(wait))
 	defer cancel()
-	all := &e.topic.ranges
+	all, oldest := &e.topic.ranges, came
 	if held {
-		if ranges, err = all.since(waiting, e.heldSince); err == nil {
-			ranges, err = all.recent(waiting, endsMaxAge)
+		oldest = came.Add(-min(came.Sub(e.heldSince), endsMaxAge))
+	}
+	if e.due.IsZero() {
+		e.due = oldest
+	}
+	if ranges, err = all.since(waiting, e.due); err == nil {
+		if e.due = (time.Time{}); all.lastTook() > wait {
+			waiting = ctx // the cluster answers, but so slowly that the client would otherwise never be served
 		}
-	} else {
-		if e.due.IsZero() {
-			e.due = came
-		}
-		if ranges, err = all.since(waiting, e.due); err == nil {
-			if e.due = (time.Time{}); all.lastTook() > wait {
-				waiting = ctx // the cluster answers, but so slowly that the client would otherwise never be served
-			}
-			ranges, err = all.since(waiting, came)
-		}
+		ranges, err = all.since(waiting, oldest)
 	}
 	if err != nil && ofTopics.of(err) == ofTopics.trouble {
 		return ranges, true, nil

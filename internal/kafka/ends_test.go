@@ -86,3 +86,29 @@ func fetchWithAShortWait(t *testing.T, between time.Duration) {
 		time.Sleep(time.Second) // for the last question
 	})
 }
+
+func TestAConsumerIsGivenNoEndThatWasLongOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, slow := time.Now(), new(topic)
+		slow.ranges.timeout = time.Minute
+		slow.ranges.ask = func(context.Context) ([]tallylog.LaneRange, error) {
+			defer time.Sleep(2 * endsMaxAge)
+			return []tallylog.LaneRange{{End: uint64(time.Since(began))}}, nil
+		}
+		f, served := &ends{topic: slow, heldSince: began}, 0
+		for range 24 {
+			came := time.Now()
+			f.ask(came, true)
+			if ranges, stale, _ := f.get(t.Context(), came, 500*time.Millisecond, true); !stale {
+				if served++; came.Sub(began)-time.Duration(ranges[0].End) > endsMaxAge {
+					t.Errorf("a fetch at %v got the end of %v", came.Sub(began), time.Duration(ranges[0].End))
+				}
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if served < 3 {
+			t.Errorf("%d fetches were served", served)
+		}
+		time.Sleep(time.Minute) // for the last question
+	})
+}

@@ -123,7 +123,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fetch
 	}
 	if ctx.Err() != nil && time.Since(came) > wait {
 		c.warn("a reader got no answer, since the cluster takes longer to give a lane's end than it waits: in kafka-go, raise MaxWait",
-			"client", c.caller.ClientID, "from", c.origin)
+			"client", c.clientID, "from", c.origin)
 	}
 	return lanes, failed
 }
@@ -161,7 +161,7 @@ func (w wanted) reach(end uint64) {
 }
 
 func (c call) claim(w wanted) consumer.Claim {
-	return c.consumers.Of(c.caller, w.topic.name).Claim(int32(w.lane), w.offset, c.fetches.woken)
+	return c.consumers.Of(c.caller(), w.topic.name).Claim(int32(w.lane), w.offset, c.fetches.woken)
 }
 
 // gather puts what is at hand in the answers.
@@ -174,7 +174,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			continue
 		}
 		events, err := c.eventsFor(w, claim)
-		if len(events) > 0 {
+		if events = events[:min(uint64(len(events)), claim.Left)]; len(events) > 0 {
 			err = c.catalog.accepted()
 		}
 		if err != nil {

@@ -21,12 +21,12 @@ import (
 func millis(n int32) time.Duration { return time.Duration(n) * time.Millisecond }
 
 func (c call) key(group, id string) consumer.Key {
-	return consumer.Key{Caller: c.caller, Group: group, ID: id}
+	return consumer.Key{Caller: c.caller(), Group: group, ID: id}
 }
 
 // join adds a consumer. It waits for the cluster only if the last configuration known would refuse it.
 func (c call) join(ctx context.Context, spec consumer.Spec, topics []string) (*consumer.Consumer, error) {
-	if err := c.catalog.follow(ctx); err != nil {
+	if err := cmp.Or(c.checkCaller(), c.catalog.follow(ctx)); err != nil {
 		return nil, err
 	}
 	g, err := c.catalog.info.peek().group(spec.Group)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -42,7 +43,7 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 		switch t := info.find(asked); {
 		case t == nil:
 			if asked.Topic != nil {
-				c.warn("a client asked for an unknown topic: topics are made with 'tallylog topic create'", "client", c.caller.ClientID, "topic", *asked.Topic)
+				c.warn("a client asked for an unknown topic: topics are made with 'tallylog topic create'", "client", c.clientID, "topic", *asked.Topic)
 			}
 			r.Topics = append(r.Topics, unknownTopic(asked))
 		case !listed[t]:
@@ -106,7 +107,9 @@ func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorReques
 	if q.CoordinatorType != 0 {
 		return errTransactions
 	}
-	// Of a classic consumer's requests, only this one's answer has room for a reason.
+	// Of a classic consumer's requests, only this one's answer has room for a reason. In an outage, the join gives the refusal.
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
 	if _, err := c.catalog.group(ctx, q.CoordinatorKey); errors.Is(err, tallylog.ErrNotFound) && c.UnknownGroups == Refuse {
 		return err
 	}

@@ -91,7 +91,7 @@ func (c call) findOffsets(ctx context.Context, at topicTime, oldest time.Time, a
 	if err != nil {
 		return err
 	}
-	archived, own := at.topic.archived(c.Clients.Next()), c.consumers.Of(c.caller, at.topic.name)
+	archived, own := at.topic.archived(c.Clients.Next()), c.consumers.Of(c.caller(), at.topic.name)
 	for _, a := range answers {
 		if a.Offset = int64(rangeOf(ranges, a.Partition).Start); at.millis == latest {
 			a.Offset = int64(rangeOf(ranges, a.Partition).End)

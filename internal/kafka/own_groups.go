@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -46,7 +45,7 @@ func (c call) makeGroup(id string, topics []string) (group, error) {
 		ctx, cancel := context.WithTimeout(c.stopping, c.Timeout) // librdkafka may hang up sooner
 		defer cancel()
 		failure := c.createGroup(ctx, config)
-		v, err := c.catalog.info.since(ctx, time.Now())
+		v, err := c.catalog.cluster(ctx)
 		if err != nil {
 			return group{}, err
 		}
@@ -74,13 +73,13 @@ func (c call) createGroup(ctx context.Context, config tallylog.GroupConfig) erro
 	}
 	err := c.catalog.client.Admin().ApplyOwn(ctx, tallylog.CreateGroup(config, start))
 	if err == nil {
-		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", config.Topic, "client", c.caller.ClientID, "from", c.origin)
+		c.Log.Warn("made a group for an unknown group.id", "group", config.Name, "topic", config.Topic, "client", c.clientID, "from", c.origin)
 	}
 	return err
 }
 
 func (c call) deleteGroups(ctx context.Context, q *kmsg.DeleteGroupsRequest, r *kmsg.DeleteGroupsResponse) error {
-	info, err := c.catalog.info.since(ctx, time.Now())
+	info, err := c.catalog.cluster(ctx)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func produceWait(q *kmsg.ProduceRequest) time.Duration {
 
 // discard is all the refusal that acks=0 gets. Hanging up would lose what the client has sent since.
 func (c call) discard(err error) {
-	c.warn("dropped records that were sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", err)
+	c.warn("dropped records that were sent with acks=0", "client", c.clientID, "from", c.origin, "error", err)
 }
 
 // startAppends returns a run for each partition of each topic, and a channel for the time at which all have their answers.
@@ -156,11 +156,11 @@ func (c call) decodeRun(ctx context.Context, q *kmsg.ProduceRequest, decoder *re
 	// The client would never hear of a refusal. Nor can records go to their keys' lanes,
 	// since it has split each key's among batches that come in any order.
 	case misplaced != nil:
-		c.warn("stored a key outside its lane, since it was sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", misplaced)
+		c.warn("stored a key outside its lane, since it was sent with acks=0", "client", c.clientID, "from", c.origin, "error", misplaced)
 	case !c.warned && len(r.Events) > 0 && r.Events[0].Key != nil:
 		c.warned = true
 		c.warn("a client sends keys with acks=0, and they have no order if it uses several connections: in kafka-go, set RequiredAcks",
-			"client", c.caller.ClientID, "from", c.origin)
+			"client", c.clientID, "from", c.origin)
 	}
 	return nil
 }
@@ -195,7 +195,7 @@ func (c call) conclude(ctx context.Context, q *kmsg.ProduceRequest, topics [][]*
 		for j, r := range topics[i] {
 			a, err := &answers[j], r.Err
 			a.Default()
-			if a.Partition, a.BaseOffset, a.LogStartOffset = r.Partition, int64(r.Offset), 0; err == nil {
+			if a.Partition, a.BaseOffset, a.LogStartOffset = r.Partition, r.BaseOffset(), 0; err == nil {
 				err = follow()
 			}
 			if err != nil {
@@ -262,7 +262,7 @@ func (c *conn) noteSarama(q *kmsg.ApiVersionsRequest, body []byte) {
 // mayBeOlderSarama is the only place where a client's name counts. Up to 1.46 sarama gives its program's version
 // for its own, so only a request that it cannot make shows a later one. By default, 1.45 is named only by its client id.
 func (c call) mayBeOlderSarama(q *kmsg.ProduceRequest) bool {
-	return q.Version < 8 && (c.sarama || c.caller.ClientID == "sarama")
+	return q.Version < 8 && (c.sarama || c.clientID == "sarama")
 }
 
 const (

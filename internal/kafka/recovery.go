@@ -34,7 +34,7 @@ func (c *catalog) follow(ctx context.Context) error {
 	if err := c.accepted(); !errors.Is(err, errRecovering) {
 		return err
 	}
-	if _, err := c.info.since(ctx, time.Now()); err != nil {
+	if _, err := c.cluster(ctx); err != nil {
 		return err
 	}
 	return c.accepted()

@@ -49,7 +49,7 @@ func (c call) code(t translation, err error) int16 {
 	kafka := t.of(err)
 	c.metrics.refusals.WithLabelValues(kafka.Message).Inc()
 	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && c.link.Err() == nil {
-		c.warn("refused a request", "client", c.caller.ClientID, "from", c.origin, "as", kafka.Message, "error", err)
+		c.warn("refused a request", "client", c.clientID, "from", c.origin, "as", kafka.Message, "error", err)
 	}
 	return kafka.Code
 }

@@ -144,6 +144,7 @@ type mutable struct {
 	net.Listener
 	muted atomic.Bool
 	lost  atomic.Int64
+	afar  atomic.Bool // its sockets seem to come from another machine
 	// sockets has all that it has accepted, as keys.
 	sockets sync.Map
 }
@@ -196,6 +197,13 @@ type mutableSocket struct {
 }
 
 func (c mutableSocket) Write(b []byte) (int, error) { return c.listener.write(c.TCPConn, b) }
+
+func (c mutableSocket) RemoteAddr() net.Addr {
+	if c.listener.afar.Load() {
+		return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1}
+	}
+	return c.TCPConn.RemoteAddr()
+}
 
 // beside starts a second gateway, on the same cluster.
 func (r *rig) beside(options ...func(*rig)) *rig {

@@ -47,7 +47,7 @@ func TestABatchForAnEarlierCountIsPlacedAgainAndStoredOnce(t *testing.T) {
 		r.propose(tallylog.SplitTopic(topic, 8))
 		for _, w := range []*wire{w, r.beside().dial("p")} {
 			wantOffset(t, w.produce(7, 0, 0, moves+"a"), 0)
-			wantOffset(t, w.produce(7, 0, 1, stays+"b", moves+"c", "d"), -1)
+			wantOffset(t, w.produce(7, 0, 1, stays+"b", moves+"c", "d"), -3) // clients count up from it
 			wantOffset(t, w.produce(7, 0, 4, stays+"e"), 3)
 			wantCode(t, w.produce(7, 1, 0, moves+"by another rule").ErrorCode, kerr.InvalidRecord)
 		}
@@ -163,4 +163,22 @@ func TestFranzClientsKeepEachKeysOrderAcrossASplit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMetadataInAnOutageNeverGivesTheCountFromBeforeASplit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2}, quietly, func(r *rig) { r.config.Timeout = 20 * time.Second })
+		w, request := r.dial("c"), &kmsg.MetadataRequest{Version: 4, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
+		ask[*kmsg.MetadataResponse](w, request)
+		r.propose(tallylog.SplitTopic(topic, 4))
+		r.duringOutage(func() {
+			wantCode(t, ask[*kmsg.MetadataResponse](w, request).Topics[0].ErrorCode, kerr.LeaderNotAvailable)
+			w.send(request)
+			time.Sleep(3 * time.Second)
+		})
+		answer := &kmsg.MetadataResponse{Version: 4}
+		if w.receive(answer); len(answer.Topics[0].Partitions) != 4 {
+			t.Errorf("the answer is %+v", answer.Topics[0])
+		}
+	})
 }

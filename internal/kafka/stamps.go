@@ -43,7 +43,11 @@ func (s *stamps) keep(ranges []tallylog.LaneRange) {
 		s.lanes = map[int][]stretch{}
 	}
 	for lane, all := range s.lanes {
-		s.lanes[lane] = slices.DeleteFunc(all, func(one stretch) bool { return one.to <= rangeOf(ranges, lane).Start })
+		start := rangeOf(ranges, lane).Start
+		if len(all) > 0 && all[0].from > start { // an archive has brought earlier events
+			all = nil
+		}
+		s.lanes[lane] = slices.DeleteFunc(all, func(one stretch) bool { return one.to <= start })
 	}
 }
 
@@ -76,8 +80,8 @@ func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
 func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
 	for {
 		ranges, err := t.ranges.since(ctx, time.Now())
-		if at := time.UnixMilli(millis); err == nil && t.archived(client) && at.Before(time.Now()) {
-			ranges, err = t.backTo(ctx, client, ranges, at)
+		if err == nil && t.archived(client) {
+			ranges, err = t.withArchived(ctx, client, ranges)
 		}
 		if err != nil {
 			return nil, err
@@ -94,9 +98,9 @@ func (t *topic) archived(client *tallylog.Client) bool {
 	return len(blocking.Of(client).Cluster().TopicNamed(t.name).GetArchives()) > 0
 }
 
-// backTo extends the kept ranges by the archived events that were appended since a time.
-func (t *topic) backTo(ctx context.Context, client *tallylog.Client, kept []tallylog.LaneRange, at time.Time) ([]tallylog.LaneRange, error) {
-	offsets, err := client.OffsetsAt(ctx, t.name, at)
+// withArchived extends the kept ranges as far back as the archives go. When an event was appended says nothing of its timestamp.
+func (t *topic) withArchived(ctx context.Context, client *tallylog.Client, kept []tallylog.LaneRange) ([]tallylog.LaneRange, error) {
+	offsets, err := client.OffsetsAt(ctx, t.name, time.Unix(0, 1))
 	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
 		return nil, err
 	}

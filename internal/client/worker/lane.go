@@ -54,13 +54,13 @@ func (l *Lane) Take() (first uint64, events []fetch.Event) {
 // take is Take for a user that tells the fetcher itself when it begins on the events.
 func (l *Lane) take() (first uint64, events []fetch.Event) {
 	owed := l.Owes()
-	if l.released && !owed || !l.Leased() || l.left(l.taken) == 0 {
+	if l.released && !owed || !l.Leased() || l.Left(l.taken) == 0 {
 		return l.taken, nil
 	}
 	if _, events = l.session.fetcher.Take(l.Number); len(events) == 0 {
 		return l.taken, nil
 	}
-	first, events = l.taken, events[:min(uint64(len(events)), l.left(l.taken))]
+	first, events = l.taken, events[:min(uint64(len(events)), l.Left(l.taken))]
 	if l.taken += uint64(len(events)); owed && !l.Owes() {
 		l.Hurry()
 		l.discardUnwanted()
@@ -68,8 +68,8 @@ func (l *Lane) take() (first uint64, events []fetch.Event) {
 	return first, events
 }
 
-// left returns how many events the grant covers from an offset on.
-func (l *Lane) left(offset uint64) uint64 {
+// Left returns how many events the grant covers from an offset on. Any goroutine may call it.
+func (l *Lane) Left(offset uint64) uint64 {
 	if l.until == nil {
 		return math.MaxUint64
 	}
@@ -139,7 +139,7 @@ func (l *Lane) Hurry() {
 
 // hurryAtBirth commits at once what a child of a split waits for, or the last that the grant covers.
 func (l *Lane) hurryAtBirth() {
-	if slices.ContainsFunc(l.births, func(birth uint64) bool { return l.committed < birth && birth <= l.done }) || l.advanced() && l.left(l.done) == 0 {
+	if slices.ContainsFunc(l.births, func(birth uint64) bool { return l.committed < birth && birth <= l.done }) || l.advanced() && l.Left(l.done) == 0 {
 		l.Hurry()
 	}
 }

@@ -31,7 +31,7 @@ func (r *Run) MayHave(item *Item) bool {
 	return item.Lane == r.Lane || item.Count != 0 && item.Lane.Topic == r.Lane.Topic && item.Lane.Number > r.Lane.Number
 }
 
-// Scattered is the offset of a run that has events in other lanes than its own. Kafka reads it as -1.
+// Scattered is the offset of a run that has events in other lanes than its own.
 const Scattered = math.MaxUint64
 
 // KeptRuns is how many an entry has at most. A Kafka producer has as many unanswered.

@@ -34,7 +34,8 @@ type (
 	}
 )
 
-func check(_ context.Context, client, server netip.AddrPort) error {
+// socketOf describes the client's end of a connection.
+func socketOf(client, server netip.AddrPort) (answer, error) {
 	q := question{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: ^uint32(0), ID: socketID{Cookie: ^uint64(0)}}
 	q.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(q)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if client.Addr().Is4() {
@@ -48,11 +49,19 @@ func check(_ context.Context, client, server netip.AddrPort) error {
 	a, err := ask(q)
 	switch {
 	case err != nil:
-		return fmt.Errorf("asking the kernel who owns the client's socket: %w", err)
+		return a, fmt.Errorf("asking the kernel who owns the client's socket: %w", err)
 	// A closed socket is listed as root's, and in place of a missing one comes any listener on its port.
 	// One that is still dialling has sent nothing, so it has only taken the client's place.
 	case a.Inode == 0 || a.ID.DestinationPort != q.ID.DestinationPort || a.State == unix.BPF_TCP_SYN_SENT:
-		return errGone
+		return a, errGone
+	}
+	return a, nil
+}
+
+func check(_ context.Context, client, server netip.AddrPort) error {
+	switch a, err := socketOf(client, server); {
+	case err != nil:
+		return err
 	case standsForUnmapped(a.UID):
 		return fmt.Errorf("the client shows as user %d, as does everyone outside this user namespace: run as another user", a.UID)
 	case a.UID != 0 && int(a.UID) != os.Geteuid():

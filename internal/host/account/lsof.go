@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -21,18 +20,22 @@ import (
 // listing bounds the processes, since some clients open a connection for each lane.
 var listing = semaphore.NewWeighted(16)
 
-// checkListed looks for the client's end among the sockets of this user's processes.
-func checkListed(ctx context.Context, lsof string, client, server netip.AddrPort) error {
+// findListed looks for the client's end among the sockets of this user's processes.
+func findListed(ctx context.Context, lsof string, client, server netip.AddrPort) (Process, error) {
 	if err := listing.Acquire(ctx, 1); err != nil {
-		return err
+		return Unknown, err
 	}
 	defer listing.Release(1)
-	out, err := exec.CommandContext(ctx, lsof, "-nPwa", "-Fn", "-sTCP:^SYN_SENT", "-u", strconv.Itoa(os.Geteuid()), fmt.Sprint("-iTCP:", client.Port())).Output()
-	switch {
-	case slices.Contains(strings.Fields(string(out)), fmt.Sprintf("n%s->%s", client, server)):
-		return nil
-	case err != nil:
-		return fmt.Errorf("%s: %w", lsof, err)
+	out, err := exec.CommandContext(ctx, lsof, "-nPwa", "-Fpn", "-sTCP:^SYN_SENT", "-u", strconv.Itoa(os.Geteuid()), fmt.Sprint("-iTCP:", client.Port())).Output()
+	var process Process
+	for field := range strings.FieldsSeq(string(out)) {
+		if field == fmt.Sprintf("n%s->%s", client, server) {
+			return process, nil
+		}
+		_, _ = fmt.Sscanf(field, "p%d", &process) // which comes before its sockets
 	}
-	return fmt.Errorf("no process of user %d has the client's socket", os.Geteuid())
+	if err != nil {
+		return Unknown, fmt.Errorf("%s: %w", lsof, err)
+	}
+	return Unknown, fmt.Errorf("no process of user %d has the client's socket", os.Geteuid())
 }

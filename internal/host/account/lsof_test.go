@@ -34,8 +34,9 @@ func TestLsofFindsOnlyThisUsersSockets(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := checkListed(t.Context(), "lsof", endOf(conn.RemoteAddr()), endOf(conn.LocalAddr())); (err == nil) != want {
-			t.Errorf("user %d got %v", uid, err)
+		process, err := findListed(t.Context(), "lsof", endOf(conn.RemoteAddr()), endOf(conn.LocalAddr()))
+		if (err == nil) != want || want && int(process) != client.Process.Pid {
+			t.Errorf("user %d got process %d and %v", uid, process, err)
 		}
 		_, _ = conn.Close(), client.Wait()
 	}

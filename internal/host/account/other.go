@@ -7,6 +7,14 @@ import (
 	"net/netip"
 )
 
+const lsof = "/usr/sbin/lsof"
+
 func check(ctx context.Context, client, server netip.AddrPort) error {
-	return checkListed(ctx, "/usr/sbin/lsof", client, server)
+	_, err := findListed(ctx, lsof, client, server)
+	return err
+}
+
+func processOf(ctx context.Context, client, server netip.AddrPort) Process {
+	process, _ := findListed(ctx, lsof, client, server)
+	return process
 }

@@ -37,6 +37,7 @@ type Run struct {
 	Err    error
 
 	writer   *Writer // nil unless it is numbered
+	count    int     // of its events, which go once it is answered
 	note     batch.Note
 	next     records.Numbering // of the run that would continue it
 	replaces batch.Stamp
@@ -44,6 +45,15 @@ type Run struct {
 	arrival  uint64
 	inFlight bool
 	answered bool
+}
+
+// BaseOffset is what Kafka's answer has. Clients add each record's place in the batch
+// to it, so that of a scattered run is too far below zero for any sum to be an offset.
+func (r *Run) BaseOffset() int64 {
+	if r.Offset == batch.Scattered {
+		return -int64(r.count)
+	}
+	return int64(r.Offset)
 }
 
 // Request is runs that came together.
@@ -105,7 +115,7 @@ func (l *Line) Take(q *Request) {
 	q.unanswered, l.unanswered = len(q.Runs), l.unanswered+len(q.Runs)
 	for _, r := range q.Runs {
 		l.arrivals++
-		if r.request, r.arrival = q, l.arrivals; r.Err != nil {
+		if r.request, r.arrival, r.count = q, l.arrivals, len(r.Events); r.Err != nil {
 			l.answer(r, 0, r.Err)
 			continue
 		}

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -21,6 +22,8 @@ type Claim struct {
 	Epochs uint64
 	// Uncommitted says that an owner has yet to commit the offset.
 	Uncommitted bool
+	// Left is how many events from the offset on all who may take the lane for their own may be given.
+	Left uint64
 
 	lane   int32
 	offset uint64
@@ -29,7 +32,7 @@ type Claim struct {
 
 // Claim judges a fetch, and has wake told when its events or its standing may have changed.
 func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
-	claim := Claim{lane: lane, offset: offset}
+	claim := Claim{Left: math.MaxUint64, lane: lane, offset: offset}
 	for _, c := range all {
 		c.mu.Lock()
 		l := c.held[int(lane)]
@@ -37,6 +40,9 @@ func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
 			c.bell.notify(wake) // first, so that no change is missed
 		}
 		standing := c.state.Standing(lane, l != nil && l.Leased())
+		if stop, ok := c.stops[lane]; ok && standing != groups.Outside {
+			claim.Left = min(claim.Left, stop-min(offset, stop))
+		}
 		if claim.Standing = max(claim.Standing, standing); standing == groups.Owner {
 			claim.add(c, l)
 		}

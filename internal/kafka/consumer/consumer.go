@@ -33,6 +33,7 @@ type Consumer struct {
 	holder  *tallylog.Holder           // nil until the cluster has let it in
 	refusal error                      // why it has not
 	held    map[int]*tallylog.HeldLane // as the state last heard
+	stops   map[int32]uint64           // where each lane's last epoch had to stop
 	expiry  *time.Timer
 	waiting int // requests, behind which its heartbeats may be queued
 	singles int // commits of one event that left others waiting, since the last of more
@@ -67,6 +68,7 @@ func (c *Consumer) follow() {
 		c.held = c.holder.Lanes()
 		lanes := make([]groups.Held, 0, len(c.held))
 		for number, l := range c.held {
+			c.stops[int32(number)] = l.Left(0)
 			lanes = append(lanes, groups.Held{Lane: int32(number), Epoch: l.Epoch, Committed: l.Committed(), Wanted: l.Wanted()})
 		}
 		state.Hold(lanes)

@@ -13,14 +13,19 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog/internal/host/account"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 )
 
 const maxConsumers = 1024
 
-// Caller is all that a fetch says about who sent it: a host, with any certificate, and a client id.
-type Caller struct{ Origin, ClientID string }
+// Caller is all that a fetch shows of who sent it.
+type Caller struct {
+	Origin   string // a host, with any certificate
+	Process  account.Process
+	ClientID string
+}
 
 // Key names a consumer. A member id is known only from the caller that joined, since another's fetches would not count for it.
 type Key struct {
@@ -64,7 +69,7 @@ func (r *Registry) Join(spec Spec) (*Consumer, error) {
 		spec.ID = rand.Text()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, state: groups.New(time.Now(), spec.Timeouts)}
+	c := &Consumer{Spec: spec, registry: r, stopWorker: cancel, stops: map[int32]uint64{}, state: groups.New(time.Now(), spec.Timeouts)}
 	c.mu.Lock()
 	c.expiry = time.AfterFunc(spec.Session, c.expire)
 	c.mu.Unlock()

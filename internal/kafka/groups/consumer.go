@@ -2,7 +2,7 @@
 // one Tallylog worker. To its client it is alone in its group, and the cluster decides its lanes.
 //
 // A fetch names no consumer, and nothing here guesses whose it is. It counts for every consumer of its caller,
-// which is a certificate, a host and a client id. So a commit comes from the lane's owner, and passes only
+// which is a certificate, a host, a process and a client id. So a commit comes from the lane's owner, and passes only
 // events that were sent to its caller while it held the lane, or that are listed as rejected.
 //
 // It is a pure core, with no goroutine, clock or dependence on map order. The caller makes one call at a

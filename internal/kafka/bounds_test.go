@@ -1,0 +1,42 @@
+package kafka_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// endedRig has one lane of six events, and a group that ends after the third.
+func endedRig(t *testing.T) *rig {
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	r.propose(tallylog.DeleteGroup(group))
+	r.fill(0, make([]tallylog.Event, 3)...)
+	cut := must(r.client.Cut(t.Context(), topic, time.Now().Add(time.Second)))(t)
+	r.fill(0, make([]tallylog.Event, 3)...)
+	r.propose(tallylog.CreateGroupUntil(tallylog.GroupConfig{Name: group, Topic: topic, Members: []string{"*"}}, nil, cut))
+	return r
+}
+
+func TestAConsumerGetsNothingThatItsGroupMayNotHandleFromAnyOffset(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *rig{
+		"the group has an end": endedRig,
+		"the members have rejected an event": func(t *testing.T) *rig {
+			r := newRig(t, tallytest.Config{Lanes: 1})
+			r.fill(0, make([]tallylog.Event, 6)...)
+			r.propose(tallylog.RejectEvent(group, tallylog.Position{Offset: 3}, "it crashes its handlers"))
+			return r
+		},
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			c := start(t).join("c", group)
+			for _, offset := range []int64{0, 2, 1, 0, 3, 4} {
+				if records, code := c.fetch(offset, 1<<20, fetchWait); code != 0 || int64(len(records)) != max(3-offset, 0) {
+					t.Errorf("a fetch from %d gave %d records, with the code %d", offset, len(records), code)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,34 @@
+package kafka
+
+import (
+	"fmt"
+	"regexp"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/host/account"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+)
+
+// sharedClientID matches those that libraries give to every program. Java's has the group's name, and kafka-go's the program's.
+var sharedClientID = regexp.MustCompile(`^(|rdkafka|kgo|sarama|kafkajs|(kafka-python|aiokafka)-[0-9.]+)$`)
+
+func (c call) caller() consumer.Caller {
+	return consumer.Caller{Origin: c.origin, Process: c.process(), ClientID: c.clientID}
+}
+
+func (c *conn) findProcess() account.Process {
+	if secure, ok := c.socket.(secureConn); ok {
+		return account.ProcessOf(c.link, secure.tcp)
+	}
+	return account.ProcessOf(c.link, c.socket)
+}
+
+// checkCaller refuses a consumer if nothing that its fetches say is its own, since it could commit what others were sent.
+func (c call) checkCaller() error {
+	if sharedClientID.MatchString(c.clientID) && c.process() == account.Unknown {
+		return fmt.Errorf("give this program a client.id of its own: the gateway cannot tell its fetches from those of others that are named %q: %w",
+			c.clientID, kerr.GroupAuthorizationFailed)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package kafka_test
+
+import (
+	"errors"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// dialFromAnotherProcess has a shell open the socket and pass the bytes on.
+func (r *rig) dialFromAnotherProcess(clientID string) *wire {
+	near, far := net.Pipe()
+	shell := exec.Command("bash", "-c", "exec 3<>/dev/tcp/"+strings.Replace(r.address, ":", "/", 1)+"; cat <&3 & cat >&3; kill $!; true")
+	shell.Stdin, shell.Stdout = far, far
+	must(0, shell.Start())(r)
+	r.Cleanup(func() { must(0, errors.Join(near.Close(), shell.Wait()))(r) })
+	return &wire{r.TB, near, kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID))}
+}
+
+func TestAnotherProgramsFetchesDoNotCountForAConsumerWithItsClientID(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := r.join("rdkafka", group)
+	r.dialFromAnotherProcess("rdkafka").one(0)
+	c.one(1)
+	wantCode(t, c.commit(2), kerr.RebalanceInProgress)
+	r.wantCommitted(0)
+}
+
+func TestAConsumerOnAnotherMachineNeedsAClientIDOfItsOwn(t *testing.T) {
+	t.Parallel()
+	var log logged
+	r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
+	r.fill(0, tallylog.Event{})
+	// The gateway looks for a process only at the first request that needs it.
+	afar := func(clientID string) *wire {
+		r.answers.afar.Store(false)
+		defer r.answers.afar.Store(true)
+		w := r.dial(clientID)
+		w.greet()
+		return w
+	}
+	w := afar("rdkafka")
+	wantCode(t, ask[*kmsg.JoinGroupResponse](w, joinRequest(group, "", topic, nil)).ErrorCode, kerr.GroupAuthorizationFailed)
+	if w.one(0); !log.has("a client.id of its own") {
+		t.Error("the log does not say what to do")
+	}
+	(&classic{wire: afar("settler"), group: group}).awaitLanes()
+}
