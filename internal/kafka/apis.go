@@ -60,7 +60,7 @@ func (c call) begin(ctx context.Context, request kmsg.Request, body []byte) (fun
 	c.metrics.requests.WithLabelValues(key.Name()).Inc()
 	switch {
 	case key == kmsg.ApiVersions:
-		c.noteSarama(request.(*kmsg.ApiVersionsRequest), body)
+		c.noteSoftware(request.(*kmsg.ApiVersionsRequest), body)
 		return func(context.Context) kmsg.Response { return apiVersions(version) }, nil
 	case version < 0 || version > request.MaxVersion():
 		return nil, fmt.Errorf("%w: %s has no version %d", errProtocol, key.Name(), version)

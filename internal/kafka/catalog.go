@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -33,17 +34,6 @@ type topic struct {
 }
 
 func (t *topic) lanes() int32 { return int32((*t.counts.Load())[0]) }
-
-// count takes 0 for the first lanes of a topic that has not been split.
-func (t *topic) count(lanes, first uint32) {
-	counts := []uint32{lanes}
-	for earlier := first; earlier > 0 && earlier < lanes; earlier += first {
-		if lanes%earlier == 0 {
-			counts = append(counts, earlier)
-		}
-	}
-	t.counts.Store(&counts)
-}
 
 // rangeOf is empty for a lane that a split has made since the ranges were described.
 func rangeOf[N int | int32](ranges []tallylog.LaneRange, lane N) tallylog.LaneRange {
@@ -97,7 +87,7 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 		if v.topics[config.Name] = last.topics[config.Name]; v.topics[config.Name] == nil {
 			v.topics[config.Name] = c.newTopic(v, config)
 		}
-		v.topics[config.Name].count(config.Lanes, blocking.Of(c.client).Cluster().TopicNamed(config.Name).GetFirstLanes())
+		v.topics[config.Name].counts.Store(new(lane.Counts(blocking.Of(c.client).Cluster().TopicNamed(config.Name))))
 	}
 	for _, g := range v.Groups {
 		if identity.OwnerOf(g.Name) == "" {

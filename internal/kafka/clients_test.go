@@ -336,16 +336,16 @@ func TestKcatFromTheEndSkipsNothingForItsGroup(t *testing.T) {
 }
 
 func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T) {
-	kafkaJSStoresOnce(t, "report", "8")
+	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report", "8")
 }
 
-// It dates each retry anew.
-func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
-	kafkaJSStoresOnce(t, "report", "8", "undated")
+// It dates each retry anew, which then looks just like its program's next, equal payment.
+func TestKafkaJSThatGivesNoTimestampStoresOnceThroughKills(t *testing.T) {
+	kafkaJSThroughKills(t, promise{once: true}, "report", "8", "undated")
 }
 
-func kafkaJSStoresOnce(t *testing.T, args ...string) {
-	throughKills(t, promise{once: true, noErrors: true}, func(r *rig, payments <-chan payment, report report) {
+func kafkaJSThroughKills(t *testing.T, want promise, args ...string) {
+	throughKills(t, want, func(r *rig, payments <-chan payment, report report) {
 		reported := make(chan struct{}, 1)
 		p := reporting(r, r.kafkaJS(args...), func(p payment, lane int32, offset int64, err error) {
 			report(p, lane, offset, err)

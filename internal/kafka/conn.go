@@ -54,9 +54,9 @@ type conn struct {
 
 	// These belong to the reading goroutine.
 	appends    *appender.Conn
-	sarama     bool // it has given that name
-	warned     bool // of keys with acks=0
-	turnedAway bool // it has failed to sign in
+	software   string // the name of its library, if it has given one
+	warned     bool   // of keys with acks=0
+	turnedAway bool   // it has failed to sign in
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.

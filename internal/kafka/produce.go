@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -94,7 +95,7 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int
 	topics := make([][]*appender.Run, len(q.Topics))
 	for i, t := range q.Topics {
 		for _, p := range t.Partitions {
-			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Err: refusal}
+			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayRebuild(q), Err: refusal}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
 			}
@@ -252,17 +253,20 @@ func readProduce(q *kmsg.ProduceRequest, body []byte) error {
 var errOlderSarama = fmt.Errorf("sarama before 1.48 numbers its records anew after a broken connection, so it cannot be idempotent: "+
 	"use 1.49 or later, with Version set to 2.4 or later: %w", kerr.UnsupportedVersion)
 
-// noteSarama takes the name that most clients give in a connection's first request.
-func (c *conn) noteSarama(q *kmsg.ApiVersionsRequest, body []byte) {
+// noteSoftware takes the name that most clients give in a connection's first request.
+func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
 	if q.Version >= 0 && q.Version <= q.MaxVersion() && c.decode(q, body) == nil {
-		c.sarama = c.sarama || q.ClientSoftwareName == "sarama"
+		c.software = cmp.Or(c.software, q.ClientSoftwareName)
 	}
 }
 
-// mayBeOlderSarama is the only place where a client's name counts. Up to 1.46 sarama gives its program's version
+// mayRebuild is true of KafkaJS, which gives no name. The clients that give one, or send later versions, retry a batch as it was.
+func (c call) mayRebuild(q *kmsg.ProduceRequest) bool { return q.Version < 8 && c.software == "" }
+
+// mayBeOlderSarama goes by the request's version too. Up to 1.46 sarama gives its program's version
 // for its own, so only a request that it cannot make shows a later one. By default, 1.45 is named only by its client id.
 func (c call) mayBeOlderSarama(q *kmsg.ProduceRequest) bool {
-	return q.Version < 8 && (c.sarama || c.clientID == "sarama")
+	return q.Version < 8 && (c.software == "sarama" || c.clientID == "sarama")
 }
 
 const (

@@ -16,6 +16,8 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -178,16 +180,69 @@ func TestRetryLearnsItsOffsetAfterAStopInAnOutage(t *testing.T) {
 	})
 }
 
-// KafkaJS dates a retry anew, unless its program gave the timestamps.
-func TestRetryThatIsDatedAnewLearnsItsOffset(t *testing.T) {
+// likeKafkaJS gives a request that client's version.
+func likeKafkaJS(request *kmsg.ProduceRequest) *kmsg.ProduceRequest {
+	request.Version = 7
+	return request
+}
+
+// KafkaJS gives a failed send's sequences to the next, which may be next month's equal payment.
+func TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored(t *testing.T) {
+	for _, version := range []int16{7, 9} {
+		madeup.Run(t, fmt.Sprint(version), func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			send := func(millis int64) kmsg.ProduceResponseTopicPartition {
+				request := dated(millis, inEpoch(0, 0, 0, "rent 900"))
+				request.Version = version
+				return r.dial("p").append(request)
+			}
+			for _, other := range []int64{11, 10 + 28*24*3600*1000} {
+				wantOffset(t, send(10), 0)
+				r.crash()
+				wantCode(t, send(other).ErrorCode, kerr.UnknownServerError)
+			}
+			r.wantLane("rent 900")
+		})
+	}
+}
+
+func TestRetryOfARecordThatTheGatewayDatesLearnsItsOffset(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1})
-		for millis := range int64(3) {
-			wantOffset(t, r.dial("p").append(dated(millis, inEpoch(0, 0, 0, "pay 10"))), 0)
-			r.crash()
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		for range 2 {
+			wantOffset(t, r.dial("p").append(dated(-1, inEpoch(0, 0, 0, "pay 10"))), 0)
 		}
-		r.wantLane("pay 10")
+		wantCode(t, r.dial("p").append(dated(-1, inEpoch(1, 0, 0, "pay 10"))).ErrorCode, kerr.UnknownServerError)
 	})
+}
+
+// librdkafka cuts a new epoch's batches where they ended in some earlier one.
+func TestANewEpochsBatchFromInsideAStoredOneIsRefused(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *rig{
+		"the gateway reads it back": func(t *testing.T) *rig { return newRig(t, tallytest.Config{Lanes: 1}, quietly) },
+		"its member may not read":   func(t *testing.T) *rig { return newRig(t, writeOnly(1), quietly) },
+		"it only produces": func(t *testing.T) *rig {
+			return newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.roles = identity.Producer })
+		},
+		"a split moved it": func(t *testing.T) *rig {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r.propose(tallylog.SplitTopic(topic, 2))
+			return r
+		},
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r, key := start(t), keyIn(1, 2)
+			send := func(epoch int16, millis int64, values ...string) int16 {
+				request := edited(inEpoch(epoch, 0, 0, values...), func(b *kmsg.RecordBatch) { b.ProducerID = appender.NewProducerID(7) })
+				return r.dial("p").append(dated(millis, request)).ErrorCode
+			}
+			wantCode(t, send(1, 10, key+"2", key+"3", key+"4"), nil)
+			wantCode(t, send(2, 10, key+"3"), kerr.UnknownServerError)
+			wantCode(t, send(3, 10, key+"4"), kerr.UnknownServerError)
+			wantCode(t, send(4, 11, key+"4"), nil)
+			r.wantLane("2", "3", "4", "4")
+		})
+	}
 }
 
 // KafkaJS sends those after a failed send that was stored.

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -180,5 +181,45 @@ func TestMetadataInAnOutageNeverGivesTheCountFromBeforeASplit(t *testing.T) {
 		if w.receive(answer); len(answer.Topics[0].Partitions) != 4 {
 			t.Errorf("the answer is %+v", answer.Topics[0])
 		}
+	})
+}
+
+func TestARetryThatIsDealtAmongNewPartitionsIsNotStoredAgain(t *testing.T) {
+	for name, splitFirst := range map[string]bool{"the first try was moved": true, "the split came between them": false} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 2}, quietly, func(r *rig) { r.roles = identity.Producer })
+			a, b, c := keyIn(0, 6)+"a", keyIn(2, 6)+"b", keyIn(4, 6)+"c"
+			if splitFirst {
+				r.propose(tallylog.SplitTopic(topic, 6))
+			}
+			wantCode(t, r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, c, a, b))).ErrorCode, nil)
+			if !splitFirst {
+				r.propose(tallylog.SplitTopic(topic, 6))
+			}
+			w := r.beside().dial("p")
+			for sequence := range int32(3) { // its program's other sends may come first
+				retry := together(dated(5, inEpoch(0, 2, sequence, b)), inEpoch(0, 0, 0, a), inEpoch(0, 4, sequence, c))
+				wantCode(t, w.append(likeKafkaJS(retry)).ErrorCode, kerr.UnknownServerError)
+				other := together(inEpoch(0, 2, sequence, b+"'"), inEpoch(0, 4, sequence, c+"'"))
+				wantCode(t, w.insist(likeKafkaJS(other)).ErrorCode, nil)
+			}
+			r.wantStored("a", "b", "c", "b'", "b'", "b'", "c'", "c'", "c'")
+		})
+	}
+}
+
+func TestAFirstTryThatLandsJustBeforeItsRetryInANewPartitionIsStoredOnce(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		slow, quick, want := r.dial("p"), r.beside(func(r *rig) { r.distance = 20 * time.Millisecond }).dial("p"), []string{}
+		for id := range int64(30) {
+			want = append(want, fmt.Sprint(id))
+			quick.send(likeKafkaJS(produceRequest(id, 1, 0, keyIn(1, 2)+want[id])))
+			time.Sleep(time.Duration(id) * 4 * time.Millisecond) // to strike at different stages
+			slow.append(likeKafkaJS(produceRequest(id, 0, 0, keyIn(1, 2)+want[id])))
+			must(quick.frame())(t)
+		}
+		r.wantStored(want...)
 	})
 }

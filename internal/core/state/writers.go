@@ -89,7 +89,7 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 		if stamp == batch.NoEntry {
 			fresh++
 		}
-		inOrder = inOrder && r.InOrder(t.Epoch, stamp)
+		inOrder = inOrder && (r.InOrder(t.Epoch, stamp) || stamp == batch.NoEntry && own.namesForebears(env, r))
 		w.staged[r.Lane] = batch.StampOf(t.Epoch, batch.Next(r.First, r.Events))
 	}
 	for i := range t.Runs { // clear would take as long as the largest batch ever did
@@ -105,6 +105,18 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 		result.Entries = append(result.Entries, own.entries[t.Runs[i].Lane])
 	}
 	return nil, result
+}
+
+// namesForebears reports whether a run replaces what the writer has in the lanes that its own was split from.
+func (w *writer) namesForebears(env group.Env, r *batch.Run) bool {
+	if env.Cluster.Rules() < identity.SixthRules {
+		return false
+	}
+	stamp := batch.NoEntry
+	for _, number := range lane.Forebears(env.Cluster.Topic(r.Lane.Topic), r.Lane.Number) {
+		stamp = stamp.Beside(w.entries[lane.ID{Topic: r.Lane.Topic, Number: number}].Stamp())
+	}
+	return stamp == r.Replaces
 }
 
 // overtaken lists the runs that were made before a split, and have an event for a lane to which the writer has since

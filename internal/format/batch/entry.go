@@ -17,6 +17,13 @@ const NoEntry Stamp = 1
 // StampOf returns the stamp of an entry whose last run is of that epoch, and ends just below next.
 func StampOf(epoch uint16, next uint32) Stamp { return 1<<48 | Stamp(epoch)<<32 | Stamp(next) }
 
+// Beside joins the stamp of a forebear's entry to NoEntry, or to what Beside has returned. From the sixth rules on, a first run
+// that replaces the result for all of lane.Forebears is appended only if the writer has appended nothing to those since.
+func (s Stamp) Beside(forebear Stamp) Stamp {
+	const prime = 1099511628211 // FNV's
+	return (s*prime ^ forebear) | 1<<63
+}
+
 // Next returns the sequence after so many events from first.
 func Next(first, events uint32) uint32 { return (first + events) % Sequences }
 

@@ -22,6 +22,29 @@ func CountOf(topic *wire.Topic) Count {
 	return Count(topic.Lanes)
 }
 
+// Counts returns a topic's number of lanes, and then all that it may have had before.
+func Counts(topic *wire.Topic) []uint32 {
+	lanes, first := topic.GetLanes(), topic.GetFirstLanes()
+	counts := []uint32{lanes}
+	for earlier := first; earlier > 0 && earlier < lanes; earlier += first {
+		if lanes%earlier == 0 {
+			counts = append(counts, earlier)
+		}
+	}
+	return counts
+}
+
+// Forebears returns, in order, the other lanes in which a lane's keys may have been before splits.
+func Forebears(topic *wire.Topic, number uint32) (lanes []uint32) {
+	for _, count := range Counts(topic) {
+		if number >= count {
+			lanes = append(lanes, number%count)
+		}
+	}
+	slices.Sort(lanes)
+	return slices.Compact(lanes)
+}
+
 // In returns how many lanes the count stands for. Any version of the topic will do.
 func (c Count) In(topic *wire.Topic) uint32 {
 	return cmp.Or(uint32(c), topic.GetFirstLanes(), topic.GetLanes())

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/client"
@@ -30,9 +31,10 @@ var (
 
 // Appender is safe for concurrent use.
 type Appender struct {
-	clients  *pool.Pool
-	accepted func() error
-	closing  sync.WaitGroup
+	clients   *pool.Pool
+	accepted  func() error
+	closing   sync.WaitGroup
+	comparing *semaphore.Weighted
 
 	mu sync.Mutex
 	// unnumbered is shared by all connections. It is by topic, since a refusal ends a session.
@@ -41,7 +43,7 @@ type Appender struct {
 
 // New returns an appender that sends nothing while accepted, which must not wait, returns an error. The caller must close it.
 func New(clients *pool.Pool, accepted func() error) *Appender {
-	return &Appender{clients: clients, accepted: accepted, unnumbered: map[string]*port{}}
+	return &Appender{clients: clients, accepted: accepted, comparing: semaphore.NewWeighted(maxComparing), unnumbered: map[string]*port{}}
 }
 
 // Close gives the runs that nobody waits for a last chance. Every Conn must be closed by then.
@@ -57,12 +59,16 @@ type port struct {
 	*blocking.Conn
 	client  *tallylog.Client
 	session *Session
+	open    context.Context // ends once no more runs will come
+	shut    func()
 }
 
 func (a *Appender) newPort() *port {
 	next := a.clients.Next()
-	conn := blocking.Of(next)
-	return &port{conn, next, NewSession(conn.Core, a.accepted)}
+	p := &port{Conn: blocking.Of(next), client: next}
+	p.open, p.shut = context.WithCancel(context.Background())
+	p.session = NewSession(p.Core, a.accepted, a.compareOn(p))
+	return p
 }
 
 func (a *Appender) portOf(topic string) *port {
@@ -75,6 +81,7 @@ func (a *Appender) portOf(topic string) *port {
 }
 
 func (a *Appender) close(p *port) {
+	p.shut()
 	closed := make(chan struct{})
 	p.Loop.Post(func() { p.session.Close(func() { close(closed) }) })
 	a.closing.Go(func() {
@@ -88,10 +95,11 @@ func (a *Appender) close(p *port) {
 
 // Conn appends one connection's runs. It is not safe for concurrent use.
 type Conn struct {
-	appender *Appender
-	port     *port // for numbered runs
-	writer   *Writer
-	moves    *moves
+	appender  *Appender
+	port      *port // for numbered runs
+	writer    *Writer
+	sightings sightings // of that writer
+	moves     *moves
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
@@ -169,7 +177,8 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 		return runs
 	}
 	topic, err := p.admit(runs[first])
-	if err != nil { // the configuration may have changed since the client last heard of it
+	unknown := func(r *Run) bool { return r.Err == nil && uint32(r.Partition) >= p.Cluster().Topic(topic).GetLanes() }
+	if err != nil || slices.ContainsFunc(runs, unknown) { // the configuration may have changed since the client last heard of it
 		if _, err = p.Describe(ctx); err == nil {
 			topic, err = p.admit(runs[first])
 		}
@@ -188,14 +197,20 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 			r.Err = errTooLarge
 		case r.Numbered():
 			if c.writer == nil || c.writer.producer != r.ProducerID {
-				c.writer = NewWriter(p.Cluster(), r.ProducerID)
+				c.writer, c.sightings = NewWriter(p.Cluster(), r.ProducerID), sightings{}
 			}
 			c.writer.Claim(r, overhead > 0)
-			r.Err = c.moves.admit(r, p.Cluster().Topic(topic), time.Now())
 		}
 		ready = append(ready, r)
 	}
+	config := p.Cluster().Topic(topic)
+	if err == nil && runs[first].Numbered() && runs[first].Rebuilds {
+		err = c.checkRedealt(ctx, ready, config)
+	}
 	for _, r := range ready {
+		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
+			r.Err = c.moves.admit(r, config, time.Now())
+		}
 		r.pack(p)
 	}
 	return ready

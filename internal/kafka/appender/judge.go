@@ -8,6 +8,8 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
 var (
@@ -19,6 +21,8 @@ var (
 	errOldEpoch = fmt.Errorf("the producer has begun a later epoch in the partition: %w", kerr.InvalidProducerEpoch)
 	errTwin     = fmt.Errorf("the batch opens an epoch, and has a record that an earlier epoch stored. "+
 		"Look in the topic before sending its records again: %w", kerr.UnknownServerError)
+	errRedated = fmt.Errorf("the batch has the sequences of a stored one, but other records or timestamps, so it may or may not be a retry. "+
+		"Look in the topic before sending its records again, through a new producer. In KafkaJS, give each message a timestamp: %w", kerr.UnknownServerError)
 )
 
 // verdict is an answer, or else says to send the run again.
@@ -27,6 +31,7 @@ type verdict struct {
 	err      error
 	again    bool
 	replaces batch.Stamp
+	suspects []batch.KeptRun // must first be found to have none of its records
 }
 
 // numbers returns the run as its batch's trailer has it.
@@ -38,10 +43,8 @@ func (r *Run) numbers() batch.Run {
 // gateway's doing. Told of that, a client would give up, or number its unanswered runs afresh and so have some stored twice.
 func (r *Run) judge(at Landing, behind bool) verdict {
 	own, epoch, kept := r.numbers(), uint16(r.ProducerEpoch), at.Entry.Runs(nil)
-	for _, k := range kept {
-		if k.Epoch == epoch && k.First == own.First && k.Events == own.Events && sameDigest(k.Note, own.Note) {
-			return verdict{offset: k.Offset}
-		}
+	if i := slices.IndexFunc(kept, r.sameAs); i >= 0 {
+		return verdict{offset: kept[i].Offset}
 	}
 	switch {
 	case len(kept) == 0 && at.NoRoom:
@@ -52,25 +55,27 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 		return verdict{err: errBehindRetry}
 	case len(kept) == 0:
 		// As in Kafka, a producer that is not known goes on from wherever it is.
+		if r.forebears != 0 {
+			return verdict{err: errForebearsChanged}
+		}
 	case epoch < kept[len(kept)-1].Epoch:
 		return verdict{err: errOldEpoch}
+	case slices.ContainsFunc(kept, r.mayBeRedated):
+		// Told of a wrong sequence, a client could send it again in a new epoch.
+		return verdict{err: errRedated}
 	case epoch == kept[len(kept)-1].Epoch || own.First > 0:
 		return verdict{err: fmt.Errorf("sequence %d leaves a gap, or was used for other records or before the last %d batches: %w",
 			own.First, batch.KeptRuns, kerr.OutOfOrderSequenceNumber)}
-	case r.repeatsAny(kept):
-		return verdict{err: errTwin}
 	}
-	return verdict{again: true, replaces: at.Entry.Stamp()}
+	// When some of librdkafka's records expire, it sends all its other unanswered ones again in a new epoch.
+	suspects := slices.DeleteFunc(kept, func(k batch.KeptRun) bool { return !r.mayRepeat(k) })
+	return verdict{again: true, replaces: at.Entry.Stamp(), suspects: suspects}
 }
 
-// repeatsAny reports whether the run has the last record of one that was kept. When some of
-// librdkafka's records expire, it sends all its other unanswered ones again in a new epoch.
-func (r *Run) repeatsAny(kept []batch.KeptRun) bool {
-	for i := range r.Events {
-		mark := r.writer.mark(&r.Events[i])
-		if slices.ContainsFunc(kept, func(k batch.KeptRun) bool { return k.Note != batch.Note{} && markOf(k.Note) == mark }) {
-			return true
-		}
-	}
-	return false
+// mayRepeat is false if a kept run's note shows that it has none of this one's records.
+func (r *Run) mayRepeat(k batch.KeptRun) bool {
+	half := secondHalf(k.Note)
+	return r.Rebuilds || k.Note == batch.Note{} || slices.ContainsFunc(r.Events, func(e lane.Fields) bool {
+		return dates(half).has(records.Millis(&e)) || r.writer.mark(&e) == half
+	})
 }

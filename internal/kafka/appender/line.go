@@ -31,7 +31,9 @@ type Run struct {
 	Topic     string
 	Partition int32
 	Events    []lane.Fields
-	packed    []lane.Fields // the same, if the topic has a dictionary
+	// Rebuilds says that its client makes each retry anew, as KafkaJS does, and so may give it other dates and partitions.
+	Rebuilds bool
+	packed   []lane.Fields // the same, if the topic has a dictionary
 	// Offset, which is of the first event or is batch.Scattered, and Err are the answer. A run that is taken with an Err keeps it.
 	Offset uint64
 	Err    error
@@ -41,6 +43,12 @@ type Run struct {
 	note     batch.Note
 	next     records.Numbering // of the run that would continue it
 	replaces batch.Stamp
+	// forebears, unless it is zero, is what the run replaces in place of batch.NoEntry.
+	forebears batch.Stamp
+	// While it has suspects, to be in flight is to be compared with them.
+	suspects []batch.KeptRun
+	// entry is the answer of a probe.
+	entry    batch.Entry
 	request  *Request
 	arrival  uint64
 	inFlight bool
@@ -132,8 +140,8 @@ func (l *Line) Flow(send func(*Run) (taken bool)) {
 	for _, r := range l.waiting {
 		if !r.answered && l.mayGo(r) {
 			// This spares a new producer the round trip that would show it to have no entry.
-			if r.Numbered() && r.Sequence == 0 && r.replaces == 0 && l.heads(r) && !l.behindOwed(r) {
-				r.replaces = batch.NoEntry
+			if r.Numbered() && (r.Sequence == 0 || r.forebears != 0) && r.replaces == 0 && l.heads(r) && !l.behindOwed(r) {
+				r.replaces = cmp.Or(r.forebears, batch.NoEntry)
 			}
 			if r.inFlight = send(r); !r.inFlight {
 				break
@@ -154,7 +162,7 @@ func (l *Line) mayGo(r *Run) bool {
 	if queue[at] != r || slices.ContainsFunc(queue[at:], func(later *Run) bool { return later.inFlight }) {
 		return false
 	}
-	return at == 0 || queue[at-1].next == r.Numbering
+	return at == 0 || queue[at-1].next == r.Numbering && len(queue[0].suspects) == 0
 }
 
 func (l *Line) heads(r *Run) bool { return l.queues[r.partition()][0] == r }
@@ -174,6 +182,10 @@ func (l *Line) Land(r *Run, at Landing) {
 	case !at.TurnedBack:
 		l.answer(r, at.Offset, at.Err)
 		return
+	case r.ProducerEpoch == probeEpoch:
+		r.entry = at.Entry
+		l.answer(r, 0, nil)
+		return
 	}
 	// Behind another that is to go again, the entry is not the one that it will meet.
 	if r.replaces = 0; l.heads(r) {
@@ -181,11 +193,25 @@ func (l *Line) Land(r *Run, at Landing) {
 		if v.again && at.Overtaken {
 			v = verdict{err: errOvertaken}
 		}
-		if r.replaces = v.replaces; !v.again {
+		if r.replaces, r.suspects = v.replaces, v.suspects; !v.again {
 			l.answer(r, v.offset, v.err)
 			return
 		}
 	}
+	l.wait(r)
+}
+
+// Compared takes nil if a run that was offered with suspects has none of their records.
+func (l *Line) Compared(r *Run, err error) {
+	if r.suspects = nil; err != nil || r.answered {
+		l.Land(r, Landing{Err: err})
+		return
+	}
+	r.inFlight = false
+	l.wait(r)
+}
+
+func (l *Line) wait(r *Run) {
 	place, _ := slices.BinarySearchFunc(l.waiting, r, func(a, b *Run) int { return cmp.Compare(a.arrival, b.arrival) })
 	l.waiting = slices.Insert(l.waiting, place, r)
 }

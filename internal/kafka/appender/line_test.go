@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -103,13 +104,13 @@ func TestOnlyARunThatNeedsRoomIsRefusedForWantOfIt(t *testing.T) {
 
 func TestANoteTellsWhereEachFieldStands(t *testing.T) {
 	a, none := []byte("a"), []byte{}
-	seen := map[half]int{}
+	seen := map[uint32]int{}
 	for i, events := range [][]lane.Fields{
 		{{}}, {{Key: none}}, {{Value: none}}, {{Key: a}}, {{Value: a}}, {{}, {}}, {{Key: a}, {}}, {{}, {Key: a}},
 		{{Headers: []lane.Header{{Name: "a"}}}}, {{Headers: []lane.Header{{Value: a}}}}, {{Headers: []lane.Header{{Name: "a", Value: none}}}},
 		{{Headers: []lane.Header{{Name: "a"}}}, {}}, {{}, {Headers: []lane.Header{{Name: "a"}}}},
 	} {
-		digest := half(claimed(0, 0, 0, events...).note[:])
+		digest := le.Uint32(claimed(0, 0, 0, events...).note[:])
 		if other, ok := seen[digest]; ok {
 			t.Errorf("runs %d and %d have one digest", other, i)
 		}
@@ -120,7 +121,29 @@ func TestANoteTellsWhereEachFieldStands(t *testing.T) {
 // Gateways of two releases must agree, or one would store the other's retries again or refuse them.
 func TestAWriterAndItsNotesNeverChange(t *testing.T) {
 	r := claimed(1, 2, 3, lane.Fields{Lane: lane.ID{Topic: 1, Number: 2}, Timestamp: 4, Key: []byte("k"), Value: []byte("v"), Headers: []lane.Header{{Name: "h"}}})
-	if got := fmt.Sprintf("%x %x", testWriter.id, r.note); got != "940f848ee272ea7c 20b7fbc9ad8142b3" {
-		t.Errorf("the writer and note are %s", got)
+	rebuilt := *r
+	rebuilt.Rebuilds = true
+	testWriter.Claim(&rebuilt, true)
+	if got := fmt.Sprintf("%x %x %x", testWriter.id, r.note, rebuilt.note); got != "940f848ee272ea7c 20b7fbc9ffffff07 5d89014c3eacaa99" {
+		t.Errorf("the writer and notes are %s", got)
+	}
+	earlier := batch.KeptRun{Epoch: 1, First: 3, Events: 1, Note: batch.Note{0x20, 0xb7, 0xfb, 0xc9, 0xad, 0x81, 0x42, 0xb3}}
+	if !r.sameAs(earlier) || !rebuilt.sameAs(earlier) || !r.mayRepeat(earlier) {
+		t.Error("an earlier release's note of the run is not known")
+	}
+}
+
+func TestARunsDatesHaveEachOfItsTimestamps(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		events, base := make([]lane.Fields, 1+random.IntN(4)), random.Int64N(1<<42)-1<<41
+		for i := range events {
+			events[i].Timestamp = (base + random.Int64N(1<<random.IntN(40))) * 1e6
+		}
+		for _, e := range events {
+			if !datesOf(events).has(e.Timestamp / 1e6) {
+				t.Fatalf("those of %v lack %d", events, e.Timestamp)
+			}
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -28,6 +29,7 @@ var errRecovered = errors.New("the cluster has been through a recovery")
 type Session struct {
 	client   *client.Client
 	accepted func() error
+	compare  Compare
 	line     *Line
 
 	opening  bool
@@ -47,9 +49,13 @@ type sent struct {
 	ticket producer.Ticket
 }
 
+// Compare finds out whether some stored runs of a topic have any of these events, which are of their lane.
+// It must not wait. Later it calls done on the client's loop, with nil if they have none.
+type Compare func(topic string, events []lane.Fields, stored []batch.KeptRun, done func(error))
+
 // NewSession returns one that sends nothing while accepted, which must not wait, returns an error.
-func NewSession(c *client.Client, accepted func() error) *Session {
-	return &Session{client: c, accepted: accepted, line: NewLine()}
+func NewSession(c *client.Client, accepted func() error, compare Compare) *Session {
+	return &Session{client: c, accepted: accepted, compare: compare, line: NewLine()}
 }
 
 // Take is that of the line. The runs' events must be fit for a batch, or the producer ends.
@@ -116,6 +122,13 @@ func (s *Session) open() {
 }
 
 func (s *Session) send(r *Run) bool {
+	if len(r.suspects) > 0 {
+		s.compare(r.Topic, r.Events, r.suspects, func(err error) {
+			s.line.Compared(r, err)
+			s.flow()
+		})
+		return true
+	}
 	var numbers *batch.Trailer
 	if r.Numbered() {
 		numbers = &batch.Trailer{Writer: r.writer.id, Epoch: uint16(r.ProducerEpoch), Runs: []batch.Run{r.numbers()}}

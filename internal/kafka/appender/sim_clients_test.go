@@ -18,7 +18,7 @@ import (
 type habit int
 
 const (
-	// persists retries for ever, as franz-go does. It dates each retry anew, as KafkaJS may.
+	// persists retries for ever, as franz-go does.
 	persists habit = iota
 	// renumbers fails its oldest records and sends all its other unanswered ones in a new epoch, as librdkafka does.
 	renumbers
@@ -187,7 +187,7 @@ func (c *kafkaClient) next(p *kafkaPartition) *kafkaBatch {
 	if len(p.unbatched) == 0 || len(p.batches) == batch.KeptRuns || c.habit == reuses && len(p.batches) > 0 {
 		return nil
 	}
-	n := min(len(p.unbatched), longestBatch)
+	n := min(len(p.unbatched), longestBatch-int(c.epoch)%longestBatch) // so one epoch's batch can lie inside another's
 	b := &kafkaBatch{Numbering: records.Numbering{ProducerID: c.id, ProducerEpoch: c.epoch, Sequence: p.sequence}, records: slices.Clone(p.unbatched[:n])}
 	p.batches, p.unbatched, p.sequence = append(p.batches, b), p.unbatched[n:], int32(batch.Next(uint32(p.sequence), uint32(n)))
 	c.batches[b.records[0]] = append(c.batches[b.records[0]], b.records)
@@ -202,13 +202,9 @@ func (c *kafkaClient) send() bool {
 		if b == nil {
 			continue
 		}
-		run := &appender.Run{Numbering: b.Numbering, Topic: "payments", Partition: int32(i)}
+		run := &appender.Run{Numbering: b.Numbering, Topic: "payments", Partition: int32(i), Rebuilds: c.habit == reuses}
 		for _, r := range b.records {
-			e := r.fields()
-			if c.habit == persists {
-				e.Timestamp = int64(c.Elapsed())
-			}
-			run.Events = append(run.Events, e)
+			run.Events = append(run.Events, r.fields())
 		}
 		b.inFlight, batches, runs = true, append(batches, b), append(runs, run)
 	}

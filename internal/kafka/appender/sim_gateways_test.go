@@ -1,13 +1,19 @@
 package appender_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -22,7 +28,7 @@ type gateway struct {
 }
 
 func (s *sim) startGateway() *gateway {
-	core, process := s.Client(0, identity.Producer)
+	core, process := s.Client(0, identity.Producer|identity.Reader)
 	return &gateway{process, core}
 }
 
@@ -47,7 +53,36 @@ type request struct {
 
 func (s *sim) dial(c *kafkaClient) *connection {
 	g := s.gateways[s.Rand().IntN(len(s.gateways))]
-	return &connection{sim: s, client: c, gateway: g, session: appender.NewSession(g.core, func() error { return nil })}
+	return &connection{sim: s, client: c, gateway: g, session: appender.NewSession(g.core, func() error { return nil }, g.compare)}
+}
+
+// compare goes by the values, since each record has its own.
+func (g *gateway) compare(topic string, events []lane.Fields, stored []batch.KeptRun, done func(error)) {
+	if len(stored) == 0 {
+		done(nil)
+		return
+	}
+	k := stored[0]
+	reader := fetch.NewReader(g.core, 1, []fetch.Span{{Lane: events[0].Lane.Number, From: k.Offset, To: k.Offset + uint64(k.Events)}})
+	var refusal error
+	var take func([]fetch.Batch, error)
+	take = func(batches []fetch.Batch, err error) {
+		for _, b := range batches {
+			for _, e := range b.Events {
+				if _, value := e.Event.KeyValue(); slices.ContainsFunc(events, func(sent lane.Fields) bool { return bytes.Equal(sent.Value, value) }) {
+					refusal = kerr.UnknownServerError
+				}
+			}
+		}
+		if len(batches) > 0 {
+			reader.Next(take)
+		} else if err = cmp.Or(refusal, err); err != nil {
+			done(err)
+		} else {
+			g.compare(topic, events, stored[1:], done)
+		}
+	}
+	reader.Next(take)
 }
 
 func (c *connection) carry(last *time.Duration, arrive func()) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/lane"
 )
 
 const (
@@ -54,42 +53,8 @@ func (m *mac) add(b []byte) {
 	m.scratch = b[:0]
 }
 
-func (w *Writer) sum(m *mac) half {
+func (w *Writer) sum(m *mac) uint32 {
 	defer w.macs.Put(m)
 	defer m.Reset()
-	return half(m.Sum(m.scratch))
-}
-
-// half is half a note.
-type half [len(batch.Note{}) / 2]byte
-
-// Claim readies one of the writer's runs for a line. Its note is a digest of its records without their
-// timestamps, which some clients give anew to a retry, and then the mark of its last record.
-func (w *Writer) Claim(r *Run, private bool) {
-	if r.writer = w; private && w.producer&randomBit == 0 {
-		return
-	}
-	// With the numbers in it, equal runs do not look alike.
-	m := w.macs.Get().(*mac)
-	m.add(le.AppendUint32(le.AppendUint32(le.AppendUint16(append(m.scratch, 'd'), uint16(r.ProducerEpoch)), uint32(r.Sequence)), uint32(r.Partition)))
-	for i := range r.Events {
-		e := &r.Events[i]
-		m.add(e.AppendContents(le.AppendUint32(m.scratch, uint32(e.Size()))))
-	}
-	digest, mark := w.sum(m), w.mark(&r.Events[len(r.Events)-1])
-	copy(r.note[copy(r.note[:], digest[:]):], mark[:])
-}
-
-// mark tells one record from another, in any epoch.
-func (w *Writer) mark(e *lane.Fields) half {
-	m := w.macs.Get().(*mac)
-	m.add(e.Append(append(m.scratch, 'm')))
-	return w.sum(m)
-}
-
-func markOf(note batch.Note) half { return half(note[len(half{}):]) }
-
-// sameDigest takes an empty note for any.
-func sameDigest(a, b batch.Note) bool {
-	return half(a[:]) == half(b[:]) || a == batch.Note{} || b == batch.Note{}
+	return le.Uint32(m.Sum(m.scratch))
 }

@@ -173,9 +173,17 @@ func complete(e *lane.Fields, millis int64) error {
 	case millis < -maxMillis || millis > maxMillis:
 		return fmt.Errorf("its timestamp is not between the years 1678 and 2262: %w", kerr.InvalidTimestamp)
 	case millis == -1: // which stands for none
-		e.Timestamp = time.Now().UnixNano()
+		e.Timestamp = time.Now().UnixNano() | 1
 	default:
 		e.Timestamp = millis * int64(time.Millisecond)
 	}
 	return nil
+}
+
+// Millis returns the timestamp that a decoded record came with. The gateway's own are never whole milliseconds.
+func Millis(e *lane.Fields) int64 {
+	if e.Timestamp%int64(time.Millisecond) != 0 {
+		return -1
+	}
+	return e.Timestamp / int64(time.Millisecond)
 }

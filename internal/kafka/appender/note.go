@@ -1,0 +1,101 @@
+package appender
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/kafka/records"
+)
+
+// A run's note has two halves of four bytes:
+//
+//	most clients        a digest without timestamps   its dates
+//	one that Rebuilds   a digest with timestamps      the sum of its keyed records' digests, without timestamps
+//	earlier gateways    a digest without timestamps   the mark of its last record
+
+func noteOf(first, second uint32) (note batch.Note) {
+	le.AppendUint32(le.AppendUint32(note[:0], first), second)
+	return note
+}
+
+func secondHalf(note batch.Note) uint32 { return le.Uint32(note[4:]) }
+
+// Claim readies one of the writer's runs for a line.
+func (w *Writer) Claim(r *Run, private bool) {
+	switch r.writer = w; {
+	case private && w.producer&randomBit == 0:
+	case r.Rebuilds:
+		r.note = noteOf(w.digest(r, true), w.keyedSum(r.Events))
+	default:
+		r.note = noteOf(w.digest(r, false), uint32(datesOf(r.Events)))
+	}
+}
+
+// sameAs reports whether a kept run has this one's numbers, records and timestamps. It takes an empty note for any.
+func (r *Run) sameAs(k batch.KeptRun) bool {
+	return r.numberedAs(k) && (k.Note == r.note || k.Note == batch.Note{} || r.note == batch.Note{} ||
+		k.Note == noteOf(r.writer.digest(r, false), r.writer.mark(&r.Events[len(r.Events)-1])))
+}
+
+// mayBeRedated reports whether a kept run may differ from this one only in its timestamps.
+func (r *Run) mayBeRedated(k batch.KeptRun) bool {
+	return r.numberedAs(k) && (r.Rebuilds || le.Uint32(k.Note[:]) == le.Uint32(r.note[:]))
+}
+
+func (r *Run) numberedAs(k batch.KeptRun) bool {
+	return k.Epoch == uint16(r.ProducerEpoch) && k.First == uint32(r.Sequence) && k.Events == uint32(len(r.Events))
+}
+
+// digest has the numbers in it, so that equal runs do not look alike.
+func (w *Writer) digest(r *Run, dated bool) uint32 {
+	m := w.macs.Get().(*mac)
+	m.add(le.AppendUint32(le.AppendUint32(le.AppendUint16(append(m.scratch, 'd'), uint16(r.ProducerEpoch)), uint32(r.Sequence)), uint32(r.Partition)))
+	for i := range r.Events {
+		e := &r.Events[i]
+		if m.add(e.AppendContents(le.AppendUint32(m.scratch, uint32(e.Size())))); dated {
+			m.add(le.AppendUint64(m.scratch, uint64(records.Millis(e))))
+		}
+	}
+	return w.sum(m)
+}
+
+// keyedSum is the same however the records are dealt among runs.
+func (w *Writer) keyedSum(events []lane.Fields) (sum uint32) {
+	for i := range events {
+		if e := &events[i]; e.Key != nil {
+			m := w.macs.Get().(*mac)
+			m.add(e.AppendContents(append(m.scratch, 'k')))
+			sum += w.sum(m)
+		}
+	}
+	return sum
+}
+
+// mark tells one record from another, in any epoch.
+func (w *Writer) mark(e *lane.Fields) uint32 {
+	m := w.macs.Get().(*mac)
+	m.add(e.Append(append(m.scratch, 'm')))
+	return w.sum(m)
+}
+
+// dates is a set of timestamps that has all of a run's, and some more. Its low bits are those
+// of the newest, and the others are how many bits the distance to the oldest takes.
+type dates uint32
+
+const (
+	dateBits = 27
+	dateMask = 1<<dateBits - 1
+)
+
+func datesOf(events []lane.Fields) dates {
+	oldest, newest := int64(math.MaxInt64), int64(math.MinInt64)
+	for i := range events {
+		millis := records.Millis(&events[i])
+		oldest, newest = min(oldest, millis), max(newest, millis)
+	}
+	return dates(min(bits.Len64(uint64(newest-oldest)), dateBits))<<dateBits | dates(newest&dateMask)
+}
+
+func (d dates) has(millis int64) bool { return (int64(d)-millis)&dateMask < 1<<(d>>dateBits) }
