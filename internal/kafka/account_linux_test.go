@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sys/unix"
 
@@ -49,4 +50,16 @@ func TestOnlyTheGatewaysAccountGetsInWithoutTLS(t *testing.T) {
 	}
 	wantOffset(t, r.dial("p").produce(-1, 0, -1, "ours"), 0)
 	r.wantStored("ours")
+}
+
+func TestAPasswordAdmitsAnotherAccountWithoutTLS(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can open another account's socket")
+	}
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, withUsers, quietly)
+	for password, want := range map[string]error{"sender-secret": nil, "wrong": kerr.SaslAuthenticationFailed} {
+		request := &kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00sender\x00" + password)}
+		wantCode(t, ask[*kmsg.SASLAuthenticateResponse](r.dialAs(54321), request).ErrorCode, want)
+	}
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"crypto/x509"
 	"fmt"
 	"regexp"
 
@@ -31,4 +32,9 @@ func (c call) checkCaller() error {
 			c.clientID, kerr.GroupAuthorizationFailed)
 	}
 	return nil
+}
+
+// namesOf returns all that a certificate names. Its key would not do, since a renewal can change that between a consumer's connections.
+func namesOf(c *x509.Certificate) string {
+	return fmt.Sprint(c.Subject, c.DNSNames, c.URIs, c.EmailAddresses, c.IPAddresses)
 }

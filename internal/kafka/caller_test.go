@@ -1,9 +1,13 @@
 package kafka_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -54,4 +58,25 @@ func TestAConsumerOnAnotherMachineNeedsAClientIDOfItsOwn(t *testing.T) {
 		t.Error("the log does not say what to do")
 	}
 	(&classic{wire: afar("settler"), group: group}).awaitLanes()
+}
+
+func TestCertificatesOfOneSubjectWithOtherNamesAreOtherCallers(t *testing.T) {
+	t.Parallel()
+	files, settler := selfSigned(t, "settler")
+	other, audit := selfSigned(t, "audit")
+	files.ClientCA = filepath.Join(t.TempDir(), "both.pem")
+	must(0, os.WriteFile(files.ClientCA, append(must(os.ReadFile(files.Certificate))(t), must(os.ReadFile(other.Certificate))(t)...), 0o600))(t)
+	r, roots := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.tls = files }), x509.NewCertPool()
+	roots.AddCert(settler.Leaf)
+	dial := func(own tls.Certificate) *wire {
+		w := r.dial("same")
+		w.Conn = tls.Client(w.Conn, &tls.Config{ServerName: "settler", RootCAs: roots, Certificates: []tls.Certificate{own}})
+		return w
+	}
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := &classic{wire: dial(settler), group: group}
+	c.awaitLanes()
+	dial(audit).one(0)
+	c.one(1)
+	wantCode(t, c.commit(2), kerr.RebalanceInProgress)
 }

@@ -142,13 +142,15 @@ func (c *conn) greet() error {
 		}
 		secure.lift()
 		if shown := secure.ConnectionState().PeerCertificates; len(shown) > 0 {
-			c.origin += " " + shown[0].Subject.String()
+			c.origin += " " + namesOf(shown[0])
 		} else if c.Users == nil {
 			return errors.New("the gateway has neither a CA for clients nor users")
 		}
 		reached.host = secure.hostFor(reached.host)
-	} else if err := account.Check(ctx, c.socket); err != nil {
-		return fmt.Errorf("without TLS, only programs of the gateway's own user get in: %w", err)
+	} else if c.Users == nil {
+		if err := account.Check(ctx, c.socket); err != nil {
+			return fmt.Errorf("without TLS or passwords, only programs of the gateway's own user get in: %w", err)
+		}
 	}
 	if err := c.signIn(ctx); err != nil {
 		return err
