@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -104,6 +105,16 @@ type bounds struct {
 	start, end int
 }
 
+// draw goes through each kind of start with each end, and picks a start that is seldom past that end.
+func (m *model) draw(random *rand.Rand, n int) bounds {
+	b := bounds{kind: startKind(n % 4), end: n / 4 % (len(m.marks) + 1)}
+	periods := cmp.Or(b.end, len(m.marks))
+	if b.start = 1 + random.IntN(periods); b.kind != fromTime {
+		b.start = random.IntN(int(m.endAfter(0, periods)) + 2)
+	}
+	return b
+}
+
 // want returns a read's events, given how many periods are gone for good, and how many lie before the
 // oldest event at hand. It may be refused if it reaches what is gone, and must succeed if not.
 func (m *model) want(b bounds, lanes, gone, oldest int) (events []seen, mayFail bool) {
@@ -143,10 +154,7 @@ func readsAgree(ts *testscript.TestScript, _ bool, args []string) {
 	gone, archived, random := number(ts, args[1]), number(ts, args[2]), rand.New(rand.NewPCG(1, uint64(len(args[0]))))
 	given := map[string]int{}
 	for n := range number(ts, args[3]) {
-		b := bounds{kind: startKind(n % 4), start: random.IntN(len(r.events)), end: random.IntN(len(r.marks) + 1)}
-		if b.kind == fromTime {
-			b.start = 1 + random.IntN(len(r.marks))
-		}
+		b := r.draw(random, n)
 		for _, w := range r.ways() {
 			if !slices.Contains(w.starts, b.kind) {
 				continue

@@ -129,8 +129,8 @@ func (r *readers) consume(flags ...string) (got []seen, _ error) {
 
 func (r *readers) inGroup(_ context.Context, b bounds) ([]seen, error) {
 	r.groups++
-	name := fmt.Sprintf("bank-0/%s-%d", r.topic, r.groups)
-	if err := r.ts.Exec("tallylog", append([]string{"group", "create", name, "--own", "--topic", r.topic}, r.flags(b)...)...); err != nil {
+	name := fmt.Sprintf("%s-%d", r.topic, r.groups)
+	if err := r.ts.Exec("tallylog", append([]string{"group", "create", name, "--members", "bank-0", "--topic", r.topic}, r.flags(b)...)...); err != nil {
 		return nil, err
 	}
 	got, err := r.consume("--group", name, "--until-end")
