@@ -15,6 +15,8 @@ const (
 	// maxStep bounds what one block adds to elapsed time, so that an outage expires nothing.
 	// Block time never falls by less: it stands still instead.
 	maxStep = time.Second
+	// maxLead bounds how far f+1 calendars can take block time past what a quorum's allow.
+	maxLead = 5 * time.Second
 	// settleAfter is how long block time must stay ahead before settled time jumps to it.
 	settleAfter = 24 * time.Hour
 )
@@ -26,6 +28,13 @@ type clock struct {
 	agreedAt              int64 // elapsed time at which settled last was time
 	// Calendars from before a correction cannot undo it, or a leader could replay them.
 	roseAt, fellAt uint64
+	lead           int64 // the part of time that rests on only f+1 calendars
+	began          int64 // the first block's time, or 0 if that is not known
+}
+
+func (c clock) withoutLead() clock {
+	c.time, c.lead = c.time-c.lead, 0
+	return c
 }
 
 // started reports whether the next block's time comes from brokers' stopwatches.
@@ -42,20 +51,39 @@ func (s *State) clockAfter(reports []*Report) (clock, bool) {
 	if !ok {
 		return s.clock, false
 	}
-	next, middle := s.clock, max(middle, s.steady)
+	next, middle := s.withoutLead(), max(middle, s.steady)
 	step := min(middle-s.steady, int64(maxStep))
 	next.elapsed += step
 	if !s.started() {
 		next.time, next.steady, next.settled = middle, middle, middle
 		return next, true
 	}
-	next.time, next.steady = s.time+step, s.steady+step
+	next.time, next.steady = next.time+step, s.steady+step
 	s.correct(&next, reports)
 	next.settled = min(max(next.time, s.settled), s.settled+2*step)
 	if next.settled == next.time || next.elapsed-s.agreedAt >= int64(settleAfter) {
 		next.settled, next.agreedAt = next.time, next.elapsed
 	}
+	if s.cluster.Rules() >= identity.SixthRules {
+		s.addLead(&next, reports)
+	}
 	return next, true
+}
+
+// addLead moves block time on to what f+1 calendars have reached. So many honest brokers had each of the
+// block's events when they reported, so none is dated before it was sent. Leads do not add up.
+func (s *State) addLead(next *clock, reports []*Report) {
+	if next.fellAt > s.height {
+		return
+	}
+	near := slices.DeleteFunc(highestOfEach(reports, s.fellAt, (*wire.Report).GetClock), func(reading int64) bool {
+		return reading <= next.time || reading-next.time > int64(maxLead)
+	})
+	to := max(next.time, s.time)
+	if len(near) >= s.cluster.Witnesses() {
+		to = max(to, quorum.Reached(s.cluster.Witnesses(), near))
+	}
+	next.time, next.lead = to, to-next.time
 }
 
 // middle returns the (f+1)-th highest of the brokers' readings, which is never past every
@@ -84,14 +112,15 @@ func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) in
 }
 
 // correct moves block time as far as the calendars of n-f brokers all say that it must go.
-// So f liars and f wrong clocks together cannot move it at all.
+// So f liars and f wrong clocks together cannot move it that way.
 func (s *State) correct(next *clock, reports []*Report) {
+	last := s.withoutLead().time
 	if to := s.earliest(reports); to > next.time {
 		next.time, next.roseAt = to, s.height+1
-	} else if to := s.latest(reports, *next); s.time-to >= int64(maxStep) {
+	} else if to := s.latest(reports, *next); last-to >= int64(maxStep) {
 		next.time, next.fellAt = to, s.height+1
 	} else {
-		next.time = max(to, s.time)
+		next.time = max(to, last)
 	}
 }
 
@@ -119,7 +148,8 @@ func (s *State) quorumReached(readings []int64) int64 {
 // astray reports whether block time is a second or more from the calendars. It leaves out the
 // next block's own step, so that a leader with more reports than a follower never sees less.
 func (s *State) astray(reports []*Report) bool {
-	return s.started() && max(s.earliest(reports)-s.time, s.time-s.latest(reports, s.clock)) >= int64(maxStep)
+	last := s.withoutLead()
+	return s.started() && max(s.earliest(reports)-last.time, last.time-s.latest(reports, last)) >= int64(maxStep)
 }
 
 // tick moves the clock to the block in hand.
@@ -131,7 +161,24 @@ func (s *State) tick(b *Block) {
 	if secondOf(next.steady) > secondOf(s.steady) {
 		s.used.expire(next.steady)
 	}
-	s.clock = next
+	if s.clock = next; s.cluster.Rules() >= identity.SixthRules {
+		s.noteBeginning()
+	}
+}
+
+// noteBeginning makes the first block a step, once time has fallen. Clocks may have been ahead
+// from the start, and block time has then not run through the moments before that block's.
+func (s *State) noteBeginning() {
+	if s.began == 0 && !s.hadFirstRules() && s.IDFloor() == 0 { // else steady time has jumped
+		s.began = s.steady - s.elapsed + int64(maxStep)
+	}
+	if slices.ContainsFunc(s.steps, func(step *wire.TimeStep) bool { return step.GetTo() < s.began }) && s.steps[0].GetHeight() > 1 {
+		s.steps = append(Steps{{Height: 1, From: 1, To: s.began}}, s.steps...)
+	}
+}
+
+func (s *State) hadFirstRules() bool {
+	return len(s.history) > 0 && identity.RulesOf(s.history[0].GetBefore()) == identity.FirstRules
 }
 
 // start follows the block after which stopwatches count. Steady time goes on from that
@@ -158,6 +205,7 @@ func StillAdmits(c *identity.Cluster, holder identity.Peer, settled int64) error
 func (s *State) clockSnapshot() *wire.ClockSnapshot {
 	return &wire.ClockSnapshot{
 		Steady: s.steady, Settled: s.settled, AgreedAt: s.agreedAt, RoseAt: s.roseAt, FellAt: s.fellAt, Steps: s.steps,
+		Lead: s.lead, Began: s.began,
 	}
 }
 
@@ -165,7 +213,7 @@ func (s *State) restoreClock(snapshot *wire.ControlSnapshot) {
 	s.clock = clock{time: snapshot.GetTime(), elapsed: snapshot.GetElapsed(), steady: snapshot.GetTime(), settled: snapshot.GetTime()}
 	if c := snapshot.GetClock(); c != nil {
 		s.steady, s.settled, s.agreedAt, s.roseAt, s.fellAt = c.GetSteady(), c.GetSettled(), c.GetAgreedAt(), c.GetRoseAt(), c.GetFellAt()
-		s.steps = c.GetSteps()
+		s.steps, s.lead, s.began = c.GetSteps(), c.GetLead(), c.GetBegan()
 	}
 }
 
@@ -211,7 +259,7 @@ func (s *State) Steps() Steps { return s.steps }
 // RealSteps leaves out the step that stands for a jump under the first rules. That one
 // makes look-ups pass over the blocks that the jump misdated.
 func (s *State) RealSteps() Steps {
-	if len(s.steps) > 0 && len(s.history) > 0 && identity.RulesOf(s.history[0].GetBefore()) == identity.FirstRules && s.steps[0].GetHeight() == s.history[0].GetHeight() {
+	if len(s.steps) > 0 && s.hadFirstRules() && s.steps[0].GetHeight() == s.history[0].GetHeight() {
 		return s.steps[1:]
 	}
 	return s.steps

@@ -251,3 +251,45 @@ func TestALookUpByTimeSkipsNothingAndIgnoresAPastStep(t *testing.T) {
 		})
 	}
 }
+
+func TestALookUpByTimeIgnoresClocksThatWereAheadAtTheFounding(t *testing.T) {
+	for _, founding := range []identity.Rules{identity.FifthRules, identity.NewestRules} {
+		c := newChain(func(c *wire.Cluster) { c.Rules = uint32(founding) })
+		run(c, time.Second)
+		c.Skew = -int64(time.Hour) // they are put right
+		before := run(c, time.Second)
+		if founding != identity.NewestRules {
+			c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules) })...)
+		}
+		restart(t, c)
+		after := run(c, time.Second)
+		if is := after.Steps.Since(after.Time); is(before.Height, before.Time) || !is(after.Height, after.Time) {
+			t.Errorf("founded under rules %d, a look-up is misled by the steps %v", founding, after.Steps)
+		}
+	}
+}
+
+// The stopwatches have stopped while the leader waited, and the liars say that no time has passed.
+func TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports(t *testing.T) {
+	c := newChain()
+	c.Decide(nil)
+	old := c.Reports()
+	c.Advance(1900 * time.Millisecond)
+	if got := c.State.Apply(c.Block(append(c.Reports()[:3], old[3:]...))); got.Time != c.Now {
+		t.Errorf("the block is dated %v before them", time.Duration(c.Now-got.Time))
+	}
+}
+
+func TestLiarsAndOneFastClockCannotGoOnPushingBlockTime(t *testing.T) {
+	c := newChain()
+	for ahead := range time.Duration(60) {
+		c.Skew = 0
+		c.Advance(100 * time.Millisecond)
+		right, before := c.Reports()[:2], c.State.Time()
+		c.Skew = int64(ahead * time.Second)
+		got := c.State.Apply(c.Block(append(right, c.Reports()[2:]...)))
+		if restart(t, c); got.Time < before || got.Time-c.Now > int64(5*time.Second) {
+			t.Fatalf("block time moved by %v, and is %v ahead", time.Duration(got.Time-before), time.Duration(got.Time-c.Now))
+		}
+	}
+}

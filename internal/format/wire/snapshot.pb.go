@@ -607,13 +607,16 @@ func (x *RevocationRoom) GetGroupsPaidAt() int64 {
 }
 
 type ClockSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steady        int64                  `protobuf:"varint,1,opt,name=steady,proto3" json:"steady,omitempty"`
-	Settled       int64                  `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
-	AgreedAt      int64                  `protobuf:"varint,3,opt,name=agreed_at,json=agreedAt,proto3" json:"agreed_at,omitempty"` // elapsed time at which settled time last was block time
-	RoseAt        uint64                 `protobuf:"varint,4,opt,name=rose_at,json=roseAt,proto3" json:"rose_at,omitempty"`       // height
-	FellAt        uint64                 `protobuf:"varint,5,opt,name=fell_at,json=fellAt,proto3" json:"fell_at,omitempty"`       // height
-	Steps         []*TimeStep            `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Steady   int64                  `protobuf:"varint,1,opt,name=steady,proto3" json:"steady,omitempty"`
+	Settled  int64                  `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	AgreedAt int64                  `protobuf:"varint,3,opt,name=agreed_at,json=agreedAt,proto3" json:"agreed_at,omitempty"` // elapsed time at which settled time last was block time
+	RoseAt   uint64                 `protobuf:"varint,4,opt,name=rose_at,json=roseAt,proto3" json:"rose_at,omitempty"`       // height
+	FellAt   uint64                 `protobuf:"varint,5,opt,name=fell_at,json=fellAt,proto3" json:"fell_at,omitempty"`       // height
+	Steps    []*TimeStep            `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	// These are from the sixth rules.
+	Lead          int64 `protobuf:"varint,7,opt,name=lead,proto3" json:"lead,omitempty"`   // the part of block time that rests on only f+1 calendars
+	Began         int64 `protobuf:"varint,8,opt,name=began,proto3" json:"began,omitempty"` // the first block's time, if it is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +691,20 @@ func (x *ClockSnapshot) GetSteps() []*TimeStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *ClockSnapshot) GetLead() int64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
+func (x *ClockSnapshot) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 // TimeStep is a block whose time was not what the time elapsed since the last one made it.
@@ -1759,14 +1776,16 @@ const file_snapshot_proto_rawDesc = "" +
 	"\tinherited\x18\x02 \x01(\rR\tinherited\x12\x18\n" +
 	"\adrawers\x18\x03 \x03(\fR\adrawers\x12*\n" +
 	"\x11published_paid_at\x18\x04 \x01(\x03R\x0fpublishedPaidAt\x12$\n" +
-	"\x0egroups_paid_at\x18\x05 \x01(\x03R\fgroupsPaidAt\"\xba\x01\n" +
+	"\x0egroups_paid_at\x18\x05 \x01(\x03R\fgroupsPaidAt\"\xe4\x01\n" +
 	"\rClockSnapshot\x12\x16\n" +
 	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +
 	"\tagreed_at\x18\x03 \x01(\x03R\bagreedAt\x12\x17\n" +
 	"\arose_at\x18\x04 \x01(\x04R\x06roseAt\x12\x17\n" +
 	"\afell_at\x18\x05 \x01(\x04R\x06fellAt\x12(\n" +
-	"\x05steps\x18\x06 \x03(\v2\x12.tallylog.TimeStepR\x05steps\"F\n" +
+	"\x05steps\x18\x06 \x03(\v2\x12.tallylog.TimeStepR\x05steps\x12\x12\n" +
+	"\x04lead\x18\a \x01(\x03R\x04lead\x12\x14\n" +
+	"\x05began\x18\b \x01(\x03R\x05began\"F\n" +
 	"\bTimeStep\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
