@@ -84,6 +84,9 @@ func condition(name string) (bool, error) {
 	case "previous-has-stores":
 		rules, err := previousRules()
 		return rules >= identity.ThirdRules, err
+	case "previous-has-fifth-rules":
+		rules, err := previousRules()
+		return rules >= identity.FifthRules, err
 	case "previous-is-retired":
 		rules, err := previousRules()
 		return rules < identity.FourthRules, err
