@@ -28,9 +28,13 @@ type Cut struct {
 
 // Cut waits until no event from before a time can still be appended. It fails as [Client.OffsetsAt] does,
 // and with ErrNotFound if some events that are voted lost could be on either side.
+// This machine's clock must have reached the time too, since brokers' clocks that are ahead may yet be put back.
 func (c *Client) Cut(ctx context.Context, topic string, at time.Time) (Cut, error) {
 	if at.Unix() <= 0 {
 		return Cut{}, invalid(errors.New("a cut needs a time after 1970"))
+	}
+	if err := c.conn.SleepUntil(ctx, at, time.Now()); err != nil {
+		return Cut{}, err
 	}
 	ends, err := c.offsetsAt(ctx, topic, at, true)
 	if err != nil {
@@ -55,6 +59,8 @@ func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) erro
 			return invalid(fmt.Errorf("the cut is not of the topic that group %s works on", group))
 		case slices.ContainsFunc(info.Lanes, func(l GroupLane) bool { return l.End < lane.At(cut.Ends, l.Lane) }):
 			return invalid(fmt.Errorf("the lanes of group %s end before the cut", group))
+		case beginsAfter(cluster.Group(group).GetStart(), cut):
+			return invalid(fmt.Errorf("group %s begins after the cut, so it commits none of the events before that", group))
 		case !slices.ContainsFunc(info.Lanes, func(l GroupLane) bool { return l.Committed < lane.At(cut.Ends, l.Lane) }):
 			return nil
 		case info.Overtaken:
@@ -66,12 +72,25 @@ func (c *Client) AwaitCommitted(ctx context.Context, group string, cut Cut) erro
 	}
 }
 
+// beginsAfter reports whether a start is past a cut in some lane, and before it in none.
+func beginsAfter(start []uint64, cut Cut) (after bool) {
+	for number := range max(len(start), len(cut.Ends)) {
+		from, end := lane.At(start, number), lane.At(cut.Ends, number)
+		if after = after || from > end; from < end {
+			return false
+		}
+	}
+	return after
+}
+
 // CreateGroupUntil is [CreateGroup] for one that ends at a cut. Its workers get no later event, and it holds none back from retention.
 func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 	create := CreateGroup(group, start)
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
 		if until.Topic != group.Topic || len(until.Ends) == 0 {
 			return fmt.Errorf("the cut is not of topic %s", group.Topic)
+		} else if beginsAfter(start, until) {
+			return fmt.Errorf("group %s would begin after its end", group.Name)
 		} else if err := create.apply(c); err != nil {
 			return err
 		}

@@ -178,3 +178,38 @@ func TestAVoteThatFollowsACommitInItsBlockHasItsOwnEpochAndCanBeProved(t *testin
 		}
 	})
 }
+
+func TestACutIsNotGivenEarlyWhileBrokersClocksAreBrieflyAhead(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		var ahead calendars
+		c, at := dialAll(t, runFounded(t, identity.NewestRules, ahead.install)), time.Now().Add(30*time.Second)
+		ahead.Store(int64(time.Minute))
+		time.Sleep(3 * time.Second)
+		early := make(chan tallylog.Cut)
+		go func() {
+			cut, _ := c.Cut(t.Context(), tallytest.Topic, at)
+			early <- cut
+		}()
+		time.Sleep(3 * time.Second)
+		ahead.Store(0)
+		time.Sleep(3 * time.Second)
+		appendPayments(t, c, 1, 0, 2)
+		if cut := <-early; len(cut.Ends) == 0 || cut.Ends[0] != 2 {
+			t.Errorf("the cut is %v", cut)
+		}
+	})
+}
+
+func TestAGroupNeitherEndsNorIsAwaitedBeforeItsStart(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		c, cut := oneLane(t, "a", "b").Client(1), tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{1}}
+		backward := tallylog.CreateGroupUntil(tallylog.GroupConfig{Name: fraud, Topic: tallytest.Topic}, []uint64{2}, cut)
+		if err := c.Admin().ApplyOwn(t.Context(), backward); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Fatalf("a start after the end: %v", err)
+		}
+		must(t, c.Admin().ApplyOwn(t.Context(), createOwn(fraud, 2)))
+		if err := awaitFraud(t, c, 1); !errors.Is(err, tallylog.ErrInvalid) {
+			t.Errorf("a wait for a cut before the start: %v", err)
+		}
+	})
+}

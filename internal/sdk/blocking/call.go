@@ -202,18 +202,26 @@ func (c *Conn) Producers(ctx context.Context, member string, after uint64) (prod
 func (c *Conn) AwaitBlockTime(ctx context.Context, at time.Time) error {
 	for {
 		now, err := Await(ctx, c, func(done func(time.Time, error)) func() { return c.Core.BlockTime(TimeLeft(ctx), done) })
-		wait := at.Sub(now)
-		if err != nil || wait <= 0 {
+		if err != nil || !at.After(now) {
 			return err
 		}
-		if deadline, ok := ctx.Deadline(); ok && wait > time.Until(deadline) {
-			return fmt.Errorf("%w: %w: %s is still %v away, so its offsets are not known yet",
-				client.ErrRefused, client.ErrInvalid, at.UTC().Format(time.RFC3339), wait.Round(time.Millisecond))
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		case <-c.Done():
+		if err := c.SleepUntil(ctx, at, now); err != nil {
+			return err
 		}
 	}
+}
+
+// SleepUntil waits for a time by some clock, or until ctx or the connection ends. It fails only if ctx's deadline is sooner.
+func (c *Conn) SleepUntil(ctx context.Context, at, now time.Time) error {
+	wait := at.Sub(now)
+	if deadline, ok := ctx.Deadline(); ok && wait > max(time.Until(deadline), 0) {
+		return fmt.Errorf("%w: %w: %s is still %v away, so its offsets are not known yet",
+			client.ErrRefused, client.ErrInvalid, at.UTC().Format(time.RFC3339), wait.Round(time.Millisecond))
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	case <-c.Done():
+	}
+	return nil
 }
