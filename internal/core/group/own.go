@@ -18,12 +18,28 @@ func (g *group) overtaken(env Env) *wire.Refusal {
 		return nil
 	}
 	for number, l := range g.Lanes {
-		if start := env.earliest(g.laneID(number)); l.Committed < start && !finished(l) {
+		if start := env.Lanes.Start(g.laneID(number)); l.Committed < start && !finished(l) && !g.mayBeArchived(env, l) {
 			return wire.Refuse(wire.Refusal_TRIMMED,
 				"retention overtook group %q, which is at offset %d of lane %d, where events are kept from %d: delete it, and create it again", g.Name, l.Committed, number, start)
 		}
 	}
 	return nil
+}
+
+// mayBeArchived reports whether an archive may have a lane's oldest uncommitted event.
+func (g *group) mayBeArchived(env Env, l *wire.GroupLaneState) bool {
+	topic := wire.TopicID(g.Topic)
+	age := env.Cluster.Topic(topic).GetArchiveAge()
+	expired := env.sixthRules() && age > 0 && len(l.Marks) > 0 && env.Settled-l.Marks[0].Date > age
+	return env.Cluster.Archived(topic) && !g.Overtaken && !expired
+}
+
+// noteOvertaken is for a change of the configuration, which may list an archive that begins after the group's place.
+func (g *group) noteOvertaken(env Env) {
+	if env.sixthRules() && env.Before != nil && !env.Before.Archived(wire.TopicID(g.Topic)) {
+		env.Cluster = env.Before
+		g.Overtaken = g.overtaken(env) != nil
+	}
 }
 
 // closed says why an own group can have no workers, if so. Its commits free no room, so it gets none of the disks' reserve.

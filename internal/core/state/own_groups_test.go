@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -27,5 +28,26 @@ func TestAnOwnGroupThatOneBlockDeletesAndMakesAgainIsAnother(t *testing.T) {
 	l.Execute(nil, l.DeleteOwn(1, "g"), l.MakeOwn(1, "g"))
 	if info := ask(describe).GetGroup().GetInfo(); len(info.GetWorkers()) != 0 || info.GetIdentity().GetId() <= joined.GroupId {
 		t.Errorf("after group %d, it is %v", joined.GroupId, info)
+	}
+}
+
+func TestAnOwnGroupIsOvertakenIfNoArchiveCanHaveItsEvents(t *testing.T) {
+	all := archivedBy(0, 1, 2, 3, 4)
+	briefly := func(c *wire.Cluster) { all(c); c.Topics[0].ArchiveAge = int64(15 * time.Second) }
+	for name, c := range map[string]struct {
+		first func(*wire.Cluster)
+		want  bool
+	}{"archived all along": {all, false}, "archived only later": {noGroups, true}, "past the archive's age": {briefly, true}} {
+		l := newLog(noGroups, retain(4*time.Second, 64*megabyte, 1000), c.first)
+		own := ownChurner(l, 1)
+		appendLarge(l, 2)
+		claim(l, newestStep(l), 0, 1, 2, 3, 4)
+		wantStart(t, l, name, 2)
+		l.Execute(nil, l.Change(archivedBy(0, 1, 2, 3, 4, 5))...)
+		wantStart(t, l, name, 2)
+		info := own.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: own.group}}}).GetGroup().GetInfo()
+		if refusal := own.join().Refusal; info.Overtaken != c.want || (refusal != nil) != c.want {
+			t.Errorf("%s, it is overtaken: %t, and a join gets %v", name, info.Overtaken, refusal)
+		}
 	}
 }
