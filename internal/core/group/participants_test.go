@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,18 +10,21 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+func twelveParticipants(t *testing.T) func(*wire.Cluster) {
+	return func(config *wire.Cluster) {
+		for m := range wire.MemberID(12) {
+			if err := identity.Admit(config, identitytest.New(4, 1).Participant(7+m)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
 // Twelve participants fall ever further behind, and two voters keep up.
 func TestParticipantsCannotFeignSharedTroubleUnlessTheGroupTrustsThem(t *testing.T) {
 	t.Parallel()
 	for _, mayStall := range []uint32{0, 2} {
-		c := newCrowd(newFixture(t, 64, func(config *wire.Cluster) {
-			config.Groups[0].MayStall = mayStall
-			for m := range wire.MemberID(12) {
-				if err := identity.Admit(config, identitytest.New(4, 1).Participant(7+m)); err != nil {
-					t.Fatal(err)
-				}
-			}
-		}), 8, 2)
+		c := newCrowd(newFixture(t, 64, twelveParticipants(t), func(config *wire.Cluster) { config.Groups[0].MayStall = mayStall }), 8, 2)
 		for m := range wire.MemberID(12) {
 			c.add(7+m, atMost(usualRate/2))
 		}
@@ -31,6 +35,29 @@ func TestParticipantsCannotFeignSharedTroubleUnlessTheGroupTrustsThem(t *testing
 		}
 		if bounded := worst <= 32*time.Duration(c.config().StallAge); bounded != (mayStall == 0) {
 			t.Errorf("with may_stall %d, the worst lag is %v, and %d lanes were taken", mayStall, worst, c.moves(wire.Cause_CAUSE_STALL))
+		}
+	}
+}
+
+// Eleven participants each sit on one lane for as long as they can.
+func TestHostileParticipantsDoNotMultiplyALanesDelay(t *testing.T) {
+	t.Parallel()
+	for honestMember, stallAges := range map[wire.MemberID]int64{0: 10, 18: 9 + 4*10} {
+		c, target := newCrowd(newFixture(t, 64, twelveParticipants(t)), 0, 1), -1
+		for m := range wire.MemberID(11) {
+			c.add(7+m, func(lane uint32, committed, end uint64) (uint64, bool) {
+				if int(lane) == target {
+					return committed, false
+				}
+				return end, true
+			})
+		}
+		c.add(honestMember, honest)
+		c.run(time.Minute)
+		target = slices.IndexFunc(c.lanes(), func(l *wire.GroupLaneState) bool { return l.Member == 7 })
+		before := c.lanes()[target].Committed
+		if c.run(time.Duration(stallAges * c.config().StallAge)); c.lanes()[target].Committed == before {
+			t.Errorf("member %d has not had the lane in %d stall ages, in which it went to %v", honestMember, stallAges, c.lanes()[target].Turns)
 		}
 	}
 }
