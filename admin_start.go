@@ -95,7 +95,7 @@ func (c *Client) checkStart(ctx context.Context, g *wire.Group) error {
 			continue
 		}
 		for _, err := range c.Ledger(ctx, HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: id + 1}) {
-			if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) {
+			if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) {
 				return nil
 			}
 			return err

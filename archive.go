@@ -239,9 +239,13 @@ type ArchivedTopic struct {
 
 // Verify reads the whole archive, and builds its indexes again. Each topic must have every step since the archive was listed, or since
 // its archive_age, and must reach through, unless that is zero. The error joins one for each object that is missing, changed
-// or out of date. Progress, which may be nil, counts steps.
+// or out of date. Unless [ArchivedBy] or the profile names its signer, an archive must start as early as any listed member's. Progress, which may be nil, counts steps.
 func (a *Archive) Verify(ctx context.Context, through time.Time, progress func(done, total uint64)) (topics []ArchivedTopic, _ error) {
-	reports, faults := archive.Verify(ctx, a.bucket, a.chain, archive.Check{Through: wire.Time(through), Keys: a.keys(), Progress: progress})
+	check := archive.Check{Through: wire.Time(through), Owner: a.member, Keys: a.keys(), Progress: progress}
+	if a.member == "" && a.profile != nil {
+		check.Owner = a.chain.Cluster().Member(a.profile.Credential.Member).GetName()
+	}
+	reports, faults := archive.Verify(ctx, a.bucket, a.chain, check)
 	for _, r := range reports {
 		topics, faults = append(topics, ArchivedTopic(r)), append(faults, a.checkSigner(r.Topic, r.Member))
 	}

@@ -490,3 +490,45 @@ func TestBrokersAnswerFromTheirArchiveAsTheyDidFromTheirDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHeadOfAnUnlistedTopicComesBack(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		for i, members := range [][]string{{"bank-0"}, {}} {
+			applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = members }))
+			sendTransfers(t, c, uint64(i))
+			r.catchUp(c)
+		}
+		head := filepath.Join(r.dir, tallytest.Topic, "head")
+		must(t, os.Remove(head))
+		if r.catchUp(c); r.verify().Events != 40 {
+			t.Errorf("it has %+v", r.verify())
+		}
+		must(t, errors.Join(os.Remove(head), os.Remove(head+"-spare")))
+		if err := r.archiver(c, time.Second).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "head is missing") {
+			t.Errorf("with no head to put back, the run gave %v", err)
+		}
+	})
+}
+
+func TestACopyKeepsAHeadThatHasGivenUpSteps(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		source, mirror := newArchiveRig(t, cluster.Client(0)), newArchiveRig(t, cluster.Client(0))
+		applyChanges(t, cluster, listArchives)
+		mirror.addSteps(cluster.Client(0), 1)
+		backup := recoverytest.BackUp(t, cluster)
+		mirror.addSteps(cluster.Client(0), 1)
+		backup.Recover()
+		source.addSteps(cluster.Client(0), 1)
+		a := source.archiver(cluster.Client(0), 0)
+		chain, err := a.Source.Chain(t.Context())
+		must(t, err)
+		copied, faults := archive.Copy(t.Context(), a.Bucket, mirror.archiver(cluster.Client(0), 0).Bucket, chain, nil)
+		if kept, _ := filepath.Glob(mirror.dir + "/*/head-given-up-*"); len(faults) > 0 || !copied[0].Head || len(kept) != 1 {
+			t.Errorf("it copied %+v, and kept %v: %v", copied, kept, faults)
+		}
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -77,7 +78,8 @@ type LaneMove struct {
 
 // Ledger yields a group's accepted commits, oldest first, up to at least the moment
 // of the call. It takes a role of worker, reader or admin, at a member that may read
-// the group's topic. Entries are kept as long as their events.
+// the group's topic. Entries are kept as long as their events. If some may have
+// gone with events that are voted lost, it yields all the others, and then [ErrLost].
 func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[LedgerEntry, error] {
 	return history(ctx, c, filter, wire.GroupRecord_COMMIT, newLedgerEntry)
 }
@@ -145,7 +147,7 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
 	for tryArchives := true; ; {
 		var begun bool
-		var lost error
+		var givenUp error
 		s, basis, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (search, error) { return c.newSearch(ctx, filter, kind) })
 		if s.archived != nil && tryArchives {
 			s.query, s.gap, tryArchives = s.archived, nil, false
@@ -153,23 +155,25 @@ func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wir
 		if err == nil && (s.gap == nil || s.oneEvent) {
 			basis.Height = s.query.Height
 			err = c.scanPages(ctx, s.query, func(page *wire.Attested) bool {
-				if lost = c.conn.CheckKept(basis); lost != nil {
+				if givenUp = c.conn.CheckKept(basis); givenUp != nil {
 					return false
 				}
 				begun = begun || len(page.Answer.Records) > 0
 				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
 			})
 			if err != nil {
-				lost = c.conn.CheckKept(basis)
+				givenUp = c.conn.CheckKept(basis)
 			}
 		}
-		if lost != nil && begun {
-			return lost
-		} else if lost != nil {
+		if givenUp != nil && begun {
+			return givenUp
+		} else if givenUp != nil {
 			continue
 		}
 		if err == nil && !begun {
 			return s.gap
+		} else if errors.Is(err, ErrLost) && s.oneEvent && begun {
+			return nil
 		}
 		// Retention may have moved since the query was made. Before the first record, it can be made again.
 		if !errors.Is(err, ErrTrimmed) || begun {
@@ -192,16 +196,41 @@ func (c *Client) keepToPresentGroup(ctx context.Context, described *wire.Result,
 // firstHeight is where a group's records begin. Under the fifth rules, a vote can pass an event in the block that makes the group.
 func firstHeight(id, follows uint64) uint64 { return max(id, follows+1) }
 
-// scanPages visits the pages of a query for records until visit returns false.
-func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.Attested) bool) error {
-	for {
+// scanPages visits the pages of a query for records until visit returns false. It goes on past
+// steps that are voted lost, and then ends with ErrLost, since they may have had some.
+func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.Attested) bool) (gap error) {
+	for end, resume := q.Height, uint64(0); ; {
 		page, err := c.conn.Ask(ctx, q)
-		if err != nil || !visit(page) || page.Answer.Next == nil {
-			return err
-		}
 		q = proto.CloneOf(q)
-		q.GetRecords().From = page.Answer.Next
+		records := q.GetRecords()
+		if errors.Is(err, ErrNotFound) && resume == 0 {
+			voted := c.conn.Cluster().Lost().Of(wire.TopicID(records.Topic)).Steps
+			if i := slices.IndexFunc(voted, func(s lost.Steps) bool { return records.From.GetHeight() <= s.Height && s.After < end }); i >= 0 {
+				q.Height, resume = voted[i].After, voted[i].Height+1
+				gap = lostRecords{voted[i]}
+				continue
+			}
+		}
+		switch {
+		case err != nil || !visit(page):
+			return err
+		case page.Answer.Next != nil:
+			records.From = page.Answer.Next
+		case resume > 0:
+			records.From, q.Height, resume = &wire.RecordsPlace{Height: resume}, end, 0
+		default:
+			return gap
+		}
 	}
+}
+
+// lostRecords is an ErrLost.
+type lostRecords struct{ lost.Steps }
+
+func (lostRecords) Unwrap() error { return ErrLost }
+
+func (e lostRecords) Error() string {
+	return fmt.Sprintf("some entries up to height %d may be missing: that part of the history is lost, as the members have voted", e.Height)
 }
 
 func (f HistoryFilter) query(cluster *identity.Cluster, id wire.TopicID, kind wire.GroupRecord_Kind) (*wire.RecordsQuery, error) {

@@ -240,6 +240,9 @@ func (c *Client) firstRecords(ctx context.Context, q *wire.RecordsQuery, from, t
 		}
 		return found == nil
 	})
+	if errors.Is(err, ErrLost) { // a proof shows the commits that are kept
+		return nil, nil
+	}
 	return found, err
 }
 

@@ -46,6 +46,10 @@ type keeper struct {
 	// fetching has one place for each core. Steps that were all fetched together would then all be compressed together, while the servers idled.
 	fetching *semaphore.Weighted
 
+	// foreign is the last head of another member's that the bucket had.
+	foreign      []byte
+	foreignSince time.Time
+
 	// found is set if the draft has come to rest on objects that this run did not store.
 	found atomic.Bool
 
@@ -66,7 +70,7 @@ func (k *keeper) run(ctx context.Context) error {
 		if errors.Is(err, errOvertaken) {
 			return gained, nil
 		} else if k.draft != nil && k.draft.Time > 0 {
-			k.progress.Through = utc(k.draft.Time)
+			k.progress.Through = utc(k.draft.quietUntil)
 		}
 		k.progress.Topic, k.progress.Behind = k.name, len(k.pending)
 		k.Progress(k.progress)
@@ -104,7 +108,11 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if last := t.head.Last.GetHeight(); last < listed.Claim.GetHeight() && (last == 0 || last > listed.From) {
 		err = k.withdraw(ctx, listed)
 	}
-	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), floor), k.storeSteps(ctx), k.extendBack(ctx, listed), k.expire(ctx), k.auditDraft(ctx, floor, now),
+	age := config.ArchiveAge
+	if k.askIfIdle(ctx); now.GetReplayed() {
+		age = 0
+	}
+	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx, listed), k.expire(ctx, age), k.auditDraft(ctx, floor, now),
 		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, now), k.sweep(ctx))
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
@@ -170,7 +178,15 @@ func (k *keeper) takeIn(ctx context.Context, t *Topic, own bool) error {
 	h, mine := t.head, cmp.Or(k.draft, k.empty()).head
 	earlier := h.End > 0 && (mine.End == 0 || h.Origin.GetHeight() < mine.Origin.GetHeight())
 	if t.Member != k.Credential.Member && k.draft != nil && !earlier {
-		return fmt.Errorf("%s/%s has been written by %s: each member needs an archive of its own", k.name, headObject, t.Cluster.Member(t.Member).GetName())
+		// A head that came with a copy stands still, and one that another member's archiver keeps does not.
+		if !bytes.Equal(t.stored, k.foreign) {
+			k.foreign, k.foreignSince = t.stored, time.Now()
+		}
+		if time.Since(k.foreignSince) < renewEvery*3/2 {
+			return fmt.Errorf("%s/%s has been written by %s: each member needs an archive of its own, so it is taken over only if it stays unchanged",
+				k.name, headObject, t.Cluster.Member(t.Member).GetName())
+		}
+		k.draft = nil
 	}
 	if !own {
 		h.Indexes, h.Spent, h.Topics, h.Swept = nil, nil, nil, h.First

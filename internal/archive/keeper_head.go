@@ -96,18 +96,20 @@ func (t *Topic) setAside(ctx context.Context) error {
 	return t.put(ctx, fmt.Sprintf("%s-given-up-%x", headObject, idOf(t.head.Last).hash.OrNil()[:16]), t.stored)
 }
 
-// expire lets go of the steps that are past the topic's archive_age, both by an attested time and by this machine's clock. The last one stays.
-func (k *keeper) expire(ctx context.Context) error {
+// expire lets go of the steps that are past an age, both by the time that brokers attest to have passed and by this machine's clock.
+func (k *keeper) expire(ctx context.Context, age int64) error {
 	t, h := k.draft, k.draft.head
-	if t.Config.ArchiveAge == 0 || h.End == 0 {
+	if age == 0 || h.First == h.End || !t.known {
 		return nil
 	}
-	kept := func(e edge) bool { return e.time > min(t.Time, time.Now().UnixNano())-t.Config.ArchiveAge }
+	kept := func(e edge) bool {
+		return e.height > h.Attested.Attested.Query.Height || t.redated(e.height, e.time) > min(t.latest, time.Now().UnixNano())-age
+	}
 	if oldest, err := t.probe(ctx, h.First); err != nil || oldest.fault == nil && kept(oldest.end()) {
 		return err
 	}
 	first, err := t.search(ctx, kept)
-	if first = min(first, h.End-1); first > h.First {
+	if first > h.First {
 		h.First, k.dirty = first, true
 	}
 	if t.cover(h.Indexes); isFault(err) { // which the audit deals with

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -57,15 +58,24 @@ func (k *keeper) listSteps(ctx context.Context, later *wire.ExtractSeal, floor u
 		tip = k.pending[len(k.pending)-1]
 	}
 	var found []*job
+	var broken error
 	for later.GetAfter() > tip.height {
 		j, err := &job{id: idBefore(later), height: later.After}, client.ErrTrimmed
-		if j.height > floor {
+		voted := slices.IndexFunc(k.draft.lost.Steps, func(s lost.Steps) bool { return s.After < j.height && j.height <= s.Height })
+		if j.height > floor && voted < 0 {
 			j.seal, err = k.Source.Seal(ctx, wire.TopicID(k.draft.Config.Id), j.height)
 		}
 		seal := j.seal
 		if errors.Is(err, client.ErrTrimmed) {
 			var s *Step
-			if s, err = k.draft.openStep(ctx, j.id); isFault(err) {
+			if s, err = k.draft.openStep(ctx, j.id); isFault(err) && voted >= 0 && j.height > floor {
+				// No later seal proves the steps before those, so this archive takes them and ends there.
+				gone := k.draft.lost.Steps[voted]
+				found, later, broken = nil, &wire.ExtractSeal{After: gone.After, Previous: gone.Previous.OrNil()}, fmt.Errorf(
+					"the steps from block %d to %d are voted lost, so this archive ends before them: fetch them from another with tallylog archive copy, "+
+						"or vote the member off the topic's list and on again, and start an archive at a new URL", gone.After, gone.Height)
+				continue
+			} else if isFault(err) {
 				break
 			}
 			seal = s.Seal
@@ -92,7 +102,7 @@ func (k *keeper) listSteps(ctx context.Context, later *wire.ExtractSeal, floor u
 		j.previous, j.first = tip.seal, tip.height == 0
 		k.pending, tip = append(k.pending, j), j
 	}
-	return nil
+	return broken
 }
 
 // storeSteps stores this part's, or with none left those that are overdue. It then moves the draft past all that are stored.

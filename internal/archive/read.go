@@ -47,13 +47,13 @@ func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) 
 			}
 			return step.parts(slices.DeleteFunc(step.lanes(), func(number uint32) bool {
 				r, e := s.Lanes[number], step.Extent(number)
-				return !r.begunBy(step.end(), number) || e.Start.End >= r.To || h.lanes != nil && !slices.Contains(h.lanes, number)
+				return !t.begunBy(r, step.end(), number) || e.Start.End >= r.To || h.lanes != nil && !slices.Contains(h.lanes, number)
 			})), nil
 		})
 		flat(inOrder(ctx, flat(parts), part.weight, func(ctx context.Context, p part) (used []T, _ error) {
 			runs, err := p.runs(ctx)
 			for _, run := range runs {
-				if run = s.Lanes[run.Lane.Number].trim(p.Step, run); len(run.Entries) > 0 {
+				if run = t.trim(s.Lanes[run.Lane.Number], p.Step, run); len(run.Entries) > 0 {
 					used = append(used, use(run))
 				}
 			}
@@ -62,14 +62,14 @@ func Read[T any](ctx context.Context, t *Topic, s Selection, use func(lane.Run) 
 	}
 }
 
-func (r Range) begunBy(e edge, number uint32) bool {
+func (d dates) begunBy(r Range, e edge, number uint32) bool {
 	if r.From != nil {
 		return *r.From < min(r.To, e.offset(number))
 	}
-	return r.To > 0 && e.time >= r.Since
+	return r.To > 0 && d.jumps.Since(r.Since)(e.height, e.time)
 }
 
-func (r Range) trim(s *Step, run lane.Run) lane.Run {
+func (d dates) trim(r Range, s *Step, run lane.Run) lane.Run {
 	index := func(offset uint64) int {
 		return int(min(max(offset, run.Before.End), run.After().End) - run.Before.End)
 	}
@@ -77,8 +77,9 @@ func (r Range) trim(s *Step, run lane.Run) lane.Run {
 	if r.From != nil {
 		from = index(*r.From)
 	}
-	for i := 0; r.From == nil && s.Since < r.Since && i < len(run.Entries) && run.Entries[i].Origin.Time < r.Since; i++ {
-		if run.Entries[i].Event != nil { // a lost one has no time, and may be late enough
+	since := d.jumps.Since(r.Since)
+	for i := 0; r.From == nil && !since(s.After, s.Since) && i < len(run.Entries); i++ {
+		if e := &run.Entries[i]; e.Event != nil && !since(cmp.Or(e.Origin.Height, s.Height), e.Origin.Time) { // a lost one has no time, and may be late enough
 			from = i + 1
 		}
 	}
@@ -97,7 +98,7 @@ func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end 
 	}
 	first, end = t.First, t.End
 	if some(func(_ uint32, r Range) bool { return r.From != nil || r.Since > 0 }) {
-		first, err = t.search(ctx, func(e edge) bool { return some(func(number uint32, r Range) bool { return r.begunBy(e, number) }) })
+		first, err = t.search(ctx, func(e edge) bool { return some(func(number uint32, r Range) bool { return t.begunBy(r, e, number) }) })
 		if err == nil && first == t.First {
 			err = t.checkKept(ctx, lanes)
 		}
@@ -113,22 +114,22 @@ func (t *Topic) checkNoneBefore() error {
 	if t.head.Attested.Attested.Answer.GetLanes().GetHeight() == 0 && t.listing().From == 0 {
 		return nil
 	}
-	return fmt.Errorf("the archive has no step yet, and the topic's events up to %s are %w", moment(t.Time), client.ErrTrimmed)
+	return fmt.Errorf("the archive has no step, and the topic's events up to %s are %w", moment(t.Time), client.ErrTrimmed)
 }
 
 // checkKept fails if a range may have events from before the archive's first.
 func (t *Topic) checkKept(ctx context.Context, lanes map[uint32]Range) error {
-	if t.End == 0 {
+	if t.First == t.End {
 		return t.checkNoneBefore()
 	}
 	oldest, err := t.Step(ctx, t.First)
 	for number := uint32(0); err == nil && number < oldest.Seal.Lanes; number++ {
-		r, start, whole := lanes[number], oldest.Extent(number).Start.End, oldest.Since
+		r, start, whole := lanes[number], oldest.Extent(number).Start.End, oldest.start()
 		if oldest.events() < oldest.Seal.Events {
-			whole = oldest.Time
+			whole = oldest.end()
 		}
-		if r.From != nil && *r.From < min(r.To, start) || r.From == nil && min(r.To, start) > 0 && r.Since > 0 && r.Since <= whole {
-			err = fmt.Errorf("some of those events are %w: the archive has all after %s, and lane %d starts there at offset %d", client.ErrTrimmed, moment(whole), number, start)
+		if r.From != nil && *r.From < min(r.To, start) || r.From == nil && min(r.To, start) > 0 && r.Since > 0 && t.jumps.Since(r.Since)(whole.height, whole.time) {
+			err = fmt.Errorf("some of those events are %w: the archive has all after %s, and lane %d starts there at offset %d", client.ErrTrimmed, moment(whole.time), number, start)
 		}
 	}
 	return err
@@ -226,7 +227,7 @@ func (t *Topic) hits(ctx context.Context, first, end uint64, terms terms) iter.S
 // Offsets returns where each lane starts and ends in the archive.
 func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) {
 	var steps []*Step
-	if starts, ends = make([]uint64, t.Config.Lanes), make([]uint64, t.Config.Lanes); t.End > 0 {
+	if starts, ends = make([]uint64, t.Config.Lanes), make([]uint64, t.Config.Lanes); t.First < t.End {
 		err = all(inOrder(ctx, each([]uint64{t.First, t.End - 1}), lightest, t.Step), func(s *Step) { steps = append(steps, s) })
 	} else {
 		err = t.checkNoneBefore()
@@ -239,12 +240,12 @@ func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) 
 
 // EndsAt returns where each lane ended just before a time.
 func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
-	if at > t.Time {
+	if !t.reaches(at) {
 		return nil, t.endsBefore(at)
-	} else if t.End == 0 {
+	} else if t.First == t.End {
 		return make([]uint64, t.Config.Lanes), t.checkNoneBefore()
 	}
-	n, err := t.search(ctx, func(e edge) bool { return e.time >= at })
+	n, err := t.search(ctx, func(e edge) bool { return t.jumps.Since(at)(e.height, e.time) })
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +265,7 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 	read := func(ctx context.Context, p part) ([]lane.Run, error) { return p.runs(ctx) }
 	var undated error
 	err = all(flat(inOrder(ctx, each(s.parts(s.lanes())), part.weight, read)), func(run lane.Run) {
-		later := lanes[0].trim(s, run)
+		later := t.trim(lanes[0], s, run)
 		if ends[run.Lane.Number] = later.Before.End; s.Since < at && at <= s.Time && len(later.Entries) > 0 && later.Entries[0].Event == nil {
 			undated = datadir.ErrUndated
 		}
@@ -273,5 +274,5 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 }
 
 func (t *Topic) endsBefore(at int64) error {
-	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s", t.name, headObject, moment(t.Time), moment(at))
+	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s", t.name, headObject, moment(t.quietUntil), moment(at))
 }

@@ -118,6 +118,7 @@ type cluster struct {
 	// The brokers keep the steps [trimmed, shown), and archives were listed at the floor listed.
 	trimmed, shown int
 	listed         uint64
+	secondListed   uint64               // if member 1 was listed later
 	limits         *wire.TopicRetention // if it is set, what brokers say of the age and size
 	expired        int64                // under earlier ages
 	sent           [][]string           // each step's events, as describe gives them
@@ -225,12 +226,13 @@ func (c *cluster) Trust() *identity.Trust {
 }
 
 func (c *cluster) retention() *wire.TopicRetention {
-	return &wire.TopicRetention{Archives: []*wire.ArchiveStanding{{From: c.listed, Expired: c.expired}, {Member: 1, From: c.listed}}}
+	return &wire.TopicRetention{Archives: []*wire.ArchiveStanding{{From: c.listed, Expired: c.expired}, {Member: 1, From: max(c.listed, c.secondListed)}}}
 }
 
 func (c *cluster) Describe(context.Context, string) (*wire.Topic, *wire.TopicInfo, uint64, error) {
 	r, last := c.retention(), extract.Last(c.seal(c.shown-1))
 	r.Age, r.KeptBytes, r.LimitBytes = c.limits.GetAge(), c.limits.GetKeptBytes(), c.limits.GetLimitBytes()
+	r.Replayed = c.limits.GetReplayed()
 	r.Next, r.Checkpoint = &wire.ExtractSeal{After: last.Height, Previous: last.Hash[:], Number: uint64(c.shown + 1)}, last.Height
 	if claimed := c.claims(); claimed > 0 {
 		r.Archives[0].Claim = &wire.ArchiveClaim{Height: c.seal(int(claimed) - 1).Height}
@@ -260,7 +262,7 @@ func (c *cluster) Extract(_ context.Context, seal *wire.ExtractSeal) (*chapter.S
 
 func (c *cluster) Attest(_ context.Context, _ wire.TopicID, height uint64) (*wire.AttestedSeal, error) {
 	w, err := c.at(height)
-	a := &wire.Attested{Query: &wire.Query{Height: height, Attest: true, Question: &wire.Query_SealOf{SealOf: 1}}, Answer: &wire.QueryAnswer{
+	a := &wire.Attested{Query: &wire.Query{Height: height, Attest: true, TimeSteps: true, Question: &wire.Query_SealOf{SealOf: 1}}, Answer: &wire.QueryAnswer{
 		Seal: idOf(w.Seals[0]).hash.OrNil(), Time: w.Time, Topic: c.config, Lanes: &wire.Result{Height: height, Value: &wire.Result_Topic{Topic: &wire.TopicInfo{Retention: c.retention()}}},
 	}}
 	for _, notary := range c.Keys.Notaries()[:3] {

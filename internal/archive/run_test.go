@@ -355,3 +355,49 @@ func TestLostStepsThatArePastTheirAgeStopNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestARunningArchiverTakesOverAHeadThatCameWithACopy(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		b, other := newMemory(), newMemory()
+		must(c, c.archiver(other, 1).Run(c.Context()))
+		c.keepArchiving(b, 1)
+		must(c, b.change(func() { b.objects = other.objects }))
+		time.Sleep(4 * renewEvery)
+		if c.wantWhole(b, 0); c.open(b).Member != 0 {
+			c.Error("the head is still the other member's")
+		}
+	})
+}
+
+// sealless is a cluster that keeps history of the first rules, which has no steps, up to where archives were listed.
+type sealless struct{ *cluster }
+
+func (s sealless) Seal(ctx context.Context, id wire.TopicID, height uint64) (*wire.ExtractSeal, error) {
+	if height <= s.listed {
+		return nil, errors.New("this member's servers do not have it")
+	}
+	return s.cluster.Seal(ctx, id, height)
+}
+
+func TestAnArchiveBeginsAboveKeptHistoryThatHasNoSteps(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		b := newMemory()
+		a := c.archiver(b, 0)
+		a.Source, c.listed = sealless{c}, c.seal(0).Height
+		must(c, a.Run(c.Context()))
+		c.wantWhole(b, 1)
+	})
+}
+
+func TestNoStepGoesWhileAVotedGroupReplaysTheArchive(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(4)
+		b := c.archive(newMemory())
+		c.config.ArchiveAge, c.limits = c.seal(3).Time-c.seal(1).Time, &wire.TopicRetention{Replayed: true}
+		c.wantWhole(c.archive(b), 0)
+		c.limits = nil
+		c.wantWhole(c.archive(b), 2)
+	})
+}

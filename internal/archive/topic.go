@@ -49,6 +49,7 @@ type Topic struct {
 	Member wire.MemberID
 
 	folder
+	dates
 	chain  *identity.Chain
 	head   *wire.ArchiveHead
 	stored []byte
@@ -91,7 +92,7 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 	}
 	answer := h.Attested.Attested.Answer
 	if last := proof.Hash(answer.Seal); h.End > 0 && !extract.Is(h.Last, last) || h.End == 0 && h.Last != nil ||
-		h.First >= max(h.End, 1) || answer.GetTopic().GetName() != f.name || !t.fringeFits(ctx) || !indexesFit(h) {
+		h.First > h.End || answer.GetTopic().GetName() != f.name || !t.fringeFits(ctx) || !indexesFit(h) {
 		return nil, nil, f.changed(headObject)
 	}
 	t.describe()
@@ -102,7 +103,7 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 func (t *Topic) describe() {
 	h, answer := t.head, t.head.Attested.GetAttested().GetAnswer()
 	t.First, t.End, t.Config, t.Splits, t.Time = h.First, h.End, answer.GetTopic(), answer.GetLanes().GetTopic().GetSplits(), answer.GetTime()
-	t.lost = lostIn(t.Config)
+	t.lost, t.dates = lostIn(t.Config), t.readDates()
 	for _, earlier := range h.Losses {
 		t.lost = lost.Union(t.lost, lostIn(earlier.Attested.Answer.Topic))
 	}

@@ -71,13 +71,14 @@ func (k *keeper) bringBack(ctx context.Context) error {
 
 func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	t, h := k.draft, k.draft.head
-	word, unasked := k.Source.Ask(ctx, &wire.Query{Attest: true, Question: &wire.Query_Listing{Listing: &wire.ListingQuery{Topic: k.name, Time: time.Now().UnixNano()}}})
-	if unasked == nil {
-		h.Unlisted = &wire.AttestedSeal{Attested: word, Opening: c.Era().Opening}
-	}
+	unasked := k.askListing(ctx)
 	switch {
 	case h.Attested != nil && t.kept(h.Attested.Attested.Query.Height):
-		return cmp.Or(k.renew(ctx), unasked)
+		// The head proves only the age that the topic had then, and a later vote may have raised it.
+		if age := c.Topic(wire.TopicID(t.Config.Id)).GetArchiveAge(); age > 0 && t.Config.ArchiveAge > 0 {
+			unasked = cmp.Or(unasked, k.expire(ctx, max(age, t.Config.ArchiveAge)))
+		}
+		return cmp.Or(k.renew(ctx), k.sweep(ctx), unasked)
 	case unasked != nil:
 		return unasked
 	case h.End > 0: // a recovery has kept these steps
@@ -89,7 +90,7 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	}
 	old, _, err := readHead(ctx, k.folder, k.chain)
 	if err == nil && old.keptNothing() {
-		old.head.Unlisted, old.head.Chain, old.head.Indexes, old.head.Spent, old.head.Topics = h.Unlisted, k.chain.Links(), nil, nil, nil
+		old.head.Listing, old.head.Chain, old.head.Indexes, old.head.Spent, old.head.Topics = h.Listing, k.chain.Links(), nil, nil, nil
 		if t.stored, err = k.putSigned(ctx, k.folder, headObject, domainHead, old.head); err == nil {
 			k.dirty, k.published = false, time.Now()
 		}
@@ -104,7 +105,7 @@ func (t *Topic) keptNothing() bool {
 
 // unlistedAt returns a time by which the topic had taken the head's member off its list, and listed none of some others. It is 0 unless the head proves one.
 func (t *Topic) unlistedAt(others ...*Topic) int64 {
-	word := t.head.Unlisted.GetAttested()
+	word := t.head.Listing.GetAttested()
 	if word.GetQuery().GetListing().GetTopic() != t.name || word.GetAnswer().GetRefusal() != nil || evidence.VerifyAttested(t.Cluster, word) != nil ||
 		!lists(t.Config, t) || lists(word.GetAnswer().GetTopic(), t) || lists(word.GetAnswer().GetTopic(), others...) {
 		return 0
@@ -115,7 +116,7 @@ func (t *Topic) unlistedAt(others ...*Topic) int64 {
 // endedBy reports whether the topic had taken the archive off its list by a time, and the archive had kept up until that.
 func (t *Topic) endedBy(at int64, others []*Topic) bool {
 	var left int64 // 0 if a recovery gave up the listing
-	for _, former := range t.head.Unlisted.GetAttested().GetAnswer().GetLanes().GetTopic().GetRetention().GetArchives() {
+	for _, former := range t.head.Listing.GetAttested().GetAnswer().GetLanes().GetTopic().GetRetention().GetArchives() {
 		if wire.MemberID(former.Member) == t.Member {
 			left = former.LacksSince
 		}

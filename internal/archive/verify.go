@@ -74,7 +74,9 @@ func (t *Topic) checkStart(ctx context.Context) error { return t.checkAbove(ctx,
 
 func (t *Topic) checkAbove(ctx context.Context, height uint64) error {
 	lacks := chapter.Bounds{After: t.head.Attested.Attested.Answer.GetLanes().GetHeight(), Since: t.Time}
-	if t.End > 0 {
+	if h := t.head; h.End > 0 && h.First == h.End {
+		lacks = chapter.Bounds{After: h.Last.Height, Since: h.Last.Time}
+	} else if h.End > 0 {
 		oldest, err := t.Step(ctx, t.head.First)
 		if err != nil {
 			return err
@@ -85,9 +87,9 @@ func (t *Topic) checkAbove(ctx context.Context, height uint64) error {
 	}
 	expired := t.listing().Expired
 	if age := t.Config.ArchiveAge; age > 0 {
-		expired = max(expired, t.Time-age)
+		expired = max(expired, t.latest-age)
 	}
-	if lacks.After > height && (expired == 0 || lacks.Since > expired) {
+	if lacks.After > height && (expired == 0 || min(lacks.Since, t.redated(lacks.After, lacks.Since)) > expired) {
 		return fmt.Errorf("%s/%s: the archive starts at %s, and %w", t.name, headObject, moment(lacks.Since), errLateStart)
 	}
 	return nil
@@ -136,7 +138,9 @@ type Report struct {
 type Check struct {
 	// Through, unless it is 0, is a time that every topic's head must reach.
 	Through int64
-	Keys    Keys
+	// Owner, unless it is empty, is the member whose archive this is known to be.
+	Owner string
+	Keys  Keys
 	// Progress gets the steps that are done, and their total.
 	Progress func(done, total uint64)
 }
@@ -146,14 +150,14 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 	topics, faults := openAll(ctx, b, chain)
 	v := &verifier{Check: check, faults: faults, seed: maphash.MakeSeed(), tick: ticker(topics, check.Progress)}
 	for _, t := range owed(topics) {
-		if t.Time < check.Through && !t.endedBy(check.Through, topics) {
-			v.note(t.endsBefore(check.Through))
+		if check.Through != 0 && !t.reaches(check.Through) && !t.endedBy(check.Through, topics) {
+			v.note(fmt.Errorf("%w: it is an old copy, or its archiver is behind, and --through says how far it must reach", t.endsBefore(check.Through)))
 		}
 	}
 	for _, t := range topics {
-		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
+		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.quietUntil), Steps: t.End - t.First}
 		r.GivenUp = t.keptNothing()
-		v.note(t.checkStart(ctx))
+		v.note(cmp.Or(t.checkStart(ctx), v.checkSigner(ctx, t)))
 		opener := t.Opener(check.Keys)
 		for _, s := range t.stretches(t.First, t.End) {
 			if err := v.verify(ctx, t, s, opener, &r); err != nil {
@@ -164,6 +168,22 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 	}
 	v.note(backupsIn(b, chain).verify(ctx))
 	return reports, v.faults
+}
+
+// checkSigner fails for an archive that is whole only if it is its signer's. With the bucket, a member that was listed later could otherwise drop another's first years.
+func (v *verifier) checkSigner(ctx context.Context, t *Topic) error {
+	signer := t.Cluster.Member(t.Member).GetName()
+	for _, other := range t.head.Attested.Attested.Answer.GetLanes().GetTopic().GetRetention().GetArchives() {
+		if signer == v.Owner || other.From >= t.listing().From {
+			continue
+		} else if err := t.checkAbove(ctx, other.From); errors.Is(err, errLateStart) {
+			return fmt.Errorf("%w, unless it is that of %s, which signed it and was listed later than %s: if it is, give that as --archived-by",
+				err, signer, t.Cluster.Member(wire.MemberID(other.Member)).GetName())
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ticker returns what counts one step of some topics as done.

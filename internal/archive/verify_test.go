@@ -100,3 +100,15 @@ func TestAHeadUnderFormerKeysIsOutOfDate(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatWasListedLaterCannotSignAwayAnothersFirstSteps(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(4)
+		b := newMemory()
+		c.trimmed, c.secondListed = 2, c.seal(1).Height
+		must(c, c.archiver(b, 1).Run(c.Context()))
+		wantError(c, c.verify(b), "was listed later")
+		_, faults := Verify(c.Context(), b, c.chain(), Check{Owner: c.Keys.Cluster.Member(1).GetName()})
+		must(c, errors.Join(faults...))
+	})
+}

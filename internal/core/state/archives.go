@@ -43,6 +43,8 @@ func (a archives) release(c *identity.Cluster, pressed bool) uint64 {
 	switch {
 	case len(a) == 0:
 		return math.MaxUint64
+	case pressed && c.Rules() >= identity.SixthRules && len(a) <= 2*c.Faulty(): // fewer could all be liars, beside an honest one that is behind
+		return a.claimedBy(min(len(a), c.Witnesses()))
 	case pressed:
 		return a.claimedBy(max(len(a)-c.Faulty(), 1))
 	}
@@ -65,6 +67,11 @@ func (r *retention) followArchives(env group.Env) {
 		from := t.floor.GetHeight()
 		if n := len(r.firstRulesMarks); n > 0 { // that history has no steps
 			from = max(from, r.firstRulesMarks[n-1].GetHeight())
+		}
+		for _, gone := range env.Cluster.Lost().Steps { // no archive can go on across those
+			if gone.Topic == topicID(i) && env.Cluster.Rules() >= identity.SixthRules {
+				from = max(from, gone.Height)
+			}
 		}
 		for _, member := range identity.ArchivesOf(env.Cluster.Topic(topicID(i))) {
 			s := &wire.ArchiveStanding{Member: member, From: from}

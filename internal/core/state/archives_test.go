@@ -57,17 +57,22 @@ func TestPastItsAgeAStepWaitsForEveryArchive(t *testing.T) {
 	wantStart(t, l, "with the slow one unlisted", 5)
 }
 
-func TestPastItsSizeAStepWaitsForAllButFArchivesAndAtLeastOne(t *testing.T) {
-	for listed, needed := range map[int]int{1: 1, 2: 1, 3: 1, 4: 2, 7: 5} {
-		l := newLog(noGroups, retain(time.Hour, megabyte, 1000), archivedBy([]uint32{0, 1, 2, 3, 4, 5, 6}[:listed]...))
-		appendLarge(l, 5)
-		early := newestStep(l)
-		appendLarge(l, 30)
-		for member := range wire.MemberID(needed) {
-			wantStart(t, l, "with too few claims", 0)
-			claim(l, early, member)
+func TestPastItsSizeAStepWaitsForAllButFArchivesAndForAnHonestOne(t *testing.T) {
+	for rules, needs := range map[identity.Rules]map[int]int{
+		identity.FifthRules:  {1: 1, 2: 1, 3: 1, 4: 2, 7: 5},
+		identity.NewestRules: {1: 1, 2: 2, 3: 3, 4: 3, 5: 3, 7: 5},
+	} {
+		for listed, needed := range needs {
+			l := newLog(noGroups, retain(time.Hour, megabyte, 1000), archivedBy([]uint32{0, 1, 2, 3, 4, 5, 6}[:listed]...), func(c *wire.Cluster) { c.Rules = uint32(rules) })
+			appendLarge(l, 5)
+			early := newestStep(l)
+			appendLarge(l, 30)
+			for member := range wire.MemberID(needed) {
+				wantStart(t, l, "with too few claims", 0)
+				claim(l, early, member)
+			}
+			wantStart(t, l, "with enough", 5)
 		}
-		wantStart(t, l, "with enough", 5)
 	}
 }
 

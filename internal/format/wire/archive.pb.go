@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -112,7 +113,7 @@ type ArchiveHead struct {
 	Losses        []*AttestedSeal        `protobuf:"bytes,17,rep,name=losses,proto3" json:"losses,omitempty"`         // earlier answers, with lost events that the topic no longer lists
 	Groups        []string               `protobuf:"bytes,18,rep,name=groups,proto3" json:"groups,omitempty"`         // that the topic has
 	Lacking       uint64                 `protobuf:"varint,19,opt,name=lacking,proto3" json:"lacking,omitempty"`      // unless it is 0, the bucket has lost the step before this, and nothing may be claimed
-	Unlisted      *AttestedSeal          `protobuf:"bytes,20,opt,name=unlisted,proto3" json:"unlisted,omitempty"`     // the answer to a ListingQuery, once the topic no longer lists the member
+	Listing       *AttestedSeal          `protobuf:"bytes,20,opt,name=listing,proto3" json:"listing,omitempty"`       // the last answer to a ListingQuery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,9 +281,9 @@ func (x *ArchiveHead) GetLacking() uint64 {
 	return 0
 }
 
-func (x *ArchiveHead) GetUnlisted() *AttestedSeal {
+func (x *ArchiveHead) GetListing() *AttestedSeal {
 	if x != nil {
-		return x.Unlisted
+		return x.Listing
 	}
 	return nil
 }
@@ -927,7 +928,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xa6\x05\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xa4\x05\n" +
 	"\vArchiveHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12$\n" +
 	"\x05chain\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05chain\x122\n" +
@@ -948,8 +949,8 @@ const file_archive_proto_rawDesc = "" +
 	"\x06topics\x18\x10 \x03(\tR\x06topics\x12.\n" +
 	"\x06losses\x18\x11 \x03(\v2\x16.tallylog.AttestedSealR\x06losses\x12\x16\n" +
 	"\x06groups\x18\x12 \x03(\tR\x06groups\x12\x18\n" +
-	"\alacking\x18\x13 \x01(\x04R\alacking\x122\n" +
-	"\bunlisted\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\bunlisted\"\xb8\x01\n" +
+	"\alacking\x18\x13 \x01(\x04R\alacking\x120\n" +
+	"\alisting\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\alisting\"\xb8\x01\n" +
 	"\fArchiveIndex\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12/\n" +
@@ -1040,7 +1041,7 @@ var file_archive_proto_depIdxs = []int32{
 	14, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
 	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
 	12, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
-	12, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
+	12, // 8: tallylog.ArchiveHead.listing:type_name -> tallylog.AttestedSeal
 	3,  // 9: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
 	4,  // 10: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
 	4,  // 11: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -76,9 +77,10 @@ func (x *QueryCall) GetQuery() *Query {
 // Query asks about history up to a height, so that every honest broker that has
 // executed so far gives the same answer.
 type Query struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Attest bool                   `protobuf:"varint,2,opt,name=attest,proto3" json:"attest,omitempty"` // sign the answer, so that it can be shown to others
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Height    uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Attest    bool                   `protobuf:"varint,2,opt,name=attest,proto3" json:"attest,omitempty"`                         // sign the answer, so that it can be shown to others
+	TimeSteps bool                   `protobuf:"varint,40,opt,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"` // with seal_of or listing, from the sixth rules: say where block time has stepped
 	// Types that are valid to be assigned to Question:
 	//
 	//	*Query_Offsets
@@ -138,6 +140,13 @@ func (x *Query) GetHeight() uint64 {
 func (x *Query) GetAttest() bool {
 	if x != nil {
 		return x.Attest
+	}
+	return false
+}
+
+func (x *Query) GetTimeSteps() bool {
+	if x != nil {
+		return x.TimeSteps
 	}
 	return false
 }
@@ -338,6 +347,7 @@ type ListingQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	QuietSince    uint64                 `protobuf:"varint,3,opt,name=quiet_since,json=quietSince,proto3" json:"quiet_since,omitempty"` // a height, from the sixth rules: say whether the topic has got no event after it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +392,13 @@ func (x *ListingQuery) GetTopic() string {
 func (x *ListingQuery) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *ListingQuery) GetQuietSince() uint64 {
+	if x != nil {
+		return x.QuietSince
 	}
 	return 0
 }
@@ -1020,9 +1037,11 @@ type QueryAnswer struct {
 	Chains     [][]byte               `protobuf:"bytes,22,rep,name=chains,proto3" json:"chains,omitempty"`         // one for each of offsets
 	Dictionary *Dictionary            `protobuf:"bytes,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	// The hash of a seal, or zeros. With it come the topic, and in lanes the seal's height, the splits and where each archive must start.
-	Seal          []byte `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
-	Time          int64  `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"`             // of the checkpoint that was asked about
-	Unarchived    bool   `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it
+	Seal          []byte      `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
+	Time          int64       `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"`             // of the checkpoint that was asked about
+	Unarchived    bool        `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it
+	TimeSteps     []*TimeStep `protobuf:"bytes,40,rep,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"`
+	Quiet         bool        `protobuf:"varint,41,opt,name=quiet,proto3" json:"quiet,omitempty"` // see ListingQuery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1184,20 @@ func (x *QueryAnswer) GetTime() int64 {
 func (x *QueryAnswer) GetUnarchived() bool {
 	if x != nil {
 		return x.Unarchived
+	}
+	return false
+}
+
+func (x *QueryAnswer) GetTimeSteps() []*TimeStep {
+	if x != nil {
+		return x.TimeSteps
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
 	}
 	return false
 }
@@ -1338,13 +1371,15 @@ var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
+	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\x1a\x0esnapshot.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xdc\x04\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xfb\x04\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
+	"\x06attest\x18\x02 \x01(\bR\x06attest\x12\x1d\n" +
+	"\n" +
+	"time_steps\x18( \x01(\bR\ttimeSteps\x122\n" +
 	"\aoffsets\x18\x03 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\aoffsets\x122\n" +
 	"\arecords\x18\x04 \x01(\v2\x16.tallylog.RecordsQueryH\x00R\arecords\x12,\n" +
 	"\x05event\x18\x05 \x01(\v2\x14.tallylog.EventQueryH\x00R\x05event\x12+\n" +
@@ -1362,10 +1397,12 @@ const file_query_proto_rawDesc = "" +
 	"\alisting\x18! \x01(\v2\x16.tallylog.ListingQueryH\x00R\alisting\x12\x1b\n" +
 	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
 	"\n" +
-	"\bquestion\"8\n" +
+	"\bquestion\"Y\n" +
 	"\fListingQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
+	"\vquiet_since\x18\x03 \x01(\x04R\n" +
+	"quietSince\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
@@ -1416,7 +1453,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xde\x04\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xa7\x05\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1439,7 +1476,10 @@ const file_query_proto_rawDesc = "" +
 	"\x04time\x18  \x01(\x03R\x04time\x12\x1e\n" +
 	"\n" +
 	"unarchived\x18! \x01(\bR\n" +
-	"unarchived\"\xc6\x03\n" +
+	"unarchived\x121\n" +
+	"\n" +
+	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\x12\x14\n" +
+	"\x05quiet\x18) \x01(\bR\x05quiet\"\xc6\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1503,6 +1543,7 @@ var file_query_proto_goTypes = []any{
 	(*Topic)(nil),           // 20: tallylog.Topic
 	(*Result)(nil),          // 21: tallylog.Result
 	(*Readership)(nil),      // 22: tallylog.Readership
+	(*TimeStep)(nil),        // 23: tallylog.TimeStep
 }
 var file_query_proto_depIdxs = []int32{
 	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
@@ -1531,12 +1572,13 @@ var file_query_proto_depIdxs = []int32{
 	21, // 23: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
 	22, // 24: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
 	14, // 25: tallylog.QueryAnswer.dictionary:type_name -> tallylog.Dictionary
-	14, // 26: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 26: tallylog.QueryAnswer.time_steps:type_name -> tallylog.TimeStep
+	14, // 27: tallylog.EventFacts.dictionary:type_name -> tallylog.Dictionary
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1549,6 +1591,7 @@ func file_query_proto_init() {
 	file_group_proto_init()
 	file_request_proto_init()
 	file_signed_proto_init()
+	file_snapshot_proto_init()
 	file_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Query_Offsets)(nil),
 		(*Query_Records)(nil),

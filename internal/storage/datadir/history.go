@@ -223,6 +223,8 @@ func (h *History) heightShortOf(id lane.ID, met Goal) (uint64, error) {
 	p, err := h.find(id, met)
 	if errors.Is(err, ErrTrimmed) {
 		return 0, nil
+	} else if errors.Is(err, ErrLost) {
+		return p.After, nil
 	}
 	return p.After, err
 }

@@ -170,8 +170,8 @@ func (s *Dir) LackedExtracts(inVain bool) (lacked lost.Set, err error) {
 	s.History.extracts.visitAbsent(func(topic wire.TopicID, top, bottom uint64) {
 		if err == nil && top <= s.History.Floor() && (inVain || top == bottom) {
 			var run lost.Set
-			if run, err = s.lackedBetween(topic, bottom, top); IsAbsent(err) || errors.Is(err, ErrTrimmed) {
-				run, err = lost.Set{}, nil // a neighbour is absent too, or has just expired
+			if run, err = s.lackedBetween(topic, bottom, top); IsAbsent(err) || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) {
+				run, err = lost.Set{}, nil // a neighbour is absent too, or the floor has just moved
 			}
 			if top == bottom {
 				run.Steps = nil

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive"
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -93,7 +94,7 @@ func (a *app) archiveVerify() *cobra.Command {
 		Long: `Read a whole archive, check every event and record against the brokers' signatures, and build the indexes again.
 Each topic must have all its events since the archive was listed, or since its archive_age.
 
-A bucket can show an old copy of a whole archive. So give --through, or look at the times that are printed.`,
+A bucket can show an old copy of a whole archive. So it must reach to ten minutes ago, or to --through.`,
 		Example: "  tallylog archive verify s3://bank-0/log --cluster cluster.toml --through 2027-12-31",
 		Args:    arguments(1),
 		RunE: a.run(func(ctx context.Context, args []string) error {
@@ -103,7 +104,7 @@ A bucket can show an old copy of a whole archive. So give --through, or look at 
 				return err
 			}
 			show, stop := counting("verifying", "steps")
-			topics, faults := opened.Verify(ctx, through.Time, show)
+			topics, faults := opened.Verify(ctx, cmp.Or(through.Time, time.Now().Add(-2*state.MaxArchiveLag)), show)
 			if stop(); ctx.Err() != nil {
 				return errors.New("interrupted before the end")
 			}
@@ -115,7 +116,7 @@ A bucket can show an old copy of a whole archive. So give --through, or look at 
 		}),
 	}
 	flags.addWithMember(cmd)
-	cmd.Flags().Var(&through, "through", "fail unless the archive reaches this "+timeUsage)
+	cmd.Flags().Var(&through, "through", "fail unless the archive reaches this "+timeUsage+" (default 10m)")
 	return cmd
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -85,7 +86,10 @@ func (h history[T]) print(a *app, entries iter.Seq2[T, error], watchdog *watchdo
 	var err error
 	rows := 0
 	for entry, scanErr := range entries {
-		if err = scanErr; err != nil {
+		if errors.Is(scanErr, tallylog.ErrLost) { // as consume tells of lost events
+			note("%v", scanErr)
+			break
+		} else if err = scanErr; err != nil {
 			break
 		}
 		watchdog.pause()

@@ -112,6 +112,10 @@ func traceGroup(ctx context.Context, c *tallylog.Client, g tallylog.GroupConfig,
 	}
 	steps := []traceStep{{Time: event.Appended, Step: "owned", Worker: last.Worker, Member: last.Member}}
 	for m, err := range c.Moves(ctx, filter) {
+		if errors.Is(err, tallylog.ErrLost) {
+			note("of the moves in group %s, %v", g.Name, err)
+			break
+		}
 		if err != nil {
 			return nil, err
 		} else if m.Offset > event.Offset || m.Epoch > epoch {
@@ -152,7 +156,9 @@ func traceEnd(ctx context.Context, c *tallylog.Client, info *tallylog.GroupInfo,
 		filter.Since = time.Time{}
 		commit, err = firstOf(c.Ledger(ctx, filter))
 	}
-	if err != nil || commit == nil {
+	if errors.Is(err, tallylog.ErrLost) {
+		return traceStep{Step: "passed", Detail: "any record of its commit is lost, as the members have voted"}, info.Lanes[*filter.Lane].Epoch, nil
+	} else if err != nil || commit == nil {
 		return traceStep{Step: "outside", Detail: "the group began after it"}, 0, err
 	}
 	step := traceStep{Time: commit.Time, Step: "committed", Worker: commit.Worker, Member: commit.Member}
@@ -160,6 +166,8 @@ func traceEnd(ctx context.Context, c *tallylog.Client, info *tallylog.GroupInfo,
 	rejection, err := firstOf(c.Rejected(ctx, filter))
 	if rejection != nil {
 		step.Step, step.Detail = "rejected", whyRejected(*rejection)
+	} else if errors.Is(err, tallylog.ErrLost) { // one would be in the commit's own block
+		err = nil
 	}
 	return step, commit.Epoch, err
 }

@@ -207,7 +207,7 @@ func inOrder[T, R any](items []T, fetch func(T) (R, error), use func(T, R) error
 
 // Attest has f+1 voters or more sign a topic's last seal as of a checkpoint. evidence.OpenSeal checks the result.
 func (s *Source) Attest(ctx context.Context, topic wire.TopicID, height uint64) (*wire.AttestedSeal, error) {
-	attested, err := s.conn.Ask(ctx, &wire.Query{Height: height, Attest: true, Question: &wire.Query_SealOf{SealOf: uint32(topic)}})
+	attested, err := s.conn.Ask(ctx, &wire.Query{Height: height, Attest: true, TimeSteps: s.conn.Cluster().Rules() >= identity.SixthRules, Question: &wire.Query_SealOf{SealOf: uint32(topic)}})
 	if err != nil {
 		return nil, err
 	}

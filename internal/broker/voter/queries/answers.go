@@ -246,11 +246,12 @@ type lastBlock struct {
 	recoveries control.Recoveries
 	archives   [][]*wire.ArchiveStanding
 	time       int64
+	steps      control.Steps
 }
 
 // Outlined takes the lanes as of each block. It is safe from any loop.
 func (s *Server) Outlined(o *state.Outcome) {
-	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives, o.Time})
+	s.last.Store(&lastBlock{o.Height, o.Cluster, o.Lanes, o.Versions, o.Steady, o.Recoveries, o.Archives, o.Time, o.Steps})
 	s.notePing(o.Answers)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -124,7 +125,7 @@ func passes(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
 }
 
 // seal gives what the head of an archive rests on. Splits are only ever added, so the latest serve any step.
-func (s *Server) seal(peer identity.Peer, topic wire.TopicID, height uint64) (*wire.QueryAnswer, error) {
+func (s *Server) seal(peer identity.Peer, topic wire.TopicID, query *wire.Query) (*wire.QueryAnswer, error) {
 	last := s.last.Load()
 	if last == nil {
 		return nil, datadir.ErrMissing
@@ -135,30 +136,55 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, height uint64) (*w
 	if topic == 0 || int64(topic) > int64(len(last.archives)) {
 		return refuse(wire.Refusal_NOT_FOUND, "there is no such topic"), nil
 	}
-	link, time, err := s.cfg.History.SealAt(topic, height)
+	link, time, err := s.cfg.History.SealAt(topic, query.Height)
 	info := &wire.TopicInfo{Splits: last.lanes.Splits(topic), Retention: &wire.TopicRetention{}}
 	for _, a := range last.archives[topic-1] {
 		info.Retention.Archives = append(info.Retention.Archives, &wire.ArchiveStanding{Member: a.Member, From: a.From, Expired: a.Expired})
 	}
-	return &wire.QueryAnswer{Seal: link.Hash[:], Time: time, Topic: last.cluster.Topic(topic), Lanes: &wire.Result{Height: link.Height, Value: &wire.Result_Topic{Topic: info}}}, err
+	return &wire.QueryAnswer{
+		Seal: link.Hash[:], Time: time, TimeSteps: last.stepsFor(query, query.Height), Topic: last.cluster.Topic(topic),
+		Lanes: &wire.Result{Height: link.Height, Value: &wire.Result_Topic{Topic: info}},
+	}, err
+}
+
+// stepsFor returns those of block time up to a height, if a query asks for them.
+func (b *lastBlock) stepsFor(query *wire.Query, height uint64) control.Steps {
+	return slices.DeleteFunc(slices.Clone(b.steps), func(s *wire.TimeStep) bool { return !query.TimeSteps || s.Height > height })
 }
 
 // listing lets an archive show that it need go no further. It also says when each was taken off the list.
-func (s *Server) listing(peer identity.Peer, q *wire.ListingQuery) (*wire.QueryAnswer, error) {
-	last := s.last.Load()
+func (s *Server) listing(peer identity.Peer, query *wire.Query) (_ *wire.QueryAnswer, err error) {
+	last, q := s.last.Load(), query.GetListing()
 	if last == nil || last.time < q.GetTime() {
 		return nil, datadir.ErrMissing
 	} else if err := last.cluster.ArchiverDenial(peer); err != nil {
 		return refuse(wire.Refusal_DENIED, err.Error()), nil
 	}
-	listed := &wire.Topic{}
+	answer := &wire.QueryAnswer{Topic: &wire.Topic{}, TimeSteps: last.stepsFor(query, last.height)}
 	for _, t := range last.cluster.Config.Topics {
 		if t.Name == q.GetTopic() { // even if it is deleted
-			listed.Archives = t.Archives
+			if answer.Topic.Archives = t.Archives; q.GetQuietSince() > 0 {
+				answer.Quiet, err = s.isQuiet(last, t, q.QuietSince)
+			}
 		}
 	}
 	former := &wire.TopicInfo{Retention: &wire.TopicRetention{Archives: last.versions.Unlistings(q.GetTopic())}}
-	return &wire.QueryAnswer{Topic: listed, Lanes: &wire.Result{Value: &wire.Result_Topic{Topic: former}}}, nil
+	answer.Lanes = &wire.Result{Value: &wire.Result_Topic{Topic: former}}
+	return answer, err
+}
+
+// isQuiet reports whether a topic is known to have got no event after a height.
+func (s *Server) isQuiet(last *lastBlock, t *wire.Topic, height uint64) (bool, error) {
+	for number := range t.Lanes {
+		id := lane.ID{Topic: wire.TopicID(t.Id), Number: number}
+		end, err := s.cfg.History.EndAt(id, height)
+		if errors.Is(err, datadir.ErrTrimmed) || errors.Is(err, datadir.ErrLost) {
+			return false, nil
+		} else if err != nil || end != last.lanes.End(id) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // denyUnlessArchiver is deny for what an archive keeps beside the events.

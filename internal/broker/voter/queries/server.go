@@ -241,9 +241,9 @@ func (s *Server) answer(h History, peer identity.Peer, query *wire.Query, bundle
 	case *wire.Query_Outline:
 		return s.outline(peer, q.Outline)
 	case *wire.Query_SealOf:
-		return s.seal(peer, wire.TopicID(q.SealOf), query.Height)
+		return s.seal(peer, wire.TopicID(q.SealOf), query)
 	case *wire.Query_Listing:
-		return s.listing(peer, q.Listing)
+		return s.listing(peer, query)
 	case *wire.Query_StartOf: // the last release asks after a description, which has refused any moved start
 		return &wire.QueryAnswer{}, nil
 	case *wire.Query_Readership:
