@@ -42,7 +42,7 @@ func (s *server) config(p *simhost.Process, trust *identity.Trust) broker.Config
 	return broker.Config{
 		Loop: p.Loop, Network: p.Network, Disk: p.Disk, Log: p.Log,
 		Genesis: s.run.keys.Cluster, Trust: trust, Credential: s.credential, Notary: s.of.notary, Archive: bucket{&s.run.archives, s.credential.Member},
-		CacheBytes: s.run.plan.cacheBytes, Fatal: func(err error) { s.stopped(p, err) },
+		CacheBytes: s.run.plan.cacheBytes, Audit: s.run.witness.noteExecuted, Fatal: func(err error) { s.stopped(p, err) },
 	}
 }
 

@@ -5,28 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-func TestABundleLosesOnlyToATwinThatAloneHasAQuorum(t *testing.T) {
+func TestABundleLosesOnlyToATwinThatWasOrdered(t *testing.T) {
 	own := batch.Ref{Stream: 1, Hash: proof.Hash{1}}
-	twin, next := batch.Ref{Stream: 1, Hash: proof.Hash{2}}, batch.Ref{Stream: 1, Number: 1}
-	for name, test := range map[string]struct {
-		reporters map[batch.Ref]brokerSet
-		lost      bool
-	}{
-		"the twin has one":    {map[batch.Ref]brokerSet{own: 0b0001, twin: 0b1110}, true},
-		"it has one itself":   {map[batch.Ref]brokerSet{own: 0b0111, twin: 0b1000}, false},
-		"both have one":       {map[batch.Ref]brokerSet{own: 0b0111, twin: 0b1110}, false},
-		"neither has one":     {map[batch.Ref]brokerSet{own: 0b0011, twin: 0b1100}, false},
-		"a later one has one": {map[batch.Ref]brokerSet{own: 0b0001, next: 0b1110}, false},
-	} {
-		w := newWitness(&run{plan: plan{characters: []character{sound, sound, sound, sound}}})
-		if w.reporters = test.reporters; w.lostToTwin(own) != test.lost {
-			t.Errorf("%s, and lost is not %v", name, test.lost)
+	for ordered, lost := range map[batch.Ref]bool{own: false, {Stream: 1, Hash: proof.Hash{2}}: true, {Stream: 1, Number: 1}: false, {Stream: 2}: false} {
+		w := newWitness(&run{})
+		if w.noteExecuted(nil, nil, &state.Outcome{Bundles: []*batch.Bundle{{Ref: ordered}}}); w.lostToTwin(own) != lost {
+			t.Errorf("%v was ordered, and lost is not %v", ordered, lost)
 		}
 	}
 }
