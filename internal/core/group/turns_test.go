@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -185,5 +186,24 @@ func TestLanesThatWouldGoOutOfTurnAreExchanged(t *testing.T) {
 	g.keepTurns(c.env, &p, []planLane{{worker: nobody}, {worker: 1}, {worker: nobody}, {worker: 2}})
 	if want := []planLane{{worker: 1}, {worker: 1}, {worker: 0}, {worker: 2}}; !slices.Equal(p.lanes, want) {
 		t.Errorf("the plan is %v, want %v", p.lanes, want)
+	}
+}
+
+// Member 0 took overdue lanes from member 1, and passed the ceiling of 8 while that one was held back.
+func TestLanesThatCannotGoBackKeepNoMemberAboveTheCeiling(t *testing.T) {
+	f := newFixture(t, 20)
+	for _, member := range []wire.MemberID{0, 0, 1, 2, 3} {
+		f.join(member)
+	}
+	f.block()
+	for number, worker := range []uint64{1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5} {
+		l := f.lanes()[number]
+		if l.Owner, l.Target = worker, worker; worker == 2 {
+			l.Turns = []uint32{1, 0}
+		}
+	}
+	f.groups.groups[0].retarget(f.env)
+	if held := quorum.Count(f.lanes(), func(l *wire.GroupLaneState) bool { return l.Target <= 2 }); held != 8 {
+		t.Errorf("member 0 is to have %d lanes", held)
 	}
 }
