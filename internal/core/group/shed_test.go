@@ -21,6 +21,7 @@ type paced struct {
 	workers []*client
 	paces   []*wire.Pace
 	rates   []uint64 // events a block
+	backlog uint64   // that the first worker leaves in each lane instead
 }
 
 // newPaced has a worker of each member given, and each could handle all lanes.
@@ -42,7 +43,8 @@ func (p *paced) play(d time.Duration) {
 		for i, c := range p.workers {
 			var lanes []*wire.LaneCommit
 			for _, g := range p.grants(c) {
-				lanes = append(lanes, &wire.LaneCommit{Lane: g.Lane, Epoch: g.Epoch, Offset: p.ends[g.Lane], Release: g.GiveUp != wire.Cause_CAUSE_NONE})
+				offset := max(p.ends[g.Lane]-p.backlog*uint64(oneIf(i == 0)), p.lanes()[g.Lane].Committed)
+				lanes = append(lanes, &wire.LaneCommit{Lane: g.Lane, Epoch: g.Epoch, Offset: offset, Release: g.GiveUp != wire.Cause_CAUSE_NONE})
 			}
 			commit := p.vouched(c, lanes...)
 			commit.Pace = wire.Encode(p.paces[i])
@@ -75,6 +77,18 @@ func TestASlowWorkerKeepsOnlyWhatItCanHandle(t *testing.T) {
 		if p.wantCounts("after another has gone", 4, 30, 30, 0); p.moves(wire.Cause_CAUSE_LOAD)+p.moves(wire.Cause_CAUSE_BALANCE) != 12 {
 			t.Errorf("%d lanes were shed and %d moved for balance", p.moves(wire.Cause_CAUSE_LOAD), p.moves(wire.Cause_CAUSE_BALANCE))
 		}
+	}
+}
+
+func TestASlowWorkerGivesUpItsLastLaneIfThatStaysLate(t *testing.T) {
+	for backlog, want := range map[uint64]int{10: 1, 60: 0} {
+		p := newPaced(t, 16, 0, 0)
+		p.paces[0], p.paces[1].Speed = &wire.Pace{Speed: 8 * perLane / 5, Behind: true}, 32*perLane
+		p.play(time.Second)
+		p.wantCounts("once it has shed", 1, 15)
+		p.paces[0].Behind, p.backlog = false, backlog
+		p.play(40 * time.Second)
+		p.wantCounts("when it has only kept up", want, 16-want)
 	}
 }
 
@@ -201,7 +215,9 @@ func TestAnyPacesKeepEveryLaneOwnedUnderTheCeilingAndSurviveRestarts(t *testing.
 			for _, l := range p.lanes() {
 				held[p.groups.sessions[wire.WorkerID(l.Target)].Peer.Member]++
 			}
-			if most := max(held[0], held[1], held[2], held[3]); most > 8 && len(p.groups.groups[0].penalties(p.env)) == 0 ||
+			// A penalty raises the ceiling until the review that ends it.
+			raised := slices.ContainsFunc(p.groups.groups[0].Standings, func(s *wire.GroupStanding) bool { return s.HeldUntil > p.groups.groups[0].ReviewedAt })
+			if most := max(held[0], held[1], held[2], held[3]); most > 8 && !raised ||
 				!slices.EqualFunc(p.lanes(), twin.lanes(), func(a, b *wire.GroupLaneState) bool { return proto.Equal(a, b) }) {
 				rt.Fatalf("members have %v lanes, or a restart has changed them", held)
 			}
