@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -142,7 +143,9 @@ func (a *app) groupDelete() *cobra.Command {
 			return tallylog.DeleteGroup(args[0]), nil
 		}
 		info, err := c.DescribeGroup(ctx, args[0])
-		if err == nil && len(info.Workers) > 0 {
+		if errors.Is(err, tallylog.ErrNotFound) { // it never began, or the change will say that there is none
+			err = nil
+		} else if err == nil && len(info.Workers) > 0 {
 			err = fmt.Errorf("%w: group %q has workers, such as one of %s. Stop them first, since Kafka consumers would go on in any new group of that name, or pass --force",
 				tallylog.ErrRefused, args[0], info.Workers[0].Member)
 		}

@@ -35,8 +35,9 @@ func (a *app) trace() *cobra.Command {
 		Long: `Tell one event's story: when it was appended, and who owned and committed it in each group.
 
 A step "delayed" says that the event passed the group's stall age, "waiting" that it is not yet
-committed, and "outside" that the group began after it or ends before it. The search runs through
-the group's history from the append on, so an old event may need a longer --timeout.`,
+committed, and "outside" that the group began after it or ends before it. A group that never began,
+or that you may not see, has only the step "unknown". The search runs through each group's history
+from the append on, so an old event may need a longer --timeout.`,
 		Example: "  tallylog trace payments --key pay-1041 --since 1h\n  tallylog trace payments --lane 7 --offset 1041 --group settlement",
 		Args:    arguments(1), ValidArgsFunction: topics.complete(a),
 	}
@@ -59,7 +60,9 @@ the group's history from the append on, so an old event may need a longer --time
 		steps := []traceStep{{Time: event.Appended.UTC(), Step: "appended", Member: event.Member, Detail: fmt.Sprintf("lane %d, offset %d", at.lane, at.offset)}}
 		for _, g := range picked {
 			more, err := traceGroup(ctx, c, g, event)
-			if err != nil {
+			if *only == "" && (errors.Is(err, tallylog.ErrNotFound) || errors.Is(err, tallylog.ErrDenied)) {
+				more = []traceStep{{Group: g.Name, Step: "unknown", Detail: err.Error()}}
+			} else if err != nil {
 				return fmt.Errorf("in group %s: %w", g.Name, err)
 			}
 			steps = append(steps, more...)
@@ -111,7 +114,7 @@ func traceGroup(ctx context.Context, c *tallylog.Client, g tallylog.GroupConfig,
 		return []traceStep{last}, err
 	}
 	steps := []traceStep{{Time: event.Appended, Step: "owned", Worker: last.Worker, Member: last.Member}}
-	for m, err := range c.Moves(ctx, filter) {
+	for m, err := range movesSince(ctx, c, filter) {
 		if errors.Is(err, tallylog.ErrLost) {
 			note("of the moves in group %s, %v", g.Name, err)
 			break
@@ -138,6 +141,21 @@ func traceGroup(ctx context.Context, c *tallylog.Client, g tallylog.GroupConfig,
 		steps[i].Group, steps[i].Time = g.Name, steps[i].Time.UTC()
 	}
 	return steps, nil
+}
+
+// movesSince takes the time of a kept event. Retention may have cut its very block, but keeps the records from there on.
+func movesSince(ctx context.Context, c *tallylog.Client, filter tallylog.HistoryFilter) iter.Seq2[tallylog.LaneMove, error] {
+	return func(yield func(tallylog.LaneMove, error) bool) {
+		var skipBefore time.Time
+		if _, err := firstOf(c.Moves(ctx, filter)); errors.Is(err, tallylog.ErrTrimmed) {
+			skipBefore, filter.Since = filter.Since, time.Time{}
+		}
+		for m, err := range c.Moves(ctx, filter) {
+			if (err != nil || !m.Time.Before(skipBefore)) && !yield(m, err) {
+				return
+			}
+		}
+	}
 }
 
 // traceEnd returns the story's last step, and the lane's epoch then.
