@@ -117,6 +117,11 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		if err != nil {
 			return nil, err
 		}
+		for _, t := range next.Topics {
+			if t.Name == change.topic {
+				current.SettlePrivacy(next, t)
+			}
+		}
 	}
 	if rules := current.Rules(); !proto.Equal(rules.Read(next), next) {
 		lacked := "stores, skips, reading keys or overlap of CAs"
@@ -125,17 +130,17 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 		}
 		return nil, fmt.Errorf("version %d of the rules has no %s: run tallylog cluster upgrade first", rules, lacked)
 	}
-	checked, err := current.Next(next)
+	checked, err := current.Succeed(next)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(control.CheckOneMember(current, checked), current.CheckVote(checked), checkReadingKeys(current, checked)); err != nil {
+	if err := cmp.Or(control.CheckOneMember(current, checked), current.CheckVote(checked), current.CheckPrivacy(checked), checkReadingKeys(current, checked)); err != nil {
 		return nil, err
 	}
 	if len(config.Differences(current.Config, checked.Config)) == 0 {
 		return nil, errors.New("this would change nothing")
 	}
-	return checked.Config, nil
+	return checked.Voted(), nil
 }
 
 func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
@@ -330,7 +335,7 @@ func (a Admin) Revoke(ctx context.Context, serials ...string) error {
 
 // newProposal fills in defaults as the brokers will, so that Changes are what takes effect.
 func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal, error) {
-	next, err := current.Next(info.Next)
+	next, err := current.Succeed(info.Next)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 // lists "*" stands for every member, and any setting left zero gets its default.
 type Change struct {
 	apply      func(*wire.Cluster) error
+	topic      string // the one whose readers it may set, if any
 	group      string // the one that it changes, if any
 	creates    bool   // that group
 	dictionary []byte
@@ -25,9 +26,9 @@ type Change struct {
 
 var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
 
-// CreateTopic adds a topic. Its name can never change.
+// CreateTopic adds a topic. Its name can never change. It is private unless its readers are all the members.
 func CreateTopic(topic TopicConfig) Change {
-	return Change{apply: func(c *wire.Cluster) error {
+	return Change{topic: topic.Name, apply: func(c *wire.Cluster) error {
 		if slices.ContainsFunc(c.Topics, func(t *wire.Topic) bool { return t.Deleted && t.Name == topic.Name }) {
 			return fmt.Errorf("a deleted topic was named %s, and certificates may still be limited to that name", topic.Name)
 		}
@@ -42,7 +43,7 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 	if edit == nil {
 		return needsEdit
 	}
-	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
+	change := changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
 		topic := config.TopicOf(c, c.Topics[i])
 		edit((*TopicConfig)(&topic))
 		was := c.Topics[i]
@@ -53,11 +54,13 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 			return fmt.Errorf("there is no group %q", only)
 		}
 		if c.Topics[i], err = topic.Wire(c, was.Id); err == nil {
-			c.Topics[i].Private = was.Private && slices.Equal(c.Topics[i].Readers, was.Readers) // only new readers can open it
+			c.Topics[i].Private = was.Private
 			c.Topics[i].Lost, c.Topics[i].FirstLanes, c.Topics[i].Dictionary, c.Topics[i].Deleted = was.Lost, was.FirstLanes, was.Dictionary, was.Deleted
 		}
 		return err
 	})
+	change.topic = name
+	return change
 }
 
 // SplitTopic gives a topic any multiple of its L lanes. Lane i goes on, and some of its keys move to i+L, i+2L

@@ -3,6 +3,7 @@ package tallylog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -14,6 +15,7 @@ import (
 const (
 	// rememberEvery is how often a client looks for new keys, and how long Close waits for their proofs.
 	rememberEvery = time.Second
+	exportAgain   = 100 * time.Millisecond
 	// A client notes this often that a quorum confirm its keys. One that starts from an older note than trustedFor asks them first.
 	confirmEvery, trustedFor = time.Hour, 24 * time.Hour
 )
@@ -60,15 +62,29 @@ func (c *Client) isCurrent(ctx context.Context) bool {
 }
 
 // exportChain starts from the cluster file itself, so that f+1 brokers can show what was only kept beside it.
+// It waits until they show every change that the client has heard of, since they may be a step behind.
 func (c *Client) exportChain(ctx context.Context, patience time.Duration) (*identity.Chain, error) {
-	return blocking.Await(ctx, c.conn, func(done func(*identity.Chain, error)) func() {
-		return c.conn.Core.Export(c.conn.Profile.Filed().Chain, patience, done)
-	})
+	heard, end := c.conn.Cluster(), time.Now().Add(patience)
+	for {
+		chain, err := blocking.Await(ctx, c.conn, func(done func(*identity.Chain, error)) func() {
+			return c.conn.Core.Export(c.conn.Profile.Filed().Chain, time.Until(end), done)
+		})
+		if err != nil || !chain.Lacks(heard) || !c.conn.Profile.Chain.Lacks(heard) {
+			return chain, err
+		}
+		if time.Until(end) < 2*exportAgain {
+			return nil, fmt.Errorf("%w: the brokers show no certificate for the keys and voters of version %d: it takes a quorum of them on this release",
+				ErrRefused, heard.Version())
+		}
+		time.Sleep(exportAgain)
+	}
 }
 
-// lacksKeysOrEra reports whether a client that started from then would believe signatures that count no more.
+// lacksKeysOrEra reports whether a client that started from then would believe signatures that count no more, or miss a broker.
 func lacksKeysOrEra(then, now *identity.Cluster) bool {
-	return then.Era().Serial < now.Era().Serial || then.Roster().Number() < now.Roster().Number() || len(replacedSince(then, now)) > 0
+	moved := func(seat wire.Seat) bool { return then.Broker(seat).GetAddress() != now.Broker(seat).GetAddress() }
+	return then.Era().Serial < now.Era().Serial || then.Roster().Number() < now.Roster().Number() || len(replacedSince(then, now)) > 0 ||
+		slices.ContainsFunc(now.Roster().Held(), moved)
 }
 
 // knowing returns a configuration that has a member of whom f+1 brokers have told, which may be newer than the client's.

@@ -222,10 +222,8 @@ func startWithLostFile(t *testing.T, rules identity.Rules) (*loaded, *identity.C
 	}
 	l.Restart(3)
 	l.wipe(0, 1, 2)
-	l.Nodes[3].Machine.Latency = 20 * time.Millisecond // so the others' certificates have a quorum whose keys the file still names
 	l.apply(l.plan(3))
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
-	l.Nodes[3].Machine.Latency = 0
 	l.RunFor(time.Second) // for the recovery's first block
 	for _, node := range l.Nodes {
 		node.File = file

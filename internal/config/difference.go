@@ -1,6 +1,10 @@
 package config
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -34,6 +38,11 @@ func DifferencesOfParts(whole, old, next *wire.Cluster) []Difference {
 	if len(old.Roster) == 0 { // an upgrade only writes the founders' down
 		delete(after, "roster")
 	}
+	if identity.RulesOf(old) < identity.FifthRules { // and which topics are private
+		for _, settings := range after {
+			delete(settings, "private")
+		}
+	}
 	var differences []Difference
 	for _, subject := range keysOfBoth(before, after) {
 		for _, setting := range keysOfBoth(before[subject], after[subject]) {
@@ -42,7 +51,31 @@ func DifferencesOfParts(whole, old, next *wire.Cluster) []Difference {
 			}
 		}
 	}
-	return differences
+	return append(differences, topicKeyChanges(old, next)...)
+}
+
+// topicKeyChanges lists what a member has published, or lost by a vote.
+func topicKeyChanges(old, next *wire.Cluster) (changes []Difference) {
+	spell := func(k identity.TopicKey) string {
+		if k.Generation == 0 {
+			return base64.StdEncoding.EncodeToString(k.Public)
+		}
+		return fmt.Sprint("generation ", k.Generation)
+	}
+	for i, after := range next.Members {
+		before, seen := &wire.Member{}, map[string]bool{}
+		if i < len(old.Members) {
+			before = old.Members[i]
+		}
+		for _, k := range slices.Concat(identity.TopicKeys(after), identity.TopicKeys(before)) {
+			was, is := identity.KeyInForce(before, k.Topic), identity.KeyInForce(after, k.Topic)
+			if !seen[k.Topic] && !bytes.Equal(was.Public, is.Public) {
+				changes = append(changes, Difference{Subject: "member " + after.Name, Setting: "key of " + cmp.Or(k.Topic, "other topics"), Old: spell(was), New: spell(is)})
+			}
+			seen[k.Topic] = true
+		}
+	}
+	return changes
 }
 
 func subjects(whole, c *wire.Cluster) map[string]map[string]string {
@@ -59,9 +92,16 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 		}{CardOf(m), AllowanceOf(m), m.Banned, m.FormerCa, m.Left})
 	}
 	for _, t := range c.Topics {
-		all["topic "+t.Name] = fields(TopicOf(whole, t))
+		all["topic "+t.Name] = fields(struct {
+			Topic
+			FirstLanes uint32 `json:"first_lanes,omitempty"`
+		}{TopicOf(whole, t), t.FirstLanes})
+		if identity.RulesOf(c) >= identity.FifthRules {
+			all["topic "+t.Name]["private"] = fmt.Sprint(t.Private)
+		}
 		gone, _ := lost.Parse(t.Lost) // the configuration is valid
 		all["topic "+t.Name]["lost"] = listLost(gone)
+		all["topic "+t.Name]["lost_hashes"] = hashesOfLost(gone)
 		all["topic "+t.Name]["dictionary"] = hex.EncodeToString(t.Dictionary)
 		if t.Deleted {
 			all["topic "+t.Name]["deleted"] = "for good, with all its events"
@@ -170,6 +210,14 @@ func DescribeLost(c *wire.Cluster, s lost.Set) string {
 		parts = append(parts, fmt.Sprintf("%d %s of topic %s (%s)", part.Events(), noun, t.Name, details))
 	}
 	return strings.Join(parts, " and ")
+}
+
+// hashesOfLost sums up the hashes by which a set proves what is kept beside it.
+func hashesOfLost(s lost.Set) string {
+	if s.Len() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(s.Encode()))
 }
 
 // listLost names every entry of one topic's set.

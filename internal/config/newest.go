@@ -109,7 +109,7 @@ func (k Known) outranks(file Known) (later, settled bool) {
 		return false, false
 	}
 	// A recovery of an earlier release could give up a change of keys, and left no certificate.
-	own, filed := k.Chain.Changes(), file.Chain.Changes()
+	own, filed := k.Chain.BrokersChanges(), file.Chain.BrokersChanges()
 	shared := min(len(own), len(filed))
 	forked := !slices.EqualFunc(own[:shared], filed[:shared], func(a, b *wire.MembersChange) bool { return proto.Equal(a.Proposal, b.Proposal) })
 	noEra := k.Cluster.Era().Parent == nil && file.Cluster.Era().Parent == nil

@@ -101,3 +101,23 @@ func TestAKeptCopyOutranksAFileOnlyByWhatItsChainProves(t *testing.T) {
 		}
 	}
 }
+
+// The copy's chain has dropped the participant's admission, with which the file ends.
+func TestAKeptCopyOutranksAFileThatEndsWithAParticipant(t *testing.T) {
+	keys := identitytest.New(4, 1).Cheap()
+	for name, edit := range map[string]func(*wire.Cluster){
+		"an admission": func(c *wire.Cluster) { _ = identity.Admit(c, keys.Member(5)) },
+		"an expulsion": func(c *wire.Cluster) { _ = identity.Expel(c, 3) },
+	} {
+		c := controltest.New(keys)
+		after := func(edit func(*wire.Cluster)) Known {
+			c.Decide(nil, c.Change(edit)...)
+			chain := following(t, identity.NewChain(keys.Cluster), identity.Links(c.Proofs()...)...)
+			return Known{Chain: chain, Cluster: chain.Cluster()}
+		}
+		file := after(func(c *wire.Cluster) { _ = identity.Admit(c, keys.Participant(4)) })
+		if later, settled := after(edit).outranks(file); !later || !settled {
+			t.Errorf("after %s, the copy does not count", name)
+		}
+	}
+}

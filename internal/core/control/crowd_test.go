@@ -170,7 +170,7 @@ func TestParticipantsComeAndGoAmidChangesOfVotersAndDoNotLengthenTheChain(t *tes
 	for known := range len(c.Certified) { // a client may have stopped at any link, kept or not
 		trust := identity.NewTrust(c.Keys.Cluster)
 		err := errors.Join(trust.Follow(identity.Links(c.Certified[:known]...)...), trust.Follow(whole.Links()...))
-		if now := c.State.Cluster(); err != nil || !identity.SameRoster(trust.Cluster(), now) || !identity.SameParticipants(trust.Cluster(), now) {
+		if now := c.State.Cluster(); err != nil || !identity.SameRoster(trust.Cluster(), now) || !identity.SameContacts(trust.Cluster(), now) {
 			t.Errorf("after %d links, the rest give %v", known, err)
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -40,9 +38,9 @@ func (s *State) upgradesOpening() *Block {
 	return newBlock(body, wire.Encode(body))
 }
 
-// NewerContacts returns the keys, addresses and roster for an era that opens next: a plan's, unless this state has later ones.
+// NewerContacts returns those for an era that opens next: a plan's, unless this state has later ones.
 // A locked change counts, since liars may hold its proof. So no recovery gives up a change of keys, or brings back a leaver.
-func (s *State) NewerContacts(plan *wire.RecoveryStatement) (members []*wire.Member, roster []byte) {
+func (s *State) NewerContacts(plan *wire.RecoveryStatement) (members []*wire.Member, roster []byte, rules uint32) {
 	own, version := s.cluster, uint64(0)
 	if s.locked != nil {
 		own = s.after(s.locked)
@@ -53,12 +51,12 @@ func (s *State) NewerContacts(plan *wire.RecoveryStatement) (members []*wire.Mem
 		version = s.changes[n-1].GetVersion()
 	}
 	if identity.StageOf(plan.GetKeys()).Compare(identity.Stage{Serial: own.Era().Serial, Version: version}) < 0 {
-		return own.Contacts(), own.Roster().Later()
+		return own.Contacts(), own.Roster().Later(), own.KeptRules()
 	}
-	return plan.GetMembers(), plan.GetRoster()
+	return plan.GetMembers(), plan.GetRoster(), plan.GetRules()
 }
 
-// openedBy returns the configuration that an opening puts in force. It keeps its version unless the rules or contacts change.
+// openedBy returns the configuration that an opening puts in force.
 func (s *State) openedBy(b *Block) (*identity.Cluster, error) {
 	next, err := s.cluster.Opened(b.opening)
 	if err != nil {
@@ -68,15 +66,7 @@ func (s *State) openedBy(b *Block) (*identity.Cluster, error) {
 	if era.Parent.ID != s.cluster.Era().ID || era.Last != s.height {
 		return nil, fmt.Errorf("the opening follows block %d of another era or height", era.Last)
 	}
-	config, err := next.WithContacts(era.Terms)
-	if err != nil || proto.Equal(config, next.Config) {
-		return next, err
-	}
-	config.Version, config.OwnGroups = config.Version+1, nil
-	for _, m := range config.Members {
-		m.Revoked = nil
-	}
-	return next.Succeed(config)
+	return next.Recovered(era.Terms)
 }
 
 // openEra applies an opening. It has no reports, so time stands still. All that was signed before names

@@ -51,7 +51,7 @@ func TestNoOpeningGivesUpAChangeOfKeys(t *testing.T) {
 	c, key := controltest.New(keys), keys.Key("new").Public().(ed25519.PublicKey)
 	c.Decide(nil, c.Change(func(next *wire.Cluster) { next.Members[3].BrokerKey = key })...)
 	for _, stage := range []string{"locked", "in force"} {
-		if got, _ := c.State.NewerContacts(&wire.RecoveryStatement{Members: keys.Cluster.Contacts(), Keys: keys.Cluster.Stage().Wire()}); !bytes.Equal(got[3].GetBrokerKey(), key) {
+		if got, _, _ := c.State.NewerContacts(&wire.RecoveryStatement{Members: keys.Cluster.Contacts(), Keys: keys.Cluster.Stage().Wire()}); !bytes.Equal(got[3].GetBrokerKey(), key) {
 			t.Errorf("a change that is %s gives way to the plan's older keys", stage)
 		}
 		c.Decide(nil)

@@ -143,6 +143,9 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 		return nil, refusal
 	}
 	next, err := s.cluster.Succeed(s.proposed(op))
+	if err == nil {
+		err = s.cluster.CheckPrivacy(next)
+	}
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}

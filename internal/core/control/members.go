@@ -26,9 +26,7 @@ func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 }
 
 // needsProof reports whether a change is one of the signed chain.
-func needsProof(c, next *identity.Cluster) bool {
-	return len(changedMembers(c, next)) > 0 || !identity.SameRoster(c, next) || !identity.SameParticipants(c, next)
-}
+func needsProof(c, next *identity.Cluster) bool { return !identity.SameContacts(c, next) }
 
 // CheckOneMember refuses a next configuration that changes the keys or addresses of several
 // members, or one's CA with neither a new broker key nor an overlap.

@@ -92,9 +92,9 @@ func (s *State) renewRooms(next *identity.Cluster) {
 	}
 	for _, id := range changedMembers(s.cluster, next) {
 		switch before, after := s.cluster.Member(id), next.Member(id); {
-		case !next.SharesIssuer(s.cluster, id):
+		case !next.SharesIssuer(s.cluster, id) && len(after.Revoked) == 0:
 			s.rooms = s.rooms.without(uint32(id))
-		case len(before.FormerCa) > 0 && len(after.FormerCa) == 0:
+		case !next.SharesIssuer(s.cluster, id), len(before.FormerCa) > 0 && len(after.FormerCa) == 0:
 			room := s.rooms.of(id)
 			room.Inherited = uint32(min(len(after.Revoked), identity.MaxRevoked))
 			s.rooms = s.rooms.with(room)

@@ -27,6 +27,8 @@ func Confirmation(proposal RequestID, rebased *wire.Cluster) *wire.Approve {
 func (c *Cluster) followChange(change *wire.MembersChange) (*Cluster, error) {
 	if change.GetVersion() <= c.Stage().Version {
 		return c, nil
+	} else if Restates(change) {
+		return c.followRestatement(change)
 	}
 	proposal, approvals, err := c.OpenChange(change)
 	if err != nil {
@@ -49,7 +51,7 @@ func (c *Cluster) followChange(change *wire.MembersChange) (*Cluster, error) {
 	if err := c.checkConfirmed(change, max(c.Rules(), RulesOf(config)), Confirmation(proposal.ID, change.Rebased)); err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) && (!step || !addsOnlyParticipants(config.GetMembers(), approved.Members)) {
+	if !slices.EqualFunc(config.GetMembers(), approved.GetMembers(), SameContact) && (!step || !differsOnlyInParticipants(config.GetMembers(), approved.Members)) {
 		return nil, errors.New("its keys and addresses are not those that were approved")
 	}
 	next, err := c.Succeed(config)
@@ -71,18 +73,29 @@ func (c *Cluster) checkConfirmed(change *wire.MembersChange, rules Rules, locked
 		if wire.Decode(change.Header, &header) != nil || !bytes.Equal(header.NextRoster, locked.Proposal) {
 			return errors.New("it is not confirmed by the header of a block")
 		}
-		return c.checkAccepts(change.Confirmations, proof.Sum(proof.KindHeader, change.Header))
+		_, err := c.accepted(change.Confirmations, proof.Sum(proof.KindHeader, change.Header))
+		return err
 	}
-	brokers, confirmed := map[uint32]bool{}, wire.Encode(locked)
+	return c.checkSigned(DomainConfirmation, change, locked, c.Witnesses())
+}
+
+// checkSigned requires that so many brokers have signed one body, among a change's confirmations.
+func (c *Cluster) checkSigned(domain Domain, change *wire.MembersChange, body *wire.Approve, needed int) error {
+	brokers, confirmed := map[uint32]bool{}, wire.Encode(body)
 	for _, signed := range change.Confirmations {
-		if bytes.Equal(signed.GetBody(), confirmed) && c.Open(DomainConfirmation, signed, new(wire.Approve)) == nil {
+		if bytes.Equal(signed.GetBody(), confirmed) && c.Open(domain, signed, new(wire.Approve)) == nil {
 			brokers[signed.Broker] = true
 		}
 	}
-	if len(brokers) < c.Witnesses() {
-		return fmt.Errorf("confirmed by %d brokers, not %d", len(brokers), c.Witnesses())
+	if len(brokers) < needed {
+		return fmt.Errorf("confirmed by %d brokers, not %d", len(brokers), needed)
 	}
 	return nil
+}
+
+// BeforeEras reports whether a change was made before the fifth rules, when a recovery left no certificate.
+func BeforeEras(change *wire.MembersChange) bool {
+	return len(change.GetHeader()) == 0 && !Restates(change)
 }
 
 // OpenChange checks the admins' signatures in a change, which may still be open. They may be from before a recovery.

@@ -188,3 +188,39 @@ func FuzzOpening(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAQuorumRestatesAConfiguration(t *testing.T) {
+	keys := identitytest.New(4, 1).Cheap()
+	moved := identitytest.Changed(keys.Cluster, func(c *wire.Cluster) { c.Members[3].Address = "moved:1" })
+	other := identitytest.Changed(keys.Cluster, func(c *wire.Cluster) { c.Members[3].Address = "other:1" })
+	_, recovered := keys.Recover(1, 0, 0)
+	for name, third := range map[string]*wire.MembersChange{
+		"nothing wrong":         moved.Restatement(keys.Notary(2)),
+		"one broker twice":      moved.Restatement(keys.Notary(1)),
+		"another configuration": other.Restatement(keys.Notary(2)),
+		"another era":           moved.In(recovered.Cluster.Era()).Restatement(keys.Notary(2)),
+		"a stranger":            moved.Restatement(identitytest.New(4, 2).Cheap().Notary(2)),
+	} {
+		change := moved.Restatement(keys.Notary(0))
+		change.Confirmations = slices.Concat(change.Confirmations, moved.Restatement(keys.Notary(1)).Confirmations, third.Confirmations)
+		if _, err := keys.Cluster.Follow(identity.Links(change)[0]); (err == nil) != (name == "nothing wrong") {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
+func TestJunkKeepsNoEndorsementOutOfACertificate(t *testing.T) {
+	keys := identitytest.New(4, 1).Cheap()
+	opening, trust := identitytest.Opening(keys.Cluster, 1, 0, 0), identity.NewTrust(keys.Cluster)
+	padded := identitytest.Certify(keys.Cluster, opening, keys.Notaries()[:3]...)
+	forged := identitytest.Certify(keys.Cluster, opening, identitytest.New(4, 2).Cheap().Notary(3)).GetEra()
+	padded.GetEra().Accepts = append(padded.GetEra().Accepts, slices.Repeat(forged.Accepts, identity.MaxSeats-3)...)
+	if err := trust.Follow(padded); err != nil {
+		t.Fatal(err)
+	}
+	trust.Endorse(trust.Cluster().Era(), keys.Notary(3))
+	trust.TakeEndorsements(forged)
+	if got, want := trust.Chain().LastRecovery(), identitytest.Certify(keys.Cluster, opening, keys.Notaries()...); !proto.Equal(got, want) {
+		t.Errorf("the certificate has %d votes", len(got.GetEra().Accepts))
+	}
+}

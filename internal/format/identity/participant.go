@@ -126,23 +126,14 @@ func ParticipantCA(name string, der []byte) []byte {
 	return der
 }
 
-// SameParticipants reports whether two configurations with the same roster have as many, of whom the same have left.
-func SameParticipants(a, b *Cluster) bool {
-	return slices.EqualFunc(a.Config.Members, b.Config.Members, func(a, b *wire.Member) bool { return a.Left == b.Left })
-}
-
-// addsOnlyParticipants reports whether a list of members has the contacts of an earlier one, and then only participants.
-func addsOnlyParticipants(later, earlier []*wire.Member) bool {
-	return len(later) >= len(earlier) && slices.EqualFunc(later[:len(earlier)], earlier, SameContact) &&
+// differsOnlyInParticipants reports whether a list of members has the contacts of an earlier one, but for those.
+func differsOnlyInParticipants(later, earlier []*wire.Member) bool {
+	same := func(a, b *wire.Member) bool { return SameContact(a, b) || IsParticipant(a) && IsParticipant(b) }
+	return len(later) >= len(earlier) && slices.EqualFunc(later[:len(earlier)], earlier, same) &&
 		!slices.ContainsFunc(later[len(earlier):], func(m *wire.Member) bool { return !IsParticipant(m) })
 }
 
 // sameBrokers reports whether two configurations have one roster, and the same contacts but for participants'.
 func sameBrokers(earlier, later *Cluster) bool {
-	for m := range earlier.Members() {
-		if !earlier.Participant(m) && !SameContact(earlier.Member(m), later.Member(m)) {
-			return false
-		}
-	}
-	return SameRoster(earlier, later)
+	return SameRoster(earlier, later) && differsOnlyInParticipants(later.Config.Members, earlier.Config.Members)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"errors"
+	"fmt"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -23,7 +24,43 @@ func (c *Cluster) PrivateUnder(rules Rules, t *wire.Topic) bool {
 	return t != nil && len(t.Readers) < len(c.first.Members) && rules >= ThirdRules
 }
 
-// leavesOutVoter reports whether a topic must be private, since every voter and candidate stores its events.
+// LeavesOut reports whether a topic's readers are not all the members, which is what makes it private.
+func LeavesOut(config *wire.Cluster, t *wire.Topic) bool {
+	present := 0
+	for _, m := range config.Members {
+		if !m.GetLeft() {
+			present++
+		}
+	}
+	return len(t.GetReaders()) < present
+}
+
+// SettlePrivacy decides it for a topic that a proposal makes or updates. A private one
+// stays so when those whom it left out have gone, until it gains a reader.
+func (c *Cluster) SettlePrivacy(next *wire.Cluster, t *wire.Topic) {
+	was := c.Topic(wire.TopicID(t.Id))
+	gains := slices.ContainsFunc(t.Readers, func(m uint32) bool { return !slices.Contains(was.GetReaders(), m) })
+	tooWide := len(t.Readers) > MaxPrivateReaders && c.staysExposed(t)
+	t.Private = c.Rules() >= FifthRules && (LeavesOut(next, t) && !tooWide || was.GetPrivate() && !gains)
+}
+
+// CheckPrivacy refuses a next configuration in which a topic comes to leave out a member, and is not private.
+func (c *Cluster) CheckPrivacy(next *Cluster) error {
+	for _, t := range next.Config.Topics {
+		if c.Rules() >= SixthRules && !t.Private && LeavesOut(next.Config, t) && !c.staysExposed(t) {
+			return fmt.Errorf("topic %s must be private, since its readers are not all the members", t.Name)
+		}
+	}
+	return nil
+}
+
+// staysExposed reports whether a topic already left out participants without being private, as the fifth rules allowed.
+func (c *Cluster) staysExposed(t *wire.Topic) bool {
+	was := c.Topic(wire.TopicID(t.Id))
+	return was != nil && !was.Private && LeavesOut(c.Config, was)
+}
+
+// leavesOutVoter is the part of LeavesOut that no configuration can escape, since every voter and candidate stores the events.
 func (c *Cluster) leavesOutVoter(t *wire.Topic) bool {
 	_, candidate := c.roster.Candidate()
 	unlisted := func(m wire.MemberID) bool { return m != wire.NoMember && !slices.Contains(t.Readers, uint32(m)) }

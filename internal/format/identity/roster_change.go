@@ -24,14 +24,13 @@ var ErrLeft = errors.New("has left the cluster")
 func Admit(config *wire.Cluster, newcomer *wire.Member) error {
 	return editRoster(config, func(r *Roster, w *wire.Roster) error {
 		id := uint32(len(config.Members))
-		config.Members = append(config.Members, newcomer)
 		join := func(list *[]uint32) {
 			if !slices.ContainsFunc(r.held, func(seat wire.Seat) bool { return !slices.Contains(*list, uint32(r.members[seat])) }) {
 				*list = append(*list, id)
 			}
 		}
 		for _, t := range config.Topics {
-			if t.Private {
+			if t.Private || IsParticipant(newcomer) && LeavesOut(config, t) {
 				continue
 			}
 			join(&t.Readers)
@@ -42,7 +41,7 @@ func Admit(config *wire.Cluster, newcomer *wire.Member) error {
 				}
 			}
 		}
-		if IsParticipant(newcomer) {
+		if config.Members = append(config.Members, newcomer); IsParticipant(newcomer) {
 			return nil
 		}
 		return r.begin(w, &wire.RosterChange{Closes: r.emptySeat(), Faulty: w.Faulty}, &id)
@@ -186,13 +185,20 @@ func unlistLeavers(config *wire.Cluster) {
 	}
 }
 
-// Unchanged returns the configuration of a proposal that changes nothing.
-func (c *Cluster) Unchanged() *wire.Cluster {
-	next := proto.CloneOf(c.Config)
-	next.Version, next.OwnGroups = next.Version+1, nil
-	for _, m := range next.Members {
+// Voted returns a copy of the configuration without what each member decides alone.
+func (c *Cluster) Voted() *wire.Cluster {
+	config := proto.CloneOf(c.Config)
+	config.OwnGroups = nil
+	for _, m := range config.Members {
 		m.Revoked, m.TopicKeys = nil, nil
 	}
+	return config
+}
+
+// Unchanged returns the configuration of a proposal that changes nothing.
+func (c *Cluster) Unchanged() *wire.Cluster {
+	next := c.Voted()
+	next.Version++
 	return next
 }
 
@@ -223,7 +229,7 @@ func (c *Cluster) CheckVote(next *Cluster) error {
 		return nil
 	}
 	config := c.Unchanged()
-	config.Rules = next.Config.Rules // a chain does not show upgrades
+	config.Rules, config.Roster = next.Config.Rules, c.roster.encoded // a chain need not show the upgrade that wrote those down
 	// Nor need it show each participant's admission.
 	admitted := next.Config.Members[min(c.Members(), next.Members()):]
 	var err error

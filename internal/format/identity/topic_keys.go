@@ -159,13 +159,21 @@ func (c *Cluster) Publishing(m wire.MemberID, entries [][]byte) (*Cluster, error
 // inheritTopicKeys is for a configuration that nothing shares yet. A member loses its own when a vote replaces its
 // CA, whose thief may have published them, or the reading key from which they came.
 func (c *Cluster) inheritTopicKeys(old *Cluster) {
+	if old.Rules() >= SixthRules { // or a proposer could choose a newcomer's
+		for _, m := range c.Config.Members {
+			m.TopicKeys = nil
+		}
+	}
 	for id := range min(c.Members(), old.Members()) {
 		before, m := old.Member(id), c.Member(id)
-		sameKey := bytes.Equal(m.ReadingKey, before.ReadingKey) || bytes.Equal(m.ReadingKey, KeyInForce(before, "").Public)
-		if m.TopicKeys = nil; sameKey && c.SharesIssuer(old, id) {
+		if m.TopicKeys = nil; keepsReadingKey(before, m) && c.SharesIssuer(old, id) {
 			m.TopicKeys = before.TopicKeys
 		}
 	}
+}
+
+func keepsReadingKey(before, after *wire.Member) bool {
+	return bytes.Equal(after.ReadingKey, before.ReadingKey) || bytes.Equal(after.ReadingKey, KeyInForce(before, "").Public)
 }
 
 // differsOnlyInTopicKeys allows for a proof of new keys, which leads to a version without showing what was published before it.

@@ -171,6 +171,7 @@ type Opening struct {
 	Term          uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`         // of the last recovery that an earlier release made, if its parent is a first era that had any
 	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`          // the plan's date, which counts only if no block came before
 	Roster        []byte                 `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`      // as it is once the era is in force; empty for the founders'
+	Rules         uint32                 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`       // likewise, from the sixth. The members' reading keys, bans and allowances then count too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +281,13 @@ func (x *Opening) GetRoster() []byte {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *Opening) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // EraRecord is what an opening repeats of an earlier one.
@@ -476,7 +484,7 @@ const file_chain_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xb4\x02\n" +
+	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xca\x02\n" +
 	"\aOpening\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -489,7 +497,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x12\n" +
 	"\x04time\x18\t \x01(\x03R\x04time\x12\x16\n" +
-	"\x06roster\x18\v \x01(\fR\x06roster\"\x8d\x01\n" +
+	"\x06roster\x18\v \x01(\fR\x06roster\x12\x14\n" +
+	"\x05rules\x18\f \x01(\rR\x05rules\"\x8d\x01\n" +
 	"\tEraRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +

@@ -407,6 +407,7 @@ type RecoveryStatement struct {
 	Members       []*Member              `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`        // the newest keys and addresses that can be proved
 	Keys          *ChainStage            `protobuf:"bytes,11,opt,name=keys,proto3" json:"keys,omitempty"`              // and how new those are
 	Roster        []byte                 `protobuf:"bytes,12,opt,name=roster,proto3" json:"roster,omitempty"`          // that goes with them, as in an Opening
+	Rules         uint32                 `protobuf:"varint,13,opt,name=rules,proto3" json:"rules,omitempty"`           // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *RecoveryStatement) GetRoster() []byte {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *RecoveryStatement) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 type RecoveryRun struct {
@@ -890,7 +898,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\fRecoveryPlan\x12,\n" +
 	"\baccounts\x18\x01 \x03(\v2\x10.tallylog.SignedR\baccounts\x12$\n" +
 	"\x05links\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05links\x122\n" +
-	"\aearlier\x18\x03 \x03(\v2\x18.tallylog.SignedRecoveryR\aearlier\"\x8e\x03\n" +
+	"\aearlier\x18\x03 \x03(\v2\x18.tallylog.SignedRecoveryR\aearlier\"\xa4\x03\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -904,7 +912,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\amembers\x18\n" +
 	" \x03(\v2\x10.tallylog.MemberR\amembers\x12(\n" +
 	"\x04keys\x18\v \x01(\v2\x14.tallylog.ChainStageR\x04keys\x12\x16\n" +
-	"\x06roster\x18\f \x01(\fR\x06roster\"\x8b\x01\n" +
+	"\x06roster\x18\f \x01(\fR\x06roster\x12\x14\n" +
+	"\x05rules\x18\r \x01(\rR\x05rules\"\x8b\x01\n" +
 	"\vRecoveryRun\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +

@@ -47,7 +47,7 @@ func NewPlan(chain *identity.Chain, accounts []*wire.Signed, earlier ...*wire.Si
 	p := &Plan{
 		Chain: chain, Cluster: c, Accounts: make([]*wire.RecoveryAccount, c.Seats()), parent: Eraless(c).Era(),
 		source:    &wire.RecoveryPlan{Accounts: accounts, Links: chain.Links(), Earlier: earlier},
-		Statement: &wire.RecoveryStatement{Members: c.Contacts(), Roster: c.Roster().Later(), Keys: c.Stage().Wire()},
+		Statement: &wire.RecoveryStatement{Members: c.Contacts(), Roster: c.Roster().Later(), Rules: c.KeptRules(), Keys: c.Stage().Wire()},
 	}
 	for _, signed := range accounts {
 		account, era, err := OpenAccount(chain, signed)

@@ -267,7 +267,7 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 		carried, opening.Carried = append(carried, state.Apply(block)), append(opening.Carried, hash[:])
 	}
 	opening.Plan, opening.Time, opening.Term = s.Name(), s.Plan.GetTime(), state.Doubts().Term()
-	opening.Members, opening.Roster = state.NewerContacts(s.Plan)
+	opening.Members, opening.Roster, opening.Rules = state.NewerContacts(s.Plan)
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {
 		return nil, err

@@ -1,18 +1,12 @@
 package operator
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/base64"
 	"encoding/hex"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -49,33 +43,11 @@ func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChan
 		}
 		if p.ID == "" && change.Proposal.GetApplied() { // a step of a change that was voted before
 			p.Proposer = "(brokers)"
-		} else if p.ID == "" && len(p.Approvers) == 0 && len(topicKeyChanges(change)) == 0 { // an era's opening, which no one member proposed
+		} else if p.ID == "" && len(p.Approvers) == 0 { // an era's opening, which no one member proposed
 			p.Proposer = "(recovery)"
 		}
 		p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
-		p.Changes = append(p.Changes, topicKeyChanges(change)...)
 		history = append(history, AppliedChange{p, change.Before.GetVersion(), change.Height, time.Unix(0, change.Time).UTC()})
 	}
 	return history, nil
-}
-
-// topicKeyChanges lists what a member has published, or lost by a vote.
-func topicKeyChanges(change *wire.AppliedChange) (changes []tallylog.Difference) {
-	spell := func(k identity.TopicKey) string {
-		if k.Generation == 0 {
-			return base64.StdEncoding.EncodeToString(k.Public)
-		}
-		return fmt.Sprint("generation ", k.Generation)
-	}
-	for i, after := range change.After.GetMembers()[:len(change.Before.GetMembers())] {
-		before, seen := change.Before.GetMembers()[i], map[string]bool{}
-		for _, k := range slices.Concat(identity.TopicKeys(after), identity.TopicKeys(before)) {
-			was, is := identity.KeyInForce(before, k.Topic), identity.KeyInForce(after, k.Topic)
-			if !seen[k.Topic] && !bytes.Equal(was.Public, is.Public) {
-				changes = append(changes, tallylog.Difference{Subject: "member " + after.Name, Setting: "key of " + cmp.Or(k.Topic, "other topics"), Old: spell(was), New: spell(is)})
-			}
-			seen[k.Topic] = true
-		}
-	}
-	return changes
 }

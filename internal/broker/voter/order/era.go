@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -26,6 +24,11 @@ type eras struct {
 	chain  *identity.Chain // that the course follows from; nil if it must be worked out again
 	kept   *identity.Chain // that keepChain last wrote
 	stored uint64          // the serial of the era that the chain on disk leads to
+
+	endorsed    uint64              // the serial of the last era whose certificate this run has signed
+	recovery    *wire.Link          // that certificate, as it was last kept
+	restated    *identity.Cluster   // by restatement
+	restatement *wire.MembersChange // with only this broker's signature
 
 	pledge *wire.Pledge // never nil, and immutable
 	serial uint64       // of its plan
@@ -56,6 +59,7 @@ func (o *Order) loadEras() error {
 	stored := recovery.Eraless(o.state.Cluster())
 	for _, link := range links.GetLinks() {
 		_ = trust.Follow(link) // the cluster file may have led past it
+		trust.TakeEndorsements(link.GetEra())
 		if opened, err := stored.Opened(link.GetEra().GetOpening()); err == nil && link.GetEra() != nil {
 			stored = opened
 		}
@@ -283,17 +287,6 @@ func (o *Order) offCourse(m *agree.Message) bool {
 		return m.Claim().Height > control.Decidable(cut)
 	}
 	return o.pledged() && o.state.OpensEra()
-}
-
-// showLink sends a peer whose chain is shorter the next certificate, for each of its pings.
-func (o *Order) showLink(p *peer, known *wire.ChainStage) {
-	if chain := o.cfg.Trust.Chain(); known != nil && chain.Cluster().Rules() >= identity.FifthRules {
-		if links := chain.Since(identity.StageOf(known)); len(links) > 0 {
-			frame := &wire.OrderFrame{Content: &wire.OrderFrame_Link{Link: links[0]}}
-			p.meter.Charge(proto.Size(frame) / bytesPerWork)
-			o.send(p.id, frame)
-		}
-	}
 }
 
 // Admit tells done whether a checkpoint may be installed, which must then follow. One that a recovery gave up still proves itself.

@@ -54,6 +54,8 @@ type peer struct {
 	seams      []seam         // that this broker has yet to come to
 	early      []opened       // for later heights
 
+	restatement *wire.Signed // the last that matched this broker's
+
 	cannotStore       bool // by its last ping
 	enrolled, refused bool // how it has answered this broker's new log
 

@@ -2,9 +2,7 @@ package order
 
 import (
 	"cmp"
-	"slices"
 
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -76,60 +74,5 @@ func (o *Order) SayWhole(roster uint64) {
 			o.request(&wire.Request{Nonce: loop.Random(o.cfg.Loop, identity.NonceSize), Op: &wire.Request_Ping{Ping: &wire.Ping{WholeUnder: roster}}})
 			o.settle()
 		}
-	})
-}
-
-// synced is how far the configuration had come by the last decision that is synced here.
-type synced struct {
-	stage     identity.Stage
-	confirmed []*wire.MembersChange // before the fifth rules
-}
-
-// MembersChanges returns the proof of each change of keys, addresses or roster in this era whose block is synced here.
-// Whoever learns of one may retire the old key, without which that block could not be decided again.
-func (o *Order) MembersChanges() []*wire.MembersChange {
-	s, chain := o.synced.Load(), o.cfg.Trust.Chain()
-	changes := s.confirmed
-	for _, link := range chain.Since(identity.Stage{Serial: s.stage.Serial}) {
-		if change := link.GetChange(); change == nil || change.Version > s.stage.Version {
-			break
-		} else if len(change.Header) > 0 {
-			changes = append(changes, change)
-		}
-	}
-	return changes
-}
-
-// showChanges adds to the chain and to MembersChanges, once the last decision is synced.
-func (o *Order) showChanges(certified ...*wire.MembersChange) {
-	s := &synced{o.state.Cluster().Stage(), o.state.MembersChanges()}
-	o.log.afterDecision(o.state.Height(), func() {
-		_ = o.cfg.Trust.Follow(identity.Links(slices.Concat(s.confirmed, certified)...)...) // Trust may be in a later era
-		if s.stage.Serial == o.era().Serial {
-			o.synced.Store(s)
-		}
-		o.keepChain(func() {})
-	})
-}
-
-// certify returns the proof that a block makes with its ACCEPTs, if it is a boundary. An era's certificate stands for that of a carried one.
-func certify(decided *control.Decided, accepts []*wire.Signed) []*wire.MembersChange {
-	if decided.Boundary == nil || len(accepts) == 0 {
-		return nil
-	}
-	decided.Boundary.Confirmations = accepts
-	return []*wire.MembersChange{decided.Boundary}
-}
-
-// keepChain calls done once the chain is on disk. No checkpoint holds a boundary's ACCEPTs, since brokers have different ones.
-func (o *Order) keepChain(done func()) {
-	e, chain := &o.eras, o.cfg.Trust.Chain()
-	if chain == e.kept || chain.Cluster().Rules() < identity.FifthRules || chain.Cluster() == chain.Start() {
-		done()
-		return
-	}
-	e.chainFile.keep(wire.Encode(&wire.Links{Links: chain.Links()}), func() {
-		e.kept = chain
-		done()
 	})
 }

@@ -57,7 +57,8 @@ type sitting struct {
 func (o *Order) TakePlan(plan *wire.SignedRecovery, authorised func(*identity.Cluster) error, done func(error)) {
 	o.cfg.Loop.Post(func() {
 		o.settle()
-		s, err := recovery.NewSitting(o.cfg.Trust.Cluster(), o.cfg.Notary, plan.GetStatement())
+		// A plan can have only what a chain proves. The opening keeps any later contacts, and needs a quorum of those too.
+		s, err := recovery.NewSitting(o.cfg.Trust.Chain().Cluster(), o.cfg.Notary, plan.GetStatement())
 		if bytes.Equal(plan.GetStatement(), o.eras.pledge.GetPlan().GetStatement()) && (o.sitting != nil || o.era().Serial == o.eras.serial) {
 			done(nil)
 			return

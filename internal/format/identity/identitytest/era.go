@@ -10,7 +10,7 @@ import (
 func Opening(c *identity.Cluster, serial, proven, last uint64) *wire.Opening {
 	opening := c.Era().Child(serial, proven, last)
 	plan := proof.Sum(proof.KindEra, wire.Encode(opening))
-	opening.Plan, opening.Members, opening.Roster = plan[:], c.Contacts(), c.Roster().Later()
+	opening.Plan, opening.Members, opening.Roster, opening.Rules = plan[:], c.Contacts(), c.Roster().Later(), c.KeptRules()
 	return opening
 }
 

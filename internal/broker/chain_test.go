@@ -1,0 +1,87 @@
+package broker_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// startWithLostLinks returns a stopped cluster as the fifth release left one that was upgraded, and then admitted
+// and dropped a candidate: no broker has a link for either vote.
+func startWithLostLinks(t *testing.T) *loaded {
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), uint32(identity.FourthRules) })
+	next := control.Upgraded(l.Keys.Cluster, identity.FifthRules)
+	l.Carry(next, 0, 1, 2)
+	l.RunFor(2 * time.Second)
+	upgraded, err := l.Keys.Cluster.Next(next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	next = upgraded.Unchanged()
+	if err := identity.Admit(next, l.Keys.Member(4)); err != nil {
+		t.Fatal(err)
+	}
+	l.Carry(next, 0, 1, 2)
+	l.RunFor(time.Second)
+	if !l.changeVoters(identity.Cancel, 0, 1, 2).Cluster().Gone(4) {
+		t.Fatal("the export lacks the votes")
+	}
+	l.appendMany(60, 2000)
+	for _, node := range l.Nodes {
+		if err := node.Disk.Remove("chain"); err != nil {
+			t.Fatal(err)
+		}
+		node.Kill()
+	}
+	return l
+}
+
+func TestBrokersRestateAConfigurationWhoseLinksAllHaveLost(t *testing.T) {
+	t.Parallel()
+	l := startWithLostLinks(t)
+	for id := range wire.Seat(3) {
+		l.Restart(id)
+	}
+	l.RunFor(3 * time.Second)
+	if file := l.exportFile(); !file.Cluster().Gone(4) || !identity.Restates(file.Changes()[0]) {
+		t.Errorf("the export has %d links, and ends at version %d", len(file.Links()), file.Cluster().Version())
+	}
+}
+
+func TestOneFolderWithLostLinksIsEnoughForARecovery(t *testing.T) {
+	t.Parallel()
+	l := startWithLostLinks(t)
+	l.Restart(0)
+	l.wipe(1, 2, 3)
+	l.apply(l.plan(3))
+	l.expectRecovered(1, 2, 3)
+	if !l.exportFile().Cluster().Gone(4) {
+		t.Error("the export still lacks the votes")
+	}
+}
+
+// The client counts the votes of only three brokers, and any three may have opened the era.
+func TestAClientEntersAnEraThatGaveUpAnExpulsion(t *testing.T) {
+	for absent := range wire.Seat(3) {
+		t.Run(fmt.Sprint("a plan without ", absent), func(t *testing.T) {
+			t.Parallel()
+			l := startLoadedWith(t, 4, func(c *wire.Cluster) { c.Settings = keepAll() })
+			l.RunFor(time.Second)
+			l.Nodes[3].Kill()
+			file := l.changeVoters(func(c *wire.Cluster) error { return identity.Expel(c, 3) }, 0, 1, 2)
+			core, _ := l.ClientWith(file, 0, identity.Reader)
+			core.Connect()
+			for _, node := range l.Nodes[:3] {
+				node.Kill()
+			}
+			l.Restart(3)
+			l.wipe(0, 1, 2)
+			l.apply(l.plan(3, absent))
+			l.Await("the client enters the era", 30*time.Second, func() bool { return core.Era().Serial > 0 })
+		})
+	}
+}

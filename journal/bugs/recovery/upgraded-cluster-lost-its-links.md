@@ -1,0 +1,21 @@
+# An upgraded cluster that had admitted a voter could not be recovered
+
+This is row 4.4 of the list of known faults.
+
+**How it showed.** A cluster that was founded before the fifth rules voted to admit a voter. From then on every export succeeded and lacked all later changes, `setup join` refused the export, and every broker refused every recovery plan.
+
+**Cause.** The chain does not show an upgrade, so its last configuration had no roster written down. `CheckVote` made the admission again on that, and took the founders to be all the members, the newcomer too. Nobody could follow the link, and brokers dropped it and all later ones without a word. Its votes are in no checkpoint, so it could not be made again.
+
+**Fix.** `CheckVote` starts from the roster in force. Three more changes mend the clusters that are in that state:
+
+- A broker whose chain lacks its synced configuration signs that in its pings. A quorum of the voters at the chain's end make a *restatement*, which is a link like any other. So many could as well open an era with any members, so it takes no new trust. It needs no agreement, and so works in a stopped cluster.
+- A broker takes a plan that has what its chain proves, so one backup is enough. The opening keeps the backup's later contacts, and the broker still wants a quorum of those.
+- An export waits until it has every change that its client has heard of, and otherwise fails.
+
+**Not chosen.** Reading the lost links out of vote logs works only until those are trimmed. Letting any later link skip the lost ones needs a vote, which a stopped cluster cannot hold.
+
+**Tests.** `TestAnyLifeLeavesAClusterThatCanBeExportedJoinedAndRecovered`, `TestBrokersRestateAConfigurationWhoseLinksAllHaveLost`, `TestOneFolderWithLostLinksIsEnoughForARecovery` and `TestOnlyAQuorumRestatesAConfiguration`. The first also found that a client could not follow a step of a change of voters, if the chain had dropped a participant's change of CA before it. A step no longer depends on participants' keys.
+
+**Cost.** A client of the fifth release can follow neither link. If its file is over a day old it then waits, so such a cluster must upgrade its clients with its brokers. A restatement takes a quorum of the last proved voters with their keys of then. A cluster that has removed more than f of them since cannot be mended.
+
+**Found by** an independent tester of members and recovery (a model), on real processes.
