@@ -55,6 +55,7 @@ type Proposal struct {
 	Without []string `json:"without,omitempty"`
 
 	next *wire.Cluster // nil if its contents were not read
+	harm error         // that Changes do not show
 }
 
 // Propose puts changes to the members, and approves them for its own. Approvers in the
@@ -134,7 +135,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(control.CheckOneMember(current, checked), current.CheckVote(checked), current.CheckPrivacy(checked), checkReadingKeys(current, checked)); err != nil {
+	if err := cmp.Or(control.CheckOneMember(current, checked), current.CheckVote(checked), control.CheckEffects(current, checked), checkReadingKeys(current, checked)); err != nil {
 		return nil, err
 	}
 	if len(config.Differences(current.Config, checked.Config)) == 0 {
@@ -251,6 +252,9 @@ func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
+	if p.harm != nil {
+		return nil, invalid(p.harm)
+	}
 	if err := a.checkStarts(ctx, a.client.conn.Cluster(), p.next); err != nil {
 		return nil, err
 	}
@@ -340,7 +344,7 @@ func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal,
 		return nil, err
 	}
 	p := describeProposal(current, info)
-	p.next = next.Config
+	p.next, p.harm = next.Config, control.CheckEffects(current, next)
 	p.Note, p.Version, p.Changes = info.Note, next.Version(), config.Differences(current.Config, next.Config)
 	return p, nil
 }

@@ -68,7 +68,7 @@ func (a *Archive) keys() archive.Keys {
 	if a.profile == nil {
 		return archive.Keys{}
 	}
-	return archive.Keys{Member: a.profile.Credential.Member, Held: a.profile.ReadingKeys()}
+	return archive.Keys{Member: a.profile.Credential.Member, Held: a.profile.ReadingKeys(), Grants: a.profile.Grants}
 }
 
 func (a *Archive) topic(ctx context.Context, name string) (*archive.Topic, error) {

@@ -48,6 +48,7 @@ func (c *Client) rememberKeys(ctx context.Context) {
 			continue
 		}
 		if err := profile.Remember(kept, c.conn.Core.FirstEraDoubts(), confirmed); err != nil && changed {
+			profile.Distrust()
 			c.log.Warn("the cluster has changed keys or voters, or been recovered since its file was made: give this client a file from tallylog cluster export", "error", err)
 		}
 	}

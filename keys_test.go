@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/server"
@@ -320,7 +321,7 @@ func TestStatusGoesByNoMoveThatARecoveryGaveUp(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
 		backup := recoverytest.BackUp(t, cluster)
 		const nowhere = "127.0.0.1:1"
-		carry(t, cluster, tallylog.MoveMember("bank-3", nowhere))
+		moveAndForget(t, cluster, nowhere)
 		lost, err := os.ReadFile(exportFile(t, cluster))
 		must(t, err)
 		backup.Recover()
@@ -470,4 +471,85 @@ func wantNoEvent(t *testing.T, c *tallylog.Client, patience time.Duration) (last
 		}
 	}
 	return last
+}
+
+func TestAClientThatCouldNotKeepAChangeOfKeysMakesTheNextAskAQuorum(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c, kept := cluster.Client(0), filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile+".newest")
+		must(t, os.Mkdir(kept, 0o700)) // which stands for a full disk
+		replaceMember(t, cluster, "bank-3")
+		_, err := c.DescribeCluster(t.Context())
+		must(t, errors.Join(err, c.Close(), os.Remove(kept)))
+		next, err := config.LoadProfile(cluster.Profile(0))
+		if must(t, err); time.Since(next.Confirmed) < 24*time.Hour {
+			t.Errorf("the file with the replaced key counts as confirmed at %v", next.Confirmed)
+		}
+	})
+}
+
+func TestAProducerGoesOnThoughItsCAIsRetiredAsItsCertificateIsRenewed(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster, ctx := madeup.Cluster(t, tallytest.Config{Lanes: 1}), t.Context()
+		p, err := cluster.Client(3).OpenProducer(ctx, "")
+		must(t, err)
+		folder, err := member.Open(filepath.Dir(cluster.Profile(3)))
+		must(t, err)
+		must(t, folder.NewCA(""))
+		carry(t, cluster, tallylog.ChangeCA(tallylog.Card(folder.Card)))
+		must(t, os.Rename(exportFile(t, cluster), folder.Path(member.ClusterFile)))
+		folder, err = member.Open(folder.Dir)
+		must(t, err)
+		renew := func(name string) {
+			_, err := folder.Renew(folder.Path(name), member.DefaultValidity)
+			must(t, err)
+		}
+		renew("broker.crt")
+		time.Sleep(5 * time.Second)
+		must(t, os.Link(folder.Path("client.crt"), folder.Path("next.crt")))
+		renew("next.crt")
+		carry(t, cluster, tallylog.RetireCA("bank-3"))
+		_, err = p.Send(ctx, nil, tallylog.Event{Topic: "payments"})
+		time.Sleep(2 * time.Second) // as long as a client may take to look at its file
+		must(t, errors.Join(err, os.Rename(folder.Path("next.crt"), folder.Path("client.crt"))))
+		must(t, p.Close(ctx))
+	})
+}
+
+func TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		profile := serveWithReplacedKey(t).MemberProfile(0)
+		ageClusterFile(t, profile, 25*time.Hour)
+		ageClusterFile(t, profile, 0) // which is all that a copy changes
+		c, err := tallylog.Dial(t.Context(), profile, madeup.Dialer(t))
+		must(t, err)
+		defer func() { _ = c.Close() }()
+		_ = wantNoEvent(t, c, 3*time.Second)
+	})
+}
+
+func TestAnExpiredHoldersReadingKeyOpensNoLaterEvent(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		folder, err := member.Open(filepath.Dir(r.cluster.Profile(0)))
+		must(t, err)
+		_, err = folder.Issue(identity.Peer{Name: "brief", Roles: identity.Reader}, time.Second, folder.Identity("brief"))
+		must(t, err)
+		time.Sleep(3 * time.Second)
+		r.send("later")
+		credentials, err := folder.BriefAdmin() // which stands for a broker's disk
+		must(t, err)
+		credentials.ReadingKeys, err = os.ReadFile(folder.Path("brief.key"))
+		must(t, err)
+		c, err := tallylog.DialWith(t.Context(), tallylog.Credentials(credentials), madeup.Dialer(t))
+		must(t, err)
+		defer func() { _ = c.Close() }()
+		for record := range c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}) {
+			if record.Value != nil {
+				t.Errorf("the expired holder's key opens %q", record.Value)
+			}
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
@@ -86,7 +87,10 @@ func (p *Producer) encrypt(out, events []lane.Fields, buffer *[]byte) (_ []lane.
 }
 
 // doubts has, for each writing member, a turn to ask the cluster about the version that an event names.
-type doubts struct{ turns sync.Map }
+type doubts struct {
+	turns    sync.Map
+	noQuorum atomic.Pointer[time.Time]
+}
 
 // refutation is what a member's turn keeps of the last answer that showed it to have made a version up.
 type refutation struct {
@@ -199,10 +203,25 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event, offset uint64) 
 	})
 }
 
+// noQuorumFor is how long f+1 brokers are asked first, once they have answered sooner than a quorum.
+const noQuorumFor = 10 * time.Second
+
 // awaitReadership finds that of the version which an event names. It waits for as long as f+1 brokers are out of reach.
 func (c *Client) awaitReadership(ctx context.Context, event *wire.EventQuery, version uint64, ordered func(context.Context) (*wire.Readership, error)) (*wire.Readership, error) {
 	unordered := func(ctx context.Context) (*wire.Readership, error) {
-		return c.conn.ExecutedReadership(ctx, event, version)
+		readers, err := c.conn.ExecutedReadership(ctx, event, version)
+		if err == nil {
+			c.doubts.noQuorum.Store(new(time.Now()))
+		}
+		return readers, err
+	}
+	// A backlog may name many versions, and each must not wait for a quorum anew.
+	if at := c.doubts.noQuorum.Load(); at != nil && time.Since(*at) < noQuorumFor {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if readers, err := c.conn.ExecutedReadership(asking, event, version); err == nil && version <= readers.GetLatestVersion() {
+			return readers, nil
+		}
 	}
 	for ; c.conn.Usable(ctx) == nil; time.Sleep(keysPoll) {
 		if readers, err := blocking.OrUnordered(ctx, ordered, unordered); err == nil || errors.Is(err, ErrDenied) {

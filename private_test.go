@@ -676,6 +676,23 @@ func TestAPrivateTopicIsReadWithoutAQuorum(t *testing.T) {
 	})
 }
 
+func TestABacklogOfManyVersionsWaitsOnlyOnceForAQuorum(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		for _, other := range []string{"bank-2", "bank-3", "bank-2"} {
+			r.send("a")
+			r.setReaders("bank-0", other)
+		}
+		r.wantRead(r.cluster.Client(0), "a a a")
+		time.Sleep(time.Second)
+		must(t, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))
+		start := time.Now()
+		if got := r.readThree(t.Context(), r.cluster.Client(0)); got != "a a a" || time.Since(start) >= 3*time.Second { // one is for the outline
+			t.Errorf("read %q in %v", got, time.Since(start))
+		}
+	})
+}
+
 // A recovery gives up a version, and its number goes to one with other readers.
 func TestAPrivateTopicIsReadWithoutAQuorumAfterARecovery(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {

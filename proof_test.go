@@ -222,6 +222,12 @@ func carry(t *testing.T, cluster *tallytest.Cluster, change tallylog.Change) {
 	must(t, err)
 }
 
+// moveAndForget moves bank-3, and removes the admin's note of that, by which a recovery would keep the move.
+func moveAndForget(t *testing.T, cluster *tallytest.Cluster, address string) {
+	carry(t, cluster, tallylog.MoveMember("bank-3", address))
+	must(t, os.Remove(filepath.Join(filepath.Dir(cluster.AdminProfile()), member.ClusterFile+".newest")))
+}
+
 // exportFile returns the path of a newly exported cluster file.
 func exportFile(t *testing.T, cluster *tallytest.Cluster) string {
 	client := cluster.Client(0)
@@ -238,7 +244,7 @@ func TestAProofNamesItsOwnTopicThoughTheFileHasAGivenUpOne(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
 		backup := recoverytest.BackUp(t, cluster)
 		backup.CreateTopic("refunds", 1)
-		carry(t, cluster, tallylog.MoveMember("bank-3", "127.0.0.1:1"))
+		moveAndForget(t, cluster, "127.0.0.1:1")
 		lost := exportFile(t, cluster)
 		backup.Recover()
 		backup.CreateTopic("salaries", 1)

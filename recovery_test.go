@@ -174,10 +174,9 @@ func TestAnExportLeadsPastAGivenUpChangeAndHasTheRealOnes(t *testing.T) {
 			for _, topic := range []string{"u", "v", "w"} {
 				backup.CreateTopic(topic, 1)
 			}
-			carry(t, cluster, tallylog.MoveMember("bank-3", "127.0.0.1:1"))
+			moveAndForget(t, cluster, "127.0.0.1:1")
 			lost, err := os.ReadFile(exportFile(t, cluster))
 			must(t, err)
-			must(t, os.Remove(filepath.Join(filepath.Dir(cluster.AdminProfile()), member.ClusterFile+".newest"))) // or the plan would keep the move
 			backup.Recover()
 			must(t, os.WriteFile(filepath.Join(filepath.Dir(cluster.Profile(0)), member.ClusterFile), lost, 0o644))
 			exported := func() config.Known {

@@ -71,7 +71,7 @@ func (r *results) addOne(e *Event) error {
 	if f.Size()+growth > MaxEventSize {
 		return fmt.Errorf("%w: %w: a result has %d bytes, and the most is %d", ErrRefused, ErrLimit, f.Size(), MaxEventSize-growth)
 	}
-	if r.emitted.Bytes += lane.EventOverhead + f.Size() + growth; r.emitted.Bytes > worker.MaxResultBytes || len(r.emitted.Events) == batch.MaxEvents {
+	if r.emitted.Bytes += lane.EventOverhead + f.Size() + f.Saved() + growth; r.emitted.Bytes > worker.MaxResultBytes || len(r.emitted.Events) == batch.MaxEvents {
 		return errTooManyResults
 	}
 	f.Key, f.Value, f.Headers = bytes.Clone(f.Key), bytes.Clone(f.Value), slices.Clone(f.Headers)

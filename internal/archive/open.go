@@ -17,6 +17,7 @@ import (
 type Keys struct {
 	Member wire.MemberID
 	Held   []*ecdh.PrivateKey
+	Grants func() []private.Grant // or nil
 }
 
 // Opener unpacks and decrypts a topic's events with what its head has. It is safe for concurrent use.
@@ -51,6 +52,7 @@ func (t *Topic) Opener(keys Keys) *Opener {
 	}
 	if len(held) > 0 {
 		o.reader = private.NewReader(keys.Member, held, nil)
+		o.reader.Grants = keys.Grants
 	}
 	return o
 }
@@ -89,7 +91,7 @@ func (o *Opener) Open(e lane.Event, origin lane.Origin) (plain lane.Event, key p
 		return nil, fmt.Errorf("%w: the archive does not know the readers that it names, but %w", private.ErrUnreadable, private.ErrForOthers)
 	})
 	if o.current && errors.Is(err, private.ErrNoReadingKey) { // nor can that file say which keys are former ones
-		err = fmt.Errorf("%w: this key file lacks the key that was in force then, but %w", private.ErrUnreadable, private.ErrForOthers)
+		err = fmt.Errorf("%w: this key file lacks the key that %w, but %w", private.ErrUnreadable, private.ErrFormerKey, private.ErrForOthers)
 	}
 	return plain, key, err
 }

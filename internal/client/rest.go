@@ -32,6 +32,9 @@ func (c *Client) mayRest() bool {
 }
 
 func (c *Client) tick() {
+	if quorum.Count(c.brokers, isUp) >= c.Trust.Cluster().Witnesses() {
+		c.welcomed = c.Loop.Now()
+	}
 	if slices.ContainsFunc(c.brokers, isHungUp) {
 		c.replaceWitness()
 		return

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
+
+// renewalGrace lets a running client whose CA has just been retired find its renewed certificate, and dial again.
+const renewalGrace = 10 * time.Second
 
 // Unwelcome returns ErrDenied, with a broker's reason, while n-f brokers refuse the
 // client's certificate. Fewer might be liars and one that is behind, but f+1 may say that its member has left, which is final. It returns
@@ -31,6 +35,10 @@ func (c *Client) Unwelcome() error {
 	}
 	left := reasons[commonest] >= c.Trust.Cluster().Witnesses() && strings.Contains(commonest, identity.ErrLeft.Error())
 	if refusals < c.Trust.Cluster().Quorum() && !left {
+		return nil
+	}
+	retired := strings.Contains(commonest, identity.ErrOtherCA.Error()) || strings.Contains(commonest, transport.ErrNoMember.Error())
+	if retired && c.Loop.Now().Sub(c.welcomed) < renewalGrace {
 		return nil
 	}
 	return fmt.Errorf("%w: %d brokers refuse this client, and say %q", ErrDenied, refusals, commonest)

@@ -51,6 +51,7 @@ func (c Credentials) Profile() (*Profile, error) {
 	}
 	profile := &Profile{Identity: Identity{Known: known, Credential: credential, fingerprint: c.Fingerprint}}
 	profile.readingKeys.Store(&keys)
+	profile.grants.Store(new(grantsIn(readingKeys)))
 	if err != nil {
 		return nil, err
 	}
@@ -79,5 +80,8 @@ func (p *Profile) Renew(c Credentials) error {
 		}
 	}
 	p.readingKeys.Store(&keys)
+	if grants := next.Grants(); len(grants) > 0 {
+		p.grants.Store(&grants)
+	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // newestSuffix names the copy of a cluster file in which clients keep the changes of keys and the recoveries
@@ -50,7 +51,11 @@ func (k Known) CanRemember() bool {
 }
 
 // writable reports whether files can be made in a folder.
-func writable(folder string) bool { return unix.Access(folder+"/.", unix.W_OK|unix.X_OK) == nil }
+func writable(folder string) bool {
+	var room unix.Statfs_t
+	full := unix.Statfs(folder, &room) == nil && (room.Blocks > 0 && room.Bavail == 0 || room.Files > 0 && room.Ffree == 0)
+	return !full && unix.Access(folder+"/.", unix.W_OK|unix.X_OK) == nil
+}
 
 // Newest returns the latest copy, if it is of the same cluster and later than the file. It is checked like any cluster file.
 // If nothing proves whose keys are in force, the error names both.
@@ -119,6 +124,14 @@ func (k Known) outranks(file Known) (later, settled bool) {
 	return later, true
 }
 
+// Distrust has the next client ask a quorum before it believes the file or its copies, after a change could not be kept. It takes no room.
+func (k Known) Distrust() {
+	spare, _, _ := k.spareCopy()
+	for _, path := range []string{k.path, k.path + newestSuffix, spare} {
+		_ = os.Chtimes(path, time.Time{}, time.Unix(1, 0)) // it may be missing, or another user's
+	}
+}
+
 // Remember keeps a chain that goes on from Filed's, with the first era's recoveries, for the next client that loads the cluster file.
 func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confirmed time.Time) error {
 	filed := k.Filed()
@@ -140,7 +153,7 @@ func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confir
 		return nil
 	}
 	if err == nil {
-		err = os.MkdirAll(filepath.Dir(spare), 0o700)
+		err = disk.MakeDir(filepath.Dir(spare), 0o700)
 	}
 	if err == nil {
 		err = write(spare)

@@ -35,7 +35,10 @@ type ProfileFile struct {
 type Profile struct {
 	Identity
 	Approvers []Identity
+	// Unwrapped, if set before any event is read, is that of the profile's Reader.
+	Unwrapped func(private.Grant)
 
+	grants      atomic.Pointer[[]private.Grant] // nil unless they come from memory
 	readingKeys atomic.Pointer[[]*ecdh.PrivateKey]
 	keyPath     string // where later reading keys will appear, unless they come from memory
 }
@@ -71,12 +74,18 @@ func LoadProfile(path string) (*Profile, error) {
 
 // Reader opens private topics' events with the profile's keys.
 func (p *Profile) Reader() *private.Reader {
-	return private.NewReader(p.Credential.Member, p.ReadingKeys(), func() ([]*ecdh.PrivateKey, error) {
+	r := private.NewReader(p.Credential.Member, p.ReadingKeys(), func() ([]*ecdh.PrivateKey, error) {
 		if p.keyPath == "" {
 			return p.ReadingKeys(), nil
 		}
 		return ReadReadingKeys(p.keyPath)
 	})
+	r.Grants, r.Unwrapped = p.Grants, func(grant private.Grant) {
+		if p.Unwrapped != nil {
+			p.Unwrapped(grant)
+		}
+	}
+	return r
 }
 
 // ReadingKeys returns those that the profile was loaded or renewed with.

@@ -32,6 +32,7 @@ type Batch struct {
 	short   [32]byte       // holds a short cursor, so that setting one allocates nothing
 	runs    *batch.Trailer // nil unless its events are numbered
 	size    int
+	saved   int // by packing, which is undone if the topic turns private
 	lanes   []uint32
 	choices []lane.Choice // of those lanes
 	topic   wire.TopicID  // of all its events, or 0 if they differ
@@ -129,10 +130,18 @@ func sizeWith(cursor []byte, runs *batch.Trailer, events []lane.Fields) (int, er
 		return overLimit("the cursor has %d bytes, and the most is %d", len(cursor), batch.MaxCursor)
 	case len(events) > batch.MaxEvents:
 		return overLimit("one send has %d events, and the most is %d", len(events), batch.MaxEvents)
-	case size > batch.MaxEventBytes:
-		return overLimit("one send has %d bytes, and the most is %d", size, batch.MaxEventBytes)
+	}
+	if plain := size + savedBy(events); plain > batch.MaxEventBytes {
+		return overLimit("one send has %d bytes, and the most is %d", plain, batch.MaxEventBytes)
 	}
 	return size, nil
+}
+
+func savedBy(events []lane.Fields) (bytes int) {
+	for i := range events {
+		bytes += events[i].Saved()
+	}
+	return bytes
 }
 
 func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) (Ticket, <-chan struct{}, error) {
@@ -151,7 +160,8 @@ func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) 
 		}
 		return Ticket{}, bf.room, nil
 	}
-	b, fresh := bf.open(size, len(events), topicOf(events), runs)
+	saved := savedBy(events)
+	b, fresh := bf.open(size+saved, len(events), topicOf(events), runs)
 	for i := range events {
 		b.builder.Add(&events[i])
 		b.lanes, b.choices = append(b.lanes, events[i].Lane.Number), append(b.choices, events[i].Choice)
@@ -163,7 +173,7 @@ func (bf *buffer) add(cursor []byte, runs *batch.Trailer, events []lane.Fields) 
 		b.cursor = append(b.cursor[:0], cursor...)
 	}
 	b.added.Join(measure.Cohort{Since: bf.now(), Events: len(events)})
-	b.size += size
+	b.size, b.saved = b.size+size, b.saved+saved
 	bf.bytes += size
 	if b.size >= fullBytes {
 		b.filled = bf.now()
@@ -185,7 +195,7 @@ func topicOf(events []lane.Fields) (topic wire.TopicID) {
 	return topic
 }
 
-// open returns a batch with room for so many more bytes and events of a topic.
+// open returns a batch with room for so many more plain bytes and events of a topic.
 func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer) (b *Batch, fresh bool) {
 	if n := len(bf.batches); n > 0 {
 		b = bf.batches[n-1]
@@ -215,7 +225,7 @@ func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer
 // fits reports whether a send can share a batch whoever the readers come to be, so that none is refused for another's size.
 func (bf *buffer) fits(b *Batch, size, events int) bool {
 	events += len(b.lanes)
-	return size+bf.growth <= lane.MaxEventSize && events <= batch.MaxEvents && b.size+size+events*bf.growth <= batch.MaxEventBytes
+	return size+bf.growth <= lane.MaxEventSize && events <= batch.MaxEvents && b.size+b.saved+size+events*bf.growth <= batch.MaxEventBytes
 }
 
 // take removes the oldest batch if it is full or due. A caller for whom none is due

@@ -25,6 +25,8 @@ type renewal struct {
 	at   time.Time
 	// away says that a batch was skipped since, because the session had been idle.
 	away bool
+	// noticed is the last certificate for which a send did not wait for the upkeep.
+	noticed *identity.Credential
 }
 
 // upkeep keeps the session from going idle, or ending with its first certificate.
@@ -63,8 +65,16 @@ func (p *Producer) renew() {
 	})
 }
 
-// awaitsRenewal reports whether the session's certificate has been replaced and has expired. A batch
-// that overtook the renewal would then end the session.
+// awaitsRenewal reports whether the session's certificate has been replaced, and has expired or is of a CA
+// that is about to be retired. A batch that overtook the renewal could then end the session.
 func (p *Producer) awaitsRenewal() bool {
-	return p.cfg.Client.Credential.Current() != p.renewal.with && p.loop.Wall().UnixNano() > p.renewal.with.Peer.NotAfter
+	current, old := p.cfg.Client.Credential.Current(), p.renewal.with
+	if current == old || current.Peer.Issuer == old.Peer.Issuer && p.loop.Wall().UnixNano() <= old.Peer.NotAfter {
+		return false
+	}
+	if p.renewal.noticed != current {
+		p.renewal.noticed = current
+		p.loop.Post(p.renew)
+	}
+	return true
 }

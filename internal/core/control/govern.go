@@ -144,7 +144,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	}
 	next, err := s.cluster.Succeed(s.proposed(op))
 	if err == nil {
-		err = s.cluster.CheckPrivacy(next)
+		err = checkSixth(s.cluster, next)
 	}
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
@@ -158,6 +158,19 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	p := &proposal{Request: r}
 	s.proposals = append(s.proposals, p)
 	return p, nil
+}
+
+// CheckEffects refuses a next configuration that would do harm which its table does not show.
+func CheckEffects(c, next *identity.Cluster) error {
+	return cmp.Or(c.CheckPrivacy(next), c.CheckLeaver(next))
+}
+
+// checkSixth is CheckEffects for brokers. Under earlier rules, only proposers and approvers can refuse.
+func checkSixth(c, next *identity.Cluster) error {
+	if c.Rules() < identity.SixthRules {
+		return nil
+	}
+	return CheckEffects(c, next)
 }
 
 func (s *State) proposal(id []byte) (*proposal, *wire.Refusal) {

@@ -289,3 +289,20 @@ func TestNoOpenTopicComesToLeaveOutAParticipant(t *testing.T) {
 		t.Errorf("with another participant, the topics are %v", l.State.Cluster().Config.Topics)
 	}
 }
+
+func TestAVoterLeavesOnlyOnceNoTopicListsItsArchive(t *testing.T) {
+	l := newLife(t, identity.NewestRules)
+	list := func(members ...uint32) func(*wire.Cluster) error {
+		return func(c *wire.Cluster) error {
+			c.Topics[0].Archives = identity.ListArchives(members)
+			return nil
+		}
+	}
+	swap := func(c *wire.Cluster) error { return identity.Swap(c, l.Keys.Member(4), 3) }
+	if !l.try(list(1, 2, 3)) || l.try(swap) {
+		t.Error("a listed member may leave")
+	}
+	if !l.try(list(0, 1, 2)) || !l.try(swap) || l.try(list(1, 2, 3)) {
+		t.Error("an unlisted one may not, or a leaver may be listed")
+	}
+}

@@ -75,15 +75,25 @@ func (s *State) checkMembers(next *identity.Cluster) *wire.Refusal {
 // bringsBackCA reports whether next gives a member a CA that it had once and has no longer.
 func (s *State) bringsBackCA(next *identity.Cluster, id wire.MemberID) bool {
 	key := next.Issuer(id)
-	trusts := func(m *wire.Member) bool {
-		return slices.ContainsFunc([][]byte{m.GetCa(), m.GetFormerCa()}, func(ca []byte) bool {
-			other, err := identity.KeyOfCA(ca)
-			return err == nil && other == key || bytes.Equal(ca, key[:])
-		})
-	}
+	trusts := func(m *wire.Member) bool { return isCA(m.GetCa(), key) || isCA(m.GetFormerCa(), key) }
 	return !trusts(s.cluster.Member(id)) && slices.ContainsFunc(s.history, func(change *wire.AppliedChange) bool {
 		return slices.ContainsFunc(change.GetBefore().GetMembers(), func(m *wire.Member) bool {
 			return m.GetName() == next.Member(id).GetName() && trusts(m)
+		})
+	})
+}
+
+func isCA(ca []byte, key identity.PublicKey) bool {
+	other, err := identity.KeyOfCA(ca)
+	return err == nil && other == key || bytes.Equal(ca, key[:])
+}
+
+// Retired reports whether, by some version, a CA had made way for another after an overlap.
+func (s *State) Retired(ca identity.PublicKey, version uint64) bool {
+	return slices.ContainsFunc(s.history, func(change *wire.AppliedChange) bool {
+		return change.GetAfter().GetVersion() <= version && slices.ContainsFunc(change.GetBefore().GetMembers(), func(m *wire.Member) bool {
+			after := identity.Named(change.GetAfter().GetMembers(), m.Name)
+			return len(m.FormerCa) > 0 && len(after.GetFormerCa()) == 0 && bytes.Equal(m.Ca, after.GetCa()) && isCA(m.FormerCa, ca)
 		})
 	})
 }

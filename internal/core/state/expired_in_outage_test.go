@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -63,4 +64,27 @@ func TestTheThirdRulesAppendUnderACertificateThatExpiredInAnOutage(t *testing.T)
 	p := openForHalfAnHour(t, l)
 	l.Advance(time.Hour)
 	wantStatuses(t, l.Send(p.Next(event(0, "late"))), appended)
+}
+
+func TestASessionOutlivesItsCAIfItsHolderHasACertificateOfTheNext(t *testing.T) {
+	l := newLog()
+	last := l.Keys.Cluster.Members() - 1
+	p := l.OpenProducer(last, "")
+	ca, err := identity.NewAuthority(l.Keys.Cluster.Member(last).Name, l.Keys.Key("next CA"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, former := range [][]byte{l.Keys.Cluster.Member(last).Ca, nil} {
+		l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Members[last].Ca, c.Members[last].FormerCa = ca.Certificate, former })...)
+		l.Execute(nil)
+	}
+	next := p.Next(event(0, "next"))
+	wantStatuses(t, l.Send(next), wire.BatchResult_SKIPPED)
+
+	der, err := ca.Issue(p.Credential.Peer)
+	if err := errors.Join(err, p.Credential.Renew(l.State.Cluster(), der)); err != nil {
+		t.Fatal(err)
+	}
+	l.Do(p.Credential.Current(), &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: &wire.RenewProducer{Session: uint64(p.Session)}}})
+	wantOffsets(t, results(t, l.Send(next))[0], 0)
 }

@@ -24,6 +24,7 @@ type Machine struct {
 	retention retention
 
 	readers  readersSince
+	retired  retiredCAs
 	appender appender
 	heldBack heldBack
 }

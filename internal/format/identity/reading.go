@@ -47,7 +47,7 @@ func (c *Cluster) SettlePrivacy(next *wire.Cluster, t *wire.Topic) {
 // CheckPrivacy refuses a next configuration in which a topic comes to leave out a member, and is not private.
 func (c *Cluster) CheckPrivacy(next *Cluster) error {
 	for _, t := range next.Config.Topics {
-		if c.Rules() >= SixthRules && !t.Private && LeavesOut(next.Config, t) && !c.staysExposed(t) {
+		if c.Rules() >= FifthRules && !t.Private && LeavesOut(next.Config, t) && !c.staysExposed(t) {
 			return fmt.Errorf("topic %s must be private, since its readers are not all the members", t.Name)
 		}
 	}

@@ -252,6 +252,23 @@ func (c *Cluster) CheckVote(next *Cluster) error {
 	return err
 }
 
+// CheckLeaver refuses a next configuration in which a topic comes to list the archive of a voter that is about to leave.
+// A step would take that off the list, with no vote, and retention would then remove what it lacks.
+func (c *Cluster) CheckLeaver(next *Cluster) error {
+	doomed := func(in *Cluster, topic, m uint32) bool {
+		seat, votes := in.SeatOf(wire.MemberID(m))
+		return votes && in.roster.Leaving(seat) && slices.Contains(ArchivesOf(in.Topic(wire.TopicID(topic))), m)
+	}
+	for _, t := range next.Config.Topics {
+		for _, m := range ArchivesOf(t) {
+			if doomed(next, t.Id, m) && !doomed(c, t.Id, m) {
+				return fmt.Errorf("%s cannot leave while topic %s lists its archive: first vote for others, with tallylog topic update %[2]s --archives", next.Config.Members[m].Name, t.Name)
+			}
+		}
+	}
+	return nil
+}
+
 // Expelled returns the first member with a broker that a vote for next would put out, or wire.NoMember.
 func (c *Cluster) Expelled(next *Cluster) wire.MemberID {
 	for m := range c.Members() {

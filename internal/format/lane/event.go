@@ -227,6 +227,14 @@ func AppendPackedHead(b []byte, dictionary DictionaryNumber, plain int) []byte {
 // Packed reports whether the value is compressed. No event from before the fifth rules is.
 func (e Event) Packed() bool { return len(e) > 0 && le.Uint32(e)&packedBit != 0 }
 
+// Saved returns by how many bytes a producer has shortened the value in packing it.
+func (f *Fields) Saved() int {
+	if !f.Packed || len(f.Value) < PackedHeadSize {
+		return 0
+	}
+	return max(int(le.Uint32(f.Value)>>8)-len(f.Value), 0)
+}
+
 // Packing returns the dictionary that a packed value names, and its plain length. Both
 // are 0 if the value is not packed, or claims to grow by more than is allowed.
 func (e Event) Packing() (dictionary DictionaryNumber, plain int) {

@@ -75,7 +75,7 @@ func (r *Reader) key(c *identity.Cluster, in scope, k identity.TopicKey) (*ecdh.
 		present, inUse = k, true
 	}
 	if !inUse || len(present.Public) == 0 || SecretOf(present, slices.Concat(held, loaded)) != nil {
-		former := fmt.Errorf("%w: this client's key file lacks %v, which was in force then, but %w", ErrUnreadable, k, ErrForOthers)
+		former := fmt.Errorf("%w: this client's key file lacks %v, which %w, but %w", ErrUnreadable, k, ErrFormerKey, ErrForOthers)
 		r.missed.Store(string(k.Public), former)
 		return nil, former
 	}

@@ -47,6 +47,8 @@ var (
 	ErrUnreadable = errors.New("the event cannot be opened")
 	// ErrForOthers means that this client cannot tell what other readers get from the event.
 	ErrForOthers = errors.New("other readers may be able to open it")
+	// ErrFormerKey goes with ErrForOthers if the event was for this client's member.
+	ErrFormerKey = errors.New("was in force then")
 	// ErrNoReadingKey is for a member or its operator to mend. No writer can cause it.
 	ErrNoReadingKey = errors.New("a reading key is missing")
 

@@ -6,15 +6,25 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 func TestABrokerThatIsCatchingUpDoesNotBlameACertificateOfAnUnknownMember(t *testing.T) {
+	wantNoBlameWhileBehind(t, identitytest.New(4, 1))
+}
+
+func TestABrokerThatIsCatchingUpDoesNotBlameANewCAOrALiftedBan(t *testing.T) {
+	wantNoBlameWhileBehind(t, identitytest.Crowded(4, 1, 1, func(c *wire.Cluster) { c.Members[4] = identitytest.New(4, 2).Participant(4) }))
+	wantNoBlameWhileBehind(t, identitytest.Crowded(4, 1, 1, func(c *wire.Cluster) { c.Members[4].Banned = true }))
+}
+
+func wantNoBlameWhileBehind(t *testing.T, before *identitytest.Keys) {
 	listener, err := transport.SystemSockets{}.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	before, after := identitytest.New(4, 1), identitytest.Crowded(4, 1, 1)
+	after := identitytest.Crowded(4, 1, 1)
 	trust, l := identity.NewTrust(before.Cluster), startLoop(t)
 	server := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: before.Credential(0, identity.Broker).Current, Listener: listener})
 	defer server.Close()
@@ -22,6 +32,7 @@ func TestABrokerThatIsCatchingUpDoesNotBlameACertificateOfAnUnknownMember(t *tes
 	defer caller.Close()
 	anyServer := channel
 	anyServer.Server = 0
+	server.Serve(l, channel, func(transport.Conn) transport.Handler { return transport.Handler{} })
 	for _, behind := range []bool{true, false} {
 		trust.Behind.Store(behind)
 		refused := make(chan error, 1)

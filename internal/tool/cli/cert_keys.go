@@ -74,7 +74,14 @@ func (a *app) settleKeys(ctx context.Context, f *member.Folder, why member.Purpo
 	if _, err := conn.Describe(first); err != nil {
 		return done, fmt.Errorf("%w: %w", errOffline, unwritten(err))
 	}
-	ctx, cancel = context.WithTimeout(ctx, a.timeout)
+	if done, err = a.planKeys(ctx, conn, f, why, publish); err == nil && publish && why.Leaver == nil {
+		err = a.grantBacklogs(ctx, c, f, &done.KeysPlan)
+	}
+	return done, err
+}
+
+func (a *app) planKeys(ctx context.Context, conn *blocking.Conn, f *member.Folder, why member.Purpose, publish bool) (done settled, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	for ; ; time.Sleep(conflictPause) {
 		history, current, err := conn.AppliedChanges(ctx)
@@ -103,11 +110,6 @@ func (s settled) noteHolders(f *member.Folder) {
 	}
 	if len(s.Holders) > 0 {
 		note("until a holder has its new keys, its reads of those private topics fail and its lanes wait. It needs no restart")
-	}
-	for _, topic := range s.First {
-		if slices.Contains(privateTopics(s.cluster, f.Card.Name, ""), topic) {
-			note("topic %s had no key of its own, so its limited holders cannot open any event that it has so far. To let one, add reading.key to its key file in %s, which opens all the member's topics", topic, f.Dir)
-		}
 	}
 }
 
@@ -142,7 +144,7 @@ func (a *app) giveTopicKeys(ctx context.Context, f *member.Folder, holder identi
 		note("%s has no key to any private topic yet. If it is to read one, run %s: %v", holder.Name, later, err)
 		return nil
 	case err != nil:
-		return fmt.Errorf("%s was issued, but its topics' keys are not in force. Run %s before it reads a private topic: %w", holder.Name, later, err)
+		return fmt.Errorf("%s was issued, but may lack keys of its topics. Run %s before it reads a private topic: %w", holder.Name, later, err)
 	case f.Card.Participant():
 		note("a participant has one reading key, so %s has the one that opens all its private topics", holder.Name)
 		return nil
@@ -151,10 +153,10 @@ func (a *app) giveTopicKeys(ctx context.Context, f *member.Folder, holder identi
 		return nil
 	}
 	if topics := privateTopics(done.cluster, f.Card.Name, holder.Limits); topics != nil {
-		note("%s has the keys of %s. It cannot open any event that was sent there before the topic had a key of its own", holder.Name, strings.Join(topics, ", "))
+		note("%s has the keys of %s", holder.Name, strings.Join(topics, ", "))
 	}
 	if slices.ContainsFunc(holder.Limits.Units(), isTopicPattern) {
-		note("a pattern has the keys only of topics that exist: once another is made, and before it is written to, run %s", later)
+		note("a pattern has the keys only of topics that exist: once another is made, run %s", later)
 	}
 	return nil
 }
@@ -173,16 +175,32 @@ func folderOf(c *identity.Cluster, self wire.MemberID, dirs ...string) (*member.
 	return nil, fmt.Errorf("the CA of %s is not in %s", c.Member(self).GetName(), strings.Join(slices.Compact(dirs), " or "))
 }
 
+// folderFor looks beside a certificate and the profile, unless it is given a place.
+func (a *app) folderFor(conn *blocking.Conn, certificate, dir string) (*member.Folder, error) {
+	dirs := []string{dir}
+	if dir == "" {
+		dirs = []string{filepath.Dir(certificate), filepath.Dir(a.profilePath())}
+	}
+	return folderOf(conn.Cluster(), conn.Core.Credential.Member, dirs...)
+}
+
 // shutOut closes later events to a holder that has been revoked. It has only a number unless the certificate was given.
 func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.Peer, arg, dir string) error {
 	byNumber := holder.Roles == 0
 	if !byNumber && !holder.Roles.Has(member.ReadingRoles) {
-		return nil
+		// Another certificate of its key may have had those roles.
+		f, err := a.folderFor(conn, arg, dir)
+		if err != nil {
+			note("if its key ever had a reader's or a worker's certificate, run this again with --dir, where the member's folder is")
+			return nil
+		} else if read, err := f.HasRead(holder.Key); !read {
+			return err
+		}
 	}
 	asking, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	_, err := conn.Describe(asking)
-	c, self, dirs := conn.Cluster(), conn.Core.Credential.Member, []string{dir}
+	c, self := conn.Cluster(), conn.Core.Credential.Member
 	if err == nil && c.Rules() < identity.FifthRules {
 		note("if it could read, it still has the member's reading key. Replace that with tallylog setup reading-key, or revoke it again after tallylog cluster upgrade")
 		return nil
@@ -191,10 +209,7 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 		note("if it could read, it still has the participant's reading key. Make another with tallylog setup reading-key, and have the voters run member reading-keys")
 		return nil
 	}
-	if dir == "" {
-		dirs = []string{filepath.Dir(arg), filepath.Dir(a.profilePath())}
-	}
-	f, unfound := folderOf(c, self, dirs...)
+	f, unfound := a.folderFor(conn, arg, dir)
 	if unfound != nil {
 		unfound = fmt.Errorf("it is revoked, but any reading key that it has still opens later events from a broker's disk. Run this again with --dir, where the member's folder is: %w", unfound)
 		if err == nil && dir == "" && privateTopics(c, c.Member(self).GetName(), "") == nil {
@@ -204,7 +219,9 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 		return exitWith(exitFailed, unfound)
 	}
 	if byNumber {
-		if holder, err = f.Holder(holder.Serial); err != nil || !holder.Roles.Has(member.ReadingRoles) {
+		if holder, err = f.Holder(holder.Serial); err != nil {
+			return err
+		} else if read, err := f.HasRead(holder.Key); !read && !holder.Roles.Has(member.ReadingRoles) {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -48,7 +49,7 @@ the other holders that need the new ones. Earlier events stay open to the old ke
 			if err := sparesBroker(ctx, blocking.Of(c), holder.Serial); err != nil {
 				return err
 			}
-			serials = serials[:1]
+			serials = append(serials[:1], a.keyBehind(blocking.Of(c), holder.Serial, dir)...)
 		}
 		if err := c.Admin().Revoke(ctx, serials...); err != nil {
 			return err
@@ -59,6 +60,21 @@ the other holders that need the new ones. Earlier events stay open to the old ke
 		return a.report("revoked", serials[0])
 	})
 	return cmd
+}
+
+// keyBehind returns the number that ends all of a certificate's key, if the member's folder shows that to be another than its own.
+func (a *app) keyBehind(conn *blocking.Conn, serial identity.Serial, dir string) []string {
+	var holder identity.Peer
+	f, err := a.folderFor(conn, "", dir)
+	if err == nil {
+		holder, err = f.Holder(serial)
+	}
+	if err != nil || holder.Name == "" {
+		note("if another tool made that number, other certificates of its key stay valid until you revoke its file")
+	} else if whole := holder.Key.Serial(); !bytes.Equal(whole.Lineage(), serial.Lineage()) {
+		return []string{whole.String()}
+	}
+	return nil
 }
 
 var serialPattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)

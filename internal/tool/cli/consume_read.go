@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -266,6 +267,9 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 		if errors.Is(record.Err, tallylog.ErrLost) {
 			note("lane %d, offset %d: %v", record.Lane, record.Offset, record.Err)
 			continue
+		} else if errors.Is(record.Err, private.ErrFormerKey) {
+			return nil, fmt.Errorf("%w: lane %d, offset %d: %s. Have the member run tallylog cert reading-keys. If it has lost that key, start later, or list such events with --json",
+				tallylog.ErrNoReadingKey, record.Lane, record.Offset, record.Err.Error())
 		} else if record.Err != nil {
 			note("lane %d, offset %d, from %s: %v", record.Lane, record.Offset, record.Member, record.Err)
 			continue

@@ -84,7 +84,9 @@ func (a *app) offlineReader() (*private.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return private.NewReader(profile.Credential.Member, profile.ReadingKeys(), nil), nil
+	reader := private.NewReader(profile.Credential.Member, profile.ReadingKeys(), nil)
+	reader.Grants = profile.Grants
+	return reader, nil
 }
 
 // fillRecord gives a record the contents of a decrypted event, and reports whether it could.

@@ -85,10 +85,19 @@ func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, erro
 		return identity.Peer{}, err
 	}
 	// The folder's cluster file may be older than the retirement.
-	if f.FromFormerCA(peer) && !f.changingCA() {
+	if f.FromFormerCA(peer) && (!f.changingCA() || f.sawRetired(peer)) {
 		return identity.Peer{}, fmt.Errorf("%s is from a retired CA: issue a new certificate", path)
 	}
 	return f.certify(path, peer, validity)
+}
+
+// sawRetired reports whether a client with the folder's cluster file has learnt that a certificate's CA counts no more.
+func (f *Folder) sawRetired(peer identity.Peer) bool {
+	known, self, err := f.cluster()
+	if err == nil {
+		known, err = known.Newest()
+	}
+	return err == nil && !known.Cluster.HasIssuer(self, peer.Issuer)
 }
 
 // checkAlone refuses a certificate's file that also holds a key or a chain, which renewing would destroy.

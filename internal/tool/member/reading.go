@@ -142,6 +142,15 @@ func (f *Folder) readers() ([]identity.Peer, error) {
 	return slices.DeleteFunc(holders, func(p identity.Peer) bool { return !p.Roles.Has(ReadingRoles) }), err
 }
 
+// HasRead reports whether a key has had reading keys, or a certificate here that may read, whatever its other certificates say.
+func (f *Folder) HasRead(key identity.PublicKey) (bool, error) {
+	if _, err := os.Lstat(f.givenPath(key.Serial())); !errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	holders, err := f.readers()
+	return slices.ContainsFunc(holders, func(p identity.Peer) bool { return p.Key == key }), err
+}
+
 // NewReadingKey puts a new reading key on the card, and gives it to the readers and workers in the folder
 // that have no limits, but for those that spare names. It returns the paths of their files.
 func (f *Folder) NewReadingKey(spare func(identity.Peer) bool) (updated []string, err error) {

@@ -35,8 +35,8 @@ type KeysPlan struct {
 	Publication *wire.Request
 	// New lists the keys that it brings, and Replaced those of them that take the place of one that a revoked holder has.
 	New, Replaced []identity.TopicKey
-	// First names the topics that get their first key, and that a limited holder may read. It cannot open their earlier events.
-	First []string
+	// Backlogs are what limited holders need grants for, once the publication is in force.
+	Backlogs []Backlog
 	// Holders need their files again.
 	Holders []identity.Peer
 }
@@ -73,15 +73,11 @@ func (f *Folder) PlanKeys(c *identity.Cluster, history []*wire.AppliedChange, wh
 			if plan.New = append(plan.New, k); why.Newcomer == nil && p.leaks(now) {
 				plan.Replaced = append(plan.Replaced, k)
 			}
-			if k.Generation > 0 && now.Generation == 0 && slices.ContainsFunc(p.live, func(h identity.Peer) bool { return needs(h, k) }) {
-				plan.First = append(plan.First, k.Topic)
-			}
 		}
 	}
-	for _, holder := range p.live {
-		if why.Newcomer != nil && holder.Key != why.Newcomer.Key {
-			continue
-		}
+	holders := slices.DeleteFunc(slices.Clone(p.live), func(h identity.Peer) bool { return why.Newcomer != nil && h.Key != why.Newcomer.Key })
+	plan.Backlogs = p.backlogs(history, holders)
+	for _, holder := range holders {
 		lacked, err := f.give(holder, p.keysFor(holder, slices.Concat(p.past, next)))
 		if err != nil {
 			return plan, err
@@ -298,8 +294,9 @@ func (f *Folder) BriefAdmin() (config.Credentials, error) {
 	}
 	now := time.Now()
 	der, err := f.authority.Issue(identity.Peer{
-		Name: "reading-keys", Roles: identity.Admin, Key: identity.PublicKey(public),
+		Name: "reading-keys", Roles: identity.Admin | identity.Reader, Key: identity.PublicKey(public),
 		NotBefore: now.Add(-backdating).UnixNano(), NotAfter: now.Add(time.Hour).UnixNano(),
 	})
-	return config.Credentials{ClusterFile: cluster, Fingerprint: f.fingerprint, Member: f.Card.Name, Certificate: der, Signer: signer}, err
+	keys, _ := config.ReadSaved(f.Path(readingKeyFile)) // PlanKeys says if they are needed and missing
+	return config.Credentials{ClusterFile: cluster, Fingerprint: f.fingerprint, Member: f.Card.Name, Certificate: der, Signer: signer, ReadingKeys: keys}, err
 }

@@ -24,6 +24,14 @@ The tests are `TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys`, `TestA
 
 The cost is one more connection to each broker at the start. Such a client cannot begin to read while fewer than 2f+1 brokers are up, though it goes on with f+1 once it has begun.
 
-Whoever has 2f+1 of the keys in its file can still mislead it. A tester showed on real processes that f+1 are enough beside f honest brokers that have missed the change, since those truly know of none. `TestAClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind` shows it, and is marked as a known bug. To ask more than 2f+1 would let f silent members stop every such client. So the bug is narrowed, not closed, and [no client can help that](leaked-replaced-key.md), since to it each start is the first. Refusing to start at all would stop every program on a read-only disk. A client whose folder is writable but full, or is thrown away with its container, cannot know at its start that it has forgotten, and counts as one that never saw the change.
+Whoever has 2f+1 of the keys in its file can still mislead it. A tester showed on real processes that f+1 are enough beside f honest brokers that have missed the change, since those truly know of none. `TestAClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind` shows it, and is marked as a known bug. To ask more than 2f+1 would let f silent members stop every such client. So the bug is narrowed, not closed, and [no client can help that](leaked-replaced-key.md), since to it each start is the first. Refusing to start at all would stop every program on a read-only disk.
+
+## A full, discarded or copied folder
+
+This is row S4 of the list of known faults.
+
+A client whose folder was full forgot a change, and the next one skipped the check with a quorum. A client that fails to keep a change now backdates its files, which takes no room, and a full folder counts as one that can keep nothing. `TestAClientThatCouldNotKeepAChangeOfKeysMakesTheNextAskAQuorum` shows it. The user's spare folder is now synced when it is made.
+
+**Still open.** A folder that is thrown away and made again from an old file has a new date, as has any copy of that file. Its client is byte for byte a new one, which must be able to read from f+1 brokers. `TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys` is marked. A date inside the file would narrow this, but the fifth release refuses a file with a setting that it does not know, and `touch` would no longer let a reader start in an outage.
 
 **Found by** a model that tried to break an earlier fix.
