@@ -72,6 +72,7 @@ type Stream struct {
 // An offset below Start gives ErrInvalid. Any other error means that no more will come,
 // unless it is ErrNoReadingKey. The next event is then one that others may be able to open,
 // and the stream goes on once the key file has its key, or once Peek is given a later offset.
+// As with [Client.Read], a reader's stream has a record for an event that is [ErrForOthers].
 func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -226,7 +227,9 @@ func (s *Stream) receive(first uint64, events []fetch.Event) {
 // since a hostile writer can make each event cost a key exchange, or give it 130,000 headers.
 func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 	for {
-		records, err := s.client.openAll(ctx, s.lane, first, events, func(r *Record) bool { return r.Offset < s.Start() })
+		records, err := s.client.openAll(ctx, s.lane, first, events, func(r *Record) bool {
+			return r.Offset < s.Start() || !s.held && errors.Is(r.Err, ErrForOthers)
+		})
 		s.mu.Lock()
 		if ctx.Err() != nil { // they were dropped
 			s.mu.Unlock()

@@ -35,8 +35,8 @@ func (c call) operations(kind identity.Kind, name string) int32 {
 	if id := wire.TopicID(cluster.TopicNamed(name).GetId()); kind == identity.KindTopic {
 		add(kmsg.ACLOperationRead, identity.Reader|identity.Worker, cluster.MayRead(member, id))
 		add(kmsg.ACLOperationWrite, identity.Producer, cluster.MayWrite(member, id))
-	} else {
-		add(kmsg.ACLOperationRead, identity.Worker, cluster.MayWork(member, name))
+	} else if c.catalog.mayWork(name) {
+		allowed |= 1 << kmsg.ACLOperationRead
 	}
 	return allowed
 }
@@ -117,8 +117,11 @@ func (call) describeQuotas(_ context.Context, _ *kmsg.DescribeClientQuotasReques
 // listNone answers for the things that a gateway never has.
 func (call) listNone(context.Context, kmsg.Request, kmsg.Response) error { return nil }
 
+// groupsAtOnce is how many the gateway describes side by side.
+const groupsAtOnce = 8
+
 func (c call) listGroups(ctx context.Context, q *kmsg.ListGroupsRequest, r *kmsg.ListGroupsResponse) error {
-	const firstWithStates, atOnce, patience = 4, 8, 3 * time.Second
+	const firstWithStates, patience = 4, 3 * time.Second
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
 		return err
@@ -126,7 +129,7 @@ func (c call) listGroups(ctx context.Context, q *kmsg.ListGroupsRequest, r *kmsg
 	ctx, cancel := context.WithTimeout(ctx, patience) // an outage leaves only the states unknown
 	defer cancel()
 	var asking errgroup.Group
-	asking.SetLimit(atOnce)
+	asking.SetLimit(groupsAtOnce)
 	r.Groups = make([]kmsg.ListGroupsResponseGroup, len(info.Groups))
 	for i, g := range info.Groups {
 		if r.Groups[i] = (kmsg.ListGroupsResponseGroup{Group: g.Name, ProtocolType: consumerProtocol, GroupState: "Unknown"}); q.Version >= firstWithStates {
@@ -169,6 +172,9 @@ func (c call) describeGroups(ctx context.Context, q *kmsg.DescribeGroupsRequest,
 		}
 		if err == nil {
 			a.ProtocolType, a.Protocol, a.State, a.Members = consumerProtocol, leaderID, stateOf(group), membersOf(t, group)
+			if len(group.Workers) == 0 && c.mayBeKafkaJS(q) {
+				a.State = emptyToKafkaJS
+			}
 		}
 		r.Groups = append(r.Groups, a)
 	}

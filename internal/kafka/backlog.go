@@ -30,6 +30,7 @@ type ticket struct {
 	lanes  int64
 	since  atomic.Pointer[time.Time] // nil while it waits
 	cancel context.CancelFunc
+	used   bool // its reader has had events
 }
 
 func newBacklogRoom() *backlogRoom { return &backlogRoom{lanes: semaphore.NewWeighted(backlogLanes)} }
@@ -59,7 +60,11 @@ func (b *backlogRoom) ask(lanes int64, wake func()) *ticket {
 
 func (t *ticket) admitted() bool { return t.since.Load() != nil }
 
-// expired reports whether it is another reader's turn.
+// expired reports whether it is another reader's turn. One that fetches seldom may need three fetches to get anything.
 func (t *ticket) expired() bool {
-	return t.admitted() && t.room.waiting.Load() > 0 && time.Since(*t.since.Load()) > backlogTurn
+	turn := backlogTurn
+	if !t.used {
+		turn += 3 * streamIdle
+	}
+	return t.admitted() && t.room.waiting.Load() > 0 && time.Since(*t.since.Load()) > turn
 }

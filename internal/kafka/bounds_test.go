@@ -40,3 +40,39 @@ func TestAConsumerGetsNothingThatItsGroupMayNotHandleFromAnyOffset(t *testing.T)
 		})
 	}
 }
+
+func TestAConsumerThatHasYetToHearOfARestartStopsWhereItsGroupDoes(t *testing.T) {
+	for name, change := range map[string]tallylog.Change{
+		"a rejected event": tallylog.RejectEvent(group, tallylog.Position{Offset: 1}, "fraud"),
+		"a pause":          tallylog.PauseGroup(group),
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r.fill(0, tallylog.Event{})
+			c := r.join("c", group)
+			c.one(0)
+			wantCode(t, c.commit(1), nil)
+			r.stop()
+			r.fill(0, make([]tallylog.Event, 2)...)
+			r.propose(change)
+			r.start()
+			w := r.dial("c")
+			if records, _ := w.fetch(1, 1<<20, 15*time.Second); len(records) > 0 {
+				t.Errorf("it got %d records before its next heartbeat", len(records))
+			}
+			w.one(1) // so it was a reader after all
+		})
+	}
+}
+
+func TestOnlyAReaderThatLookedItsStartUpPassesAGroupsEndAtOnce(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := endedRig(t)
+		r.dial("reader").listOffset(0, -2)
+		for id, want := range map[string]int{"reader": 6, "other": 3} {
+			if records, _ := r.dial(id).fetch(0, 1<<20, fetchWait); len(records) != want {
+				t.Errorf("%s got %d records", id, len(records))
+			}
+		}
+	})
+}

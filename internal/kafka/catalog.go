@@ -30,6 +30,7 @@ type topic struct {
 	id     [16]byte
 	counts atomic.Pointer[[]uint32] // of lanes: the present one, and then all that it may have had
 	ranges cached[[]tallylog.LaneRange]
+	fences cached[[]*fence]
 	stamps stamps
 }
 
@@ -100,7 +101,8 @@ func (c *catalog) describe(ctx context.Context) (*view, error) {
 func (c *catalog) newTopic(v *view, config tallylog.TopicConfig) *topic {
 	id := sha256.Sum256([]byte(v.Fingerprint + config.Name))
 	t := &topic{name: config.Name, id: [16]byte(id[:])}
-	t.ranges.timeout = c.info.timeout
+	t.ranges.timeout, t.fences.timeout = c.info.timeout, c.info.timeout
+	t.fences.ask = func(ctx context.Context) ([]*fence, error) { return c.fences(ctx, t.name) }
 	t.ranges.ask = func(ctx context.Context) ([]tallylog.LaneRange, error) {
 		ranges, err := c.client.DescribeTopic(ctx, t.name)
 		if err == nil && pool.RecoveryOf(c.client) != c.afterRecovery {
@@ -170,4 +172,11 @@ func (v *view) group(id string) (group, error) {
 func (c *catalog) allowsSkips(group string) bool {
 	v, _ := c.info.latest(time.Now().Add(-configMaxAge))
 	return v != nil && slices.ContainsFunc(v.Groups, func(g tallylog.GroupConfig) bool { return g.Name == group && g.AllowSkips })
+}
+
+// mayWork reports whether the profile may have consumers in a group.
+func (c *catalog) mayWork(group string) bool {
+	own := blocking.Of(c.client)
+	peer := own.Core.Credential.Peer
+	return own.Cluster().MayWork(own.Core.Credential.Member, group) && peer.Roles.Has(identity.Worker) && peer.Denial(identity.KindGroup, group) == nil
 }

@@ -159,6 +159,27 @@ func TestKafkaJSListsTopicsGroupsAndLag(t *testing.T) {
 	}
 }
 
+func TestKafkaJSIsToldThatItCannotSetOffsets(t *testing.T) {
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 2)...)
+	if got := must(r.kafkaJS("set", group).Output())(t); !strings.Contains(string(got), "only as it is made") {
+		t.Errorf("its program got %s", got)
+	}
+}
+
+func TestKafkaJSThatSeeksBackUnderAutomaticCommitsGetsTheRecordAgain(t *testing.T) {
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	r.fill(0, make([]tallylog.Event, 3)...)
+	offsets := make(chan int, 100)
+	launch(t, r.kafkaJS("seek", group), func(offset int) { offsets <- offset })
+	for _, want := range []int{0, 1, 1, 2} {
+		eventually(t, "a record comes", func() bool { return len(offsets) > 0 })
+		if got := <-offsets; got != want {
+			t.Fatalf("it got offset %d, want %d", got, want)
+		}
+	}
+}
+
 func TestKcatReadsBackWhatItWroteUnderEveryCompression(t *testing.T) {
 	r := newRig(t, tallytest.Config{})
 	var want []string

@@ -441,6 +441,9 @@ func TestAConsumerIsNotLedPastAnEventThatOthersCanOpen(t *testing.T) {
 		c.startAgain()
 		wantCode(t, c.commit(1), kerr.PolicyViolation)
 		r.wantCommitted(0)
+		if got := r.dial("outsider").one(0); got.Value != nil || len(header(got, "tallylog-error")) != 1 {
+			t.Errorf("a reader outside the group got %+v", got)
+		}
 		if got := r.dial("outsider").one(1); string(got.Value) != "for both" {
 			t.Errorf("a later offset gave %q", got.Value)
 		}

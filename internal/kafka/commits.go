@@ -16,7 +16,7 @@ import (
 
 // offsetCommit answers once the group has accepted the offsets.
 func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
-	member, err := c.find(q.Group, q.MemberID)
+	member, err := c.findInEpoch(q.Group, q.MemberID, q.Generation, nil)
 	if err != nil {
 		return err
 	}
@@ -29,6 +29,7 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 			commit, err := c.startCommit(member, q.Generation, asked.Topic, p)
 			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, err); err == nil {
 				commits[&answers[i]] = commit
+				c.noteSeek(q, p, commit.Behind)
 			}
 		}
 	}
@@ -137,6 +138,7 @@ func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGro
 	// An owner knows them, which matters since sarama asks for one lane at a time.
 	if m := c.member; m != nil && len(asked.Topics) == 1 && m.Group == asked.Group && m.Topic == asked.Topics[0].Topic {
 		if offsets, ok := m.Committed(asked.Topics[0].Partitions); ok {
+			c.followSeeks(offsets)
 			own, err := c.catalog.lane(ctx, m.Topic, 0)
 			return own, offsets, err
 		}

@@ -60,10 +60,11 @@ type conn struct {
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.
-	member   *consumer.Consumer
-	answered time.Time
-	fetches  *fetches
-	walk     walk
+	member     *consumer.Consumer
+	soughtBack map[int32]uint64 // by lane, since it last joined
+	answered   time.Time
+	fetches    *fetches
+	walk       walk
 }
 
 // call is one request's context.
@@ -82,7 +83,7 @@ func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
-	c.process = sync.OnceValue(c.findProcess)
+	c.process, c.soughtBack = sync.OnceValue(c.findProcess), map[int32]uint64{}
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
 	if err := c.greet(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -94,7 +95,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fetch
 	held := map[*topic]bool{} // whether all its lanes are
 	for _, w := range asked {
 		claim := c.claim(w)
-		if claim.Standing != groups.Outside {
+		if c.watchForStray(w, claim.Standing, came); claim.Standing != groups.Outside {
 			c.fetches.endsOf(w.topic).hold(w.lane, position{claim.Standing, claim.Epochs, w.offset}, came)
 		}
 		if all, seen := held[w.topic]; all || !seen {
@@ -174,8 +175,8 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			continue
 		}
 		events, err := c.eventsFor(w, claim)
-		if events = events[:min(uint64(len(events)), claim.Left)]; len(events) > 0 {
-			err = c.catalog.accepted()
+		if len(events) > 0 {
+			events, err = c.permitted(w, claim, events)
 		}
 		if err != nil {
 			w.answer.ErrorCode, failure = c.code(ofTopics, err), true
@@ -191,11 +192,34 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			f.batches, count = records.Append(f.batches, events, min(w.limit, limit-start))
 			w.answer.RecordBatches, served = f.batches[start:], true
 			f.endsOf(w.topic).pass(w.lane, count)
+			if held := f.tickets[w.topic]; held != nil && w.offset < w.end {
+				held.used = true
+			}
 			c.metrics.served.Add(float64(count))
 		}
 		claim.Send(count)
 	}
 	return served, failure
+}
+
+// permitted cuts some events short where the fetch's group must stop, since they may not have come from its worker.
+func (c call) permitted(w wanted, claim consumer.Claim, events []tallylog.Record) ([]tallylog.Record, error) {
+	left, grouped := claim.Left, true
+	if claim.Standing == groups.Outside {
+		left, grouped = c.fetches.leftToStray(w)
+	}
+	events = events[:min(uint64(len(events)), left)]
+	// A group leaves those to a member that can open them.
+	if i := slices.IndexFunc(events, func(r tallylog.Record) bool { return errors.Is(r.Err, tallylog.ErrForOthers) }); grouped && i >= 0 {
+		if i == 0 && claim.Standing == groups.Owner {
+			return nil, events[0].Err
+		}
+		events = events[:i]
+	}
+	if len(events) == 0 && claim.Standing == groups.Outside {
+		c.fetches.again.Reset(strayPoll)
+	}
+	return events, c.catalog.accepted()
 }
 
 // eventsFor returns a lane's events at hand. They come from a consumer's worker if one has them, and otherwise from a reader.

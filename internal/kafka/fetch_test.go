@@ -442,3 +442,30 @@ func TestKafkaGoReaderOutlastsAnOutageWithNoError(t *testing.T) {
 		r.Cleanup(func() { <-done })
 	})
 }
+
+func TestAReaderThatFetchesSeldomGetsItsTurn(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const lanes = 32
+		r, asked := newRig(t, tallytest.Config{Lanes: lanes}), kmsg.FetchRequestTopic{Topic: topic}
+		for lane := range lanes {
+			r.fill(lane, tallylog.Event{})
+			asked.Partitions = append(asked.Partitions, kmsg.FetchRequestTopicPartition{Partition: int32(lane), PartitionMaxBytes: 1})
+		}
+		served := func(w *wire) bool {
+			answer := ask[*kmsg.FetchResponse](w, &kmsg.FetchRequest{Version: 12, MaxBytes: 1, Topics: []kmsg.FetchRequestTopic{asked}})
+			return slices.ContainsFunc(answer.Topics[0].Partitions, func(p kmsg.FetchResponseTopicPartition) bool { return len(p.RecordBatches) > 0 })
+		}
+		busy, seldom := []*wire{r.dial("a"), r.dial("b"), r.dial("c"), r.dial("d")}, r.dial("seldom")
+		for range 5 {
+			for pause := time.Now(); time.Since(pause) < 4*time.Second; time.Sleep(500 * time.Millisecond) {
+				for _, w := range busy {
+					served(w)
+				}
+			}
+			if served(seldom) {
+				return
+			}
+		}
+		t.Error("each of its turns began and ended between two of its fetches")
+	})
+}

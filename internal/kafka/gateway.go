@@ -39,6 +39,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -92,6 +93,7 @@ type Gateway struct {
 	catalog   *catalog
 	appender  *appender.Appender
 	consumers *consumer.Registry
+	starts    *lru.Cache[callerLane, uint64] // the offsets that callers have last looked up, other than ends
 }
 
 // shared is what the Gateways of one listener have in common.
@@ -110,6 +112,7 @@ type shared struct {
 
 func (s *shared) add(user string, config Config) *Gateway {
 	g := &Gateway{Config: config, shared: s, catalog: newCatalog(config, &s.voted), consumers: consumer.NewRegistry(config.Clients)}
+	g.starts, _ = lru.New[callerLane, uint64](maxStarts) // it fails only for no size
 	g.appender = appender.New(config.Clients, g.catalog.accepted)
 	roles := blocking.Of(config.Clients.Any()).Core.Credential.Peer.Roles
 	g.onlyWorks = roles.Has(identity.Worker) && !roles.Has(identity.Reader)

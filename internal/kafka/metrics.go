@@ -25,7 +25,7 @@ func newMetrics(consumers func() int) metrics {
 		registry:    registry,
 		connections: add.NewGauge(prometheus.GaugeOpts{Name: "connections", Help: "Open connections of Kafka clients."}),
 		requests:    add.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Requests, by kind."}, []string{"api"}),
-		refusals:    add.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Errors in answers, by Kafka's name for them."}, []string{"error"}),
+		refusals:    add.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Errors in answers, and refusals of records sent with acks=0, by Kafka's name for them."}, []string{"error"}),
 		received:    add.NewCounter(prometheus.CounterOpts{Name: "received_records_total", Help: "Records that producers sent, with retries and refused ones."}),
 		rewinds:     add.NewCounter(prometheus.CounterOpts{Name: "rewinds_total", Help: "Commits below a group's offset, which move nothing."}),
 		served:      add.NewCounter(prometheus.CounterOpts{Name: "served_records_total", Help: "Records in the answers to fetches."}),

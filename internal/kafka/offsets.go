@@ -57,7 +57,9 @@ func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *km
 			if a.ErrorCode = code; err != nil {
 				a.Offset, a.Timestamp = -1, -1
 			} else if a.Offset >= 0 {
-				a.OldStyleOffsets = []int64{a.Offset}
+				if a.OldStyleOffsets = []int64{a.Offset}; at.millis != latest {
+					c.starts.Add(callerLane{c.caller(), topicLane{at.topic, int(a.Partition)}}, uint64(a.Offset))
+				}
 			}
 		}
 	}
@@ -76,8 +78,9 @@ func (c call) oldestFor(topic string, p kmsg.ListOffsetsRequestTopicPartition) t
 	}
 	c.member.Do(func(state *groups.Consumer, now time.Time) {
 		if granted, ok := state.Opening(p.Partition); ok {
-			state.Heard(now, c.number)
-			oldest = now.Add(-min(now.Sub(granted), endsMaxAge))
+			if state.Heard(now, c.number); c.walk.isNew(p) && c.walk.steps > walkAfter {
+				oldest = now.Add(-min(now.Sub(granted), endsMaxAge))
+			}
 		}
 	})
 	return oldest
@@ -128,15 +131,28 @@ const (
 type walk struct {
 	steps int
 	last  time.Time // when the last was answered
+	asked map[question]bool
 }
 
 // step counts a question, and returns the function that notes its answer.
 func (w *walk) step() (answered func()) {
 	if time.Since(w.last) >= walkPause {
-		w.steps = 0
+		w.steps, w.asked = 0, map[question]bool{}
 	}
 	w.steps++
 	return func() { w.last = time.Now() }
+}
+
+type question struct {
+	lane int32
+	end  bool
+}
+
+// isNew is false of a question that the walk has had, which is then a program's own.
+func (w *walk) isNew(p kmsg.ListOffsetsRequestTopicPartition) bool {
+	q := question{p.Partition, p.Timestamp == latest}
+	defer func() { w.asked[q] = true }()
+	return !w.asked[q]
 }
 
 // underWay reports whether more questions are likely to be waiting for the connection.

@@ -220,6 +220,19 @@ func (r *rig) nextBlock() uint64 {
 	return must(blocking.Of(r.client).Submit(r.Context(), request))(r).GetHeight()
 }
 
+func TestEndOfANewlyAssignedLaneCoversWhatWasJustAcknowledged(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		c := r.join("c", group)
+		for want := range int64(10) {
+			if end := c.listOffset(0, -1).Offset; end != want {
+				t.Errorf("the end is %d after %d records were acknowledged", end, want)
+			}
+			r.fill(0, tallylog.Event{})
+		}
+	})
+}
+
 // sarama asks for each lane's end and start in a request of its own, and a fetch holds its connection meanwhile.
 func TestConsumersQuestionsAboutItsNewLanesShareAnswersAndWaitForNoFetch(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
 // UnknownGroups says what comes of a group.id that names no group.
@@ -29,6 +30,8 @@ const (
 func (c call) makeGroup(id string, topics []string) (group, error) {
 	if _, deleted := c.catalog.voted.Load(id); deleted {
 		return group{}, fmt.Errorf("the members deleted group %s, and a new one would repeat its events: %w", id, kerr.InvalidGroupID)
+	} else if c.consumers.Former(c.key(id, "")) != nil {
+		return group{}, consumer.ErrDeleted
 	} else if c.UnknownGroups == OnlyAssign {
 		return group{}, fmt.Errorf("there is no group %.140q: make it with 'tallylog group create', or see the gateway's --unknown-groups: %w", id, kerr.InvalidGroupID)
 	} else if len(topics) != 1 {

@@ -78,6 +78,7 @@ func produceWait(q *kmsg.ProduceRequest) time.Duration {
 
 // discard is all the refusal that acks=0 gets. Hanging up would lose what the client has sent since.
 func (c call) discard(err error) {
+	c.metrics.refusals.WithLabelValues(ofAppends.of(err).Message).Inc()
 	c.warn("dropped records that were sent with acks=0", "client", c.clientID, "from", c.origin, "error", err)
 }
 
@@ -95,7 +96,7 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int
 	topics := make([][]*appender.Run, len(q.Topics))
 	for i, t := range q.Topics {
 		for _, p := range t.Partitions {
-			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayRebuild(q), Err: refusal}
+			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayBeKafkaJS(q), Err: refusal}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
 			}
@@ -259,9 +260,6 @@ func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
 		c.software = cmp.Or(c.software, q.ClientSoftwareName)
 	}
 }
-
-// mayRebuild is true of KafkaJS, which gives no name. The clients that give one, or send later versions, retry a batch as it was.
-func (c call) mayRebuild(q *kmsg.ProduceRequest) bool { return q.Version < 8 && c.software == "" }
 
 // mayBeOlderSarama goes by the request's version too. Up to 1.46 sarama gives its program's version
 // for its own, so only a request that it cannot make shows a later one. By default, 1.45 is named only by its client id.

@@ -319,3 +319,43 @@ func TestAPrivateTopicLooksLikeAnyOther(t *testing.T) {
 	}
 	wantCode(t, w.produce(-1, 0, 0, strings.Repeat("x", tallylog.MaxEventSize-100)).ErrorCode, kerr.MessageTooLarge)
 }
+
+func TestBatchWithManyHeadersIsStoredIfItsBytesFit(t *testing.T) {
+	t.Parallel()
+	const count = 10_000
+	record := kmsg.Record{Headers: slices.Repeat([]kmsg.Header{{Key: "h"}}, 25)}
+	record.Length = int32(len(record.AppendTo(nil)) - 1)
+	request := edited(produceRequest(7, 0, 0), func(b *kmsg.RecordBatch) {
+		b.Records, b.NumRecords = slices.Repeat(record.AppendTo(nil), count), count
+		b.Length += int32(len(b.Records))
+	})
+	wantOffset(t, newRig(t, tallytest.Config{Lanes: 1}).dial("p").append(request), 0)
+}
+
+func TestRefusalWithoutAcknowledgementIsCounted(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		w, request := r.dial("p"), produceRequest(-1, 9, -1, "astray")
+		request.Acks = 0
+		w.send(request)
+		if w.greet(); r.metric("errors_total UNKNOWN_TOPIC_OR_PARTITION") != 1 {
+			t.Error("no metric shows it")
+		}
+	})
+}
+
+func TestBatchWithoutAcknowledgementIsStoredAfterItsSessionHasIdled(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		for _, value := range []string{"a", "b"} {
+			request := produceRequest(-1, 0, -1, value)
+			request.Acks = 0
+			r.dial("p").send(request)
+			if value == "a" {
+				time.Sleep(11 * time.Minute)
+			}
+		}
+		time.Sleep(5 * time.Second)
+		r.wantStored("a", "b")
+	})
+}

@@ -17,10 +17,12 @@ type fetches struct {
 	room    *backlogRoom
 	// woken gets a value when a waiting fetch should look again.
 	woken chan struct{}
+	again *time.Timer // wakes it
 	// idle ends when the client has stopped fetching.
 	idle     context.Context
 	stopIdle func()
 	ends     map[*topic]*ends
+	outside  map[topicLane]time.Time // since when each has been fetched for no known consumer
 	readers  map[*topic]*reader
 	tickets  map[*topic]*ticket
 	behind   map[*topic]int64 // how many lanes of the present fetch are
@@ -46,10 +48,13 @@ type stream struct {
 }
 
 func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
-	return &fetches{
+	f := &fetches{
 		clients: clients, room: room, woken: make(chan struct{}, 1), idle: context.Background(), stopIdle: func() {},
 		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
+		outside: map[topicLane]time.Time{},
 	}
+	f.again = time.AfterFunc(0, f.wake)
+	return f
 }
 
 // wake may be called from any goroutine.

@@ -223,3 +223,17 @@ func TestAFirstTryThatLandsJustBeforeItsRetryInANewPartitionIsStoredOnce(t *test
 		r.wantStored(want...)
 	})
 }
+
+func TestAnUnnumberedBatchFromBeforeASplitNeverLandsBehindALaterOne(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		w, stays, moves := r.dial("p"), keyIn(0, 2), keyIn(1, 2)
+		wantOffset(t, w.produce(-1, 0, -1, moves+"first"), -1)
+		ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 4})
+		wantOffset(t, w.produce(-1, 1, -1, moves+"third"), 1)
+		wantCode(t, w.produce(-1, 0, -1, moves+"second").ErrorCode, kerr.InvalidRecord)
+		wantOffset(t, w.produce(-1, 0, -1, stays+"other"), 0)
+		wantOffset(t, r.dial("q").produce(-1, 0, -1, moves+"another program's"), -1)
+	})
+}

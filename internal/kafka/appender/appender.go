@@ -3,6 +3,7 @@ package appender
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,9 +32,10 @@ var (
 
 // Appender is safe for concurrent use.
 type Appender struct {
-	clients   *pool.Pool
-	accepted  func() error
-	closing   sync.WaitGroup
+	clients  *pool.Pool
+	accepted func() error
+	closing  sync.WaitGroup
+	memory
 	comparing *semaphore.Weighted
 
 	mu sync.Mutex
@@ -43,7 +45,7 @@ type Appender struct {
 
 // New returns an appender that sends nothing while accepted, which must not wait, returns an error. The caller must close it.
 func New(clients *pool.Pool, accepted func() error) *Appender {
-	return &Appender{clients: clients, accepted: accepted, comparing: semaphore.NewWeighted(maxComparing), unnumbered: map[string]*port{}}
+	return &Appender{clients: clients, memory: newMemory(), accepted: accepted, comparing: semaphore.NewWeighted(maxComparing), unnumbered: map[string]*port{}}
 }
 
 // Close gives the runs that nobody waits for a last chance. Every Conn must be closed by then.
@@ -99,6 +101,7 @@ type Conn struct {
 	port      *port // for numbered runs
 	writer    *Writer
 	sightings sightings // of that writer
+	cursors   []*cursor // likewise, once they are known
 	moves     *moves
 }
 
@@ -121,6 +124,7 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 	// A key's older records are in the lower partition, if the client has just learnt of a split.
 	for _, r := range slices.SortedStableFunc(slices.Values(runs), func(a, b *Run) int { return cmp.Compare(a.Partition, b.Partition) }) {
 		if r.Numbered() {
+			c.appender.see(r)
 			numbered = append(numbered, r)
 		} else if r.Err == nil {
 			others = append(others, r)
@@ -142,6 +146,11 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 	return func() {
 		for _, wait := range waits {
 			wait()
+		}
+		for _, r := range numbered {
+			if errors.Is(r.Err, errForgotten) && !isEarlier(r.ProducerID) {
+				c.appender.forgotten.Add(r.partition(), struct{}{})
+			}
 		}
 		for _, r := range others {
 			if r.Err != nil && discard != nil {
@@ -197,9 +206,10 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 			r.Err = errTooLarge
 		case r.Numbered():
 			if c.writer == nil || c.writer.producer != r.ProducerID {
-				c.writer, c.sightings = NewWriter(p.Cluster(), r.ProducerID), sightings{}
+				c.writer, c.sightings, c.cursors = NewWriter(p.Cluster(), r.ProducerID), sightings{}, nil
 			}
 			c.writer.Claim(r, overhead > 0)
+			r.Err = c.doubt(ctx, r)
 		}
 		ready = append(ready, r)
 	}
@@ -210,6 +220,8 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 	for _, r := range ready {
 		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
 			r.Err = c.moves.admit(r, config, time.Now())
+		} else if r.Err == nil && discard == nil {
+			r.Err = c.moves.admitUnnumbered(r, config)
 		}
 		r.pack(p)
 	}

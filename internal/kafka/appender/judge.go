@@ -53,11 +53,12 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 		return verdict{again: true}
 	case behind:
 		return verdict{err: errBehindRetry}
+	case len(kept) == 0 && r.needsEntry:
+		return verdict{err: errForgotten}
+	case len(kept) == 0 && r.forebears != 0:
+		return verdict{err: errForebearsChanged}
 	case len(kept) == 0:
-		// As in Kafka, a producer that is not known goes on from wherever it is.
-		if r.forebears != 0 {
-			return verdict{err: errForebearsChanged}
-		}
+		// A producer that is not known goes on from wherever it is.
 	case epoch < kept[len(kept)-1].Epoch:
 		return verdict{err: errOldEpoch}
 	case slices.ContainsFunc(kept, r.mayBeRedated):

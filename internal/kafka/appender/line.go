@@ -45,6 +45,8 @@ type Run struct {
 	replaces batch.Stamp
 	// forebears, unless it is zero, is what the run replaces in place of batch.NoEntry.
 	forebears batch.Stamp
+	// needsEntry says that it may have been stored before, even if its writer has no entry.
+	needsEntry bool
 	// While it has suspects, to be in flight is to be compared with them.
 	suspects []batch.KeptRun
 	// entry is the answer of a probe.
@@ -140,7 +142,7 @@ func (l *Line) Flow(send func(*Run) (taken bool)) {
 	for _, r := range l.waiting {
 		if !r.answered && l.mayGo(r) {
 			// This spares a new producer the round trip that would show it to have no entry.
-			if r.Numbered() && (r.Sequence == 0 || r.forebears != 0) && r.replaces == 0 && l.heads(r) && !l.behindOwed(r) {
+			if r.Numbered() && (r.Sequence == 0 || r.forebears != 0) && r.replaces == 0 && !r.needsEntry && l.heads(r) && !l.behindOwed(r) {
 				r.replaces = cmp.Or(r.forebears, batch.NoEntry)
 			}
 			if r.inFlight = send(r); !r.inFlight {

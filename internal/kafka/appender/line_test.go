@@ -147,3 +147,13 @@ func TestARunsDatesHaveEachOfItsTimestamps(t *testing.T) {
 		}
 	}
 }
+
+func FuzzCursor(f *testing.F) {
+	f.Add(append([]byte{1}, make([]byte, 248)...))
+	f.Add(append([]byte{2}, make([]byte, 255)...))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if _, ok := parseCursor(b); ok != (len(b) == 249 && b[0] == 1 || len(b) == 256 && b[0] == 2) {
+			t.Errorf("%x is a cursor: %v", b, ok)
+		}
+	})
+}

@@ -27,6 +27,7 @@ type Consumer struct {
 	registry   *Registry
 	bell       bell
 	stopWorker func()
+	groupID    uint64 // set before holder
 
 	mu      sync.Mutex
 	state   *groups.Consumer
@@ -42,8 +43,7 @@ type Consumer struct {
 
 // work runs the worker until ctx ends.
 func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
-	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
-	holder, err := client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
+	holder, err := c.hold(ctx, client)
 	if errors.Is(err, tallylog.ErrLimit) {
 		err = fmt.Errorf("%w: %w", err, kerr.GroupMaxSizeReached)
 	}
@@ -56,6 +56,20 @@ func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 		defer cancel()
 		_ = holder.Close(ctx) // if that fails, the group takes the lanes
 	}
+}
+
+func (c *Consumer) hold(ctx context.Context, client *tallylog.Client) (*tallylog.Holder, error) {
+	info, err := client.DescribeGroup(ctx, c.GroupName)
+	if err == nil {
+		err = c.registry.admit(c.Key, info.ID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.groupID = info.ID
+	c.Do(func(state *groups.Consumer, _ time.Time) { state.CountFrom(firstEpoch(info.ID)) })
+	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
+	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
 }
 
 // follow tells the state what the worker now holds.

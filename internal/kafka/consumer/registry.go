@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/host/account"
@@ -52,6 +53,7 @@ type reading struct {
 type Registry struct {
 	clients *pool.Pool
 	workers sync.WaitGroup
+	formers *lru.Cache[Key, former] // by keys with no ID
 
 	mu        sync.RWMutex
 	consumers map[Key]*Consumer
@@ -60,7 +62,8 @@ type Registry struct {
 
 // NewRegistry returns an empty registry.
 func NewRegistry(clients *pool.Pool) *Registry {
-	return &Registry{clients: clients, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
+	formers, _ := lru.New[Key, former](4 * maxConsumers) // it fails only for no size
+	return &Registry{clients: clients, formers: formers, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
 }
 
 // Join adds a consumer, in place of any with its key. It does not wait for the cluster to let its worker in.
@@ -101,19 +104,21 @@ func (r *Registry) remove(c *Consumer) {
 	}
 }
 
-// Find returns a consumer that is still in its group.
-func (r *Registry) Find(key Key) (*Consumer, error) {
+// Find returns a consumer that is still in its group. The epoch is the client's under KIP-848, or else 0.
+func (r *Registry) Find(key Key, epoch int32) (*Consumer, error) {
+	key, was := parseKey(key, epoch)
 	r.mu.RLock()
 	c := r.consumers[key]
 	r.mu.RUnlock()
-	if c == nil {
-		return nil, kerr.UnknownMemberID
-	}
-	if err := c.failure(); err != nil {
+	var err error = kerr.UnknownMemberID
+	if c != nil {
+		if err = c.failure(); err == nil {
+			return c, nil
+		}
 		c.Leave()
-		return nil, err
 	}
-	return c, nil
+	r.noteFormer(key, was)
+	return nil, err
 }
 
 // Of returns a caller's consumers of a topic.

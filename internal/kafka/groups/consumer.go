@@ -61,6 +61,9 @@ func New(now time.Time, timeouts Timeouts) *Consumer {
 	return &Consumer{life: life{Timeouts: timeouts, heard: now, beat: usualBeat}, lanes: map[int32]*lane{}, generation: 1, assigned: []int32{}}
 }
 
+// CountFrom raises the generation. It must come before any lane is held.
+func (c *Consumer) CountFrom(generation int32) { c.generation = generation }
+
 func (c *Consumer) lane(number int32) *lane {
 	if c.lanes[number] == nil {
 		c.lanes[number] = &lane{Held: Held{Lane: number}}

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 )
@@ -19,9 +20,9 @@ import (
 const (
 	// MaxBytes bounds one batch's records, once decompressed.
 	MaxBytes = 16 << 20
-	// maxItems bounds a batch's records and headers together, since each takes far
-	// more room in memory than on the wire.
-	maxItems = 250_000
+	// maxItems bounds a batch's records and headers together, since each takes far more room
+	// in memory than on the wire. No more fit one of the cluster's batches, where each takes 8 bytes at least.
+	maxItems = batch.MaxBytes / 8
 	// ItemBytes is that room.
 	ItemBytes = 96
 	// maxMillis is the last time that fits an event's timestamp.

@@ -1,5 +1,5 @@
 // A KafkaJS client for the tests, with JSON lines in and out.
-// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES [undated]] | consume GROUP NAME | lag GROUP)
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES [undated]] | consume GROUP NAME | lag GROUP | set GROUP | seek GROUP)
 const readline = require('node:readline')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -67,4 +67,28 @@ async function lag() {
   await admin.disconnect()
 }
 
-({ produce, report, consume, lag })[mode]()
+async function set() {
+  const admin = kafka.admin()
+  await admin.connect()
+  await admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset: '1' }] }).then(() => print('set'), error => print(error.message))
+  await admin.disconnect()
+}
+
+// It commits each record by itself, and goes back once to the second.
+async function seek() {
+  const consumer = kafka.consumer({ groupId, heartbeatInterval: 200, maxWaitTimeInMs: 200 })
+  let sought = false
+  await consumer.connect()
+  await consumer.subscribe({ topic })
+  await consumer.run({
+    eachMessage: async ({ partition, message: { offset } }) => {
+      print(Number(offset))
+      if (offset === '1' && !sought) {
+        sought = true
+        consumer.seek({ topic, partition, offset })
+      }
+    },
+  })
+}
+
+({ produce, report, consume, lag, set, seek })[mode]()

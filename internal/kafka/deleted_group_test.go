@@ -1,0 +1,74 @@
+package kafka_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func (r *rig) remakeGroup() {
+	r.propose(tallylog.DeleteGroup(group))
+	r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: group, Topic: topic, Members: []string{"*"}}, nil))
+}
+
+func (r *rig) whileDown(f func()) {
+	r.stop()
+	f()
+	r.start()
+}
+
+func (w *wire) joinAnew(group string) int16 {
+	return ask[*kmsg.JoinGroupResponse](w, joinRequest(group, "", topic, nil)).ErrorCode
+}
+
+func TestAConsumerIsNotLedIntoAGroupThatIsMadeAgain(t *testing.T) {
+	for name, remake := range map[string]func(*rig){
+		"beside its gateway":        (*rig).remakeGroup,
+		"while its gateway is down": func(r *rig) { r.whileDown(r.remakeGroup) },
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			c := r.join("c", group)
+			remake(r)
+			c.wire = r.dial("c")
+			eventually(t, "it is no member", func() bool { return c.heartbeat() == kerr.UnknownMemberID.Code })
+			for range 4 {
+				wantCode(t, c.joinAnew(group), kerr.InvalidGroupID)
+				time.Sleep(30 * time.Second)
+			}
+			wantCode(t, r.dial("another").joinAnew(group), nil)
+			time.Sleep(31 * time.Second)
+			wantCode(t, c.joinAnew(group), nil)
+		})
+		madeup.Run(t, name+", under KIP-848", func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			c := newer{&classic{wire: r.dial("c"), group: group, id: "id"}}
+			c.await(1)
+			remake(r)
+			c.wire = r.dial("c")
+			eventually(t, "it is no member", func() bool { return c.beat() == kerr.UnknownMemberID.Code })
+			c.generation, c.lanes = 0, nil
+			eventually(t, "it is refused or served", func() bool { return c.beat() == kerr.InvalidGroupID.Code || len(c.lanes) > 0 })
+			if len(c.lanes) > 0 {
+				t.Error("it has a lane of the new group")
+			}
+		})
+	}
+}
+
+func TestAConsumerDoesNotMakeItsDeletedGroupAgainAfterARestart(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, makingGroups)
+		c := r.join("c", group)
+		r.whileDown(func() { r.propose(tallylog.DeleteGroup(group)) })
+		c.wire = r.dial("c")
+		wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
+		wantCode(t, c.joinAnew(group), kerr.InvalidGroupID)
+	})
+}

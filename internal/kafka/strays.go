@@ -1,0 +1,137 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+)
+
+// A stray is a consumer that the gateway does not know, after a restart or an expiry. Until its next heartbeat it
+// fetches just as a reader does. So whoever may be one must wait that long wherever a group of the member's would stop.
+
+const (
+	// redialWait is the longest that stock clients take to dial their coordinator again.
+	redialWait = 10 * time.Second
+	// strayPoll is how often a fetch that is held back looks again.
+	strayPoll = 10 * time.Millisecond
+	// maxStarts bounds the lanes whose readers have been told where to start, and have yet to fetch.
+	maxStarts = 1 << 16
+)
+
+// fence is where one group stops.
+type fence struct {
+	bounds *wire.GroupBounds
+	lanes  []tallylog.GroupLane
+	lasts  time.Duration // for a stray of that group
+}
+
+// left returns how many events lie between an offset and the fence.
+func (f fence) left(number int, offset uint64) uint64 {
+	stop := uint64(math.MaxUint64)
+	ahead := func(at uint64) {
+		if at >= offset {
+			stop = min(stop, at)
+		}
+	}
+	if len(f.bounds.Until) > 0 {
+		ahead(lane.At(f.bounds.Until, number))
+	}
+	for _, r := range f.bounds.Rejections {
+		if int(r.Lane) == number {
+			ahead(r.Offset)
+		}
+	}
+	if number < len(f.lanes) && f.lanes[number].Paused {
+		ahead(max(f.lanes[number].Committed, offset))
+	}
+	return stop - offset
+}
+
+// fences returns those of a topic's groups in which the profile may work.
+func (c *catalog) fences(ctx context.Context, topic string) ([]*fence, error) {
+	v, err := c.cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var fences []*fence
+	var asking errgroup.Group
+	asking.SetLimit(groupsAtOnce)
+	for _, g := range v.Groups {
+		if g.Topic != topic || !c.mayWork(g.Name) {
+			continue
+		}
+		f := &fence{bounds: identity.BoundsOf(blocking.Of(c.client).Cluster().Group(g.Name)), lasts: redialWait + g.HandoffDeadline.Duration}
+		fences = append(fences, f)
+		asking.Go(func() error {
+			info, err := c.client.DescribeGroup(ctx, g.Name)
+			if err == nil {
+				f.lanes = info.Lanes
+			} else if !errors.Is(err, tallylog.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	return fences, asking.Wait()
+}
+
+type topicLane struct {
+	topic *topic
+	lane  int
+}
+
+type callerLane struct {
+	consumer.Caller
+	topicLane
+}
+
+// watchForStray notes since when the connection has fetched a lane for no known consumer. One that
+// begins at an offset that it has just looked up is a reader, and gets the zero time.
+func (c call) watchForStray(w wanted, standing groups.Standing, came time.Time) {
+	id, since := topicLane{w.topic, w.lane}, c.fetches.outside
+	if _, known := since[id]; known && standing == groups.Outside {
+		return
+	}
+	start, lookedUp := c.starts.Peek(callerLane{c.caller(), id})
+	if lookedUp {
+		c.starts.Remove(callerLane{c.caller(), id})
+	}
+	switch {
+	case standing != groups.Outside:
+		delete(since, id)
+	case lookedUp && start == w.offset:
+		since[id] = time.Time{}
+	default:
+		since[id] = came
+		w.topic.fences.latest(came)
+	}
+}
+
+// leftToStray returns how many events a fetch that is no known consumer's may have now, and whether it may be a stray's.
+func (f *fetches) leftToStray(w wanted) (left uint64, maybe bool) {
+	since, known := f.outside[topicLane{w.topic, w.lane}]
+	if left = math.MaxUint64; known && since.IsZero() {
+		return left, false
+	}
+	fences, asking := w.topic.fences.latest(since)
+	if asking != nil || !known { // in which case its consumer ended as it waited
+		return 0, true
+	}
+	for _, one := range fences {
+		if time.Since(since) < one.lasts {
+			left, maybe = min(left, one.left(w.lane, w.offset)), true
+		}
+	}
+	return left, maybe
+}
