@@ -23,7 +23,7 @@ func (r *rig) whileDown(f func()) {
 	r.start()
 }
 
-func (w *wire) joinAnew(group string) int16 {
+func (w *wire) joinAnew() int16 {
 	return ask[*kmsg.JoinGroupResponse](w, joinRequest(group, "", topic, nil)).ErrorCode
 }
 
@@ -39,12 +39,12 @@ func TestAConsumerIsNotLedIntoAGroupThatIsMadeAgain(t *testing.T) {
 			c.wire = r.dial("c")
 			eventually(t, "it is no member", func() bool { return c.heartbeat() == kerr.UnknownMemberID.Code })
 			for range 4 {
-				wantCode(t, c.joinAnew(group), kerr.InvalidGroupID)
+				wantCode(t, c.joinAnew(), kerr.InvalidGroupID)
 				time.Sleep(30 * time.Second)
 			}
-			wantCode(t, r.dial("another").joinAnew(group), nil)
+			wantCode(t, r.dial("another").joinAnew(), nil)
 			time.Sleep(31 * time.Second)
-			wantCode(t, c.joinAnew(group), nil)
+			wantCode(t, c.joinAnew(), nil)
 		})
 		madeup.Run(t, name+", under KIP-848", func(t *testing.T) {
 			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
@@ -69,6 +69,6 @@ func TestAConsumerDoesNotMakeItsDeletedGroupAgainAfterARestart(t *testing.T) {
 		r.whileDown(func() { r.propose(tallylog.DeleteGroup(group)) })
 		c.wire = r.dial("c")
 		wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
-		wantCode(t, c.joinAnew(group), kerr.InvalidGroupID)
+		wantCode(t, c.joinAnew(), kerr.InvalidGroupID)
 	})
 }

@@ -26,8 +26,9 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	all := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
-		if all {
+		if all || ofTopics.of(err) == ofTopics.trouble {
 			// The answer has room for an error only beside a topic, and would say that there are none.
+			// librdkafka takes even LEADER_NOT_AVAILABLE for a topic that does not exist.
 			c.drop(fmt.Errorf("cannot list the topics: %w", err))
 		}
 		return err

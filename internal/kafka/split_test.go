@@ -173,7 +173,11 @@ func TestMetadataInAnOutageNeverGivesTheCountFromBeforeASplit(t *testing.T) {
 		ask[*kmsg.MetadataResponse](w, request)
 		r.propose(tallylog.SplitTopic(topic, 4))
 		r.duringOutage(func() {
-			wantCode(t, ask[*kmsg.MetadataResponse](w, request).Topics[0].ErrorCode, kerr.LeaderNotAvailable)
+			w.send(request)
+			if _, err := w.frame(); err == nil {
+				t.Error("it was answered in the outage")
+			}
+			w = r.dial("c")
 			w.send(request)
 			time.Sleep(3 * time.Second)
 		})
