@@ -65,7 +65,7 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 		return nil, client.Unasked(err)
 	}
 	current := a.client.conn.Cluster()
-	next, err := changed(current, changes)
+	next, err := changed(current, append(slices.Clip(changes), a.fitBounds(ctx, current)))
 	if err != nil {
 		return nil, invalid(err)
 	}

@@ -47,6 +47,9 @@ func (a Admin) ApplyOwn(ctx context.Context, change Change) error {
 	if err := change.apply(draft); err != nil {
 		return invalid(err)
 	}
+	if err := a.makeRoomForRejections(ctx, current, draft); err != nil {
+		return invalid(err)
+	}
 	op := &wire.OwnGroupChange{Group: &wire.Group{Name: name}, Replaces: old.GetRevision(), Delete: len(draft.Groups) == 0}
 	if !op.Delete {
 		if op.Group = draft.Groups[0]; op.Group.Name != name {

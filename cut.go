@@ -84,6 +84,7 @@ func beginsAfter(start []uint64, cut Cut) (after bool) {
 }
 
 // CreateGroupUntil is [CreateGroup] for one that ends at a cut. Its workers get no later event, and it holds none back from retention.
+// With no start, it begins at the oldest events that are kept when it is proposed, or not at all.
 func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 	create := CreateGroup(group, start)
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
@@ -100,11 +101,69 @@ func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 
 // RejectEvent has a group pass an event that no handler can get past. Its ledger lists the event as rejected, with the
 // approvers. The lane changes hands up to twice for that. If a worker commits the event first, nothing happens.
+// At most 64 such events may lie ahead of a group. A change that would add more fails with ErrLimit.
 func RejectEvent(group string, at Position, reason string) Change {
 	return changeBounds(group, func(b *wire.GroupBounds) {
 		b.Rejections = append(b.Rejections, &wire.VotedRejection{Lane: uint32(min(uint(at.Lane), identity.MaxLanes)), Offset: at.Offset, Reason: strings.ToValidUTF8(reason, "?")})
-		b.Rejections = b.Rejections[max(len(b.Rejections)-identity.MaxVotedRejections, 0):]
 	})
+}
+
+// fitBounds ends a proposal with what depends on the lanes' offsets, which no other Change can know.
+func (a Admin) fitBounds(ctx context.Context, current *identity.Cluster) Change {
+	return Change{apply: func(next *wire.Cluster) error {
+		return cmp.Or(a.fixStarts(ctx, current, next), a.makeRoomForRejections(ctx, current, next))
+	}}
+}
+
+// fixStarts gives each new group that has only an end the oldest kept offsets, or retention could empty it during the vote.
+func (a Admin) fixStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
+	for _, g := range next.Groups {
+		until, topic := identity.BoundsOf(g).Until, current.Topic(wire.TopicID(g.Topic))
+		if len(until) == 0 || len(g.Start) > 0 || topic == nil || current.Group(g.Name) != nil {
+			continue
+		}
+		lanes, err := a.client.DescribeTopic(ctx, topic.Name)
+		if err != nil {
+			return fmt.Errorf("group %s has no start, and its topic's oldest events cannot be found: %w", g.Name, err)
+		}
+		for _, l := range lanes {
+			g.Start = append(g.Start, l.Start)
+		}
+		if beginsAfter(g.Start, Cut{Ends: until}) {
+			return fmt.Errorf("the events before the end of group %s are %w", g.Name, ErrTrimmed)
+		}
+	}
+	return nil
+}
+
+// makeRoomForRejections takes the oldest that their groups have passed off each list that is too long.
+func (a Admin) makeRoomForRejections(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
+	for _, g := range next.Groups {
+		bounds := identity.BoundsOf(g)
+		excess := len(bounds.Rejections) - identity.MaxVotedRejections
+		if excess <= 0 {
+			continue
+		}
+		info := &GroupInfo{}
+		if current.Group(g.Name) != nil {
+			var err error
+			if info, err = a.client.DescribeGroup(ctx, g.Name); err != nil {
+				return fmt.Errorf("the list of rejections of group %s is full, and only a member that can describe the group can shorten it: %w", g.Name, err)
+			}
+		}
+		bounds.Rejections = slices.DeleteFunc(bounds.Rejections, func(r *wire.VotedRejection) bool {
+			goes := excess > 0 && int(r.Lane) < len(info.Lanes) && r.Offset < info.Lanes[r.Lane].Committed
+			if goes {
+				excess--
+			}
+			return goes
+		})
+		if excess > 0 {
+			return fmt.Errorf("%w: at most %d rejected events may lie ahead of group %s: let it pass some first", ErrLimit, identity.MaxVotedRejections, g.Name)
+		}
+		g.Bounds = wire.Encode(bounds)
+	}
+	return nil
 }
 
 func changeBounds(group string, edit func(*wire.GroupBounds)) Change {

@@ -213,3 +213,42 @@ func TestAGroupNeitherEndsNorIsAwaitedBeforeItsStart(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullListOfRejectionsLosesOnlyThoseThatWerePassed(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, make([]string, 70)...)
+		c := cluster.Client(1)
+		var changes []tallylog.Change
+		for offset := range uint64(65) {
+			changes = append(changes, rejectAt(tallytest.Group, 1+offset))
+		}
+		if _, err := c.Admin().Propose(t.Context(), "", changes...); !errors.Is(err, tallylog.ErrLimit) {
+			t.Fatalf("65 rejections at once: %v", err)
+		}
+		applyChanges(t, cluster, changes[:64]...)
+		if _, err := c.Admin().Propose(t.Context(), "", changes[64]); !errors.Is(err, tallylog.ErrLimit) {
+			t.Fatalf("a 65th that would wait: %v", err)
+		}
+		drain(t, c, tallytest.Group, 70)
+		applyChanges(t, cluster, rejectAt(tallytest.Group, 70))
+		appendPayments(t, c, 1, 0, 2)
+		if rejected := drain(t, c, tallytest.Group, 72); len(rejected) != 65 {
+			t.Errorf("the group rejected %v", rejected)
+		}
+	})
+}
+
+func TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "a")
+		applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group),
+			tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 5 * time.Second }))
+		day := tallylog.GroupConfig{Name: "day", Topic: tallytest.Topic, Members: []string{"*"}}
+		p, err := cluster.Client(0).Admin().Propose(t.Context(), "", tallylog.CreateGroupUntil(day, nil, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{1}}))
+		must(t, err)
+		time.Sleep(10 * time.Second)
+		if _, err := cluster.Client(1).Admin().Approve(t.Context(), p.ID); !errors.Is(err, tallylog.ErrTrimmed) {
+			t.Errorf("once its event is gone, an approval gives %v", err)
+		}
+	})
+}
