@@ -39,7 +39,7 @@ func (r *Relay) nextWord() time.Duration {
 func (r *Relay) reassure() {
 	every, now := r.nextWord(), r.loop.Now()
 	for _, p := range r.host.producers {
-		if every > 0 && now.Sub(p.told) >= every {
+		if every > 0 && now.Sub(p.told)+tickEvery > every+jitter { // the next tick would be later than it was promised
 			r.tell(p)
 		}
 	}

@@ -90,14 +90,14 @@ func TestAFrameOfCountlessEmptyResultsEndsTheConnection(t *testing.T) {
 
 // pour sends a new relay of member 0 large batches from a member's producer. It returns the
 // most that the relay had outstanding, and how often the producer was told to wait.
-func pour(t *testing.T, from wire.MemberID, count int, syncTime time.Duration) (most, reassured int) {
+func pour(t *testing.T, from wire.MemberID, count int) (most, reassured int) {
 	c := start(t)
 	host, process := c.Client(0, identity.Relay)
 	r := relay.Start(relay.Config{Client: host, Advertise: process.Machine.Address, Log: process.Log})
 	c.Await("the relay has a stream", time.Second, r.Ready)
 	c.RunFor(200 * time.Millisecond) // for it to learn how quick the cluster can be
 	for _, node := range c.Nodes {
-		node.Machine.SyncTime = syncTime
+		node.Machine.SyncTime = 40 * time.Millisecond
 	}
 	core, _ := c.Client(from, identity.Producer)
 	large := batchtest.Batch(c.Keys.Cluster, core.Credential, batch.Terms{}, lane.Fields{Value: make([]byte, lane.MaxEventSize)})
@@ -124,13 +124,13 @@ func pour(t *testing.T, from wire.MemberID, count int, syncTime time.Duration) (
 }
 
 func TestAGuestCannotFillItsHostsStream(t *testing.T) {
-	if most, reassured := pour(t, 1, 12, 40*time.Millisecond); most > 6<<20 || reassured > 0 {
+	if most, reassured := pour(t, 1, 12); most > 6<<20 || reassured > 0 {
 		t.Errorf("a guest had %d MiB outstanding, and was told %d times to wait", most>>20, reassured)
 	}
 }
 
 func TestProducersAreToldToWaitBehindTheirOwnMembersBacklog(t *testing.T) {
-	if most, reassured := pour(t, 0, 28, 80*time.Millisecond); most < 2<<20 || most > 8<<20 || reassured == 0 {
+	if most, reassured := pour(t, 0, 28); most < 2<<20 || most > 8<<20 || reassured == 0 {
 		t.Errorf("the host had %d MiB outstanding, and was told %d times to wait", most>>20, reassured)
 	}
 }

@@ -38,7 +38,7 @@ func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
 		senders[lane].lane = lane
 	}
 	load(c, 200*time.Millisecond, senders...)
-	slowDisks(c, 80*time.Millisecond)
+	slowDisks(c, 40*time.Millisecond)
 	for _, s := range senders {
 		s.fill(40)
 	}

@@ -49,11 +49,14 @@ func (d *delays) add(member wire.MemberID, took time.Duration) {
 // which would otherwise come to pass for distance.
 func (d *delays) age(by time.Duration) { d.calm += by }
 
-// forget takes the latest delays for the least.
-func (d *delays) forget() {
+// forget takes the latest delays for the least, once a delay has been shown to be no queue. An idle member's
+// counts too, up to that delay, or fewer than f+1 senders could never raise the figure.
+func (d *delays) forget(shown time.Duration) {
 	for _, m := range d.members.All() {
 		if m.current() > 0 {
 			m.earlier, m.least = m.latest, m.latest
+		} else if least := min(m.latest, shown); least > min(m.least, m.earlier) {
+			m.earlier, m.least = least, least
 		}
 	}
 }
@@ -76,8 +79,19 @@ func (d *delays) least() time.Duration {
 	return d.ranked(func(m memberDelays) time.Duration { return min(m.least, m.earlier) })
 }
 
-// current is the delay now, leaving out members that are idle.
-func (d *delays) current() time.Duration { return d.ranked(memberDelays.current) }
+// current is the delay now, leaving out members that are idle: that of f+1 members, or of all that send.
+func (d *delays) current() time.Duration {
+	var all []time.Duration
+	for _, m := range d.members.All() {
+		if delay := m.current(); delay > 0 {
+			all = append(all, delay)
+		}
+	}
+	if all == nil {
+		return 0
+	}
+	return quorum.Reached(min(len(all), d.faulty+1), all)
+}
 
 func (d *delays) ranked(of func(memberDelays) time.Duration) time.Duration {
 	all := make([]time.Duration, max(len(d.members.Values()), d.faulty+1))

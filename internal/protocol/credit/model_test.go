@@ -165,6 +165,17 @@ func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
 	}
 }
 
+// Those delays are shorter for members that send far more than the rest, and f of them are too few to be believed.
+func TestAFewBusyMembersAreNotHeldBackForGoodEither(t *testing.T) {
+	t.Parallel()
+	const idle = 0.125 / 5
+	for _, offered := range [][]float64{{100, idle, idle, idle, idle, idle, idle}, {100, 50, idle, idle, idle, idle, idle}, {100, 50, 25, idle, idle, idle, idle}} {
+		if rates, _ := (model{offered, 2000, 0, 20 * ms, 75 * ms, 0}).run(40 * time.Second); rates[0] < 0.9*offered[0] {
+			t.Errorf("members get %.0f of %.0f MiB a second", rates, offered)
+		}
+	}
+}
+
 // At the end of an overload, the busiest member is the last to have a backlog, and so looks like a flood.
 func TestTheGapBetweenBlocksIsNotBlamedOnTheBusiestMember(t *testing.T) {
 	offered := []float64{200, 10, 8, 6, 5, 4, 2}
