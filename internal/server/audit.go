@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"log/slog"
@@ -17,7 +18,8 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// Audited has a server log who connected, what they asked to read, and what was changed. The log must never block.
+// Audited has a server log who connected, what they asked to read, and what was changed. The logs must never block.
+// Lines about callers go to the log of their member, so that a flood of them need cost no other line.
 //
 // Each line's msg is one of these:
 //
@@ -26,31 +28,33 @@ import (
 //   - "read": it asked for a topic, from these offsets, and may have been refused. On one stream, a lane is logged
 //     again only for an earlier offset.
 //   - "read history": it asked for a group's commits, rejections or moves.
-//   - "propose", "approve", "withdraw", "revoke", "publish keys" or "own group": the broker executed an admin's
-//     request.
+//   - "propose", "approve", "withdraw", "revoke", "publish keys", "own group", "pause", "resume" or "claim": the broker
+//     executed a request that admins may make.
+//   - "recover plan" or "recover apply": an admin asked for the broker's account, or handed it a plan, and may have been refused.
 //   - "changed": a new configuration took force. A restart may repeat this line, and a jump to a peer's checkpoint
 //     skips it.
 //   - "started" or "stopped": the server did.
-func Audited(log *slog.Logger) Option {
+func Audited(log *slog.Logger, callers func(wire.MemberID) *slog.Logger) Option {
 	return func(h *Host) {
-		a := auditor{h.Network, h.Trust, log}
+		a := auditor{h.Network, h.Trust, log, callers}
 		h.Network, h.audit = a, a.executed
 	}
 }
 
 type auditor struct {
 	transport.Network
-	trust *identity.Trust
-	log   *slog.Logger
+	trust   *identity.Trust
+	log     *slog.Logger
+	callers func(wire.MemberID) *slog.Logger
 }
 
-func (a auditor) about(c *identity.Cluster, p identity.Peer) *slog.Logger {
-	return a.log.With("member", c.Member(p.Member).GetName(), "name", p.Name, "serial", p.Serial.String())
+func about(log *slog.Logger, c *identity.Cluster, p identity.Peer) *slog.Logger {
+	return log.With("member", c.Member(p.Member).GetName(), "name", p.Name, "serial", p.Serial.String())
 }
 
 func (a auditor) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
 	a.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
-		log := a.about(a.trust.Cluster(), c.Peer())
+		log := about(a.callers(c.Peer().Member), a.trust.Cluster(), c.Peer())
 		if socket, ok := c.(interface{ Remote() string }); ok {
 			log = log.With("address", socket.Remote())
 		}
@@ -75,6 +79,15 @@ func (a auditor) reads(ch transport.Channel, log *slog.Logger) func(transport.Fr
 				log.Info("read", "topic", a.topic(q.Topic), "from", map[uint32]uint64{q.Lane: q.Offset})
 			} else if q := m.GetQuery().GetRecords(); q != nil {
 				log.Info("read history", "group", clipped(q.Group), "kind", q.Kind.String())
+			}
+			return nil, nil
+		})
+	case channel.Recovery.Name:
+		return transport.Decoding(func(m *wire.RecoveryAsk, _ []byte) (func(), error) {
+			if m.Plan == nil {
+				log.Info("recover plan")
+			} else {
+				log.Info("recover apply", "statement_sha256", fmt.Sprintf("%x", sha256.Sum256(m.Plan.Statement)))
 			}
 			return nil, nil
 		})
@@ -108,11 +121,11 @@ func clipped(name string) string { return fmt.Sprintf("%.140s", name) }
 func (a auditor) executed(before *identity.Cluster, block *control.Block, o *state.Outcome) {
 	for i, r := range block.Requests {
 		var result wire.Result
-		if what, details := adminRequest(r); what != "" && wire.Decode(o.Answers[i].Leaf, &result) == nil {
+		if what, details := a.adminRequest(r); what != "" && wire.Decode(o.Answers[i].Leaf, &result) == nil {
 			if result.Refusal != nil {
 				details = append(details, "refused", cmp.Or(o.Answers[i].Reason, result.Refusal.Code.String()))
 			}
-			a.about(before, r.Peer).With("height", o.Height).Info(what, details...)
+			about(a.log, before, r.Peer).With("height", o.Height).Info(what, details...)
 		}
 	}
 	if before.Version() != o.Cluster.Version() {
@@ -120,8 +133,8 @@ func (a auditor) executed(before *identity.Cluster, block *control.Block, o *sta
 	}
 }
 
-// adminRequest describes a request that would change the configuration, and no other.
-func adminRequest(r *identity.Request) (what string, details []any) {
+// adminRequest describes a request by which an admin may change anything, and no other.
+func (a auditor) adminRequest(r *identity.Request) (what string, details []any) {
 	switch op := r.Body.GetOp().(type) {
 	case *wire.Request_Propose:
 		return "propose", []any{"proposal", hex.EncodeToString(r.ID[:])}
@@ -129,6 +142,19 @@ func adminRequest(r *identity.Request) (what string, details []any) {
 		return "approve", []any{"proposal", clipped(hex.EncodeToString(op.Approve.GetProposal()))}
 	case *wire.Request_Withdraw:
 		return "withdraw", []any{"proposal", clipped(hex.EncodeToString(op.Withdraw.GetProposal()))}
+	case *wire.Request_Group:
+		var pause wire.Pause
+		if encoded := op.Group.GetPause(); len(encoded) > 0 && wire.Decode(encoded, &pause) == nil {
+			if what = "pause"; pause.Resume {
+				what = "resume"
+			}
+			return what, []any{"group", clipped(pause.Group), "lanes", pause.Lanes[:min(len(pause.Lanes), identity.MaxLanes)]}
+		}
+	case *wire.Request_Claim:
+		var claim wire.ArchiveClaim
+		if wire.Decode(op.Claim, &claim) == nil {
+			return "claim", []any{"topic", a.topic(claim.Topic), "through", claim.Height}
+		}
 	case *wire.Request_Revoke:
 		var own wire.OwnGroupChange
 		if encoded := op.Revoke.GetOwnGroup(); len(encoded) > 0 && wire.Decode(encoded, &own) == nil {

@@ -31,6 +31,28 @@ func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
 	})
 }
 
+func TestFloodsOfLinesCostAnotherSourceNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q := newLogQueue(writer)
+		for _, flooder := range []*logSource{{queue: q}, {queue: q}} {
+			for range 3 * maxQueuedLines {
+				fmt.Fprintln(flooder, "read")
+			}
+		}
+		for range 100 {
+			fmt.Fprintln(q, "changed")
+		}
+		go func() {
+			q.close()
+			_ = writer.Close()
+		}()
+		if log, _ := io.ReadAll(reader); strings.Count(string(log), "changed\n") != 100 {
+			t.Errorf("it kept %d of 100", strings.Count(string(log), "changed\n"))
+		}
+	})
+}
+
 func TestAnAuditLogThatCannotBeWrittenIsReportedOnce(t *testing.T) {
 	var said strings.Builder
 	_, broken := io.Pipe()

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+// runServer runs one with its log, and with an audit log if that has a path.
+func runServer[T any](ctx context.Context, a *app, run func(context.Context, T, *slog.Logger, ...server.Option) error, cfg T, auditPath string) error {
+	log := a.logger()
+	if auditPath == "" {
+		return run(ctx, cfg, log)
+	}
+	file, err := os.OpenFile(auditPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return badInputf("audit_log: %v", err)
+	}
+	defer func() { _ = file.Close() }()
+	queue := newLogQueue(&auditFile{file: file, log: log, quietly: rate.Sometimes{Interval: time.Minute}, torn: leftTorn(auditPath)})
+	defer queue.close()
+	queue.direct.Store(newLogger(queue.out, true))
+	audit := newLogger(queue, true)
+	audit.Info("started")
+	defer audit.Info("stopped")
+	var sources sync.Map // a *logSource for each member
+	return run(ctx, cfg, log, server.Audited(audit, func(member wire.MemberID) *slog.Logger {
+		source, _ := sources.LoadOrStore(member, &logSource{queue: queue})
+		return newLogger(source.(*logSource), true)
+	}))
+}
+
+// auditFile tells the server's own log of writes that fail.
+type auditFile struct {
+	file    io.Writer
+	log     *slog.Logger
+	quietly rate.Sometimes
+	torn    bool // the file ends in part of a line, which must not spoil the next
+}
+
+func (f *auditFile) Write(line []byte) (n int, err error) {
+	if f.torn {
+		_, err = io.WriteString(f.file, "\n")
+	}
+	if err == nil {
+		n, err = f.file.Write(line)
+		f.torn = n > 0 && n < len(line)
+	}
+	if err != nil {
+		f.quietly.Do(func() { f.log.Error("the audit log is losing lines", "error", err) })
+	}
+	return n, err
+}
+
+// leftTorn reports whether an earlier run left part of a line. A file that cannot be read, such as a pipe, has none.
+func leftTorn(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	return endsInsideLine(file, info.Size())
+}
