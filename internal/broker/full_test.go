@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -217,9 +218,7 @@ func TestSmallDisksWithNoRoomForABurstGoOnTakingAppends(t *testing.T) {
 	l.expectSizeKept()
 }
 
-// One step has more than the disks can copy, so they give up its expired bundle first.
-func TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss(t *testing.T) {
-	t.Parallel()
+func afterThinning(t *testing.T) *loaded {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 10 << 20, CheckpointBytes: 5 << 20})
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetCapacity(12 << 20)
@@ -229,6 +228,36 @@ func TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss(t *te
 	next.Settings.RetentionBytes, next.Settings.CheckpointBytes = 4<<20, 1<<20
 	l.Carry(next, 0, 1, 2)
 	l.RunFor(10 * time.Second)
+	return l
+}
+
+// Each disk keeps a chapter for want of room for its extract, and has given up that chapter's expired bundles.
+func TestAFullDiskThatHasEveryKeptEventMissesNoHistory(t *testing.T) {
+	t.Parallel()
+	l := afterThinning(t)
+	for id := range l.Nodes {
+		if missing := l.status(id).MissingBlocks; missing > 0 {
+			t.Errorf("broker %d misses %d blocks", id, missing)
+		}
+	}
+}
+
+// New events get five eighths of a small disk, and segments of large ones are partly empty.
+func TestDisksOfTwiceTheSizeOutlastBurstsOfLargeEvents(t *testing.T) {
+	known.Bug(t)
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 8 << 20, CheckpointBytes: 2 << 20})
+	for _, n := range l.Nodes {
+		n.Machine.Disk.SetCapacity(16 << 20)
+	}
+	if l.burst(); !l.outlastsBursts(30 * time.Second) {
+		t.Errorf("appends still wait: %v", l.status(0))
+	}
+}
+
+// One step has more than the disks can copy, so they give up its expired bundle first.
+func TestAChapterThatHasGivenUpExpiredBundlesKeepsTheRestThroughAPowerLoss(t *testing.T) {
+	t.Parallel()
+	l := afterThinning(t)
 	for id, n := range l.Nodes {
 		names := n.Machine.Disk.SyncedNames()
 		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "incomplete-") }) {

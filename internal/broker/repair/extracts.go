@@ -44,7 +44,9 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 	}
 	d, since := &extractDownload{gap: gaps[0], roster: k.cfg.Trust.Cluster().Roster()}, k.cfg.Loop.Now()
 	next := func(err error) {
-		k.warn(datadir.Gap{Height: d.gap.Height}, err)
+		if !k.cfg.Store.CanExtract(d.gap.Height) {
+			k.warn(datadir.Gap{Height: d.gap.Height}, err)
+		}
 		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
 	}
 	k.fetch(d, func(ok bool) {

@@ -30,6 +30,12 @@ func slowDisks(c *brokertest.Cluster, syncTime time.Duration) {
 }
 
 func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
+	for _, after := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second} {
+		t.Run(after.String(), func(t *testing.T) { expectBacklogAtProducers(t, after) })
+	}
+}
+
+func expectBacklogAtProducers(t *testing.T, after time.Duration) {
 	c := start(t)
 	c.Relay(1)
 	var senders []*sender
@@ -42,9 +48,13 @@ func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
 	for _, s := range senders {
 		s.fill(40)
 	}
-	c.RunFor(time.Second)
-	if sent := underWay(senders...); sent < 8 || sent > 64 {
-		t.Errorf("%d batches were under way", sent)
+	c.RunFor(after)
+	sent, left := underWay(senders...), 0
+	for _, s := range senders {
+		left += quorum.Count(s.tickets, func(t producer.Ticket) bool { return s.outcome(t) != nil })
+	}
+	if sent < min(8, left) || sent > 64 || left == 0 && after < time.Second {
+		t.Errorf("%d batches of %d were under way", sent, left)
 	}
 	for _, s := range senders {
 		if s.dials != 1 {

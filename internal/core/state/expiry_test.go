@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const megabyte = 1 << 20
@@ -114,5 +115,19 @@ func TestChaptersOfTheFirstRulesStayWhileAnyGroupNeedsThem(t *testing.T) {
 	l.Execute(nil, l.Change(noGroups)...)
 	if o := idle(l, 2*time.Second); o.Floor != o.Floors.Topics[1] || o.Lanes.Start(laneID(0)) != 1 {
 		t.Errorf("with the group gone, the floors are %v", o.Floors)
+	}
+}
+
+// Those chapters have no seals to make extracts by, and all chapters share one floor.
+func TestAnEventOfTheFirstRulesHoldsNoLaterChapterOfAnotherTopic(t *testing.T) {
+	known.Bug(t)
+	l := newLog(firstRules, threeTopics, retain(time.Hour, megabyte, 100_000))
+	l.Append(event(0, "held"))
+	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules) })...)
+	for range 60 {
+		l.Append(large(2))
+	}
+	if o := l.Execute(nil); o.Floors.Chapters == 0 {
+		t.Errorf("under version %d of the rules, no chapter has gone, and the floors are %v", o.Cluster.Rules(), o.Floors)
 	}
 }

@@ -88,6 +88,13 @@ func (s *Dir) Supply(found [][]byte) {
 // ExtractWaitsFor returns the height of a chapter that cannot go until it is mended, or 0. It does not block.
 func (s *Dir) ExtractWaitsFor() uint64 { return s.extracting.waitsFor.Load() }
 
+// CanExtract reports whether the chapter at a height is still here to make extracts from. One that then
+// waits for room leaves no history missing. It does not block.
+func (s *Dir) CanExtract(height uint64) bool {
+	_, kept := s.catalog.present().at(height)
+	return kept && height > s.History.Floor() && height != s.ExtractWaitsFor()
+}
+
 func (s *Dir) extractOldest() (bool, error) {
 	h, x := s.History, s.History.extracts
 	floor := h.Floor()

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -38,7 +39,7 @@ func (s *Dir) thinChapters() error {
 func (s *Dir) thin(k key, floors *wire.Floors) (whole bool, _ error) {
 	f, err := s.catalog.summary(k)
 	// Only a seal with trees proves an extract that was built without some of its batches.
-	if err != nil || !s.Bundles.places.present().has(k) || slices.ContainsFunc(f.Seals, func(seal *wire.ExtractSeal) bool { return seal.Disk > 0 && !extract.HasTrees(seal) }) {
+	if err != nil || slices.ContainsFunc(f.Seals, func(seal *wire.ExtractSeal) bool { return seal.Disk > 0 && !extract.HasTrees(seal) }) {
 		return false, err
 	}
 	rows, err := f.readChecked(f.AllRows())
@@ -49,6 +50,9 @@ func (s *Dir) thin(k key, floors *wire.Floors) (whole bool, _ error) {
 	kept := func(e chapter.Stretch) bool {
 		topic, r := int(e.Lane.Topic), keptPart(e, floors)
 		return r.From < r.To && (topic > len(floors.Topics) || floors.Topics[topic-1] < k.height)
+	}
+	if !s.Bundles.places.present().has(k) { // the disk had no room for any of its bundles
+		return !slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(events))...), kept), nil
 	}
 
 	s.Bundles.filing.Lock()

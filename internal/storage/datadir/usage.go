@@ -47,7 +47,12 @@ func (s *Dir) missingBlocks() (blocks uint64) {
 		blocks += top - bottom
 		return true
 	})
-	s.History.extracts.visitGaps(func(_ wire.TopicID, top, bottom uint64) { blocks += top - bottom })
+	s.History.extracts.visitGaps(func(_ wire.TopicID, top, bottom uint64) {
+		if k, _ := s.catalog.present().at(top); s.CanExtract(top) {
+			top = max(k.after, bottom)
+		}
+		blocks += top - bottom
+	})
 	return blocks
 }
 
