@@ -202,6 +202,29 @@ func TestDearRequestsDoNotOutrunExecution(t *testing.T) {
 	}
 }
 
+// Each block takes longer than the brake usually lasts.
+func TestVeryDearBlocksDoNotOutrunExecutionEither(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 40})
+	var cost time.Duration
+	l.timeExecution(4, &cost)
+	asker, _ := l.Client(3, identity.Reader)
+	loop.Every(asker.Loop, 100*time.Millisecond, func() {
+		asker.Submit(&wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}}, time.Second, func(*wire.Result, error) {})
+	})
+	term := l.status(0).Term
+	cost = 500 * time.Millisecond
+	for range 12 {
+		if l.RunFor(5 * time.Second); !l.append(1, 10*time.Second) {
+			t.Fatalf("after %v an append waits, and %d decided blocks do", l.Elapsed(), l.status(0).Height-l.status(0).Executed)
+		}
+	}
+	cost = 0
+	if l.RunFor(10 * time.Second); !l.append(1, 100*time.Millisecond) || l.status(0).Term != term {
+		t.Errorf("afterwards appends are slow, or the term has gone from %d to %d", term, l.status(0).Term)
+	}
+}
+
 // A busy loop is slow to hear that a checkpoint is written, so blocks then wait for checkpoints and not for the loop.
 func TestBlocksThatWaitBehindCheckpointsBrakeAgreementToo(t *testing.T) {
 	t.Parallel()
@@ -916,6 +939,7 @@ func TestEmptyBundlesThatRelaysWithholdDelayNobody(t *testing.T) {
 		"withheld with stores":       {4, 6, true, false},
 		"withheld from two of seven": {7, 6, true, false},
 		"always withheld from one":   {4, 6, true, true},
+		"the same with most stores":  {4, identity.MaxStores, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			faulty := (c.members - 1) / 3

@@ -30,6 +30,15 @@ const (
 	minPause = time.Millisecond
 )
 
+// AssuredRate is how many small bundles a second a member can pull, with a quarter to spare, from any f+1 others.
+func AssuredRate(c *identity.Cluster) rate.Limit {
+	stores := 1
+	for _, seat := range c.Roster().Held() {
+		stores = max(stores, len(c.Stores(c.MemberAt(seat))))
+	}
+	return rate.Limit(c.Witnesses() * supplyRate / askCost / stores * 3 / 4)
+}
+
 // Source finds the bundle that a pull names. It calls done once, on the loop and
 // never before it returns, with nil if it has none. It tells surplus of any other copies that it read,
 // since a relay can have a bundle written at every store.

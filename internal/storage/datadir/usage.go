@@ -77,8 +77,10 @@ type Condition struct {
 	Checkpoint control.Checkpoint // the latest
 	// LacksChapters is set if a kept chapter up to the checkpoint is absent or damaged.
 	LacksChapters bool
-	Room          wire.Room
-	BundleBytes   uint64 // that segments hold, with their padding
+	// HoleAt is the height of the newest kept chapter that lacks anything, or 0.
+	HoleAt      uint64
+	Room        wire.Room
+	BundleBytes uint64 // that segments hold, with their padding
 	// RoomBytes is what new bundles can still take, or from ROOM_RESERVE on what chapters and checkpoints can.
 	// It is at least 1, or 0 until it is known.
 	RoomBytes uint64
@@ -88,8 +90,8 @@ type Condition struct {
 func (s *Dir) Condition() Condition {
 	used, released := s.Bundles.log.Bytes()
 	c := Condition{Checkpoint: s.Latest(), BundleBytes: uint64(max(used+released-s.Bundles.log.Spare(), 0))}
-	s.visitGaps(func(_, _ uint64, absent bool, _ *key) bool {
-		c.LacksChapters = absent
+	s.visitGaps(func(top, _ uint64, absent bool, _ *key) bool {
+		c.LacksChapters, c.HoleAt = absent, max(c.HoleAt, top)
 		return !absent
 	})
 	var storesLow bool

@@ -1,11 +1,13 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -48,8 +50,19 @@ func (l *lag) check(executed uint64) {
 		l.height, l.moved = executed, now
 	}
 	empty := l.wiped && l.cfg.Store.Latest().Height == 0
-	needed := quorum.Reached(l.cfg.Trust.Cluster().Quorum(), l.whole) < l.target && now.Sub(l.moved) < patience
+	needed := quorum.Reached(l.cfg.Trust.Cluster().Quorum(), l.wholeAbove(executed)) < l.target && now.Sub(l.moved) < patience
 	if executed < l.target && (empty || now.After(l.due) && !needed) {
 		l.cfg.Behind(executed + 1)
 	}
+}
+
+// wholeAbove leaves out the peers that have those chapters without their events, as for a while after a jump.
+func (l *lag) wholeAbove(height uint64) []uint64 {
+	whole := slices.Clone(l.whole)
+	for peer := range whole {
+		if l.cfg.HoleAt != nil && l.cfg.HoleAt(wire.Seat(peer)) > height {
+			whole[peer] = 0
+		}
+	}
+	return whole
 }

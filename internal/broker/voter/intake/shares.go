@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/broker/link/pass"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -150,8 +151,10 @@ func (ss *shares) tick(queueing time.Duration) {
 	}
 	for i, pace := range paces {
 		all[i].pace = pace
-		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
-		all[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
+		// No honest relays pass the first bound, and the brokers that a hostile one leaves out must pull each.
+		streams := min(rate.Limit(ss.streams()), pull.AssuredRate(ss.cfg.Trust.Cluster())/rate.Every(credit.MinGap))
+		all[i].small.SetLimitAt(now, streams*rate.Every(credit.MinGap))
+		all[i].small.SetBurstAt(now, int(streams*control.Window))
 		all[i].checks.SetLimitAt(now, rate.Limit(credit.Checks(ss.budget(), busy[i]/min(pace, allowed[i]).Seconds())))
 	}
 }

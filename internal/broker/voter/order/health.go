@@ -87,6 +87,9 @@ func (o *Order) publishHealth() {
 	o.health.Store(h)
 }
 
+// HoleAt is the height of the newest chapter in which a peer says that it lacks anything, or 0.
+func (o *Order) HoleAt(peer wire.Seat) uint64 { return o.holes[peer].Load() }
+
 // Away reports whether a member has a broker that this one has not heard lately. It is safe from any goroutine.
 func (o *Order) Away(member wire.MemberID) bool {
 	h := o.Health()
