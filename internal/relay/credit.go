@@ -38,10 +38,19 @@ func (r *Relay) nextWord() time.Duration {
 // stream is moving. They would otherwise take their backlog to other members' relays.
 func (r *Relay) reassure() {
 	every, now := r.nextWord(), r.loop.Now()
+	if every == 0 {
+		return
+	}
+	soonest := tickEvery
 	for _, p := range r.host.producers {
-		if every > 0 && now.Sub(p.told)+tickEvery > every+jitter { // the next tick would be later than it was promised
+		if left := every - now.Sub(p.told); left > 0 {
+			soonest = min(soonest, left)
+		} else {
 			r.tell(p)
 		}
+	}
+	if soonest < tickEvery { // or the word would come later than it was promised
+		r.nextWords.Within(max(soonest, jitter))
 	}
 }
 
