@@ -42,9 +42,12 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
 	status.MustRejoin, status.Marked = known.MustRejoin && !voting, b.store.Votes.MustRejoin()
 	status.Sealed, status.Awaited, status.Era, status.StuckAt = known.Sealed, known.Awaited, known.Era, b.intake.StuckAt()
+	if open := b.proposals.Load(); open != nil {
+		status.Proposals = *open
+	}
 	if o := b.outlook.Load(); o != nil {
 		status.DiskFullIn = int64(o.firstFullIn(usage, stores, b.cfg.Trust.Cluster().Config.GetSettings()))
-		status.Archives, status.Proposals = o.latest.Archives, o.latest.Proposals
+		status.Archives = o.latest.Archives
 		for _, g := range o.latest.Groups {
 			if g.Holding {
 				status.HeldBy = append(status.HeldBy, g.Name)

@@ -123,7 +123,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		m.writers.sweep(env)
 		out.Figures = m.figures(env)
 	}
-	out.Steps = m.lookUpSteps()
+	out.Steps, out.Proposals = m.lookUpSteps(), m.control.OpenProposals()
 	m.seal(cluster.Rules(), d.Block, resultRoots, out)
 	return out
 }

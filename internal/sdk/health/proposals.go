@@ -29,7 +29,7 @@ func proposals(cluster *identity.Cluster, answers []*wire.BrokerStatus) (all []P
 		}
 	}
 	maps.DeleteFunc(said, func(_ string, words []*wire.ProposalInfo) bool {
-		return quorum.Count(words, func(p *wire.ProposalInfo) bool { return p != nil }) < cluster.Witnesses()
+		return !isOpen(cluster.Witnesses(), answers, words)
 	})
 	for _, id := range slices.Sorted(maps.Keys(said)) {
 		var awaits []string
@@ -43,4 +43,17 @@ func proposals(cluster *identity.Cluster, answers []*wire.BrokerStatus) (all []P
 		}
 	}
 	return all
+}
+
+// isOpen reports whether f+1 brokers list a proposal, and no f+1 that have executed more than those have closed it.
+func isOpen(witnesses int, answers []*wire.BrokerStatus, words []*wire.ProposalInfo) bool {
+	var open, closed []uint64 // heights
+	for broker, a := range answers {
+		if words[broker] != nil {
+			open = append(open, a.Executed)
+		} else if a.State == wire.BrokerStatus_VOTING {
+			closed = append(closed, a.Executed)
+		}
+	}
+	return len(open) >= witnesses && (len(closed) < witnesses || quorum.Reached(witnesses, closed) <= quorum.Reached(witnesses, open))
 }

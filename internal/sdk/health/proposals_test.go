@@ -17,3 +17,14 @@ func TestOneBrokerCanNeitherHideNorInventAProposalOrAnApproval(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// A vote's result needs only f+1 brokers, so as many others may not have executed it.
+func TestAProposalIsClosedOnceEnoughBrokersHaveExecutedThat(t *testing.T) {
+	lists := &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Executed: 5, Proposals: []*wire.ProposalInfo{{Id: []byte{1}}}}
+	for height, want := range map[uint64]int{4: 1, 6: 0} {
+		lacks := &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Executed: height}
+		if got := proposals(identitytest.New(4, 1).Cluster, []*wire.BrokerStatus{lists, lists, lacks, lacks}); len(got) != want {
+			t.Errorf("two brokers lack it at height %d, and the status has %v", height, got)
+		}
+	}
+}

@@ -80,9 +80,10 @@ func (m *Monitor) collect(s scrape) {
 		s.disk(status)
 		s.stores(status.Stores)
 		s.peers(status, m.cluster())
+		s.proposals(status.Proposals, m.cluster(), m.id.Credential.Member)
 		s.judgement(m.judge(status))
 		if figures := b.Figures(); figures != nil {
-			s.state(figures, m.cluster(), m.id.Credential.Member)
+			s.state(figures, m.cluster())
 			for _, g := range figures.Groups {
 				s.of("group", g.Name).group(g, b.Rejections(g.Name), m.cluster(), m.id.Credential.Member)
 			}
@@ -154,9 +155,12 @@ func (s scrape) peers(b *wire.BrokerStatus, cluster *identity.Cluster) {
 	s.add("voters", voters, "Brokers that vote, as far as this one hears.")
 }
 
-func (s scrape) state(f *state.Figures, cluster *identity.Cluster, self wire.MemberID) {
-	awaiting := quorum.Count(f.Proposals, func(p *wire.ProposalInfo) bool { return cluster.Awaits(p, self) })
+func (s scrape) proposals(open []*wire.ProposalInfo, cluster *identity.Cluster, self wire.MemberID) {
+	awaiting := quorum.Count(open, func(p *wire.ProposalInfo) bool { return cluster.Awaits(p, self) })
 	s.add("proposals_awaiting", float64(awaiting), "Open proposals that lack approvals, this member's among them.")
+}
+
+func (s scrape) state(f *state.Figures, cluster *identity.Cluster) {
 	s.add("ordered_bytes_total", float64(f.Bytes), "Bytes of bundles and requests that the cluster has ever ordered.")
 	for topic, events := range f.Events {
 		s.of("topic", topic).add("topic_events_total", float64(events), "Events ever appended.")
