@@ -29,6 +29,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
@@ -202,16 +203,22 @@ func TestDearRequestsDoNotOutrunExecution(t *testing.T) {
 	}
 }
 
+// startPinged has one member keep blocks coming, each of which takes cost to execute.
+func startPinged(t *testing.T, cost *time.Duration, answered func(*wire.Result, error)) *loaded {
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 40})
+	l.timeExecution(4, cost)
+	asker, _ := l.Client(3, identity.Reader)
+	loop.Every(asker.Loop, 100*time.Millisecond, func() {
+		asker.Submit(&wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}}, time.Second, answered)
+	})
+	return l
+}
+
 // Each block takes longer than the brake usually lasts.
 func TestVeryDearBlocksDoNotOutrunExecutionEither(t *testing.T) {
 	t.Parallel()
-	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 40})
 	var cost time.Duration
-	l.timeExecution(4, &cost)
-	asker, _ := l.Client(3, identity.Reader)
-	loop.Every(asker.Loop, 100*time.Millisecond, func() {
-		asker.Submit(&wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}}, time.Second, func(*wire.Result, error) {})
-	})
+	l := startPinged(t, &cost, func(*wire.Result, error) {})
 	term := l.status(0).Term
 	cost = 500 * time.Millisecond
 	for range 12 {
@@ -222,6 +229,20 @@ func TestVeryDearBlocksDoNotOutrunExecutionEither(t *testing.T) {
 	cost = 0
 	if l.RunFor(10 * time.Second); !l.append(1, 100*time.Millisecond) || l.status(0).Term != term {
 		t.Errorf("afterwards appends are slow, or the term has gone from %d to %d", term, l.status(0).Term)
+	}
+}
+
+// Blocks are dear for as long as one member's requests are in them, and the brake slows all members alike.
+func TestTheMemberThatMakesBlocksDearPaysForThem(t *testing.T) {
+	known.Bug(t)
+	var cost time.Duration
+	l := startPinged(t, &cost, func(_ *wire.Result, err error) {
+		if cost = 0; err == nil {
+			cost = 100 * time.Millisecond
+		}
+	})
+	if l.RunFor(30 * time.Second); !l.append(1, 100*time.Millisecond) {
+		t.Error("after half a minute, another member's append still waits for them")
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -345,6 +346,15 @@ func TestTheInodesKeptForAVoteSufficeForAnExtractOfEachTopic(t *testing.T) {
 				t.Errorf("the group is deleted, and %s stays: %v", before, l.status(0))
 			}
 		})
+	}
+}
+
+// Each of six chapters needs an extract of thirty topics, which takes more inodes than it gives back.
+func TestOneVoteFreesDisksWithoutInodesHoweverManyChaptersHaveEveryTopic(t *testing.T) {
+	known.Bug(t)
+	l := withoutInodes(t, 0, 6)
+	if l.deleteStuckGroup(); !l.joins(0) {
+		t.Errorf("the group is deleted, and a join is refused: %v", l.status(0))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const reserveAtFirst, chapterBytes = 1 << 20, 16 << 10
@@ -25,6 +26,19 @@ func newFullFixture(t *testing.T) *fixture {
 	f := newFixture(t, 8)
 	f.env.Room, f.env.Reserve = wire.Room_ROOM_RESERVE, &Reserve{Left: reserveAtFirst, Chapter: chapterBytes}
 	return f
+}
+
+func TestOneMemberTakesNoMoreThanAThirdOfTheReserve(t *testing.T) {
+	known.Bug(t)
+	f := newFullFixture(t)
+	for c, refusal := f.tryJoin(f.peer(0)); refusal == nil; c, refusal = f.tryJoin(f.peer(0)) {
+		f.fullBlock()
+		f.expire(c)
+		f.fullBlock()
+	}
+	if left := f.env.Reserve.Left; left < reserveAtFirst*2/3 {
+		t.Errorf("joins that committed nothing left %d bytes of %d", left, reserveAtFirst)
+	}
 }
 
 func TestHostileMembersLeaveTheOthersPartOfTheReserveToDrainWith(t *testing.T) {

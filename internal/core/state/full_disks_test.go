@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // idleWithFull is idle, while so many of the seven brokers report that their disks are full.
@@ -25,7 +26,7 @@ func idleWithRoom(l *statetest.Log, room uint64, d time.Duration) {
 	idleReporting(l, 5, d, func(r *wire.Report) { r.BundleBytes = room })
 }
 
-func idleReporting(l *statetest.Log, brokers int, d time.Duration, edit func(*wire.Report)) (last *state.Outcome) {
+func idleReporting(l *statetest.Log, brokers int, d time.Duration, edit func(*wire.Report), requests ...*identity.Request) (last *state.Outcome) {
 	for range d / time.Second {
 		l.Advance(time.Second)
 		reports := l.Reports()
@@ -34,7 +35,7 @@ func idleReporting(l *statetest.Log, brokers int, d time.Duration, edit func(*wi
 			edit(body)
 			reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.Seat(broker)), body)
 		}
-		last = l.Machine.Execute(l.State.Apply(l.Block(reports)).Block, nil)
+		last = l.Machine.Execute(l.State.Apply(l.Block(reports, requests...)).Block, nil)
 	}
 	return last
 }
@@ -122,5 +123,18 @@ func TestFullDisksCutNoTopicOfLargeEventsBelowItsSize(t *testing.T) {
 	l.Append(event, event, event)
 	if start := idleWithFull(l, 3, 2*time.Minute).Lanes.Start(laneID(0)); start != 0 {
 		t.Errorf("the size needs all 3 events, and the lane starts at %d", start)
+	}
+}
+
+// Two of the three that say so may be liars. The other four disks then have room, and the group could free the fifth.
+func TestOneFullDiskBesideLiarsStopsNoGroup(t *testing.T) {
+	known.Bug(t)
+	for _, full := range []int{2, 3} {
+		l := newLog()
+		gone := func(r *wire.Report) { r.Room, r.BundleBytes = wire.Room_ROOM_RESERVE, 1 }
+		outcome := idleReporting(l, full, time.Second, gone, join(l, l.Keys.Credential(4, identity.Worker)))
+		if refusal := statetest.Result(outcome, 0).GetRefusal(); refusal != nil {
+			t.Errorf("%d brokers say that their reserve is gone, and a join gets %v", full, refusal)
+		}
 	}
 }

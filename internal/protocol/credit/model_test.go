@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const (
@@ -194,6 +195,15 @@ func TestAWindowThatClosesOnItselfIsOpenAgainInSeconds(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+// Only a probe tells a slower trip from a queue, and the window closes until that has ended.
+func TestAWindowDoesNotCloseAtAllWhenTripsBecomeSlower(t *testing.T) {
+	known.Bug(t)
+	offered := []float64{120, 90, 70, 50, 40, 30, 20}
+	if rates, _ := (model{offered, 2000, 0, 20 * ms, 600 * ms, 0}).run(9 * time.Second); rates[0] < offered[0]/2 {
+		t.Errorf("2 s after trips became slower, members get %.0f of %.0f MiB a second", rates, offered)
 	}
 }
 

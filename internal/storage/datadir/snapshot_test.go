@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -43,6 +44,23 @@ func TestABrokerStartsOnAFullDiskThatCopiesOnWrite(t *testing.T) {
 	takeBytes(t, d, "other", 0)
 
 	open(t, d.Mount()) // a full disk that writes in place is no obstacle
+	if _, err := datadir.Open(snapshotted{d.Mount()}, cluster, 0); err != nil {
+		t.Errorf("it does not start: %v", err)
+	}
+}
+
+// The cache has bytes that the device lacks, and there is no room to write them again.
+func TestABrokerStartsOnSuchADiskAfterAFailedSyncToo(t *testing.T) {
+	known.Bug(t)
+	d := simhost.NewDisk(1)
+	d.SetCapacity(256 << 20)
+	dir := create(t, d.Mount())
+	must(t, dir.Votes.Append([]datadir.VoteRecord{{Height: 1, Data: []byte("vote")}}))
+	d.FailSyncAt(1)
+	if dir.Votes.Append([]datadir.VoteRecord{{Height: 2, Data: []byte("vote")}}) == nil {
+		t.Skip("the sync did not fail")
+	}
+	takeBytes(t, d, "other", 0)
 	if _, err := datadir.Open(snapshotted{d.Mount()}, cluster, 0); err != nil {
 		t.Errorf("it does not start: %v", err)
 	}

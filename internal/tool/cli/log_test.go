@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
@@ -43,14 +45,34 @@ func TestFloodsOfLinesCostAnotherSourceNone(t *testing.T) {
 		for range 100 {
 			fmt.Fprintln(q, "changed")
 		}
-		go func() {
-			q.close()
-			_ = writer.Close()
-		}()
-		if log, _ := io.ReadAll(reader); strings.Count(string(log), "changed\n") != 100 {
-			t.Errorf("it kept %d of 100", strings.Count(string(log), "changed\n"))
+		if kept := strings.Count(logged(q, reader, writer), "changed\n"); kept != 100 {
+			t.Errorf("it kept %d of 100", kept)
 		}
 	})
+}
+
+// Nothing slows a caller for its lines, so one that outruns the disk can read unrecorded, or fill that disk.
+func TestACallerCannotHideAReadBehindItsOwnFlood(t *testing.T) {
+	known.Bug(t)
+	reader, writer := io.Pipe()
+	q := newLogQueue(writer)
+	caller := &logSource{queue: q}
+	for i := range 3 * maxQueuedLines {
+		fmt.Fprintln(caller, "read", 3*maxQueuedLines-i)
+	}
+	if !strings.Contains(logged(q, reader, writer), "read 1\n") {
+		t.Error("its last read has no line")
+	}
+}
+
+// logged closes a queue that writes to a pipe, and returns all that it wrote.
+func logged(q *logQueue, reader *io.PipeReader, writer *io.PipeWriter) string {
+	go func() {
+		q.close()
+		_ = writer.Close()
+	}()
+	log, _ := io.ReadAll(reader)
+	return string(log)
 }
 
 func TestAnAuditLogThatCannotBeWrittenIsReportedOnce(t *testing.T) {
