@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 // calls is the set of a client's open connections.
@@ -25,13 +25,13 @@ func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, er
 	return listedConn{conn, c}, nil
 }
 
-func (c *calls) reach(servers []*node) bool {
+// reach counts the servers that it has a connection to.
+func (c *calls) reach(servers []*node) int {
+	open := map[any]bool{}
 	for _, address := range c.Range {
-		if slices.ContainsFunc(servers, func(n *node) bool { return n.address == address }) {
-			return true
-		}
+		open[address] = true
 	}
-	return false
+	return quorum.Count(servers, func(n *node) bool { return open[n.address] })
 }
 
 type listedConn struct {
@@ -44,21 +44,22 @@ func (c listedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// upsetRelays has clients that only produce use their member's two relays. Once they have hung up on the voters, one
+// upsetRelays has clients that only produce use their member's two relays. Once they have hung up on most voters, one
 // relay is slowed, their topic is split, the other relay is killed, and at last both are frozen.
 func (e *errand) upsetRelays(ctx context.Context) error {
 	if err := e.createTopic(ctx, e.topic); err != nil {
 		return err
 	}
 	var tills [8]calls
-	using := func(servers ...*node) (clients int) {
+	usingOver := func(most int, servers ...*node) (clients int) {
 		for i := range tills {
-			if tills[i].reach(servers) {
+			if tills[i].reach(servers) > most {
 				clients++
 			}
 		}
 		return clients
 	}
+	using := func(relay *node) int { return usingOver(0, relay) }
 	var split atomic.Bool
 	var senders []func(context.Context)
 	for i := range tills {
@@ -78,8 +79,8 @@ func (e *errand) upsetRelays(ctx context.Context) error {
 	stopSending := meanwhile(ctx, senders...)
 	defer stopSending()
 	pair := e.nodes[relay][1:]
-	e.eventually(ctx, "producers use both relays, and most hang up on the voters", func(context.Context) bool {
-		return using(pair[0]) > 0 && using(pair[1]) > 0 && using(e.nodes[broker]...) < len(tills)/2
+	e.eventually(ctx, "producers use both relays, and most keep only f+1 voters", func(context.Context) bool {
+		return using(pair[0]) > 0 && using(pair[1]) > 0 && usingOver(faulty+1, e.nodes[broker]...) < len(tills)/2
 	})
 	stopSlowing := meanwhile(ctx, func(ctx context.Context) { _ = e.stutter(pair[:1], patience)(ctx) }) // the producers tell
 	e.eventually(ctx, "producers leave a slow relay for its sibling", func(context.Context) bool { return using(pair[0]) == 0 && using(pair[1]) > 0 })
