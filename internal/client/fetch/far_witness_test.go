@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -17,22 +18,33 @@ func TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment(t *testing.T) 
 		drip, honest int // KiB a second
 	}{{1, 100, 6000}, {1, 500, 6000}, {128, 500, 6000}, {1, 100, 3000}, {1, 800, 3000}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			r := newRig(t, setup{lanes: test.lanes})
-			c := r.consume(1, lanesUpTo(test.lanes)...)
-			r.flow(time.Second, 0)
-			dripping := c.sourceIDs()[:2]
-			for id := range wire.Seat(7) {
-				r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: test.honest << 10}
-			}
-			for _, id := range dripping {
-				r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: test.drip << 10}
-			}
-			for range 60 {
-				r.append(1, 900<<10, 0)
-				r.idle(time.Second)
-			}
-			c.mustCatchUp(time.Second)
-			c.mustHaveWaitedAtMost(time.Second)
+			outlastDripping(t, test.lanes, test.drip, test.honest)
 		})
 	}
+}
+
+// The honest sources need 0.6 s for each event.
+func TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy(t *testing.T) {
+	known.Bug(t)
+	outlastDripping(t, 1, 100, 1500)
+}
+
+// outlastDripping has two liars and the honest sources each send so many KiB a second.
+func outlastDripping(t *testing.T, lanes uint32, drip, honest int) {
+	r := newRig(t, setup{lanes: lanes})
+	c := r.consume(1, lanesUpTo(lanes)...)
+	r.flow(time.Second, 0)
+	dripping := c.sourceIDs()[:2]
+	for id := range wire.Seat(7) {
+		r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: honest << 10}
+	}
+	for _, id := range dripping {
+		r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: drip << 10}
+	}
+	for range 60 {
+		r.append(1, 900<<10, 0)
+		r.idle(time.Second)
+	}
+	c.mustCatchUp(time.Second)
+	c.mustHaveWaitedAtMost(time.Second)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -34,4 +35,18 @@ func TestAnotherMembersRelayCannotKeepAProducerByReadingSlowly(t *testing.T) {
 	if link.Received < 500<<10 {
 		t.Errorf("the relay was left after only %d bytes", link.Received)
 	}
+}
+
+func TestAnotherMembersRelayThatReadsSlowlyDelaysASendByUnderASecond(t *testing.T) {
+	known.Bug(t)
+	c := start(t)
+	relay := c.Relay(5)
+	c.Nodes[1].Kill()
+	s := open(t, c, 1, "")
+	if err := s.outcome(s.send(nil)); err != nil || s.relay.Member != 5 {
+		t.Fatalf("the producer is with member %d: %v", s.relay.Member, err)
+	}
+	relay.Machine.Link = &simhost.Link{BytesPerSecond: 200 << 10}
+	ticket, _, _ := s.Add(nil, s.event(1<<20-100))
+	c.Await("it is appended", time.Second, func() bool { return final(ticket) })
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func closing(p *statetest.Producer, had uint64) *wire.Request {
@@ -38,4 +39,13 @@ func TestResultsThatProducersHaveHadDoNotDisplaceOnesThatAreAwaited(t *testing.T
 			wantStatuses(t, l.Send(awaited...), forgotten, appended)
 		})
 	}
+}
+
+func TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff(t *testing.T) {
+	known.Bug(t)
+	l := newLog()
+	awaited := l.OpenProducer(0, "").Next(event(1, "a"))
+	l.Send(awaited)
+	hoard(l, 50, batch.MaxEvents, func() *statetest.Producer { return l.OpenProducer(0, "") })
+	wantStatuses(t, l.Send(awaited), appended)
 }

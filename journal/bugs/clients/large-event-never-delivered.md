@@ -22,7 +22,7 @@
 
 **Test.** `TestSourcesThatDripGainLittleFromAnHonestOneThatTakesAMoment`, in which no event now waits a second.
 
-**What is left.** Liars can still use the 15 s while they and an honest source are busy half the time.
+**What is left.** Liars can still use the 15 s while they and an honest source are busy half the time. That is part of row B9 of the list of known faults. `TestSourcesThatDripGainLittleFromAnHonestOneThatIsMostlyBusy` is marked for it, though it shows a wait of only 1.3 s where the links need 0.6.
 
 ## On real sockets
 

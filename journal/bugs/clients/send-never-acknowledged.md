@@ -10,7 +10,7 @@
 
 **Cost.** A hostile relay can hold a guest's large batch for 5 s, where it had about 100 ms. After a long time with no answer from any relay, as on full disks, a dead one is left later. Speed was not measured.
 
-**What is left.** Behind a proxy that buffers, and on macOS, bytes count as taken too early. Only the growing ceiling helps then.
+**What is left.** That hold of 5 s is part of row B9 of the list of known faults, and `TestAnotherMembersRelayThatReadsSlowlyDelaysASendByUnderASecond` is marked for it. Behind a proxy that buffers, and on macOS, bytes count as taken too early. Only the growing ceiling helps then.
 
 A second try ran producers on real sockets, through a proxy that hides their progress. Every send was acknowledged, at 1 to 10 Mbit, after at most 3.1 copies. [The figures](large-event-never-delivered.md#on-real-sockets) are with those of consumers.
 

@@ -12,4 +12,6 @@ Taking from the largest session first was rejected on paper, since that is often
 
 **Cost.** It needs the vote, and one more request after a large burst. The room is still bounded, since brokers cannot tell a dead producer from one that is cut off. It takes the results of about 2.7 million events to fill it, which must all be in flight, or be the last of producers that died or fell idle within 10 s.
 
+**Still open.** That last case is part of row B7 of the list of known faults. `TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff` is marked for it, and no fix has been tried.
+
 **Found by** a tester, a model that did not write the code, on real processes.
