@@ -12,4 +12,6 @@ This is row 1.13 of the list of known faults. An independent tester of lost data
 
 **Tests.** `TestATimeAmongTheEventsOfALostExtractGivesNoCut`, and the end of `lost-events.txtar`, fail without the fix. In the tester's case all three commands are now refused, which it allows.
 
-**Cost.** Such times have no cut. The query has a new field, which brokers of the last release ignore, so they give the old answer until they are upgraded.
+**A bug that the fix caused.** I took it that brokers of the last release would ignore the query's new field. They refuse it, so a member that upgraded first got no cut at all. An independent tester of the fix (a model) found that. On such a refusal the client now asks the old question, but only if the topic has no vote of loss. The end of `prove-beside-previous.txtar` fails without that.
+
+**Cost.** Such times have no cut. A topic with a vote of loss has none at any time until f+1 brokers have this release.
