@@ -53,3 +53,7 @@ A model that did not write the chart took the manual's steps. Moved pods and res
 - The manual never said to put the stores on the member's card.
 
 The first fix for the backup gave every pod a writable home. That was wrong, for the reason in the last row above, so only the archiver gets a folder, and only as its cache. An archiver still has no probes, since it listens on no port.
+
+## A store that is deployed and not listed
+
+A reader suspected that a member's only listed store could be evicted, since the chart counts the stores in its values. It cannot. With two deployed and one listed, on a real API server, the other's `/ready` gave 503, the budget allowed no disruption, and the eviction was refused.

@@ -51,7 +51,7 @@ A full batch's wait now counts from when it filled. A relay can still cost a gue
 
 ## The window can close on itself
 
-This is shortened, and not removed. In one overloaded run the rate fell from 300,000/s to 66,000 with idle processors, and the same run in memory did not. I blamed the disk's bandwidth, but on another
+This is shortened, and not removed. [A later fix](../bugs/brokers/window-stays-shut.md) ended the cases in which it lasted. In one overloaded run the rate fell from 300,000/s to 66,000 with idle processors, and the same run in memory did not. I blamed the disk's bandwidth, but on another
 machine a plain probe wrote 33 GB at a steady 1.3 to 2.0 GB/s. In the slow run, syncs had made a trip 228 ms, and a member's window was 2 MB.
 
 Adding 28 ms to every sync at 100,000/s shows the cause. A trip is then longer than the window allows for, however little is in flight. The window lowers the rate, and the rate lowers the window.

@@ -16,4 +16,4 @@ A bank's trial of the product found that its figures were all the whole cluster'
 
 ## Status can be a second old
 
-A model that did not write the code saw `status` list a proposal as open just after it was applied, in one of five votes on real processes. A broker answers from figures that its executor sums up about once a second, and the same goes for archives and late groups. `proposal list` does not use those figures. The manual now gives that age, and the code is unchanged.
+A model that did not write the code saw `status` list a proposal as open just after it was applied, in one of five votes on real processes. A broker answers from figures that its executor sums up about once a second, and the same goes for archives and late groups. `proposal list` does not use those figures. The manual gives that age for archives and late groups. Proposals [are now current](../bugs/commands/applied-proposal-listed.md).
