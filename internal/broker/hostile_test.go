@@ -882,8 +882,8 @@ func TestAQuietTopicOutlivesTheBusyOneBesideIt(t *testing.T) {
 			l.Nodes[3].Machine.Disk.Wipe()
 			l.Restart(3)
 			l.Await("a wiped broker has the extracts", time.Minute, func() bool { return l.status(3).Checkpoint > 0 && l.status(3).MissingBlocks == 0 })
-			// One send is one batch, and each of these leaves 165 KB of hashes in an extract, which must count.
-			if _, err := l.readOther(rounds); (err != nil) != oneSend {
+			// One send is one batch, and each of these leaves 165 KB of hashes in an extract. They count only once disks are short.
+			if _, err := l.readOther(rounds); err != nil {
 				t.Errorf("a read of all the quiet topic's events gives: %v", err)
 			}
 		})

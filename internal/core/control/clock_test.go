@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const day = 24 * time.Hour
@@ -291,5 +292,17 @@ func TestLiarsAndOneFastClockCannotGoOnPushingBlockTime(t *testing.T) {
 		if restart(t, c); got.Time < before || got.Time-c.Now > int64(5*time.Second) {
 			t.Fatalf("block time moved by %v, and is %v ahead", time.Duration(got.Time-before), time.Duration(got.Time-c.Now))
 		}
+	}
+}
+
+// TestTwoLiarsAndTwoWrongClocksDoNotMoveBlockTime gives a block the same reports, and needs the opposite.
+func TestOneSlowClockBesideTwoSilentBrokersHoldsNoDateBack(t *testing.T) {
+	known.Bug(t)
+	c := newChain()
+	c.Advance(time.Minute)
+	right := c.Reports()[1:]
+	c.Skew = -int64(time.Hour)
+	if got := c.State.Apply(c.Block(append(right, c.Report(0)))); got.Time != c.Now {
+		t.Errorf("after an outage, the block is dated %v early", time.Duration(c.Now-got.Time))
 	}
 }

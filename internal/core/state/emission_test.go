@@ -3,6 +3,7 @@ package state_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // emitter is the group's only worker. Lanes 0 and 1 have three events each, and its results go to lane 9.
@@ -152,4 +154,15 @@ func TestACommitIsJudgedByTheKeysInForceWhenItIsExecuted(t *testing.T) {
 	bundles := e.Bundles([]*batch.Batch{e.Next(event(9, "out"))})
 	bundles[0].OpenCommits(identitytest.Changed(e.Keys.Cluster, func(c *wire.Cluster) { c.Members[1].Ca = identitytest.New(4, 2).Authority(1).Certificate }))
 	wantBoth(t, e.Execute(bundles), 0)
+}
+
+func TestAGroupCanDrainAHeldTopicThatItEmitsTo(t *testing.T) {
+	known.Bug(t)
+	e := newEmitter()
+	e.Execute(nil, e.Change(func(c *wire.Cluster) { threeTopics(c); retain(time.Hour, megabyte, 1000)(c) })...)
+	appendLarge(e.Log, 60)
+	short := func(r *wire.Report) { r.BundleBytes = megabyte }
+	e.Trailer = &batch.Trailer{Commit: wire.Encode(e.Sign(e.Credential, e.commit(0, 3)).Signed)}
+	bundles := e.Bundles([]*batch.Batch{e.Next(event(9, "out"))})
+	wantBoth(t, e.Machine.Execute(decideReporting(e.Log, 5, short, []batch.Ref{bundles[0].Ref}), bundles), 0)
 }

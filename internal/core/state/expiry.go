@@ -51,7 +51,11 @@ func (r *retention) kept() (all uint64) {
 
 // after returns what the disks hold of the topic after a mark, of so much history.
 func (t *topicHistory) after(mark *wire.RetentionMark, disk uint64) uint64 {
-	return disk - mark.GetDisk() + t.extracted - min(t.extracted, mark.GetLeaves())
+	return disk - mark.GetDisk() + t.leavesAfter(mark)
+}
+
+func (t *topicHistory) leavesAfter(mark *wire.RetentionMark) uint64 {
+	return t.extracted - min(t.extracted, mark.GetLeaves())
 }
 
 func (t *topicHistory) snapshot() *wire.TopicHistory {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -29,15 +30,19 @@ func idleWithRoom(l *statetest.Log, room uint64, d time.Duration) {
 func idleReporting(l *statetest.Log, brokers int, d time.Duration, edit func(*wire.Report), requests ...*identity.Request) (last *state.Outcome) {
 	for range d / time.Second {
 		l.Advance(time.Second)
-		reports := l.Reports()
-		for broker, r := range reports[:brokers] {
-			body := proto.CloneOf(r.Body)
-			edit(body)
-			reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.Seat(broker)), body)
-		}
-		last = l.Machine.Execute(l.State.Apply(l.Block(reports, requests...)).Block, nil)
+		last = l.Machine.Execute(decideReporting(l, brokers, edit, nil, requests...), nil)
 	}
 	return last
+}
+
+func decideReporting(l *statetest.Log, brokers int, edit func(*wire.Report), held []batch.Ref, requests ...*identity.Request) *control.Block {
+	reports := l.Reports(held...)
+	for broker, r := range reports[:brokers] {
+		body := proto.CloneOf(r.Body)
+		edit(body)
+		reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.Seat(broker)), body)
+	}
+	return l.State.Apply(l.Block(reports, requests...)).Block
 }
 
 // That is the third rules' way, and later ones keep the whole size. Two liars and one honest disk that another program has filled are enough to say so.

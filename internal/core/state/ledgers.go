@@ -19,9 +19,10 @@ type ledgers struct {
 	debts          []uint64 // for each member, what it chose to add that events have yet to match; nil if none has any
 }
 
-// unmatched returns how much of the history after a mark does not count.
+// unmatched returns how much of the history after a mark does not count. Nor do the hashes of other topics'
+// events that its extracts keep, since a quiet topic would lose its events to sends that it shares with a busy one.
 func (t *topicHistory) unmatched(mark *wire.RetentionMark) uint64 {
-	return min(t.ledgers.added-max(t.ledgers.matched, mark.GetLedgers()), t.mostUnmatched)
+	return min(t.ledgers.added-max(t.ledgers.matched, mark.GetLedgers())+t.leavesAfter(mark), t.mostUnmatched)
 }
 
 // counted returns what counts toward the topic's size after a mark, of so much history.
@@ -34,7 +35,9 @@ func (t *topicHistory) counted(mark *wire.RetentionMark, disk uint64) uint64 {
 // of the quarter that disks have to spare, since even honest workers' commits can be many times their events.
 func (r *retention) limitUnmatched(c *identity.Cluster, room uint64) {
 	bytes, most := c.Config.GetSettings().GetRetentionBytes(), uint64(math.MaxUint64)
-	if kept := r.kept(); room < kept && room < bytes-min(bytes, kept)+slack(c) {
+	if c.Rules() < identity.SixthRules {
+		most = 0
+	} else if kept := r.kept(); room < kept && room < bytes-min(bytes, kept)+slack(c) {
 		most = bytes / wasteShare / uint64(len(r.topics))
 	}
 	for i := range r.topics {

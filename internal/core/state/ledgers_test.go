@@ -2,12 +2,14 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -143,5 +145,22 @@ func TestLedgersGiveWayBeforeTheDisksFill(t *testing.T) {
 	idleWithRoom(c.Log, megabyte, 2*time.Minute)
 	if _, bytes := keptOf(c.Log, 1); bytes > 5*megabyte/2 {
 		t.Errorf("the topic keeps %d bytes", bytes)
+	}
+}
+
+func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {
+	l := newLog(noGroups, threeTopics, retain(10*time.Second, 4*megabyte, 100_000), func(c *wire.Cluster) {
+		c.Topics[1].RetentionBytes, c.Topics[1].RetentionAge = megabyte, int64(time.Hour)
+	})
+	for range 40 {
+		l.Append(append(slices.Repeat([]lane.Fields{event(0, "busy")}, 3000), lane.Fields{Lane: lane.ID{Topic: 2}})...)
+		idle(l, time.Second)
+	}
+	if start, bytes := keptOf(l, 2); start > 0 || bytes < megabyte {
+		t.Errorf("it lost %d events, and keeps %d bytes", start, bytes)
+	}
+	idleWithRoom(l, megabyte/2, 10*time.Second)
+	if _, bytes := keptOf(l, 2); bytes > 5*megabyte/4 {
+		t.Errorf("on disks that are short, it keeps %d bytes", bytes)
 	}
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
-// A holder that may not read the topic cannot have opened the event, though its member could.
-func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
+// privateEvent is one that member 1 wrote, and only member 0 may read.
+func privateEvent(t *testing.T) (*identitytest.Keys, Event, private.EventKey) {
 	reading, err := ecdh.X25519().NewPrivateKey(slices.Repeat([]byte{1}, 32))
 	if err != nil {
 		t.Fatal(err)
@@ -32,6 +33,12 @@ func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return keys, event, key
+}
+
+// A holder that may not read the topic cannot have opened the event, though its member could.
+func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
+	keys, event, key := privateEvent(t)
 	for name, c := range map[string]struct {
 		signer *identity.Credential
 		counts bool
@@ -62,5 +69,18 @@ func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
 		if err := e.open(lost.Cluster, p); err != nil || (e.Plain != nil) != counts {
 			t.Errorf("in topic %s, shown is %t: %v", name, e.Plain != nil, err)
 		}
+	}
+}
+
+func TestOnlyAReaderSpeaksForATopicThatIsNewerThanTheFile(t *testing.T) {
+	known.Bug(t)
+	keys, e, key := privateEvent(t)
+	p := &wire.EventProof{}
+	e.Lane.Topic, e.Facts = 2, &wire.EventFacts{TopicName: "newer"}
+	if err := Disclose(keys.Cluster, keys.Credential(2, identity.Reader), p, &e, key); err != nil {
+		t.Fatal(err)
+	}
+	if err := e.open(keys.Cluster, p); err == nil && e.Plain != nil {
+		t.Error("the contents are shown on the word of a member that nothing shows to be a reader")
 	}
 }

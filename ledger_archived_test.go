@@ -1,0 +1,30 @@
+package tallylog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestAFoundingGroupsLedgerReachesIntoTheArchive(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, began := archiveRig{T: t, dir: t.TempDir()}, time.Now()
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
+		c := cluster.Client(0)
+		applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) {
+			c.Archives, c.RetentionAge.Duration = []string{"bank-0"}, 8*time.Second
+		}))
+		r.keepRunning(c)
+		appendPayments(t, c, 1, 0, 1)
+		drain(t, c, tallytest.Group, 1)
+		time.Sleep(90 * time.Second)
+		for since, want := range map[time.Time]int{{}: 0, began: 1} {
+			if ledger, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Since: since})); err != nil || len(ledger) != want {
+				t.Errorf("since %v, the ledger is %+v: %v", since, ledger, err)
+			}
+		}
+	})
+}
