@@ -226,7 +226,9 @@ func TestEqualResultsProveTheirOwnInputs(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		client := withNetted(t, 4).Client(0)
 		appendPayments(t, client, 4, 0, 1)
+		together := time.Now().Add(time.Second)
 		runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
+			time.Sleep(time.Until(together))
 			return b.Emit(tallylog.Event{Topic: netted, Lane: new(0), Value: []byte("fee"), Timestamp: time.Unix(1, 0)})
 		})
 		var lanes []int
@@ -235,6 +237,9 @@ func TestEqualResultsProveTheirOwnInputs(t *testing.T) {
 			must(t, err)
 			finding, err := client.Verify(file)
 			must(t, err)
+			if finding.Event.Inputs == nil {
+				t.Fatalf("the proof names %+v", finding.Event.PossibleInputs)
+			}
 			lanes = append(lanes, finding.Event.Inputs.Lane)
 		}
 		if slices.Sort(lanes); !slices.Equal(lanes, []int{0, 1, 2, 3}) {
