@@ -16,7 +16,7 @@ const (
 	// Block time never falls by less: it stands still instead.
 	maxStep = time.Second
 	// maxLead bounds how far f+1 calendars can take block time past what a quorum's allow.
-	maxLead = 5 * time.Second
+	maxLead = time.Second
 	// settleAfter is how long block time must stay ahead before settled time jumps to it.
 	settleAfter = 24 * time.Hour
 )
@@ -115,7 +115,7 @@ func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) in
 // So f liars and f wrong clocks together cannot move it that way.
 func (s *State) correct(next *clock, reports []*Report) {
 	last := s.withoutLead().time
-	if to := s.earliest(reports); to > next.time {
+	if to := max(s.earliest(reports), s.earliestOfSound(reports)); to > next.time {
 		next.time, next.roseAt = to, s.height+1
 	} else if to := s.latest(reports, *next); last-to >= int64(maxStep) {
 		next.time, next.fellAt = to, s.height+1
@@ -127,6 +127,24 @@ func (s *State) correct(next *clock, reports []*Report) {
 // earliest returns a time that n-f calendars have reached, or 0.
 func (s *State) earliest(reports []*Report) int64 {
 	return s.quorumReached(highestOfEach(reports, s.fellAt, (*wire.Report).GetClock))
+}
+
+// earliestOfSound is earliest without the calendars that are behind a block which their brokers have seen. Those are
+// among the wrong ones, so as many fewer are needed. No leader owes this, since a liar can seem so to only some brokers.
+func (s *State) earliestOfSound(reports []*Report) int64 {
+	var behind []wire.Seat
+	for _, r := range reports {
+		if r.Body.GetHeight() >= s.height && !slices.Contains(behind, r.Broker()) && !slices.ContainsFunc(reports, func(other *Report) bool {
+			return other.Broker() == r.Broker() && other.Body.GetClock() > s.withoutLead().time-int64(maxStep)
+		}) {
+			behind = append(behind, r.Broker())
+		}
+	}
+	readings, needed := highestOfEach(reports, s.fellAt, (*wire.Report).GetClock), max(s.cluster.Quorum()-len(behind), s.cluster.Witnesses())
+	if s.cluster.Rules() < identity.SixthRules || len(readings) < needed {
+		return 0
+	}
+	return quorum.Reached(needed, readings)
 }
 
 // latest returns the time of now, less what n-f calendars are behind it.

@@ -287,22 +287,40 @@ func TestLiarsAndOneFastClockCannotGoOnPushingBlockTime(t *testing.T) {
 		c.Skew = 0
 		c.Advance(100 * time.Millisecond)
 		right, before := c.Reports()[:2], c.State.Time()
-		c.Skew = int64(ahead * time.Second)
+		c.Skew = int64(ahead * 200 * time.Millisecond)
 		got := c.State.Apply(c.Block(append(right, c.Reports()[2:]...)))
-		if restart(t, c); got.Time < before || got.Time-c.Now > int64(5*time.Second) {
+		if restart(t, c); got.Time < before || got.Time-c.Now > int64(time.Second) {
 			t.Fatalf("block time moved by %v, and is %v ahead", time.Duration(got.Time-before), time.Duration(got.Time-c.Now))
 		}
 	}
 }
 
-// TestTwoLiarsAndTwoWrongClocksDoNotMoveBlockTime gives a block the same reports, and needs the opposite.
-func TestOneSlowClockBesideTwoSilentBrokersHoldsNoDateBack(t *testing.T) {
-	known.Bug(t)
+// afterAnOutage wants a true date from a quorum of which one clock is slow, a minute after the last block.
+func afterAnOutage(t *testing.T, slow time.Duration) {
 	c := newChain()
 	c.Advance(time.Minute)
 	right := c.Reports()[1:]
-	c.Skew = -int64(time.Hour)
+	c.Skew = -int64(slow)
 	if got := c.State.Apply(c.Block(append(right, c.Report(0)))); got.Time != c.Now {
-		t.Errorf("after an outage, the block is dated %v early", time.Duration(c.Now-got.Time))
+		t.Errorf("the block is dated %v early", time.Duration(c.Now-got.Time))
+	}
+}
+
+func TestAClockThatIsBehindTheLastBlockHoldsNoDateBack(t *testing.T) { afterAnOutage(t, time.Hour) }
+
+// TestTwoLiarsAndTwoWrongClocksDoNotMoveBlockTime gives a block such reports, and needs the opposite.
+func TestAClockThatIsSlowByLessThanAnOutageHoldsNoDateBack(t *testing.T) {
+	known.Bug(t)
+	afterAnOutage(t, 30*time.Second)
+}
+
+func TestLiarsThatSeemBothBehindAndAheadCountOnce(t *testing.T) {
+	c := newChain()
+	reports := []*control.Report{c.Report(0)}
+	c.Skew = int64(time.Hour)
+	reports = append(reports, c.Reports()[1:]...)
+	c.Skew = -int64(time.Hour)
+	if got := c.State.Apply(c.Block(append(reports, c.Report(1), c.Report(2)))); got.Time != c.Now {
+		t.Errorf("block time moved by %v", time.Duration(got.Time-c.Now))
 	}
 }
