@@ -224,7 +224,9 @@ func TestAResultsProofNamesItsInputs(t *testing.T) {
 
 func TestEqualResultsProveTheirOwnInputs(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		client := withNetted(t, 4).Client(0)
+		cluster := withNetted(t, 4)
+		client := cluster.Client(0)
+		carry(t, cluster, tallylog.UpdateTopic(netted, func(c *tallylog.TopicConfig) { c.Readers = []string{"*"} })) // no encrypted results are equal
 		appendPayments(t, client, 4, 0, 1)
 		together := time.Now().Add(time.Second)
 		runWorker(t, client, tallylog.WorkerConfig{}, func(_ context.Context, b tallylog.Batch) error {
