@@ -2,6 +2,7 @@ package tallylog_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -60,18 +61,26 @@ func TestAJumpOfAllClocksExpiresNothingFromAnArchive(t *testing.T) {
 func TestAnIdleOrUnlistedTopicsLastStepsGoAtTheirAge(t *testing.T) {
 	for name, members := range map[string][]string{"idle": {"bank-0"}, "unlisted": {}} {
 		madeup.Run(t, name, func(t *testing.T) {
-			const age = 150 * time.Second
+			const age = 30 * time.Second
 			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
 			c := cluster.Client(0)
 			r := newArchiveRig(t, c)
-			applyChanges(t, cluster, archiveFor(age, "bank-0", "bank-1"))
+			brief := tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 20 * time.Second })
+			applyChanges(t, cluster, archiveFor(age, "bank-0", "bank-1"), brief, tallylog.DeleteGroup(tallytest.Group))
 			r.addSteps(c, 2)
 			applyChanges(t, cluster, archiveFor(age, members...))
 			if r.catchUp(c); r.verify().Events != 80 {
 				t.Fatalf("before their age, it has %+v", r.verify())
 			}
-			time.Sleep(age)
+			time.Sleep(2 * age)
+			r.catchUp(c) // which has a later checkpoint attested
 			r.catchUp(c)
+			must(t, os.Remove(filepath.Join(r.dir, tallytest.Topic, "head")))
+			r.catchUp(c)
+			r.wantAsLive(c, 0, tallylog.Span{Since: time.Now().Add(-age)})
+			if lanes, err := r.open().DescribeTopic(t.Context(), tallytest.Topic); err != nil || lanes[0].Start != 80 || lanes[0].End != 80 {
+				t.Errorf("its lanes are %v: %v", lanes, err)
+			}
 			left, _ := filepath.Glob(r.dir + "/*/steps/*/*")
 			_, err := collect(r.open().Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, From: map[int]uint64{0: 0}}))
 			if r.verify().Events > 0 || len(left) > 0 || !errors.Is(err, tallylog.ErrTrimmed) {
@@ -83,23 +92,4 @@ func TestAnIdleOrUnlistedTopicsLastStepsGoAtTheirAge(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnIdleClustersArchiveReachesThePresentUntilAnEventComes(t *testing.T) {
-	madeup.Test(t, func(t *testing.T) {
-		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
-		c := cluster.Client(0)
-		r := newArchiveRig(t, c)
-		applyChanges(t, cluster, listArchives)
-		r.addSteps(c, 1)
-		r.keepRunning(c)
-		time.Sleep(3 * time.Minute)
-		must(t, errorOf(r.open().Verify(t.Context(), time.Now().Add(-time.Minute), nil)))
-		sendTransfers(t, c, 2)
-		for sent := time.Now().Add(time.Second); time.Since(sent) < 2*time.Minute; time.Sleep(5 * time.Second) {
-			if topics, err := r.open().Verify(t.Context(), sent, nil); err == nil && topics[0].Events != 80 {
-				t.Fatalf("it passes with %+v", topics)
-			}
-		}
-	})
 }

@@ -496,15 +496,18 @@ func TestTheHeadOfAnUnlistedTopicComesBack(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
 		c := cluster.Client(0)
 		r := newArchiveRig(t, c)
-		for i, members := range [][]string{{"bank-0"}, {}} {
+		head := filepath.Join(r.dir, tallytest.Topic, "head")
+		for i, members := range [][]string{{"*"}, {"bank-0"}, {}} {
 			applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = members }))
 			sendTransfers(t, c, uint64(i))
 			r.catchUp(c)
+			must(t, os.Link(head, fmt.Sprint(head, i)))
 		}
-		head := filepath.Join(r.dir, tallytest.Topic, "head")
-		must(t, os.Remove(head))
-		if r.catchUp(c); r.verify().Events != 40 {
-			t.Errorf("it has %+v", r.verify())
+		for _, lose := range []func() error{func() error { return os.Remove(head) }, func() error { return os.Rename(head+"0", head) }} {
+			must(t, lose())
+			if r.catchUp(c); r.verify().Events != 80 {
+				t.Errorf("it has %+v", r.verify())
+			}
 		}
 		must(t, errors.Join(os.Remove(head), os.Remove(head+"-spare")))
 		if err := r.archiver(c, time.Second).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "head is missing") {

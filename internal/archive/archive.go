@@ -18,7 +18,9 @@ var ErrChanged = errors.New("the object is damaged or has been changed")
 var le = binary.LittleEndian
 
 // isFault tells an object that is missing or changed from a bucket that cannot be read now.
-func isFault(err error) bool { return errors.Is(err, ErrChanged) || errors.Is(err, bucket.ErrNotFound) }
+func isFault(err error) bool {
+	return errors.Is(err, ErrChanged) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrUnreadable)
+}
 
 // folder is one topic's part of a bucket.
 type folder struct {

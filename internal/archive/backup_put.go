@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -197,9 +198,23 @@ func (u *upload) publish(ctx context.Context, turn uint64, base, next backupList
 		return err
 	} else if later, err := u.begun(ctx, turn+1); err != nil || later {
 		return cmp.Or(err, errOvertaken)
-	} else if err := u.delete(ctx, spent); err != nil {
+	} else if err := u.delete(ctx, union(spent, u.strays(ctx, turn, needed))); err != nil {
 		return err
 	}
 	list.Spent = nil
 	return store()
+}
+
+// strays returns the pieces that runs stored before a turn, and were killed before they could list. Those that the bucket fails to list only stay for longer.
+func (b backups) strays(ctx context.Context, turn uint64, needed []string) (names []string) {
+	_ = b.bucket.List(ctx, b.name, func(name string) bool {
+		name = strings.TrimPrefix(name, b.name+"/")
+		p := filePiece{&wire.ArchiveFile{Pieces: [][]byte{nil}, Turns: []uint64{0}}, 0}
+		_, _ = fmt.Sscanf(name, "%x-%d", &p.file.Pieces[0], &p.file.Turns[0]) // a name may end before its turn
+		if _, found := slices.BinarySearch(needed, name); !found && len(p.sum()) == sha256.Size && p.object() == name && p.turn() < turn {
+			names = append(names, name)
+		}
+		return true
+	})
+	return names
 }

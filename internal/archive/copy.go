@@ -20,6 +20,8 @@ type Copied struct {
 	Bytes uint64 `json:"bytes"`
 	// Head is false if the target keeps its own, whose archiver takes in the steps.
 	Head bool `json:"head"`
+	// Gap is set if it cannot, since neither archive has the steps between the two.
+	Gap bool `json:"gap"`
 }
 
 // Copy gives one archive all that it lacks of another, or has only damaged. It checks what it copies, and goes on past faults.
@@ -27,6 +29,9 @@ func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, pr
 	topics, faults := openAll(ctx, from, chain)
 	v := &verifier{faults: faults, tick: ticker(topics, progress)}
 	for _, t := range slices.DeleteFunc(topics, (*Topic).keptNothing) {
+		if later, err := Open(ctx, from, chain, t.name); err == nil && later.First > t.First { // the topics before it took time
+			t = later
+		}
 		c := Copied{Topic: t.name}
 		v.note(v.copy(ctx, t, folder{to, t.name}, &c))
 		copied = append(copied, c)
@@ -35,7 +40,8 @@ func Copy(ctx context.Context, from, to bucket.Bucket, chain *identity.Chain, pr
 	return copied, v.faults
 }
 
-// copy stores the head last, and only if the target then has all that it had.
+// copy stores the head last, and only if the target then has all that it had. The source's oldest
+// step and index may expire meanwhile, so whatever needs those comes first.
 func (v *verifier) copy(ctx context.Context, t *Topic, to folder, c *Copied) error {
 	stored, err := to.get(ctx, headObject, 0, maxObject)
 	var own *Topic
@@ -44,26 +50,32 @@ func (v *verifier) copy(ctx context.Context, t *Topic, to folder, c *Copied) err
 	}
 	if err != nil && !isFault(err) {
 		return err
-	}
-	whole, err := v.copySteps(ctx, t, to, c)
-	if err != nil {
-		return err
 	} else if own == nil {
 		return v.copyOntoNoHead(ctx, t, to, stored, c)
 	}
 	v.note(own.mendTiles(ctx, t))
+	indexed := true
 	replace, err := t.outdoes(ctx, own)
 	for _, x := range t.head.Indexes {
-		if err == nil && (replace || hasIndex(own.head, x)) {
+		if replace || hasIndex(own.head, x) {
 			fault := t.copyIndex(ctx, x, to)
-			whole = whole && fault == nil
+			indexed = indexed && fault == nil
 			v.note(fault)
+		}
+	}
+	whole, failed := v.copySteps(ctx, t, to, c)
+	if failed != nil {
+		return failed
+	} else if isFault(err) { // the target may have lacked an object by which to compare the two
+		if _, err = t.outdoes(ctx, own); err == nil {
+			return v.copy(ctx, t, to, c)
 		}
 	}
 	switch {
 	case err != nil || !replace:
+		c.Gap = own.End > 0 && t.End > 0 && (t.head.Last.Height < own.head.Origin.GetAfter() || own.head.Last.Height < t.head.Origin.GetAfter())
 		return cmp.Or(err, list(ctx, to.bucket, t.name))
-	case !whole:
+	case !whole || !indexed:
 		return fmt.Errorf("%s/%s: the target keeps its own, since the source lacks some of what its head names", t.name, headObject)
 	case !own.kept(own.head.Last.GetHeight()):
 		err = own.setAside(ctx)

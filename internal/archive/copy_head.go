@@ -54,13 +54,18 @@ func (v *verifier) copyOntoNoHead(ctx context.Context, t *Topic, to folder, stor
 		}
 	}
 	if earlier && !complete {
+		_, err := v.copySteps(ctx, t, to, c)
+		v.note(err)
 		return fmt.Errorf("%s/%s is missing or damaged in the target, which has steps from before the source's first: "+
 			"put back an older copy of that object or else delete it, and run the target's archiver", t.name, headObject)
 	}
 	for _, x := range t.head.Indexes {
 		v.note(t.copyIndex(ctx, x, to))
 	}
-	if err = t.copyHead(ctx, to, stored, c); err == nil && later {
+	if _, err = v.copySteps(ctx, t, to, c); err == nil {
+		err = t.copyHead(ctx, to, stored, c)
+	}
+	if err == nil && later {
 		err = fmt.Errorf("%s/%s is now the source's, but the target has later steps: run its archiver, which takes them in", t.name, headObject)
 	}
 	return err

@@ -42,7 +42,6 @@ func TestAnArchiverTakesBackTheStepsThatAShorterHeadHides(t *testing.T) {
 		for name, object := range c.archive(newMemory()).objects {
 			b.objects[name] = object
 		}
-		c.listed = 0
 		c.wantWhole(c.archive(b), 0)
 	})
 }
@@ -95,5 +94,38 @@ func TestACopyMendsATileFromAnArchiveThatBeganEarlier(t *testing.T) {
 			}
 		}
 		must(c, errors.Join(c.copy(source, b), c.verify(b)))
+	})
+}
+
+func TestACopySaysIfAGapCutsItsStepsOffFromTheTargets(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(2)
+		source := c.archive(newMemory())
+		c.grow(2)
+		for _, begins := range []int{2, 3} {
+			c.trimmed, c.listed = begins, c.seal(begins-1).Height
+			if copied, faults := Copy(c.Context(), source, c.archive(newMemory()), c.chain(), nil); len(faults) > 0 || copied[0].Gap != (begins == 3) {
+				c.Errorf("into one that begins at step %d, it copied %+v: %v", begins, copied, faults)
+			}
+		}
+	})
+}
+
+func TestACopyGoesOnWhileItsSourceExpiresSteps(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		c.config.ArchiveAge = c.seal(2).Time - c.seal(0).Time + 1
+		mirror := c.archive(newMemory())
+		c.grow(2)
+		source := c.archive(mirror.clone())
+		expired := c.archive(source.clone())
+		_, faults := Copy(c.Context(), source, mirror, c.chain(), func(done, total uint64) {
+			if done == total {
+				_ = source.change(func() { source.objects = expired.objects })
+			}
+		})
+		if len(faults) > 0 || c.open(expired).First == 0 || c.stepsIn(mirror) != 5 {
+			c.Errorf("the mirror has %d steps: %v", c.stepsIn(mirror), faults)
+		}
 	})
 }

@@ -70,7 +70,7 @@ func (k *keeper) run(ctx context.Context) error {
 		if errors.Is(err, errOvertaken) {
 			return gained, nil
 		} else if k.draft != nil && k.draft.Time > 0 {
-			k.progress.Through = utc(k.draft.quietUntil)
+			k.progress.Through = utc(k.draft.Time)
 		}
 		k.progress.Topic, k.progress.Behind = k.name, len(k.pending)
 		k.Progress(k.progress)
@@ -109,11 +109,11 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		err = k.withdraw(ctx, listed)
 	}
 	age := config.ArchiveAge
-	if k.askIfIdle(ctx); now.GetReplayed() {
+	if now.GetReplayed() {
 		age = 0
 	}
-	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx, listed), k.expire(ctx, age), k.auditDraft(ctx, floor, now),
-		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, now), k.sweep(ctx))
+	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx), k.expire(ctx, age), k.auditDraft(ctx, floor, now),
+		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, floor, now), k.sweep(ctx))
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
 		k.draft = nil

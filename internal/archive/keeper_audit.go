@@ -23,8 +23,8 @@ type audit struct {
 	kept, owed uint64
 	// The steps from sound on, unless that is 0, have all been seen since the loss that the head names.
 	sound uint64
-	// unread is set if the bucket failed the last look, so that nothing more may be claimed.
-	unread bool
+	// unread counts the rounds in a row in which the bucket has failed to give a step that brokers keep.
+	unread int
 	scrub
 }
 
@@ -79,13 +79,15 @@ func (k *keeper) auditDraft(ctx context.Context, floor uint64, now *wire.TopicRe
 			}
 		})
 	}
-	if unread == nil && (!k.rests() || !k.caughtUp) {
-		unread = k.scrubDraft(ctx, max(floor, listed.From), now)
+	if !k.rests() || !k.caughtUp {
+		err := k.scrubDraft(ctx, max(floor, listed.From), now)
+		if unread, k.unread = cmp.Or(unread, err), k.unread+1; err == nil || errors.Is(err, errOvertaken) {
+			k.unread = 0
+		}
 	}
-	if k.unread = unread != nil; h.Lacking == 0 {
+	if h.Lacking == 0 && k.unread < 2 {
 		return unread
-	}
-	if err := cmp.Or(k.withdraw(ctx, listed), unread); err != nil {
+	} else if err := cmp.Or(k.withdraw(ctx, listed), unread); err != nil {
 		return err
 	}
 	// Others may have gone with it. Each step has the seal of the one before, so the newest come first.

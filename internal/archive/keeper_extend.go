@@ -12,14 +12,14 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// extendBack puts before the draft's steps those that it owes, and that the bucket has. A copy brings such steps to an
+// extendBack puts before the draft's steps those that the bucket has just before them. A copy brings such steps to an
 // archive that began late. The draft changes only once it has them all, and all that it had.
-func (k *keeper) extendBack(ctx context.Context, listed *wire.ArchiveStanding) error {
+func (k *keeper) extendBack(ctx context.Context) error {
 	t, old := k.draft, k.draft.head
-	if old.First > 0 || old.Origin.GetAfter() <= listed.From || old.Lacking > 0 || time.Since(k.extended) < renewEvery {
+	if old.First > 0 || old.Origin.GetAfter() == 0 || old.Lacking > 0 || time.Since(k.extended) < renewEvery {
 		return nil
 	}
-	notes, err := k.earlierSteps(ctx, listed.From)
+	notes, err := k.earlierSteps(ctx)
 	if err == nil {
 		k.extended = time.Now()
 	}
@@ -52,10 +52,10 @@ func (k *keeper) extendBack(ctx context.Context, listed *wire.ArchiveStanding) e
 }
 
 // earlierSteps checks and indexes the sound steps that lead up to the draft's first, and returns them in order.
-func (k *keeper) earlierSteps(ctx context.Context, above uint64) (notes []*wire.ArchiveNote, _ error) {
+func (k *keeper) earlierSteps(ctx context.Context) (notes []*wire.ArchiveNote, _ error) {
 	x := k.indexer(ctx)
 	s, err := k.draft.Step(ctx, 0)
-	for err == nil && s.After > above {
+	for err == nil && s.After > 0 {
 		var note *wire.ArchiveNote
 		note, err = k.store(ctx, &job{id: idBefore(s.Seal), first: true}, x)
 		if err == nil && !s.follows { // as the first, it was stored without the seal before it

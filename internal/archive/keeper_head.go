@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -34,6 +35,7 @@ func (k *keeper) advance(ctx context.Context, notes []*wire.ArchiveNote) error {
 	t := *k.draft
 	t.head = proto.CloneOf(t.head)
 	h := t.head
+	h.LastFront = nil
 	var early []byte
 	for _, note := range notes {
 		for _, q := range note.Aids {
@@ -74,7 +76,7 @@ func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
 	if err == nil {
 		err = t.setAside(ctx)
 	}
-	if err != nil || end <= max(h.First, h.Early) {
+	if err != nil || end <= h.First {
 		return false, err
 	}
 	last, err := t.Step(ctx, end-1)
@@ -83,6 +85,9 @@ func (t *Topic) rollBack(ctx context.Context) (usable bool, err error) {
 	}
 	h.Indexes = slices.DeleteFunc(h.Indexes, func(x *wire.ArchiveIndex) bool { return x.End > end })
 	h.Aids = slices.DeleteFunc(h.Aids, func(aid *wire.Attested) bool { return aid.Query.GetHeight() > last.Height })
+	if end <= h.Early {
+		return true, t.cutEarly(ctx, end, last.Seal)
+	}
 	return true, t.cutTree(ctx, end, last.Seal)
 }
 
@@ -109,6 +114,13 @@ func (k *keeper) expire(ctx context.Context, age int64) error {
 		return err
 	}
 	first, err := t.search(ctx, kept)
+	if first == h.End {
+		last, err := t.Step(ctx, first-1)
+		if err != nil {
+			return err
+		}
+		h.LastFront = last.front
+	}
 	if first > h.First {
 		h.First, k.dirty = first, true
 	}
@@ -119,13 +131,20 @@ func (k *keeper) expire(ctx context.Context, age int64) error {
 }
 
 // publish has the draft attested, stores it, and claims it.
-func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
+func (k *keeper) publish(ctx context.Context, floor uint64, now *wire.TopicRetention) error {
 	t, h := k.draft, k.draft.head
 	height, from := h.Last.GetHeight(), listing(now, t.Member).From
 	if len(k.pending) == 0 && (h.End == 0 && now.GetNext().GetAfter() <= from || idOf(h.Last).hash == idBefore(now.GetNext()).hash) {
 		height = now.GetCheckpoint()
 	}
-	if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
+	if h.End == 0 && now.GetNext().GetAfter() > from && now.GetNext().GetAfter() <= floor {
+		if spare, err := k.readSpare(ctx); err != nil {
+			return err
+		} else if spare != nil && spare.head.Last.GetHeight() == now.GetNext().GetAfter() && spare.kept(spare.head.Last.Height) {
+			return cmp.Or(k.put(ctx, headObject, spare.stored), errOvertaken)
+		}
+		return errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
+	} else if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
 		return nil
 	}
 	attested, err := k.Source.Attest(ctx, wire.TopicID(t.Config.Id), height)
@@ -143,10 +162,10 @@ func (k *keeper) publish(ctx context.Context, now *wire.TopicRetention) error {
 			return k.lateStart
 		}
 	}
-	if !k.unread {
+	if k.unread == 0 {
 		err = k.Source.Claim(ctx, h.Last, attested)
 	}
-	k.dirty = err != nil || k.unread
+	k.dirty = err != nil || k.unread > 0
 	return err
 }
 
@@ -223,7 +242,9 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 	if err != nil {
 		return err
 	}
-	err = list(ctx, k.bucket, k.withHeads(k.name)...)
+	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil && h.LastFront != nil {
+		err = k.put(ctx, spareHead, stored)
+	}
 	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
 	return err
 }

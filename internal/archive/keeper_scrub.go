@@ -33,7 +33,7 @@ type scrub struct {
 func (k *keeper) scrubDraft(ctx context.Context, floor uint64, now *wire.TopicRetention) error {
 	t := k.draft
 	if floor != k.floor {
-		oldest, err := t.search(ctx, func(e edge) bool { return e.height > floor })
+		oldest, err := t.firstAbove(ctx, floor)
 		if err != nil && !isFault(err) {
 			return err
 		}

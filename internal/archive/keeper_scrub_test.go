@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"context"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -57,6 +60,43 @@ func TestAStepIsReadWholeShortlyBeforeItsRelease(t *testing.T) {
 			k.Patience, k.memory, k.paidUntil = 0, semaphore.NewWeighted(k.Memory), time.Now().Add(time.Hour)
 			if must(c, k.scrubDraft(c.Context(), 0, limits)); (k.draft.head.Lacking == 1) != (near != "") || k.near == 20 {
 				c.Errorf("near %q, it read %d steps and found %v", near, k.near, k.damaged)
+			}
+		}
+	})
+}
+
+// unreadable fails each read of one object, until that is stored again.
+type unreadable struct {
+	*memory
+	name   string
+	err    error
+	mended atomic.Bool
+}
+
+func (u *unreadable) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == u.name && !u.mended.Load() {
+		return nil, u.err
+	}
+	return u.memory.Get(ctx, name, offset, length)
+}
+
+func (u *unreadable) Put(ctx context.Context, name string, data []byte) error {
+	u.mended.CompareAndSwap(false, name == u.name)
+	return u.memory.Put(ctx, name, data)
+}
+
+func TestAStepThatCannotBeReadIsNotClaimedWhileBrokersKeepIt(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		for _, test := range []struct {
+			err             error
+			trimmed, claims int
+		}{{bucket.ErrUnreadable, 0, 3}, {bucket.ErrRefused, 0, 0}, {bucket.ErrRefused, 1, 3}} {
+			c.trimmed = 0
+			b := &unreadable{memory: c.archive(newMemory()), name: topic + "/" + idOf(c.seal(0)).object(), err: test.err}
+			c.trimmed, c.claimed = test.trimmed, 2
+			if err := c.archiver(b, 0).Run(c.Context()); c.claims() != uint64(test.claims) || b.mended.Load() != isFault(test.err) {
+				c.Errorf("with %+v, it claims %d steps: %v", test, c.claims(), err)
 			}
 		}
 	})

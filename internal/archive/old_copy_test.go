@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -119,7 +120,7 @@ func TestNoWriteLosesTheOldCopyOfABackup(t *testing.T) {
 			if err := c.upload(w, stagedAt(2)); c.heightIn(w.memory) != 2 && err == nil {
 				c.Fatal("the run ended well, and left the old backup")
 			}
-			if must(c, c.upload(w.memory, stagedAt(2))); c.heightIn(w.memory) != 2 || len(w.pieces()) != 4 {
+			if must(c, c.upload(w.memory, stagedAt(3))); c.heightIn(w.memory) != 3 || len(w.pieces()) != 4 {
 				c.Fatalf("the next run left %v", w.names())
 			}
 		})
@@ -249,6 +250,37 @@ func TestWhatIsFoundInABucketIsSyncedBeforeItCounts(t *testing.T) {
 		claimed, copiedTo := c.archive(old.clone()), old.clone()
 		if must(c, c.copy(old, copiedTo)); !claimed.synced || !copiedTo.synced {
 			c.Errorf("an archiver synced it: %v, and a copy: %v", claimed.synced, copiedTo.synced)
+		}
+	})
+}
+
+// A bucket has no locks, so a head that is held up on its way replaces a later one. No step goes, and the next run or copy mends it.
+func TestNoWriteLosesTheOldCopyOfAnArchiveHoweverLateItLands(t *testing.T) {
+	known.Bug(t)
+	inMadeUpTime(t, func(c *cluster) { c.copyBesideAnother(func(_, _ *memory) {}) })
+}
+
+func TestTheNextCopyOrRunMendsWhatALateWriteHasLeft(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.copyBesideAnother(func(source, b *memory) { must(c, c.copy(source, b)) })
+		c.copyBesideAnother(func(_, b *memory) { c.archive(b) })
+	})
+}
+
+// copyBesideAnother holds up a copy at each request, while one from a later source runs.
+func (c *cluster) copyBesideAnother(then func(source, b *memory)) {
+	archives := []*memory{newMemory()}
+	for i := range 3 {
+		c.grow(1)
+		archives = append(archives, c.archive(archives[i].clone()))
+	}
+	atEachRequest(archives[1], func(w *tripwire) {
+		var other error
+		w.holdFor(func() { other = c.copy(archives[3], w.memory) })
+		if _ = c.copy(archives[2], w); w.tripped {
+			if then(archives[3], w.memory); other != nil || c.stepsIn(w.memory) != len(c.steps) {
+				c.Fatalf("it has %d steps of %d: %v", c.stepsIn(w.memory), len(c.steps), other)
+			}
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
@@ -109,23 +110,25 @@ func (t *Topic) bounds(ctx context.Context, lanes map[uint32]Range) (first, end 
 	return first, min(end+1, t.End), err
 }
 
-// checkNoneBefore is for an archive with no step. It fails unless the topic has had no events, since the head does not say where the lanes stand.
-func (t *Topic) checkNoneBefore() error {
-	if t.head.Attested.Attested.Answer.GetLanes().GetHeight() == 0 && t.listing().From == 0 {
-		return nil
+// nearest is Step, but for an archive with no step it gives one that has no events, and says where the lanes stand. It fails if the head cannot tell.
+func (t *Topic) nearest(ctx context.Context, n uint64) (*Step, error) {
+	s := &Step{Summary: &chapter.Summary{}, Seal: &wire.ExtractSeal{}, sections: []int64{0}}
+	switch h := t.head; {
+	case t.First < t.End:
+		return t.Step(ctx, n)
+	case h.Attested.Attested.Answer.GetLanes().GetHeight() == 0, h.LastFront != nil && s.parseFront(wire.Encode(h.LastFront), idOf(h.Last).hash):
+		s.gone = true
+		return s, nil
 	}
-	return fmt.Errorf("the archive has no step, and the topic's events up to %s are %w", moment(t.Time), client.ErrTrimmed)
+	return nil, fmt.Errorf("the archive has no step, and the topic's events up to %s are %w", moment(t.Time), client.ErrTrimmed)
 }
 
 // checkKept fails if a range may have events from before the archive's first.
 func (t *Topic) checkKept(ctx context.Context, lanes map[uint32]Range) error {
-	if t.First == t.End {
-		return t.checkNoneBefore()
-	}
-	oldest, err := t.Step(ctx, t.First)
+	oldest, err := t.nearest(ctx, t.First)
 	for number := uint32(0); err == nil && number < oldest.Seal.Lanes; number++ {
 		r, start, whole := lanes[number], oldest.Extent(number).Start.End, oldest.start()
-		if oldest.events() < oldest.Seal.Events {
+		if oldest.gone || oldest.events() < oldest.Seal.Events {
 			whole = oldest.end()
 		}
 		if r.From != nil && *r.From < min(r.To, start) || r.From == nil && min(r.To, start) > 0 && r.Since > 0 && t.jumps.Since(r.Since)(whole.height, whole.time) {
@@ -227,11 +230,8 @@ func (t *Topic) hits(ctx context.Context, first, end uint64, terms terms) iter.S
 // Offsets returns where each lane starts and ends in the archive.
 func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) {
 	var steps []*Step
-	if starts, ends = make([]uint64, t.Config.Lanes), make([]uint64, t.Config.Lanes); t.First < t.End {
-		err = all(inOrder(ctx, each([]uint64{t.First, t.End - 1}), lightest, t.Step), func(s *Step) { steps = append(steps, s) })
-	} else {
-		err = t.checkNoneBefore()
-	}
+	starts, ends = make([]uint64, t.Config.Lanes), make([]uint64, t.Config.Lanes)
+	err = all(inOrder(ctx, each([]uint64{t.First, t.End - 1}), lightest, t.nearest), func(s *Step) { steps = append(steps, s) })
 	for number := uint32(0); len(steps) == 2 && number < t.Config.Lanes; number++ {
 		starts[number], ends[number] = steps[0].Extent(number).Start.End, steps[1].Extent(number).End.End
 	}
@@ -242,18 +242,17 @@ func (t *Topic) Offsets(ctx context.Context) (starts, ends []uint64, err error) 
 func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 	if !t.reaches(at) {
 		return nil, t.endsBefore(at)
-	} else if t.First == t.End {
-		return make([]uint64, t.Config.Lanes), t.checkNoneBefore()
 	}
-	n, err := t.search(ctx, func(e edge) bool { return t.jumps.Since(at)(e.height, e.time) })
+	since := t.jumps.Since(at)
+	n, err := t.search(ctx, func(e edge) bool { return since(e.height, e.time) })
 	if err != nil {
 		return nil, err
 	}
-	s, err := t.Step(ctx, min(n, t.End-1))
+	s, err := t.nearest(ctx, min(n, t.End-1))
 	if err != nil {
 		return nil, err
 	}
-	ends, lanes := make([]uint64, s.Seal.Lanes), map[uint32]Range{}
+	ends, lanes := make([]uint64, cmp.Or(s.Seal.Lanes, t.Config.Lanes)), map[uint32]Range{}
 	for number := range s.Seal.Lanes {
 		ends[number], lanes[number] = s.Extent(number).End.End, Range{Since: max(at, 1), To: math.MaxUint64}
 	}
@@ -266,7 +265,7 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 	var undated error
 	err = all(flat(inOrder(ctx, each(s.parts(s.lanes())), part.weight, read)), func(run lane.Run) {
 		later := t.trim(lanes[0], s, run)
-		if ends[run.Lane.Number] = later.Before.End; s.Since < at && at <= s.Time && len(later.Entries) > 0 && later.Entries[0].Event == nil {
+		if ends[run.Lane.Number] = later.Before.End; !since(s.After, s.Since) && since(s.Height, s.Time) && len(later.Entries) > 0 && later.Entries[0].Event == nil {
 			undated = datadir.ErrUndated
 		}
 	})
@@ -274,5 +273,5 @@ func (t *Topic) EndsAt(ctx context.Context, at int64) ([]uint64, error) {
 }
 
 func (t *Topic) endsBefore(at int64) error {
-	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s", t.name, headObject, moment(t.quietUntil), moment(at))
+	return fmt.Errorf("%s/%s: the archive reaches only to %s, and not to %s", t.name, headObject, moment(t.Time), moment(at))
 }

@@ -71,3 +71,10 @@ func TestTheFifthReleasesBackupIsFreshenedEvenFromTheRootOfAVolume(t *testing.T)
 	}
 	restoreWhole(t, b, c.chain())
 }
+
+func TestAnotherClustersBackupIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	b, chain := fifthRelease(t)
+	wantError(t, newCluster(t, 1).archiver(b, 0).PutBackup(t.Context(), restoreWhole(t, b, chain)), "another cluster's")
+	restoreWhole(t, b, chain)
+}

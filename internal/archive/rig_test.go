@@ -137,19 +137,20 @@ func inMadeUpTime(t *testing.T, test func(*cluster)) {
 	})
 }
 
-func newCluster(t testing.TB, lanes uint32) *cluster {
+func newCluster(t testing.TB, lanes uint32, rules ...identity.Rules) *cluster {
 	c := &cluster{TB: t, machine: statetest.New(identitytest.New(4, 1, func(c *wire.Cluster) {
 		c.Topics[0].Lanes, c.Settings.RetentionBytes = lanes, 1<<40
+		c.Rules = uint32(append(rules, identity.NewestRules)[0])
 	}).Cheap())}
 	c.config = &wire.Topic{Id: 1, Name: topic, Lanes: lanes, Archives: identity.ListArchives([]uint32{0, 1})}
 	draft := chapter.NewDraft(nil)
 	var batches []extract.Appended
 	var sent []string
 	c.Executed = func(_ *control.Decided, o *state.Outcome) {
-		draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: true, Digests: o.Digests, Seals: o.Seals})
+		draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Grown: o.Grown, HeightHashed: o.Cluster.Rules() >= identity.FifthRules, Digests: o.Digests, Seals: o.Seals})
 		for _, bundle := range o.Bundles {
 			for i := range bundle.Batches {
-				batches = append(batches, extract.Appended{Batch: &bundle.Batches[i], Block: extract.Block{Height: o.Height, Time: o.Time, HeightHashed: true}})
+				batches = append(batches, extract.Appended{Batch: &bundle.Batches[i], Block: extract.Block{Height: o.Height, Time: o.Time, HeightHashed: o.Cluster.Rules() >= identity.FifthRules}})
 			}
 		}
 		for _, run := range o.Runs() {

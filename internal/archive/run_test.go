@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 )
 
@@ -399,5 +400,31 @@ func TestNoStepGoesWhileAVotedGroupReplaysTheArchive(t *testing.T) {
 		c.wantWhole(c.archive(b), 0)
 		c.limits = nil
 		c.wantWhole(c.archive(b), 2)
+	})
+}
+
+func TestAnEmptiedArchiveOfAnIdleTopicSaysWhatItLacks(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(2)
+		c.trimmed = 2
+		ctx, cancel := context.WithTimeout(c.Context(), time.Hour)
+		defer cancel()
+		wantError(c, c.archiver(newMemory(), 0).Run(ctx), "archive copy")
+	})
+}
+
+// The next run indexes the step with other fields, so nothing comes to name the killed one's index.
+func TestAKilledArchiverLeavesNoObjectForEver(t *testing.T) {
+	known.Bug(t)
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		cutAtEachRequest(newMemory(), func(w *tripwire) {
+			_ = c.archiver(w, 0).Run(c.Context())
+			next := c.archiver(w.memory, 0)
+			next.Fields = nil
+			if must(c, next.Run(c.Context())); w.count("index") > len(indexObjects(c.open(w.memory).head.Indexes[0])) {
+				c.Fatalf("it leaves %v", w.names())
+			}
+		})
 	})
 }

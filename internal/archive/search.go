@@ -49,8 +49,12 @@ func (p probe) whole(ctx context.Context) (_ probe, err error) {
 // search returns the first step by whose end something holds that then holds for good, or End. A lost step's neighbours speak
 // for it, so it fails only if the answer lies among several that are lost. It then returns the first that could be the answer.
 func (t *Topic) search(ctx context.Context, holds func(edge) bool) (uint64, error) {
+	return t.searchFrom(ctx, t.head.First, holds)
+}
+
+func (t *Topic) searchFrom(ctx context.Context, from uint64, holds func(edge) bool) (uint64, error) {
 	const probes = 7
-	from, to, lost := t.head.First, t.head.End, map[uint64]error{}
+	to, lost := t.head.End, map[uint64]error{}
 	for from < to {
 		var at []uint64
 		for i := range uint64(probes) {
@@ -83,4 +87,18 @@ func (t *Topic) search(ctx context.Context, holds func(edge) bool) (uint64, erro
 		}
 	}
 	return from, nil
+}
+
+// firstAbove is search for a height that is recent. It looks from the end back, since a bucket may have put older steps in cold storage.
+func (t *Topic) firstAbove(ctx context.Context, height uint64) (uint64, error) {
+	from := t.head.End
+	for back := uint64(1); from > t.head.First; back *= 2 {
+		from = t.head.End - min(back, t.head.End-t.head.First)
+		if p, err := t.probe(ctx, from); err != nil {
+			return 0, err
+		} else if p.fault == nil && p.After <= height {
+			break
+		}
+	}
+	return t.searchFrom(ctx, from, func(e edge) bool { return e.height > height })
 }

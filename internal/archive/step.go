@@ -45,7 +45,9 @@ type Step struct {
 	Seal *wire.ExtractSeal
 
 	// follows is set if the previous seal proves where the lanes start. Only an archive's first step need not.
-	follows  bool
+	follows bool
+	// gone is set if it has expired, so that each lane starts where it ends.
+	gone     bool
 	front    *wire.ArchiveFront
 	sections []int64 // where each begins, and the last ends
 	lost     lost.Set
@@ -116,6 +118,9 @@ func (s *Step) parseFront(b []byte, hash proof.Hash) bool {
 // Extent returns the part of one of the topic's lanes that the step has.
 func (s *Step) Extent(number uint32) chapter.Extent {
 	e, _ := s.Lane(lane.ID{Topic: s.Topic, Number: number})
+	if s.gone {
+		e.Start = e.End
+	}
 	return e
 }
 

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -229,6 +228,15 @@ func (t *Topic) grow(ctx context.Context) error {
 	}
 }
 
+func (t *Topic) earlyList(ctx context.Context) ([]byte, error) {
+	name, _ := t.earlyObject()
+	list, err := t.get(ctx, name, 0, maxObject)
+	if err == nil && t.earlyHashes(list) == nil {
+		return nil, t.changed(name)
+	}
+	return list, err
+}
+
 // listEarly stores the list of an earlier draft's seals without numbers, and of some more.
 func (t *Topic) listEarly(ctx context.Context, earlier *Topic, more []byte) (err error) {
 	if len(more) == 0 {
@@ -236,13 +244,28 @@ func (t *Topic) listEarly(ctx context.Context, earlier *Topic, more []byte) (err
 	}
 	var list []byte
 	if old, _ := earlier.earlyObject(); earlier.head.Early > 0 {
-		if list, err = t.get(ctx, old, 0, maxObject); err != nil || earlier.earlyHashes(list) == nil {
-			return cmp.Or(err, t.changed(old))
+		if list, err = earlier.earlyList(ctx); err != nil {
+			return err
 		}
 		t.head.Spent = append(t.head.Spent, old)
 	}
 	name, _ := t.earlyObject()
 	return t.put(ctx, name, append(list, more...))
+}
+
+// cutEarly is cutTree for an end among the steps without numbers. The longer list stays, for the head that was set aside.
+func (t *Topic) cutEarly(ctx context.Context, end uint64, last *wire.ExtractSeal) error {
+	list, err := t.earlyList(ctx)
+	if err != nil {
+		return err
+	}
+	h, c := t.head, cursor{rest: list}
+	for range end {
+		c.take(c.number())
+	}
+	h.Last, h.End, h.Early, h.Base, h.Fringe = last, end, end, nil, nil
+	name, _ := t.earlyObject()
+	return t.put(ctx, name, list[:len(list)-len(c.rest)])
 }
 
 // cutTree undoes grow, back to the step before an end.

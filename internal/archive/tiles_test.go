@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -32,6 +33,26 @@ func TestTilesOfEveryLevelLeadToEachSealBeforeAndAfterARecovery(t *testing.T) {
 			if err != nil || id != idOf(notes[n].Seal) || !sound || n == 0 && !a.fringeFits(t.Context()) {
 				t.Fatalf("with %d seals, step %d is %v: %v", last, n, id, err)
 			}
+		}
+	}
+}
+
+func TestARecoveryCutsAHeadBackAmongStepsWithoutNumbers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, identity.FourthRules)
+	c.grow(3)
+	cut := c.open(c.archive(newMemory()))
+	opening := c.Keys.Cluster.Era().Child(1, c.seal(1).Height, c.seal(1).Height)
+	opening.Plan = []byte("a plan")
+	var err error
+	cut.Cluster, err = cut.Cluster.Opened(wire.Encode(opening))
+	must(t, err)
+	if usable, err := cut.rollBack(t.Context()); !usable || err != nil || cut.head.End != 2 || !cut.fringeFits(t.Context()) {
+		t.Fatalf("it has %d steps, and is usable: %v, %v", cut.head.End, usable, err)
+	}
+	for n := range 2 {
+		if s, err := cut.Step(t.Context(), uint64(n)); err != nil || s.Height != c.seal(n).Height {
+			t.Errorf("step %d: %v", n, err)
 		}
 	}
 }

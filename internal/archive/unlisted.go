@@ -19,7 +19,7 @@ import (
 // lagAtEnd is how far a head may be behind its unlisting. No archiver gets the step that is open then, nor any that it has yet to fetch.
 const lagAtEnd = 5 * time.Minute
 
-// spareHead is a copy of such a head. Brokers attest no step that retention has removed, so it could not be made again.
+// spareHead is a copy of such a head, or of one whose steps have all expired. Brokers attest no step that retention has removed, so it could not be made again.
 const spareHead = headObject + "-spare"
 
 var errGivenUp = errors.New("a recovery has given up all its steps")
@@ -32,7 +32,7 @@ func (k *keeper) keepUp(ctx context.Context) error {
 	c := k.Source.Trust().Cluster()
 	k.draft = nil
 	err := k.adopt(ctx, c)
-	if err == nil && k.draft.stored == nil {
+	if err == nil && (k.spare == nil || !slices.Equal(k.spare, k.draft.stored)) {
 		if err = k.bringBack(ctx); err == nil {
 			k.draft = nil
 			err = k.adopt(ctx, c)
@@ -48,16 +48,28 @@ func (k *keeper) keepUp(ctx context.Context) error {
 	return cmp.Or(unrenewed, err)
 }
 
-// bringBack puts the spare in place of a head that is missing, unless the archive has never had one.
-func (k *keeper) bringBack(ctx context.Context) error {
-	spare, err := k.get(ctx, spareHead, 0, maxObject)
+// readSpare returns nil if there is no sound one.
+func (k *keeper) readSpare(ctx context.Context) (spare *Topic, _ error) {
+	stored, err := k.get(ctx, spareHead, 0, maxObject)
 	if err == nil {
-		_, _, err = parseHead(ctx, k.folder, k.chain, spare)
+		spare, _, err = parseHead(ctx, k.folder, k.chain, stored)
 	}
-	if err == nil {
-		return k.put(ctx, headObject, spare)
-	} else if !isFault(err) {
+	if isFault(err) || errors.Is(err, errForeign) {
+		return nil, nil
+	}
+	return spare, err
+}
+
+// bringBack puts the spare in place of a head that is missing or older, unless the archive has never had one.
+func (k *keeper) bringBack(ctx context.Context) error {
+	spare, err := k.readSpare(ctx)
+	switch missing := k.draft.stored == nil; {
+	case err != nil:
 		return err
+	case spare != nil && (missing || spare.head.Last.GetHeight() > k.draft.head.Last.GetHeight() && spare.kept(spare.head.Last.Height)):
+		return k.put(ctx, headObject, spare.stored)
+	case !missing:
+		return nil
 	}
 	names, err := listedTopics(ctx, k.bucket)
 	if slices.Contains(names, k.name) {
@@ -90,7 +102,7 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	}
 	old, _, err := readHead(ctx, k.folder, k.chain)
 	if err == nil && old.keptNothing() {
-		old.head.Listing, old.head.Chain, old.head.Indexes, old.head.Spent, old.head.Topics = h.Listing, k.chain.Links(), nil, nil, nil
+		old.head.Unlisted, old.head.Chain, old.head.Indexes, old.head.Spent, old.head.Topics = h.Unlisted, k.chain.Links(), nil, nil, nil
 		if t.stored, err = k.putSigned(ctx, k.folder, headObject, domainHead, old.head); err == nil {
 			k.dirty, k.published = false, time.Now()
 		}
@@ -105,7 +117,7 @@ func (t *Topic) keptNothing() bool {
 
 // unlistedAt returns a time by which the topic had taken the head's member off its list, and listed none of some others. It is 0 unless the head proves one.
 func (t *Topic) unlistedAt(others ...*Topic) int64 {
-	word := t.head.Listing.GetAttested()
+	word := t.head.Unlisted.GetAttested()
 	if word.GetQuery().GetListing().GetTopic() != t.name || word.GetAnswer().GetRefusal() != nil || evidence.VerifyAttested(t.Cluster, word) != nil ||
 		!lists(t.Config, t) || lists(word.GetAnswer().GetTopic(), t) || lists(word.GetAnswer().GetTopic(), others...) {
 		return 0
@@ -116,7 +128,7 @@ func (t *Topic) unlistedAt(others ...*Topic) int64 {
 // endedBy reports whether the topic had taken the archive off its list by a time, and the archive had kept up until that.
 func (t *Topic) endedBy(at int64, others []*Topic) bool {
 	var left int64 // 0 if a recovery gave up the listing
-	for _, former := range t.head.Listing.GetAttested().GetAnswer().GetLanes().GetTopic().GetRetention().GetArchives() {
+	for _, former := range t.head.Unlisted.GetAttested().GetAnswer().GetLanes().GetTopic().GetRetention().GetArchives() {
 		if wire.MemberID(former.Member) == t.Member {
 			left = former.LacksSince
 		}

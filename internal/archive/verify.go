@@ -155,7 +155,7 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 		}
 	}
 	for _, t := range topics {
-		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.quietUntil), Steps: t.End - t.First}
+		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
 		r.GivenUp = t.keptNothing()
 		v.note(cmp.Or(t.checkStart(ctx), v.checkSigner(ctx, t)))
 		opener := t.Opener(check.Keys)

@@ -119,6 +119,11 @@ func (l *loaded) expectSound(m *simhost.Machine) {
 
 // restoreFrom leaves only a backup, at the last broker.
 func (l *loaded) restoreFrom(backup *simhost.Machine) {
+	l.recoverFrom(backup)
+	l.awaitNoGaps()
+}
+
+func (l *loaded) recoverFrom(backup *simhost.Machine) {
 	for _, n := range l.Nodes {
 		n.Kill()
 	}
@@ -128,7 +133,6 @@ func (l *loaded) restoreFrom(backup *simhost.Machine) {
 	l.RunFor(10 * time.Second)
 	l.apply(l.plan(3))
 	l.Await("every broker votes", time.Minute, l.AllVoting)
-	l.awaitNoGaps()
 }
 
 // One step has two holes in a lane, so no hash of the seal's leads to the events between them.
@@ -312,4 +316,23 @@ func TestALostBundleWithNoKeptEventNeedsNoVote(t *testing.T) {
 	l.Await("the damage is found", time.Minute, func() bool { return l.status(0).MissingBlocks > 0 })
 	l.Backup(l.Machine("backup"))
 	l.awaitNoGaps()
+}
+
+func TestTheExtractsBeforeADamagedOneSpreadFromTheOnlyBackup(t *testing.T) {
+	t.Parallel()
+	l, want := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil }), numbered(3)
+	for i := range want {
+		l.appendOthers(want[i : i+1])
+		l.appendMany(30, 100_000)
+	}
+	l.appendMany(120, 100_000)
+	backup := l.Machine("backup")
+	l.Backup(backup)
+	name := backup.Disk.Find([]byte(want[1]))
+	data, _ := disk.ReadFile(backup.Disk.Mount(), name)
+	backup.Disk.FlipBit(name, int64(bytes.Index(data, []byte(want[1]))))
+	l.recoverFrom(backup)
+	l.voteLost(1)
+	l.awaitNoGaps()
+	l.expectOther([]string{want[0], "lost", want[2]})
 }

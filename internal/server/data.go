@@ -21,7 +21,7 @@ func MarkRestored(cfg *config.Broker) error {
 		return fmt.Errorf("%s is missing or empty, so nothing was marked: restore or mount it first", cfg.Data)
 	}
 	return withData(cfg, func(dir *disk.Dir) error {
-		s, err := openData(dir, cfg)
+		s, err := openData(dir, cfg, true)
 		if err != nil {
 			return err
 		}
@@ -51,8 +51,11 @@ func AdoptData(brokers []*config.Broker) error {
 	return nil
 }
 
-func openData(dir *disk.Dir, cfg *config.Broker) (*datadir.Dir, error) {
-	if err := backup.Check(dir, cfg.Genesis, cfg.Chain, slog.Default()); err != nil {
+// openData takes a backup that cannot all be proved only if it is trusted, and never one that is known to be changed.
+func openData(dir *disk.Dir, cfg *config.Broker, trusted bool) (*datadir.Dir, error) {
+	if err := backup.Check(dir, cfg.Genesis, cfg.Chain, slog.Default()); trusted && errors.Is(err, datadir.ErrUnproved) {
+		slog.Warn("damage has cut the backup's older files off from the brokers' signatures, so they are taken on trust")
+	} else if err != nil {
 		return nil, err
 	}
 	return datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
@@ -134,7 +137,7 @@ func FoundData(cfg *config.Broker, isSole func() (bool, error)) error {
 // JoinData makes that of a candidate. It is marked, as an empty one is, so its broker votes only after an ordered rejoin.
 func JoinData(cfg *config.Broker) error {
 	return withData(cfg, func(dir *disk.Dir) error {
-		_, err := openData(dir, cfg)
+		_, err := openData(dir, cfg, false)
 		return err
 	})
 }

@@ -14,6 +14,8 @@ import (
 var (
 	// ErrNotFound means that the bucket answered, and has no such object.
 	ErrNotFound = errors.New("no such object")
+	// ErrUnreadable means that the disk under an object fails, so that it must be stored again.
+	ErrUnreadable = errors.New("the object cannot be read")
 	// ErrRefused takes a change of the settings, or of the bucket's permissions.
 	ErrRefused = errors.New("the bucket refuses the request")
 	// ErrFull takes more space.

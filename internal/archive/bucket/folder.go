@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -57,6 +58,9 @@ func (f folder) Get(ctx context.Context, name string, offset, length int64) (dat
 		}
 		return errors.Join(err, file.Close())
 	})
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
 	return data, err
 }
 

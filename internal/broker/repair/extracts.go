@@ -92,7 +92,7 @@ func (d *extractDownload) take(a answer) verdict {
 	var err error
 	switch {
 	case d.summary == nil:
-		if d.summary, err = chapter.ParseExtractSummary(a.body, d.gap.Topic, d.gap.Link); err == nil && d.believes(a.from) {
+		if d.summary, err = d.gap.ParseSummary(a.body); err == nil && d.believes(a.from) {
 			d.body = make([]byte, 0, d.summary.BodySize)
 			return askAgain
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const lanes, offsets = 3, 24
@@ -66,4 +67,15 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%x is read as %v", b, s)
 		}
 	})
+}
+
+func TestAnyNumberOfRangesCanBeVotedLost(t *testing.T) {
+	known.Bug(t)
+	var s lost.Set
+	for n := range uint64(lost.MaxEntries + 1) {
+		s.Ranges = append(s.Ranges, lost.Range{Lane: lane.ID{Topic: 1}, From: 2 * n, To: 2*n + 1})
+	}
+	if _, err := lost.Parse(s.Encode()); err != nil {
+		t.Error(err)
+	}
 }

@@ -100,19 +100,20 @@ type ArchiveHead struct {
 	Last          *ExtractSeal           `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`    // of the step before end
 	First         uint64                 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"` // the steps below this have expired
 	End           uint64                 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
-	Swept         uint64                 `protobuf:"varint,8,opt,name=swept,proto3" json:"swept,omitempty"`           // those below this have been deleted
-	Origin        *ExtractSeal           `protobuf:"bytes,9,opt,name=origin,proto3" json:"origin,omitempty"`          // of step 0
-	Starts        []uint64               `protobuf:"varint,10,rep,packed,name=starts,proto3" json:"starts,omitempty"` // of the lanes in that step, if it cannot prove them
-	Early         uint64                 `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`          // how many steps have no number
-	Base          *ExtractSeal           `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"`             // of the step after those
-	Fringe        [][]byte               `protobuf:"bytes,13,rep,name=fringe,proto3" json:"fringe,omitempty"`         // the unfinished tile of each level
-	Indexes       []*ArchiveIndex        `protobuf:"bytes,14,rep,name=indexes,proto3" json:"indexes,omitempty"`       // in order; a step may be in none
-	Spent         []string               `protobuf:"bytes,15,rep,name=spent,proto3" json:"spent,omitempty"`           // objects that only earlier heads need
-	Topics        []string               `protobuf:"bytes,16,rep,name=topics,proto3" json:"topics,omitempty"`         // all that the archive has
-	Losses        []*AttestedSeal        `protobuf:"bytes,17,rep,name=losses,proto3" json:"losses,omitempty"`         // earlier answers, with lost events that the topic no longer lists
-	Groups        []string               `protobuf:"bytes,18,rep,name=groups,proto3" json:"groups,omitempty"`         // that the topic has
-	Lacking       uint64                 `protobuf:"varint,19,opt,name=lacking,proto3" json:"lacking,omitempty"`      // unless it is 0, the bucket has lost the step before this, and nothing may be claimed
-	Listing       *AttestedSeal          `protobuf:"bytes,20,opt,name=listing,proto3" json:"listing,omitempty"`       // the last answer to a ListingQuery
+	Swept         uint64                 `protobuf:"varint,8,opt,name=swept,proto3" json:"swept,omitempty"`                          // those below this have been deleted
+	Origin        *ExtractSeal           `protobuf:"bytes,9,opt,name=origin,proto3" json:"origin,omitempty"`                         // of step 0
+	Starts        []uint64               `protobuf:"varint,10,rep,packed,name=starts,proto3" json:"starts,omitempty"`                // of the lanes in that step, if it cannot prove them
+	Early         uint64                 `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`                         // how many steps have no number
+	Base          *ExtractSeal           `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"`                            // of the step after those
+	Fringe        [][]byte               `protobuf:"bytes,13,rep,name=fringe,proto3" json:"fringe,omitempty"`                        // the unfinished tile of each level
+	Indexes       []*ArchiveIndex        `protobuf:"bytes,14,rep,name=indexes,proto3" json:"indexes,omitempty"`                      // in order; a step may be in none
+	Spent         []string               `protobuf:"bytes,15,rep,name=spent,proto3" json:"spent,omitempty"`                          // objects that only earlier heads need
+	Topics        []string               `protobuf:"bytes,16,rep,name=topics,proto3" json:"topics,omitempty"`                        // all that the archive has
+	Losses        []*AttestedSeal        `protobuf:"bytes,17,rep,name=losses,proto3" json:"losses,omitempty"`                        // earlier answers, with lost events that the topic no longer lists
+	Groups        []string               `protobuf:"bytes,18,rep,name=groups,proto3" json:"groups,omitempty"`                        // that the topic has
+	Lacking       uint64                 `protobuf:"varint,19,opt,name=lacking,proto3" json:"lacking,omitempty"`                     // unless it is 0, the bucket has lost the step before this, and nothing may be claimed
+	Unlisted      *AttestedSeal          `protobuf:"bytes,20,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                    // the answer to a ListingQuery, once the topic no longer lists the member
+	LastFront     *ArchiveFront          `protobuf:"bytes,21,opt,name=last_front,json=lastFront,proto3" json:"last_front,omitempty"` // of the last step, if that has expired too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,9 +281,16 @@ func (x *ArchiveHead) GetLacking() uint64 {
 	return 0
 }
 
-func (x *ArchiveHead) GetListing() *AttestedSeal {
+func (x *ArchiveHead) GetUnlisted() *AttestedSeal {
 	if x != nil {
-		return x.Listing
+		return x.Unlisted
+	}
+	return nil
+}
+
+func (x *ArchiveHead) GetLastFront() *ArchiveFront {
+	if x != nil {
+		return x.LastFront
 	}
 	return nil
 }
@@ -927,7 +935,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xa4\x05\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xdd\x05\n" +
 	"\vArchiveHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12$\n" +
 	"\x05chain\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05chain\x122\n" +
@@ -948,8 +956,10 @@ const file_archive_proto_rawDesc = "" +
 	"\x06topics\x18\x10 \x03(\tR\x06topics\x12.\n" +
 	"\x06losses\x18\x11 \x03(\v2\x16.tallylog.AttestedSealR\x06losses\x12\x16\n" +
 	"\x06groups\x18\x12 \x03(\tR\x06groups\x12\x18\n" +
-	"\alacking\x18\x13 \x01(\x04R\alacking\x120\n" +
-	"\alisting\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\alisting\"\xb8\x01\n" +
+	"\alacking\x18\x13 \x01(\x04R\alacking\x122\n" +
+	"\bunlisted\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\bunlisted\x125\n" +
+	"\n" +
+	"last_front\x18\x15 \x01(\v2\x16.tallylog.ArchiveFrontR\tlastFront\"\xb8\x01\n" +
 	"\fArchiveIndex\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12/\n" +
@@ -1040,22 +1050,23 @@ var file_archive_proto_depIdxs = []int32{
 	14, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
 	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
 	12, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
-	12, // 8: tallylog.ArchiveHead.listing:type_name -> tallylog.AttestedSeal
-	3,  // 9: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
-	4,  // 10: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
-	4,  // 11: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
-	14, // 12: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
-	2,  // 13: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
-	15, // 14: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
-	14, // 15: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
-	11, // 16: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
-	10, // 17: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
-	9,  // 18: tallylog.ArchiveBackup.reach:type_name -> tallylog.BackupReach
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
+	7,  // 9: tallylog.ArchiveHead.last_front:type_name -> tallylog.ArchiveFront
+	3,  // 10: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
+	4,  // 11: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
+	4,  // 12: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
+	14, // 13: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
+	2,  // 14: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
+	15, // 15: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
+	14, // 16: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
+	11, // 17: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
+	10, // 18: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
+	9,  // 19: tallylog.ArchiveBackup.reach:type_name -> tallylog.BackupReach
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

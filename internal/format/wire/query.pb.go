@@ -346,7 +346,6 @@ type ListingQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	QuietSince    uint64                 `protobuf:"varint,3,opt,name=quiet_since,json=quietSince,proto3" json:"quiet_since,omitempty"` // a height, from the sixth rules: say whether the topic has got no event after it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,13 +390,6 @@ func (x *ListingQuery) GetTopic() string {
 func (x *ListingQuery) GetTime() int64 {
 	if x != nil {
 		return x.Time
-	}
-	return 0
-}
-
-func (x *ListingQuery) GetQuietSince() uint64 {
-	if x != nil {
-		return x.QuietSince
 	}
 	return 0
 }
@@ -1040,7 +1032,6 @@ type QueryAnswer struct {
 	Time          int64       `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"`             // of the checkpoint that was asked about
 	Unarchived    bool        `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it
 	TimeSteps     []*TimeStep `protobuf:"bytes,40,rep,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"`
-	Quiet         bool        `protobuf:"varint,41,opt,name=quiet,proto3" json:"quiet,omitempty"` // see ListingQuery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,13 +1183,6 @@ func (x *QueryAnswer) GetTimeSteps() []*TimeStep {
 		return x.TimeSteps
 	}
 	return nil
-}
-
-func (x *QueryAnswer) GetQuiet() bool {
-	if x != nil {
-		return x.Quiet
-	}
-	return false
 }
 
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
@@ -1396,12 +1380,10 @@ const file_query_proto_rawDesc = "" +
 	"\alisting\x18! \x01(\v2\x16.tallylog.ListingQueryH\x00R\alisting\x12\x1b\n" +
 	"\bstart_of\x18\x16 \x01(\tH\x00R\astartOfB\n" +
 	"\n" +
-	"\bquestion\"Y\n" +
+	"\bquestion\"8\n" +
 	"\fListingQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
-	"\vquiet_since\x18\x03 \x01(\x04R\n" +
-	"quietSince\"W\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
@@ -1452,7 +1434,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xa7\x05\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\x91\x05\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1477,8 +1459,7 @@ const file_query_proto_rawDesc = "" +
 	"unarchived\x18! \x01(\bR\n" +
 	"unarchived\x121\n" +
 	"\n" +
-	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\x12\x14\n" +
-	"\x05quiet\x18) \x01(\bR\x05quiet\"\xc6\x03\n" +
+	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\"\xc6\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +

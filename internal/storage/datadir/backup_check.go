@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,14 +25,17 @@ func Changed(part string) error {
 	return fmt.Errorf("%w: %s is not what the cluster's brokers signed for, so it has been changed: use another backup", ErrBackup, part)
 }
 
-func unproved(k key) error {
-	return fmt.Errorf("%w: nothing proves %s, since the next file of its kind is missing or damaged: take that from another backup, "+
-		"or set aside this one and the older ones", ErrBackup, k.name(kindChapter))
-}
+// ErrUnproved is for a backup in which nothing is known to be changed, but in which damage has broken a chain of hashes.
+var ErrUnproved = errors.New("the next file of its kind is missing, damaged or another: take that from another backup or, " +
+	"if you trust this one, run tallylog broker mark-restored")
 
 // CheckHistory fails unless all that can be read of a backup leads by hashes to its checkpoint. A checksum shows only
 // rot, which becomes a gap. It takes what the members have voted lost.
 func (v *View) CheckHistory(voted lost.Set) error {
+	var unproved error
+	doubt := func(k key) {
+		unproved = cmp.Or(unproved, fmt.Errorf("%w: nothing proves %s, since %w", ErrBackup, k.name(kindChapter), ErrUnproved))
+	}
 	sealed := map[extract.Link]bool{}
 	for _, steps := range voted.Steps {
 		sealed[extract.Link{Height: steps.After, Hash: steps.Previous}] = true
@@ -54,7 +59,7 @@ func (v *View) CheckHistory(voted lost.Set) error {
 	next := v.latest().chapter
 	err := eachSound(v.catalog, v.History.Floor(), func(k key, f *filed) error {
 		if k.height < next.Height {
-			return unproved(k)
+			doubt(k)
 		} else if f.Hash != next.Hash {
 			return Changed(k.name(kindChapter))
 		}
@@ -70,7 +75,7 @@ func (v *View) CheckHistory(voted lost.Set) error {
 		if floor, ok := v.History.extracts.floor(topic); ok && err == nil {
 			err = eachSound(v.History.extracts.catalog(topic), floor, func(k key, f *filed) error {
 				if !sealed[extract.Last(f.Seals[0])] {
-					return unproved(k)
+					doubt(k)
 				}
 				believe(f.Summary)
 				return v.checkExtract(f, voted)
@@ -82,7 +87,7 @@ func (v *View) CheckHistory(voted lost.Set) error {
 			err = v.checkBundle(payloads.Name{Ref: ref})
 		}
 	}
-	return err
+	return cmp.Or(err, unproved)
 }
 
 // eachSound visits a catalog's files above a floor, newest first, and passes over damage.

@@ -27,6 +27,8 @@ type extracts struct {
 
 	mu       sync.Mutex // never held during a disk call
 	catalogs map[wire.TopicID]*catalog
+	// before has the links in those seals of absent extracts that peers have shown.
+	before map[extract.Link]extract.Link
 }
 
 // newestExtracts names each topic's last extract at or below a height, topic 1 first.
@@ -36,7 +38,7 @@ type newestExtracts struct {
 }
 
 func newExtracts(chapters *catalog, names []string) *extracts {
-	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}, unchecked: map[wire.TopicID]keys{}}
+	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}, unchecked: map[wire.TopicID]keys{}, before: map[extract.Link]extract.Link{}}
 	for _, name := range names {
 		if k, ok := parseExtractKey(name); ok {
 			s := x.catalog(k.topic)
@@ -180,9 +182,21 @@ type ExtractGap struct {
 	Floors *wire.Floors // which say how much of it may be absent
 	begins beginning
 	voted  lost.Set
+	of     *extracts
 }
 
-// Check builds again a peer's extract, whose summary chapter.ParseExtractSummary returned. It does not block.
+// ParseSummary reads a peer's. Its seal leads to the extract before, even if nobody can supply the rest of this one. It does not block.
+func (g ExtractGap) ParseSummary(b []byte) (*chapter.Summary, error) {
+	s, err := chapter.ParseExtractSummary(b, g.Topic, g.Link)
+	if err == nil {
+		g.of.mu.Lock()
+		defer g.of.mu.Unlock()
+		g.of.before[g.Link] = extract.Before(s.Seals[0])
+	}
+	return s, err
+}
+
+// Check builds again a peer's extract, whose summary ParseSummary returned. It does not block.
 func (g ExtractGap) Check(s *chapter.Summary, body []byte) (*chapter.Summary, []byte, error) {
 	s, body, err := chapter.CheckExtract(s, body, s.CutIn(g.Floors), g.voted)
 	if err == nil && g.begins.isHollow(s) {
@@ -191,12 +205,15 @@ func (g ExtractGap) Check(s *chapter.Summary, body []byte) (*chapter.Summary, []
 	return s, body, err
 }
 
-// ExtractGaps returns the newest extract of each run of absent ones.
+// ExtractGaps returns the newest extract of each run of absent ones, and those to which its seal has been seen to lead.
 func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 	x := s.History.extracts
 	s.extracting.writing.Lock()
 	err = x.dropHollow(0, hollowStep)
 	s.extracting.writing.Unlock()
+	x.mu.Lock()
+	before := maps.Clone(x.before)
+	x.mu.Unlock()
 	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
 		for below := newest.Height + 1; err == nil; {
 			var gap Gap
@@ -204,19 +221,35 @@ func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, lacksNothing, below); !found {
 				break
 			}
-			link := x.pastLost(topic, extract.Link{Height: gap.Height, Hash: gap.Hash})
-			_, here := x.kept(topic).at(link.Height)
-			if below = gap.Height; here || link.Height <= floor {
-				continue
+			below = gap.Height
+			for link := x.pastLost(topic, extract.Link{Height: gap.Height, Hash: gap.Hash}); link.Height > floor && err == nil; link = x.pastLost(topic, before[link]) {
+				if _, here := x.kept(topic).at(link.Height); here {
+					break
+				}
+				var b beginning
+				if b, err = x.beginningOf(topic, link.Height); IsAbsent(err) {
+					err = nil // the one below is a gap too
+				}
+				gaps = append(gaps, ExtractGap{topic, link, x.floors.Load(), b, x.voted(), x})
 			}
-			var b beginning
-			if b, err = x.beginningOf(topic, link.Height); IsAbsent(err) {
-				err = nil // the one below is a gap too
-			}
-			gaps = append(gaps, ExtractGap{topic, link, x.floors.Load(), b, x.voted()})
 		}
 	})
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	maps.DeleteFunc(x.before, func(link, _ extract.Link) bool {
+		return !slices.ContainsFunc(gaps, func(g ExtractGap) bool { return g.Link == link })
+	})
 	return gaps, err
+}
+
+// damagedAt returns the summary of a kept extract whose body is damaged.
+func (x *extracts) damagedAt(topic wire.TopicID, height uint64) (*filed, error) {
+	if floor, ok := x.floor(topic); ok && height > floor {
+		if k, ok := x.catalog(topic).all().at(height); ok {
+			return x.catalog(topic).readSummary(k)
+		}
+	}
+	return nil, ErrMissing
 }
 
 func (x *extracts) filedAt(topic wire.TopicID, height uint64) (*filed, error) {

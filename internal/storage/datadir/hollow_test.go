@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -87,4 +88,21 @@ func TestHollowExtractsOnDiskBecomeGapsAfterAStart(t *testing.T) {
 	executeTheRest(t, script, st)
 	repairBesideALiar(t, st, peer)
 	expectHeld(t, st, times)
+}
+
+func TestAHollowExtractNeverCountsAsPresent(t *testing.T) {
+	known.Bug(t)
+	script, _ := twoTopicsUnder(identity.ThirdRules, 41)
+	d := simhost.NewDisk(1)
+	st := create(t, d.Mount())
+	must(t, playAndExtract(script, st))
+	for _, o := range script.Blocks[:st.History.Floor()] {
+		if len(o.Seals) > 0 && o.Seals[1].Disk > 0 {
+			sound, body := extractOf(t, st, o.Height)
+			must(t, st.PutExtract(hollowOut(t, sound, body)))
+		}
+	}
+	if found, err := datadir.Inspect(d.Mount(), func(_, _ int) error { return nil }); err != nil || len(found.Problems) == 0 {
+		t.Errorf("a folder of hollow extracts has %+v: %v", found, err)
+	}
 }

@@ -168,7 +168,7 @@ func (s *Dir) LackedExtracts(inVain bool) (lacked lost.Set, err error) {
 		return lacked, nil
 	}
 	s.History.extracts.visitAbsent(func(topic wire.TopicID, top, bottom uint64) {
-		if err == nil && top <= s.History.Floor() && (inVain || top == bottom) {
+		if err == nil && top <= s.chaptersGone() && (inVain || top == bottom) {
 			var run lost.Set
 			if run, err = s.lackedBetween(topic, bottom, top); IsAbsent(err) || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) {
 				run, err = lost.Set{}, nil // a neighbour is absent too, or the floor has just moved
@@ -184,9 +184,18 @@ func (s *Dir) LackedExtracts(inVain bool) (lacked lost.Set, err error) {
 	return lacked, err
 }
 
+// chaptersGone returns the height up to which only extracts are kept. A folder that never had those chapters keeps its floor lower until it has every extract.
+func (s *Dir) chaptersGone() uint64 {
+	floor, present := s.History.Floor(), s.catalog.present()
+	if i := present.above(floor); i < len(present) && present[i].after <= s.History.extracts.floors.Load().GetChapters() {
+		return max(floor, present[i].after)
+	}
+	return floor
+}
+
 func (s *Dir) lackedBetween(topic wire.TopicID, bottom, top uint64) (lost.Set, error) {
 	h, x := s.History, s.History.extracts
-	steps, next := lost.Steps{Topic: topic, Height: top}, h.Floor()
+	steps, next := lost.Steps{Topic: topic, Height: top}, s.chaptersGone()
 	if bottom > h.FloorOf(topic) {
 		older, err := x.filedAt(topic, bottom)
 		if err != nil {

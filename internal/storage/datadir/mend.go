@@ -131,6 +131,9 @@ func (s *Dir) payloadIndexAt(height uint64) (*payloadIndex, error) {
 // Summary returns the summary of the stored chapter at a height, or with a topic, of its extract.
 func (s *Dir) Summary(topic wire.TopicID, height uint64) (*chapter.Summary, error) {
 	f, err := s.filedAt(topic, height)
+	if errors.Is(err, ErrMissing) && height <= s.History.Floor() { // no chapter has the seal any more
+		f, err = s.History.extracts.damagedAt(topic, height)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -164,9 +164,14 @@ If the target has its own head and keeps it, its archiver then takes the new ste
 			if stop(); ctx.Err() != nil {
 				return errors.New("interrupted: the next run sends only the rest")
 			}
+			for _, c := range copied {
+				if c.Gap {
+					faults = append(faults, fmt.Errorf("%s: neither archive has the steps between the two, so the copied ones cannot be read in the target: keep the source", c.Topic))
+				}
+			}
 			return cmp.Or(a.print(append([]archive.Copied{}, copied...), func(t *table) {
 				for _, c := range copied {
-					t.row(fmt.Sprintf("%s: copied %d steps, of %s%s.", c.Topic, c.Steps, humanize.IBytes(c.Bytes), when(!c.Head, ", and kept the target's head")))
+					t.row(fmt.Sprintf("%s: copied %d steps, of %s%s.", c.Topic, c.Steps, humanize.IBytes(c.Bytes), when(!c.Head, ", and kept the target's head, to which its archiver adds any that it lacks")))
 				}
 			}), exitWith(exitFailed, errors.Join(faults...)))
 		}),

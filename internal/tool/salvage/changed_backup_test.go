@@ -2,8 +2,10 @@ package salvage_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,9 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	taking "github.com/tallyway/tallylog/internal/broker/backup"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -84,5 +89,26 @@ func TestABrokerRefusesABackupThatHasBeenChanged(t *testing.T) {
 		if _, err := broker.Start(settings); !errors.Is(err, datadir.ErrBackup) || !strings.Contains(err.Error(), part) || !datadir.IsBackup(settings.Disk) {
 			t.Errorf("with a change to %s, the start gave %v", part, err)
 		}
+	}
+	dir := to.Disk.Mount()
+	names, _ := dir.List()
+	second := names[1+slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "extract-1-") })]
+	if err := cmp.Or(dir.Remove(second), taking.Check(dir, settings.Genesis, settings.Trust.Chain(), settings.Log)); !errors.Is(err, datadir.ErrUnproved) {
+		t.Errorf("without %s, the check gave %v", second, err)
+	}
+}
+
+func TestABrokerRefusesAChangedBackupThatIsLabelledAsItsOwnFolder(t *testing.T) {
+	known.Bug(t)
+	s := start(t, newest)
+	repeat(12, s.produce("a", firstLane), 40_000)
+	to := s.Machine("backup")
+	s.Backup(to)
+	dir := to.Disk.Mount()
+	if _, err := datadir.Open(dir, s.Keys.Cluster.ID, 0); cmp.Or(err, rewriteBundles(dir)) != nil {
+		t.Fatal("it cannot be changed: ", err)
+	}
+	if err := taking.Check(dir, s.Keys.Cluster, identity.NewChain(s.Keys.Cluster), slog.New(slog.DiscardHandler)); err == nil {
+		t.Error("it is believed")
 	}
 }

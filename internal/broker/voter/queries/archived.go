@@ -153,7 +153,7 @@ func (b *lastBlock) stepsFor(query *wire.Query, height uint64) control.Steps {
 }
 
 // listing lets an archive show that it need go no further. It also says when each was taken off the list.
-func (s *Server) listing(peer identity.Peer, query *wire.Query) (_ *wire.QueryAnswer, err error) {
+func (s *Server) listing(peer identity.Peer, query *wire.Query) (*wire.QueryAnswer, error) {
 	last, q := s.last.Load(), query.GetListing()
 	if last == nil || last.time < q.GetTime() {
 		return nil, datadir.ErrMissing
@@ -163,28 +163,12 @@ func (s *Server) listing(peer identity.Peer, query *wire.Query) (_ *wire.QueryAn
 	answer := &wire.QueryAnswer{Topic: &wire.Topic{}, TimeSteps: last.stepsFor(query, last.height)}
 	for _, t := range last.cluster.Config.Topics {
 		if t.Name == q.GetTopic() { // even if it is deleted
-			if answer.Topic.Archives = t.Archives; q.GetQuietSince() > 0 {
-				answer.Quiet, err = s.isQuiet(last, t, q.QuietSince)
-			}
+			answer.Topic.Archives = t.Archives
 		}
 	}
 	former := &wire.TopicInfo{Retention: &wire.TopicRetention{Archives: last.versions.Unlistings(q.GetTopic())}}
 	answer.Lanes = &wire.Result{Value: &wire.Result_Topic{Topic: former}}
-	return answer, err
-}
-
-// isQuiet reports whether a topic is known to have got no event after a height.
-func (s *Server) isQuiet(last *lastBlock, t *wire.Topic, height uint64) (bool, error) {
-	for number := range t.Lanes {
-		id := lane.ID{Topic: wire.TopicID(t.Id), Number: number}
-		end, err := s.cfg.History.EndAt(id, height)
-		if errors.Is(err, datadir.ErrTrimmed) || errors.Is(err, datadir.ErrLost) {
-			return false, nil
-		} else if err != nil || end != last.lanes.End(id) {
-			return false, err
-		}
-	}
-	return true, nil
+	return answer, nil
 }
 
 // denyUnlessArchiver is deny for what an archive keeps beside the events.
