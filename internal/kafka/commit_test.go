@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -324,6 +325,7 @@ func TestGatewayThatMayNotReadServesConsumersAndGivesNoneAFatalError(t *testing.
 func TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline(t *testing.T) {
 	for poll, want := range map[time.Duration]struct{ keepsLane, commits bool }{
 		4800 * time.Millisecond: {true, true},
+		5200 * time.Millisecond: {true, true}, // default commits, a little late
 		9800 * time.Millisecond: {false, true},
 		time.Minute:             {false, false},
 	} {
@@ -347,6 +349,40 @@ func TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadli
 			eventually(t, "all is committed", func() bool { l := r.group().Lanes[0]; return l.Committed == l.End })
 		})
 	}
+}
+
+// Each of two members' programs polls for up to 500 records, takes 0.2 s for each, and then commits.
+func TestConsumersThatPollSlowlyGetThroughABacklog(t *testing.T) {
+	skipIfShort(t)
+	madeup.Test(t, func(t *testing.T) {
+		const backlog = 1500
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, backlog)...)
+		var handled atomic.Int64
+		var programs sync.WaitGroup
+		for _, gateway := range []*rig{r, r.beside(func(r *rig) { r.member = 2 })} {
+			programs.Go(func() {
+				c := &classic{wire: gateway.dial("slow"), group: group}
+				for r.group().Lanes[0].Committed < backlog && handled.Load() < 2*backlog {
+					c.lanes = nil
+					if c.rejoin(); len(c.lanes) == 0 {
+						time.Sleep(time.Second)
+						continue
+					}
+					for offset := int64(r.group().Lanes[0].Committed); offset < backlog && c.heartbeat() == 0; c.commit(offset) {
+						records, _ := c.fetch(offset, 1<<20, fetchWait)
+						records = records[:min(len(records), 500)]
+						time.Sleep(time.Duration(len(records)) * 200 * time.Millisecond)
+						handled.Add(int64(len(records)))
+						offset += int64(len(records))
+					}
+				}
+			})
+		}
+		programs.Wait()
+		t.Logf("they handled %d records", handled.Load())
+		r.wantCommitted(backlog)
+	})
 }
 
 // standBy has another member's worker wait for lanes.

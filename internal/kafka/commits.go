@@ -22,6 +22,7 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 	}
 	defer c.attend(member)()
 	commits := map[*kmsg.OffsetCommitResponseTopicPartition]*consumer.Commit{}
+	late := map[int32]uint64{}
 	for _, asked := range q.Topics {
 		answers := make([]kmsg.OffsetCommitResponseTopicPartition, len(asked.Partitions))
 		r.Topics = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers})
@@ -30,10 +31,12 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, err); err == nil {
 				commits[&answers[i]] = commit
 				c.noteSeek(q, p, commit.Behind)
+			} else if errors.Is(err, groups.ErrNotOwner) {
+				late[p.Partition] = uint64(p.Offset)
 			}
 		}
 	}
-	if member.Crawls() {
+	if member.NoteCommit(late); member.Crawls() {
 		c.warn("a consumer commits after each event, so it handles only one for each block: in kafka-go, set CommitInterval",
 			"client", c.clientID, "from", c.origin, "group", q.Group)
 	}

@@ -169,6 +169,7 @@ func (c call) claim(w wanted) consumer.Claim {
 func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 	f := c.fetches
 	f.batches = f.batches[:0]
+	sent := map[*topic]int{}
 	for _, w := range lanes {
 		claim := c.claim(w)
 		if claim.Standing == groups.Lapsed {
@@ -188,6 +189,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 		// A program compares events with the end to see whether it has read all, so it gets none with no end.
 		var count int
 		w.reach(w.offset + uint64(len(events)))
+		events = events[:min(len(events), max(claim.Portion-sent[w.topic], 0))]
 		if start := len(f.batches); len(events) > 0 && !w.stale && (start == 0 || start < limit) {
 			f.batches, count = records.Append(f.batches, events, min(w.limit, limit-start))
 			w.answer.RecordBatches, served = f.batches[start:], true
@@ -195,9 +197,13 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			if held := f.tickets[w.topic]; held != nil && w.offset < w.end {
 				held.used = true
 			}
+			sent[w.topic] += count
 			c.metrics.served.Add(float64(count))
 		}
 		claim.Send(count)
+	}
+	for t, count := range sent {
+		c.consumers.Of(c.caller(), t.name).Served(count)
 	}
 	return served, failure
 }

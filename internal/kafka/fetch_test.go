@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -468,4 +469,42 @@ func TestAReaderThatFetchesSeldomGetsItsTurn(t *testing.T) {
 		}
 		t.Error("each of its turns began and ended between two of its fetches")
 	})
+}
+
+func TestAReaderGetsStoredEventsInAnOutage(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 3)...)
+		w := r.dial("c")
+		w.one(0)
+		r.duringOutage(func() {
+			records, _ := w.fetch(1, 1, 10*time.Second)
+			w.only(1, records)
+		})
+	})
+}
+
+// It measures the whole process, so no other test may run beside it.
+func TestReadersThatKeptUpAndThenStopHoldBoundedMemory(t *testing.T) {
+	known.Race(t)
+	r := withBacklog(t, 0, 0)
+	request := &kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: 500, Topics: []kmsg.FetchRequestTopic{{Topic: topic}}}
+	for lane := range int32(32) {
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{Partition: lane})
+	}
+	before, p := liveMiB(), must(r.client.OpenProducer(t.Context(), ""))(t)
+	for range 60 {
+		r.dial("c").send(request)
+	}
+	time.Sleep(time.Second)
+	for range 32 * 16 {
+		must(p.Send(t.Context(), nil, tallylog.Event{Topic: topic, Value: make([]byte, 60<<10)}))(t)
+	}
+	for range 8 {
+		time.Sleep(500 * time.Millisecond)
+		if held := liveMiB() - before; held > 1024 {
+			t.Fatalf("60 readers hold %d MiB", held)
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -383,4 +385,33 @@ func TestMistakenClientsConnectionEndsInOrder(t *testing.T) {
 	if _, err := w.frame(); !errors.Is(err, io.EOF) {
 		t.Errorf("the connection ended with %v", err)
 	}
+}
+
+// orderly ends as a connection through a proxy does, which passes no reset on.
+type orderly struct{ net.Conn }
+
+func (c orderly) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if errors.Is(err, syscall.ECONNRESET) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func TestNewFranzProducerBehindAProxyLosesNoRecordToGatewaysThatAreKilled(t *testing.T) {
+	known.Race(t)
+	t.Parallel()
+	r, outcome := newRig(t, tallytest.Config{Lanes: 1}, quietly), make(chan error, 1)
+	r.duringOutage(func() {
+		r.franz(kgo.Dialer(func(_ context.Context, network, address string) (net.Conn, error) {
+			conn, err := r.Dial(network, address)
+			return orderly{conn}, err
+		})).Produce(t.Context(), kgo.StringRecord("first"), func(_ *kgo.Record, err error) { outcome <- err })
+		for range 3 {
+			eventually(t, "the client waits for the topic", func() bool { return len(outcome) > 0 || r.metric("requests_total Metadata") > 0 })
+			r.answers.closeAll()
+			r.whileDown(func() {})
+		}
+	})
+	must(0, <-outcome)(t)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -358,4 +359,11 @@ func TestBatchWithoutAcknowledgementIsStoredAfterItsSessionHasIdled(t *testing.T
 		time.Sleep(5 * time.Second)
 		r.wantStored("a", "b")
 	})
+}
+
+func TestBatchOfSmallRecordsUnderFourMiBIsStored(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	wantOffset(t, r.dial("p").produce(7, 0, 0, slices.Repeat([]string{strings.Repeat("x", 45)}, batch.MaxEvents)...), 0)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
@@ -213,5 +214,14 @@ func TestNoAnswerThatWaitsThroughARecoveryHasAnEventOrAnOffset(t *testing.T) {
 		if lane := produced.Topics[0].Partitions[0]; lane.ErrorCode == 0 {
 			t.Errorf("a record that was given up is acknowledged at offset %d", lane.BaseOffset)
 		}
+	})
+}
+
+func TestARecoveryThatLostNothingStopsNoKafkaClient(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.backUp().Recover()
+		wantOffset(t, r.dial("p").settle("a"), 0)
 	})
 }

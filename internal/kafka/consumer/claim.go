@@ -24,6 +24,8 @@ type Claim struct {
 	Uncommitted bool
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
+	// Portion is how many records its owners may have in a whole answer.
+	Portion int
 
 	lane   int32
 	offset uint64
@@ -32,7 +34,7 @@ type Claim struct {
 
 // Claim judges a fetch, and has wake told when its events or its standing may have changed.
 func (all Alike) Claim(lane int32, offset uint64, wake chan<- struct{}) Claim {
-	claim := Claim{Left: math.MaxUint64, lane: lane, offset: offset}
+	claim := Claim{Left: math.MaxUint64, Portion: math.MaxInt, lane: lane, offset: offset}
 	for _, c := range all {
 		c.mu.Lock()
 		l := c.held[int(lane)]
@@ -71,6 +73,9 @@ func (all Alike) Earliest(lane int32, start uint64) uint64 {
 // add takes the stream that is nearest below the offset, so that consumers of two groups each keep to one.
 func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 	claim.owners, claim.Epochs = append(claim.owners, c), claim.Epochs+l.Epoch
+	if c.portion.most > 0 {
+		claim.Portion = min(claim.Portion, c.portion.most)
+	}
 	uncommitted := claim.offset >= l.Committed()
 	claim.Uncommitted = claim.Uncommitted || uncommitted
 	switch start := l.Start(); {

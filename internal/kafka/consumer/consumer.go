@@ -35,6 +35,7 @@ type Consumer struct {
 	refusal error                      // why it has not
 	held    map[int]*tallylog.HeldLane // as the state last heard
 	stops   map[int32]uint64           // where each lane's last epoch had to stop
+	portion portion
 	expiry  *time.Timer
 	waiting int // requests, behind which its heartbeats may be queued
 	singles int // commits of one event that left others waiting, since the last of more

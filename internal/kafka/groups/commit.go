@@ -118,6 +118,15 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	return Order{}, fmt.Errorf("%w, from offset %d of lane %d: %s", ErrSkip, missing, number, why)
 }
 
+// Uncommitted returns how many events below an offset the caller had been sent, and had yet to commit when the worker last held the lane.
+func (c *Consumer) Uncommitted(number int32, offset uint64) uint64 {
+	l := c.lanes[number]
+	if l == nil {
+		return 0
+	}
+	return max(min(offset, l.reached), l.Committed) - l.Committed
+}
+
 // SendBack has the client start a lane again from its committed offset, unless it has just been made to.
 func (c *Consumer) SendBack(now time.Time, number int32) {
 	if l := c.lane(number); l.granted() && now.Sub(l.grantedAt) >= l.pause {

@@ -1,0 +1,108 @@
+package kafka_test
+
+// In each of these, another client that must be answered otherwise sends the same requests.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, "rent 900")))
+		if r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, "rent 900"))).ErrorCode == 0 {
+			r.wantLane("rent 900", "rent 900")
+		}
+	})
+}
+
+func TestRetryThatIsDatedAnewLearnsItsOffset(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		for millis := range int64(3) {
+			wantOffset(t, r.dial("p").append(dated(millis, inEpoch(0, 0, 0, "pay 10"))), 0)
+			r.crash()
+		}
+		r.wantLane("pay 10")
+	})
+}
+
+func TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.dial("p").produce(7, 0, 0, "pay 10")
+		r.dial("p").produce(8, 0, 0, "pay 10")
+		r.wantStored("pay 10")
+	})
+}
+
+func TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r, values := newRig(t, tallytest.Config{Lanes: 1}, quietly), []string{"a", "b", "c", "d", "e", "f"}
+		for sequence, value := range values {
+			r.dial("p").produce(7, 0, int32(sequence), value)
+		}
+		r.dial("p").append(inEpoch(1, 0, 0, "a"))
+		r.wantLane(values...)
+	})
+}
+
+// Another producer's equal record stands for a first try that the cluster has forgotten.
+func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r, yesterday := newRig(t, tallytest.Config{Lanes: 1}, quietly), time.Now().Add(-25*time.Hour).Truncate(time.Millisecond)
+		r.fill(0, tallylog.Event{Timestamp: yesterday, Value: []byte("pay 10")})
+		r.sendAs(appender.NewProducerID(7), 0, 0, 0, yesterday, "pay 10")
+		r.wantLane("pay 10")
+	})
+}
+
+func TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		c := r.join("same", group)
+		r.dial("same").one(0)
+		r.dial("same").one(1)
+		c.commit(2)
+		r.wantCommitted(0)
+	})
+}
+
+func TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 8})
+		c := r.join("c", group)
+		for _, lane := range c.lanes {
+			r.fill(int(lane), tallylog.Event{})
+			if end := c.listOffset(lane, -1).Offset; end != 1 {
+				t.Errorf("lane %d ends at %d", lane, end)
+			}
+		}
+	})
+}
+
+func TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
+		r.dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
+		r.wantLane("later")
+	})
+}
