@@ -8,11 +8,11 @@
 //
 // An idempotent producer's batch that is not its next gets one of these:
 //
-//   - The offset of one of the last five, if it has that one's sequences, keys, values and headers.
+//   - The offset of one of the last five, if it has that one's sequences, keys, values, headers and timestamps.
 //   - NOT_ENOUGH_REPLICAS, which clients retry, if it follows one that must be retried.
 //   - OUT_OF_ORDER_SEQUENCE_NUMBER, if it has used sequences otherwise, or leaves a gap.
 //   - INVALID_PRODUCER_EPOCH, if it is of an earlier epoch.
-//   - UNKNOWN_SERVER_ERROR, if it opens an epoch with the last record of one of the five, to the millisecond. Any other
+//   - UNKNOWN_SERVER_ERROR, if it may repeat a stored record in one of the ways that docs/kafka.md lists. Any other
 //     that opens an epoch is stored, as is that of an unknown producer.
 //
 // After a split, the first batch in a new partition gets NOT_ENOUGH_REPLICAS while the client seems to have older ones

@@ -8,7 +8,7 @@ The marked tests showed why this could not end. Each had a harmless client and a
 
 ## The epoch header
 
-A *caller* is a certificate, a host and a client id, which is all that a fetch says. Default settings give many programs one caller.
+A *caller* is a certificate, a host and a client id, which is all that a fetch says. Default settings give many programs one caller. It has [since gained the process](../bugs/kafka/shared-client-id.md).
 
 | Option | Verdict |
 |---|---|

@@ -43,6 +43,8 @@ Each connection has its own session. A shared one would save two blocks at the s
 
 ### Notes
 
+**Changed since.** A note now covers [timestamps](../bugs/kafka/dated-retry.md), and its second half serves [new epochs](../bugs/kafka/shorter-batches.md) or [splits](../bugs/kafka/redealt-retry.md).
+
 A note is four bytes of digest and four that mark the run's last record. Both have a key. The key and the writer's id come from one slow hash of the producer's id, for if the key were the id itself, a broker that knew one record could try ids at the speed of one hash. Earlier releases took ids from the clock, so in private topics those have empty notes.
 
 ### sarama before 1.48

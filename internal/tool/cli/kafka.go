@@ -27,7 +27,7 @@ func (a *app) kafka() *cobra.Command {
 		Long: `Let Kafka clients produce and consume, through a verifying gateway.
 
 Its clients act as the profile's member. So it admits only programs of its own user, on
-loopback, unless it is given files for TLS. With --users, each client signs in by SASL, and
+loopback, unless it has users or TLS files. With --users, each client signs in by SASL, and
 acts under its user's profile. It prints a line that starts with "ready".`,
 		Example: `  tallylog kafka --listen 127.0.0.1:9092 &
   echo 'acct-1:pay 10' | kcat -b 127.0.0.1:9092 -P -t payments -K : -X partitioner=murmur2_random

@@ -1,6 +1,18 @@
 # The gateway took a record with another timestamp for a retry
 
-**Closed.** [Numbered runs](../../decisions/kafka-runs.md) have since replaced the code that this tells of. A retry is known by its sequences and contents, whatever its dates. KafkaJS's equal record after a failed send is lost, as it is in Kafka, and the manual's table of clients says so.
+This is row K1 of the list of known faults. An independent reviewer of the journal (a model) found it.
+
+**How it showed.** A KafkaJS send was stored and then failed. The next month's equal payment got its sequence, was acknowledged with its offset, and was lost.
+
+**The cause.** [Numbered runs](../../decisions/kafka-runs.md) left timestamps out of a batch's note, which undid the first fix below.
+
+**The fix.** The note of a client that may be KafkaJS digests every timestamp. That of any other has the newest timestamp and the span, and keeps its first half, so that the last release's gateway still knows its retries. A mismatch gets `UNKNOWN_SERVER_ERROR`. The last release's notes are still read, and must match in their last record's timestamp.
+
+**Tests.** `TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored` failed before. In the finder's script, the second send now fails.
+
+**Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever an answer is lost. `TestRetryThatIsDatedAnewLearnsItsOffset` is marked for that. A record that equals the failed one even in its timestamp is still taken for its retry, for which `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked. The arguments below hold for both.
+
+## Before that
 
 **How it showed.** A KafkaJS standing order sent `rent 900` with its due date as the timestamp. February's was stored, but its send failed. March's got February's sequence, was acknowledged with February's offset, and was never stored. So was a record with the header `id=7`, in place of the same record followed by one with the key `id` and the value `7`.
 

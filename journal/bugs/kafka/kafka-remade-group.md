@@ -1,6 +1,14 @@
-# Kafka consumers go on in a group that was deleted and made again
+# Kafka consumers went on in a group that was deleted and made again
 
-**Closed.** `tallylog group delete` now refuses a group that has workers, unless it is forced, and `proposals.txtar` tests that in place of the marked tests below. A consumer whose gateway is down has no worker, so it can still join a group that was made again meanwhile, as it would in Kafka.
+This is row K5 of the list of known faults. An independent reviewer of the journal (a model) found it. A gateway with `--unknown-groups` that had restarted even made the group again for them.
+
+**The fix.** A classic member id ends with its group's id, and a KIP-848 epoch has one of 509 tags of it in its high bits. A client shows that as it is told that it is no member, so it still drops its lanes, which the failed attempt below did not bring about. Its caller is then refused any other group of that name, until it has not asked for a minute.
+
+**Tests.** Those of `deleted_group_test.go` failed before. On real processes, librdkafka's eager and cooperative consumers reported the refusal, and got none of the events that were appended after it.
+
+**Cost.** A join takes one more round trip. A client that never shows its old id, or has one from the last release, still joins as a new one.
+
+## Before that
 
 **How it showed.** A group was deleted and at once made again. Consumers of librdkafka, kafka-python, franz-go, sarama and kafka-go joined the new one and got its events, with no error for their programs. Go workers stop.
 

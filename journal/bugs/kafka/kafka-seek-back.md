@@ -1,4 +1,12 @@
-# The manual's advice to seek back lost payments with some Kafka clients
+# Seeking back lost payments with some Kafka clients
+
+This is row K8 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
+
+**The fix.** After KafkaJS has committed a lower offset, its next question about that lane on the same connection gets that offset. The group's offset stays. `TestKafkaJSThatSeeksBackUnderAutomaticCommitsGetsTheRecordAgain` failed before, and no cost is known.
+
+A program that commits a record before it has settled it, and then dies, still loses it.
+
+## Before that
 
 **How it showed.** The manual told a consumer that fences to seek back to a record that it refuses. Programs that did so were run with six clients, on 60 records and through a restart of the gateway. One kind refused a record for good, and another refused every tenth once.
 

@@ -1,6 +1,16 @@
-# A Kafka consumer that polls slowly commits next to nothing
+# A Kafka consumer that polled slowly committed next to nothing
 
-**Closed as a limit,** which the guarantees state. `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline` tests its bounds, in place of the marked test below.
+This is row K10 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
+
+**The fix.** If a commit comes too late for its lanes, and at least 2 s after the last, the consumer's answers are bounded by a quarter of the records that it wasted. Each full answer raises the bound by an eighth, whatever its timing, so a quick client is soon free of it. The failed attempt below went by timing.
+
+**Test.** In `TestConsumersThatPollSlowlyGetThroughABacklog`, two consumers handled 4,000 records to commit 1,500, and now handle about 2,700. No stock client was run at that pace.
+
+**Cost.** After such a commit, a quick consumer needs up to about 60 fetches to get large answers again.
+
+**What remains.** A consumer whose poll outlasts the stall age still loses its lane, as the group's setting asks. Commits every 5.2 s kept the lane in `TestSlowPollCostsALaneOnlyPastTheStallAgeAndACommitOnlyPastTheHandoffDeadline`.
+
+## Before that
 
 **How it showed.** Two members each ran a kafka-python consumer with its defaults, on a backlog of 20,000 records that took 0.2 s each. In about seven minutes they handled 4,007 records of a topic with one lane, and committed 501. With eight lanes they handled 3,544 and committed 508.
 

@@ -1,5 +1,15 @@
 # The Kafka gateway gave a lane's end from before an acknowledged append
 
+This is row K6 of the list of known faults. An independent reviewer of the journal (a model) found it. It is the exception that the first fix, below, left.
+
+**The fix.** A consumer's question shares an answer only after four others with no pause, and only if it has not asked the same in that run. `TestEndOfANewlyAssignedLaneCoversWhatWasJustAcknowledged` failed before. A sarama consumer starts up to four blocks later.
+
+**An attempt that failed.** Going by the run of questions alone still gave old ends to a program that asked about one lane again and again.
+
+**What is open.** A program that asks about many new lanes in turn, on its heartbeats' connection, looks like sarama starting up. `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked.
+
+## Before that
+
 **How it showed.** A confluent-kafka consumer that was fetching asked for the ends of four lanes. A payment to another lane was then acknowledged, and that lane's end came back without it, in 4 of 15 tries.
 
 **Cause.** Questions that came with no pause [shared one answer](../../decisions/kafka.md#sarama-asks-about-one-lane-at-a-time) of the cluster's. The time that a fetch waited on the same connection did not count as a pause. Nor does the lack of a pause prove much, since another thread may have appended.

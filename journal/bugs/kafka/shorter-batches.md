@@ -1,6 +1,16 @@
-# librdkafka can have records stored twice in a new epoch's shorter batches
+# librdkafka had records stored twice in a new epoch's shorter batches
 
-**It stays,** in the manual's table of clients. Kafka compares nothing across epochs, so by its rules it stores these again too. That was not run.
+This is row K2 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed, and its cause.
+
+**The fix.** A note now has a window that holds all its batch's timestamps. A batch that opens an epoch is stored at once if none of its timestamps is in the five windows. Otherwise the gateway reads those batches back, and refuses it if one has an equal record. It also refuses if it cannot read them. The batch names the entry that was judged, so nothing can land in between.
+
+**An option that lost, on paper.** With no windows, a gateway that may not read would refuse every new epoch for ever, and one that may would read five batches of each lane every second while records expire.
+
+**Tests.** `TestANewEpochsBatchFromInsideAStoredOneIsRefused` failed before, and the finder's script passes. The simulation's clients now cut each epoch's batches to another length.
+
+**Cost.** A gateway that cannot read back refuses a new record that is dated within a window. A batch that the last release stored has no window, so only its last record is sure to be found. That release in turn finds no copy of what this one stored, so a member's gateways should be replaced together.
+
+## Before that
 
 **How it showed.** librdkafka 2.14.1 had its defaults and `enable.idempotence=true`, and reached real processes through a proxy. Both of two runs went like this:
 

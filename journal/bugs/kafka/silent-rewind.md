@@ -1,4 +1,14 @@
-# A rewind that moved nothing was reported as done
+# A move of offsets that was refused was reported as done
+
+This is row K8 of the list of known faults. An independent reviewer of the journal (a model) found it. The last section tells how it showed.
+
+**The fix.** KafkaJS's `setOffsets` hides every outcome of its commit, but first fails unless the group's state is `Empty`, and shows that state. So a client that gives no name and has its version of the request is shown a state that says why. `TestKafkaJSIsToldThatItCannotSetOffsets` failed before.
+
+**Cost.** A KafkaJS program that compares a group's state with `Empty` must look at its members instead.
+
+**Records with `acks=0`.** Their refusals are now counted in `kafka_errors_total`, as `TestRefusalWithoutAcknowledgementIsCounted` checks. The protocol has no answer for them, and hanging up [lost later records](../../decisions/kafka.md#records-that-get-no-answer).
+
+## Before that
 
 **How it showed.** KafkaJS's `admin.setOffsets` joins the group, commits a lower offset and leaves. It reported success, and the gateway logged nothing.
 

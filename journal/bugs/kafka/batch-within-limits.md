@@ -1,0 +1,9 @@
+# Batches within the manual's limits are refused
+
+This is row 2.7 of the list of known faults. An independent tester of the gateway (a model) found it.
+
+**How it showed.** 10,000 records with 25 headers each got `MESSAGE_TOO_LARGE`, and so did 65,536 records of 45 bytes.
+
+**The first is fixed.** The decoder took 250,000 records and headers. It now takes as many as one of the cluster's batches can hold, within the same budget of memory for a request. `TestBatchWithManyHeadersIsStoredIfItsBytesFit` failed before.
+
+**The second is open.** A record takes 28 bytes more in the cluster's batch, and a header 8, so that one has 4.6 MiB there. Two batches would be neither atomic nor side by side, and a larger one needs other bounds on bundles and frames, which was not tried. Nothing of it is stored. `TestBatchOfSmallRecordsUnderFourMiBIsStored` is marked.

@@ -1,0 +1,13 @@
+# Kafka consumers got events that their group may not handle
+
+This is row 2.1 of the list of known faults. An independent tester of the gateway (a model) found it. An independent tester of clients (a model) showed the same of an event that the members had rejected.
+
+**How it showed.** After a rebalance or a seek back, a consumer of a group that ends at a time got the next day's payments.
+
+**The cause.** A fetch behind or ahead of the worker's stream is served by a plain reader, which knows nothing of the grant.
+
+**The fix.** Every answer is cut to what the worker's own grant covers, wherever its events came from, and for as long as the client may take the lane for its own.
+
+**Test.** `TestAConsumerGetsNothingThatItsGroupMayNotHandleFromAnyOffset` failed before, and both scripts pass.
+
+**Cost.** A reader of the same caller waits at that offset until the consumer has let the lane go. No attempt failed.
