@@ -14,8 +14,13 @@ import (
 // sharedClientID matches those that libraries give to every program. Java's has the group's name, and kafka-go's the program's.
 var sharedClientID = regexp.MustCompile(`^(|rdkafka|kgo|sarama|kafkajs|(kafka-python|aiokafka)-[0-9.]+)$`)
 
+// caller has a process only for a shared id, since a proxy may spread one client's connections among several.
 func (c call) caller() consumer.Caller {
-	return consumer.Caller{Origin: c.origin, Process: c.process(), ClientID: c.clientID}
+	caller := consumer.Caller{Origin: c.origin, ClientID: c.clientID}
+	if c.sharedID {
+		caller.Process = c.process()
+	}
+	return caller
 }
 
 func (c *conn) findProcess() account.Process {
@@ -27,7 +32,7 @@ func (c *conn) findProcess() account.Process {
 
 // checkCaller refuses a consumer if nothing that its fetches say is its own, since it could commit what others were sent.
 func (c call) checkCaller() error {
-	if sharedClientID.MatchString(c.clientID) && c.process() == account.Unknown {
+	if c.sharedID && c.process() == account.Unknown {
 		return fmt.Errorf("give this program a client.id of its own: the gateway cannot tell its fetches from those of others that are named %q: %w",
 			c.clientID, kerr.GroupAuthorizationFailed)
 	}

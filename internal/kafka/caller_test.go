@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -79,4 +80,41 @@ func TestCertificatesOfOneSubjectWithOtherNamesAreOtherCallers(t *testing.T) {
 	dial(audit).one(0)
 	c.one(1)
 	wantCode(t, c.commit(2), kerr.RebalanceInProgress)
+}
+
+func TestAConsumerWithItsOwnClientIDWorksThroughAProxyThatForks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, tallylog.Event{})
+	c := r.join("settler", group)
+	r.dialFromAnotherProcess("settler").one(0)
+	wantCode(t, c.commit(1), nil)
+}
+
+func TestAReaderOfItsCallerDoesNotFillTheGapThatAConsumerLeapt(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		c, reader := r.join("same", group), r.dial("same")
+		c.one(1)
+		reader.one(0)
+		reader.one(1)
+		wantCode(t, c.skipTo(2), kerr.PolicyViolation)
+		r.wantCommitted(0)
+	})
+}
+
+func TestAReaderOfItsCallerThatIsAheadCostsAConsumerOneCommitAtMost(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c, reader := r.join("same", group), r.dial("same")
+		reader.one(1)
+		c.one(0)
+		wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+		c.startAgain()
+		reader.one(2)
+		c.one(0)
+		wantCode(t, c.commit(3), nil)
+	})
 }

@@ -106,3 +106,26 @@ func TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit(t *testing.
 		r.wantLane("later")
 	})
 }
+
+func TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, keyIn(1, 2)+"fee 5")))
+		r.propose(tallylog.SplitTopic(topic, 2))
+		wantOffset(t, r.dial("p").insist(likeKafkaJS(dated(5, inEpoch(0, 1, 0, keyIn(1, 2)+"fee 5")))), 0)
+	})
+}
+
+// KafkaJS starts itself again if its gateway stays down.
+func TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.join("c", group)
+		r.whileDown(r.remakeGroup)
+		if r.dial("c").joinAnew() == 0 {
+			t.Error("it joined the new group")
+		}
+	})
+}

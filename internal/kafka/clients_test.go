@@ -26,6 +26,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -363,6 +364,11 @@ func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T
 // It dates each retry anew, which then looks just like its program's next, equal payment.
 func TestKafkaJSThatGivesNoTimestampStoresOnceThroughKills(t *testing.T) {
 	kafkaJSThroughKills(t, promise{once: true}, "report", "8", "undated")
+}
+
+func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
+	known.Race(t)
+	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report", "8", "undated")
 }
 
 func kafkaJSThroughKills(t *testing.T, want promise, args ...string) {

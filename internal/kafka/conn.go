@@ -71,6 +71,7 @@ type conn struct {
 type call struct {
 	*conn
 	clientID string
+	sharedID bool // that is its library's default
 }
 
 // turn is a request that awaits its answer. If that is nil, none is sent.
@@ -223,6 +224,7 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 	if id := b.NullableString(); id != nil {
 		call.clientID = *id
 	}
+	call.sharedID = sharedClientID.MatchString(call.clientID)
 	if request.IsFlexible() {
 		kmsg.SkipTags(&b)
 	}

@@ -200,7 +200,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			sent[w.topic] += count
 			c.metrics.served.Add(float64(count))
 		}
-		claim.Send(count)
+		claim.Send(c.number, count)
 	}
 	for t, count := range sent {
 		c.consumers.Of(c.caller(), t.name).Served(count)

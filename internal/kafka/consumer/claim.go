@@ -94,10 +94,10 @@ func (claim *Claim) SendBack() {
 }
 
 // Send must come before the caller is sent so many events from the offset. They may be none, if the lane reaches that far.
-func (claim *Claim) Send(count int) {
+func (claim *Claim) Send(connection uint64, count int) {
 	for _, c := range claim.owners {
 		c.mu.Lock()
-		c.state.Sent(claim.lane, claim.offset, claim.offset+uint64(count))
+		c.state.SentOn(connection, claim.lane, claim.offset, claim.offset+uint64(count))
 		c.mu.Unlock()
 	}
 }

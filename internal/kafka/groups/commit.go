@@ -39,7 +39,8 @@ const (
 // trail is what a consumer's caller has had of a lane. It lasts for the consumer's life, since
 // some clients go on from an answer that they had kept while the lane was another's.
 type trail struct {
-	sent    spans // all that is committed counts as sent
+	sent    spans  // all that is committed counts as sent
+	leaps   []leap // since the grant, and those that were judged
 	fetched bool
 	reached uint64 // the highest offset at which the caller is known to have been
 	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.
@@ -89,6 +90,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 	if l == nil || !l.granted() || generation < l.since {
 		return Order{}, ErrNotOwner
 	}
+	l.doubt(offset)
 	order, missing := Order{Epoch: l.Epoch, Offset: offset, Behind: offset < l.Committed}, l.sent.firstMissing()
 	switch {
 	case order.Behind && !l.fetched:

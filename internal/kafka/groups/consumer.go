@@ -123,6 +123,7 @@ func (c *Consumer) assign(now time.Time) {
 				l.grantedIn, l.since = l.Epoch, c.generation
 			}
 			l.claimed, l.opened, l.grantedAt = true, false, now
+			l.leaps = slices.DeleteFunc(l.leaps, func(one leap) bool { return !one.judged })
 			if !l.sentBackAt.IsZero() {
 				l.pause, l.sentBackAt = min(max(l.pause, 2*now.Sub(l.sentBackAt)), maxSendBackPause), time.Time{}
 			}

@@ -10,7 +10,7 @@ This is row K1 of the list of known faults. An independent reviewer of the journ
 
 **Tests.** `TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored` failed before. In the finder's script, the second send now fails.
 
-**Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever an answer is lost. `TestRetryThatIsDatedAnewLearnsItsOffset` is marked for that. A record that equals the failed one even in its timestamp is still taken for its retry, for which `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked. The arguments below hold for both.
+**Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever an answer is lost, and so do its later sends to that partition until it replaces its producer. `TestRetryThatIsDatedAnewLearnsItsOffset` and `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` are marked for that. A record that equals the failed one even in its timestamp is still taken for its retry, for which `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked. The arguments below hold for both.
 
 ## Before that
 

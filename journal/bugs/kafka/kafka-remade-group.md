@@ -6,7 +6,9 @@ This is row K5 of the list of known faults. An independent reviewer of the journ
 
 **Tests.** Those of `deleted_group_test.go` failed before. On real processes, librdkafka's eager and cooperative consumers reported the refusal, and got none of the events that were appended after it.
 
-**Cost.** A join takes one more round trip. A client that never shows its old id, or has one from the last release, still joins as a new one.
+**Cost.** A join takes one more round trip.
+
+**What is open.** A client that never shows its old id, or has one from the last release, still joins as a new program would. A tester (a model) showed that of KafkaJS, which starts itself again if its gateway stays down. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` is marked.
 
 ## Before that
 

@@ -12,4 +12,4 @@ This is row 2.3 of the list of known faults. An independent tester of the gatewa
 
 **Tests.** `TestARetryThatIsDealtAmongNewPartitionsIsNotStoredAgain` and `TestAFirstTryThatLandsJustBeforeItsRetryInANewPartitionIsStoredOnce` failed before. In the script, the send now fails and the payment is stored once.
 
-**Cost.** A KafkaJS connection's first two batches in each new lane take a round trip more. A new payment that equals the last batch from before the split is refused too. After any failed send that was stored, KafkaJS reuses its sequences, so its later sends to that partition still fail until the producer is replaced. Storing those would let a concurrent send's retry be stored twice.
+**Cost.** A KafkaJS connection's first two batches in each new lane take a round trip more. A new payment that equals the last batch from before the split is refused too, even with no fault, since an answer that was written may have come too late. `TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored` is marked for that. After any failed send that was stored, KafkaJS reuses its sequences, so its later sends to that partition still fail until the producer is replaced. Storing those would let a concurrent send's retry be stored twice.

@@ -6,12 +6,14 @@ This is row K3 of the list of known faults. An independent reviewer of the journ
 
 **The cause.** A fetch counts for every consumer of its [caller](../../decisions/kafka-callers.md), and default settings gave many programs one caller.
 
-**The fix.** A caller now includes the process that has the client's socket, and all of a certificate's names. Where the gateway cannot see the process, it refuses a consumer that has a library's default client id.
+**The fix.** A caller now includes all of a certificate's names and, with a library's default client id, the process that has the client's socket. Where the gateway cannot see that, it refuses the consumer. Within one caller, a connection that fetches from beyond a gap makes others' later fetches of the gap count for nothing, at the first commit from beyond it.
+
+**What the first attempt missed.** A tester (a model) showed that going by the process for every id stopped all commits behind a proxy that forks. It also showed the skip again through a proxy of one process, and within one program, which led to the rule about gaps.
 
 **Options that lost, on paper.** A certificate's key can change between a consumer's connections, and its fetches would then never count. Crediting each connection by itself would rebalance at every reconnection. Doubting every commit beside a connection that began further on would let one tailing reader stall a group.
 
-**Tests.** The three of `caller_test.go` failed before, and both scripts pass.
+**Tests.** Those of `caller_test.go` failed before, and the testers' scripts pass.
 
-**Cost.** Consumers on other machines must set `client.id`. A proxy on the gateway's machine that starts a process for each connection no longer suits consumers. A connection that reads costs one search of `/proc`, or one run of `lsof` on other systems.
+**Cost.** Consumers on other machines must set `client.id`. A reader that starts ahead of a consumer of its own caller makes the lane start again once. A connection that reads under a default id costs one search of `/proc`, or one run of `lsof` on other systems.
 
-**What is open.** Clients in one process, or unseen processes that were given one id, are still one caller. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked. Its requests are those of one sound consumer that has dialled again.
+**What is open.** A reader of the consumer's own caller still counts for it if it fetches the gap before the consumer leaps, or fetches it again after the refusal. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked. Its requests are those of one sound consumer that has dialled again.
