@@ -241,3 +241,15 @@ func TestAnUnnumberedBatchFromBeforeASplitNeverLandsBehindALaterOne(t *testing.T
 		wantOffset(t, r.dial("q").produce(-1, 0, -1, moves+"another program's"), -1)
 	})
 }
+
+func TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		w, key := r.dial("p"), keyIn(1, 2)
+		wantOffset(t, w.append(inEpoch(0, 0, 0, key+"a")), -1)
+		wantOffset(t, w.insist(inEpoch(0, 1, 0, key+"b")), 1)
+		wantCode(t, w.append(inEpoch(1, 0, 0, key+"a")).ErrorCode, kerr.UnknownServerError)
+		wantCode(t, w.append(dated(5, inEpoch(2, 0, 0, key+"c"))).ErrorCode, kerr.InvalidRecord)
+	})
+}

@@ -192,7 +192,9 @@ func (l *Line) Land(r *Run, at Landing) {
 	// Behind another that is to go again, the entry is not the one that it will meet.
 	if r.replaces = 0; l.heads(r) {
 		v := r.judge(at, l.behindOwed(r))
-		if v.again && at.Overtaken {
+		if at.Overtaken && len(v.suspects) > 0 {
+			v = verdict{err: errOvertakenTwin}
+		} else if v.again && at.Overtaken {
 			v = verdict{err: errOvertaken}
 		}
 		if r.replaces, r.suspects = v.replaces, v.suspects; !v.again {

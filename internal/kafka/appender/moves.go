@@ -19,6 +19,8 @@ var (
 	errStillMoving = fmt.Errorf("the producer's records from before a split must be stored first: %w", kerr.NotEnoughReplicas)
 	errOvertaken   = fmt.Errorf("the batch was made before a split, and later ones have been stored in its keys' new partitions, "+
 		"so it would break their order. None of it is stored: %w", kerr.InvalidRecord)
+	errOvertakenTwin = fmt.Errorf("the batch opens an epoch too late after a split, and may have a record that an earlier epoch stored. "+
+		"Look in the topic before sending its records again: %w", kerr.UnknownServerError)
 )
 
 const (

@@ -8,6 +8,8 @@ This is row K2 of the list of known faults. An independent reviewer of the journ
 
 **Tests.** `TestANewEpochsBatchFromInsideAStoredOneIsRefused` failed before, and the finder's script passes. The simulation's clients now cut each epoch's batches to another length.
 
+**A bug in the first attempt.** A batch that a split had let others overtake got `INVALID_RECORD` before any comparison, which says that it is not stored. A tester (a model) found that with librdkafka. It now gets `UNKNOWN_SERVER_ERROR`, as `TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored` checks.
+
 **Cost.** A gateway that cannot read back refuses a new record that is dated within a window. A batch that the last release stored has no window, so only its last record is sure to be found. That release in turn finds no copy of what this one stored, so a member's gateways should be replaced together.
 
 ## Before that
