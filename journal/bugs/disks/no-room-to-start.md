@@ -4,7 +4,7 @@
 
 **Cause.** A start must mark and label a new folder, and any error of a start was fatal.
 
-**Fix.** A broker or store that finds no room for a start logs that, stays alive, and tries again each second. That covers [a full disk that copies on write](full-snapshot-start.md) too.
+**Fix.** A broker or store that finds no room for a start logs that, stays alive, and tries again each second. A failed sync still ends it. That covers [a full disk that copies on write](full-snapshot-start.md) too.
 
 **Test.** `TestABrokerWithNoRoomToStartWaitsForSome` failed before, and the first case passes on real processes.
 
