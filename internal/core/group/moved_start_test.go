@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // movedUnderThirdRules has a group that was approved to start past its lane's end, under a name that has had a worker.
@@ -34,5 +35,16 @@ func TestAfterTheVoteAGroupWhoseStartWasMovedIsRefusedUnlessItHasWorked(t *testi
 		if _, refusal := f.tryJoin(f.peer(1)); (refusal == nil) != worked {
 			t.Errorf("that it has worked is %v, and a join gives %v", worked, refusal)
 		}
+	}
+}
+
+func TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne(t *testing.T) {
+	known.Bug(t)
+	f := movedUnderThirdRules(t)
+	f.join(0)
+	f.block()
+	f.env.Cluster = identitytest.Changed(f.env.Cluster, func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules) })
+	if f.block(); f.groups.named(identitytest.Group).Began {
+		t.Error("it counts as begun at its start")
 	}
 }

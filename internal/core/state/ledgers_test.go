@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // churner is a member's only worker in a group. It commits nothing, so all that it adds to history is moves.
@@ -137,14 +138,25 @@ func TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn(t *testing.T) {
 	}
 }
 
-func TestLedgersGiveWayBeforeTheDisksFill(t *testing.T) {
+func churnedOnShortDisks() (start, bytes uint64) {
 	c := votedChurner(quietTopic())
 	for range 60 {
 		c.joinAndLeave()
 	}
 	idleWithRoom(c.Log, megabyte, 2*time.Minute)
-	if _, bytes := keptOf(c.Log, 1); bytes > 5*megabyte/2 {
+	return keptOf(c.Log, 1)
+}
+
+func TestLedgersGiveWayBeforeTheDisksFill(t *testing.T) {
+	if _, bytes := churnedOnShortDisks(); bytes > 5*megabyte/2 {
 		t.Errorf("the topic keeps %d bytes", bytes)
+	}
+}
+
+func TestMovesOfLanesPushOutNoEventThoughDisksAreShort(t *testing.T) {
+	known.Bug(t)
+	if start, _ := churnedOnShortDisks(); start > 0 {
+		t.Errorf("%d events are gone", start)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAnOwnGroupThatOneBlockDeletesAndMakesAgainIsAnother(t *testing.T) {
@@ -45,9 +46,25 @@ func TestAnOwnGroupIsOvertakenIfNoArchiveCanHaveItsEvents(t *testing.T) {
 		wantStart(t, l, name, 2)
 		l.Execute(nil, l.Change(archivedBy(0, 1, 2, 3, 4, 5))...)
 		wantStart(t, l, name, 2)
-		info := own.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: own.group}}}).GetGroup().GetInfo()
+		info := own.describe()
 		if refusal := own.join().Refusal; info.Overtaken != c.want || (refusal != nil) != c.want {
 			t.Errorf("%s, it is overtaken: %t, and a join gets %v", name, info.Overtaken, refusal)
 		}
 	}
+}
+
+func TestANewGroupsLagCountsTheTimeSinceTheLastCheckpoint(t *testing.T) {
+	known.Bug(t)
+	l := newLog()
+	l.Append(event(0, "pay"))
+	idle(l, 15*time.Second)
+	own := ownChurner(l, 1)
+	idle(l, 2*time.Second)
+	if lag := time.Duration(own.describe().Lanes[0].Lag); lag < 15*time.Second {
+		t.Errorf("the lag is %v", lag)
+	}
+}
+
+func (c churner) describe() *wire.GroupInfo {
+	return c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: c.group}}}).GetGroup().GetInfo()
 }

@@ -22,4 +22,4 @@ The first two took the 9 to 2, and the third to none.
 
 **Cost.** Where topics share the retention, a stuck one is held back sooner, though never before it is past its size.
 
-**What no rule can give.** Results need room. If another program has filled more than f disks, or they never had room for the results' share beside the stuck topic's size and a lane is stuck too, it takes a vote or more disk. A group that emits to its own held topic needs a vote for a larger size.
+**What no rule can give.** Results need room. If another program has filled more than f disks, or they never had room for the results' share beside the stuck topic's size and a lane is stuck too, it takes a vote or more disk. A group that emits to its own held topic needs a vote for a larger size. Those are the second part of row G3 of the list of known faults, and are open. The marked `TestAGroupCanDrainAHeldTopicThatItEmitsTo` shows the last. Letting such results through was rejected on paper, since one hostile worker could then fill every disk with 3.5 MiB for each event.

@@ -15,7 +15,7 @@ No release had this bug.
 | Charge replays to the member's surplus of 1 MiB in ten minutes | An honest backlog on 512 lanes would get about 20 commits |
 | Require the right to write | An analytics job often lacks it |
 
-**What is left.** The part is common to all members, so one can hold up the others' own groups on a quiet topic, though no voted group. Each checkpoint's own files count as other history, which gives back some kilobytes a minute.
+**What was left,** until [the sixth rules replaced this](reader-erases-topic.md). The part is common to all members, so one can hold up the others' own groups on a quiet topic, though no voted group. Each checkpoint's own files count as other history, which gives back some kilobytes a minute.
 
 **Test.** `TestAnOwnGroupsLedgerCannotPushOutItsTopicsEvents` failed before.
 

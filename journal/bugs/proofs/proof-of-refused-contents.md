@@ -28,4 +28,10 @@ A hostile reader in league with the writer can still sign for such a key, under 
 
 It found that any certificate of a reading member could sign for a key, such as a producer's or a relay's, which has no reading key. A writer that had stolen one could pass off its contents as opened by that member. The certificate must now have the reader's role and be allowed the topic, as `Prove` itself requires. `TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader` shows it. This needs no vote.
 
+## What is open
+
+Row S2 of the list of known faults gathers what `verify` cannot know offline. It takes the word of a reader in league with the writer. It goes by the file's readers, or by none for a topic that is newer than the file, and sees no later revocation and no ban. The marked `TestOnlyAReaderSpeaksForATopicThatIsNewerThanTheFile` shows one of these. Each takes a writer and a second member, whom the finding names.
+
+Brokers could attest that the discloser was a reader when the proof was made. That was weighed and not built. It helps only if every proof without it becomes a mere claim, which would devalue all saved proofs of private events, and a true reader in league with the writer could still do the same.
+
 **Found by** the models that reviewed the third release.

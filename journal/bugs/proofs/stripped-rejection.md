@@ -24,4 +24,8 @@ A proof grows by one attested page for each commit. An older proof that has a co
 
 It found the opposite fault. The first rules execute a request whose rejection has the later bitmap, and ignore the bitmap. The verifier read it, so a hostile worker could make honest proofs of its commit fail. The brokers' whole list of rejections now decides, and the request is the test only where that list is missing. `TestAWorkerCannotSpoilTheProofOfItsCommitWithBitsThatTheRulesIgnore` shows it. This needs no vote and changes no format.
 
+## A commit that is left out whole
+
+This is part of row S2 of the list of known faults. What remains says only what a true proof from before the commit says, and its holder could have made that one. No verifier can refuse the one and accept the other, so `verify` says that the proof shows no commit, and never that there is none.
+
 **Found by** the models that reviewed the third release.
