@@ -76,6 +76,7 @@ func (a accounts) Charge(id wire.TopicID, member wire.MemberID, bytes uint64) {
 }
 
 // Debt lets a member owe what others leave of a quarter of the topic's size, and always an equal share of that.
+// On disks that are short it is a quarter of what is kept beside the size, so that debts still fit there.
 func (a accounts) Debt(c *identity.Cluster, id wire.TopicID, member wire.MemberID) (debt, most uint64) {
 	if int(id) > len(a.retention.topics) {
 		return 0, minOverheadBytes
@@ -88,6 +89,6 @@ func (a accounts) Debt(c *identity.Cluster, id wire.TopicID, member wire.MemberI
 			others += owed
 		}
 	}
-	quarter := a.retention.sizeLimits(c)[id-1] / 4
-	return debt, max(quarter-min(quarter, others), quarter/uint64(c.Members()), minOverheadBytes)
+	pool := min(a.retention.sizeLimits(c)[id-1], a.retention.topics[id-1].mostUnmatched) / 4
+	return debt, max(pool-min(pool, others), pool/uint64(c.Members()), minOverheadBytes)
 }

@@ -19,6 +19,7 @@ type churner struct {
 	*statetest.Log
 	author *identity.Credential
 	group  string
+	room   uint64 // that the disks report, if not 0
 }
 
 func quickHandoff(g *wire.Group) { g.HandoffDeadline = int64(100 * time.Millisecond) }
@@ -35,7 +36,7 @@ func quietTopic(edits ...func(*wire.Cluster)) *statetest.Log {
 
 func ownChurner(l *statetest.Log, member wire.MemberID) churner {
 	l.Execute(nil, l.MakeOwn(member, "g", func(c *wire.OwnGroupChange) { quickHandoff(c.Group) }))
-	return churner{l, l.Keys.Credential(member, identity.Worker), fmt.Sprint(l.Keys.Cluster.Member(member).Name, "/g")}
+	return churner{l, l.Keys.Credential(member, identity.Worker), fmt.Sprint(l.Keys.Cluster.Member(member).Name, "/g"), 0}
 }
 
 // votedChurner has a group that begins after the topic's events, and so holds none.
@@ -43,12 +44,13 @@ func votedChurner(l *statetest.Log) churner {
 	l.Execute(nil, l.Change(func(c *wire.Cluster) {
 		c.Groups[0].Name, c.Groups[0].Start = "late", append([]uint64{30}, make([]uint64, 511)...)
 	})...)
-	return churner{l, l.Keys.Credential(1, identity.Worker), "late"}
+	return churner{l, l.Keys.Credential(1, identity.Worker), "late", 0}
 }
 
 func (c churner) ask(op *wire.GroupRequest) *wire.Result {
-	defer idle(c.Log, time.Second)
-	return c.Do(c.author, &wire.Request{Op: &wire.Request_Group{Group: op}})
+	defer idleWithRoom(c.Log, c.room, time.Second)
+	request := c.Sign(c.author, &wire.Request{Op: &wire.Request_Group{Group: op}})
+	return statetest.Result(c.Machine.Execute(decideReporting(c.Log, 5, func(r *wire.Report) { r.BundleBytes = c.room }, nil, request), nil), 0)
 }
 
 func (c churner) join() *wire.Result {
@@ -135,6 +137,19 @@ func TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn(t *testing.T) {
 	idle(l, time.Minute)
 	if _, bytes := keptOf(l, 1); bytes > 5*megabyte/2 {
 		t.Errorf("the topic still keeps %d bytes", bytes)
+	}
+}
+
+func TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks(t *testing.T) {
+	l := quietTopic(noGroups, retain(24*time.Hour, 32*megabyte, megabyte))
+	appendLarge(l, 480)
+	c := ownChurner(l, 1)
+	c.room = megabyte
+	for range 150 {
+		c.joinAndLeave()
+	}
+	if start, bytes := keptOf(l, 1); start > 0 || bytes < 26*megabyte {
+		t.Errorf("%d events are gone, and %d bytes are kept", start, bytes)
 	}
 }
 

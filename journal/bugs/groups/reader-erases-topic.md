@@ -11,7 +11,7 @@
 
 The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB after 75 s.
 
-**What is open.** When disks are half full and the sizes need the rest, unmatched bytes past a topic's share of a sixteenth of `retention_bytes` count again. So on such disks a reader can still push out events, by its allowance and then at the slow rate.
+**What is open.** When disks are half full and the sizes need the rest, unmatched bytes past a topic's share of a sixteenth of `retention_bytes` count again. Allowances then shrink to fit that share (`TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks`), but never below 1 MiB. So on such disks events can still be pushed out by debts from before, and by a voted group's slowed joins or needlessly small commits.
 
 | Option | Why it was not chosen, by reasoning |
 |---|---|
