@@ -42,7 +42,7 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 		}
 		for number := range max(len(g.Start), len(lanes.Ends)) {
 			if start, first, end := lane.At(g.Start, number), lane.At(lanes.Starts, number), lane.At(lanes.Ends, number); start < first {
-				return fmt.Errorf("%w: group %s is to start at offset %d of lane %d, which is %w: the lane starts at %d", ErrRefused, g.Name, start, number, ErrTrimmed, first)
+				return fmt.Errorf("%w: group %s is to start at offset %d of lane %d, which is %w: the lane starts at %d, so propose it again with a later start", ErrRefused, g.Name, start, number, ErrTrimmed, first)
 			} else if start > end {
 				return invalid(fmt.Errorf("group %s is to start at offset %d of lane %d, which ends at %d", g.Name, start, number, end))
 			}

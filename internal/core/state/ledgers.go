@@ -9,8 +9,8 @@ import (
 )
 
 // Members that may only read a topic add to its history too, through their groups. From the sixth rules that
-// counts toward the topic's size only as new events match it, byte for byte. So only a writer can make
-// events pass the size, and they always have half of it.
+// counts toward the topic's size only as new events match it: each of their bytes matches one for each group that was
+// voted for, and at least one. So only a writer can make events pass the size, and they always have their share of it.
 
 // ledgers is the account of a topic's group records, and of its steps that have nothing else.
 type ledgers struct {
@@ -47,10 +47,10 @@ func (r *retention) limitUnmatched(c *identity.Cluster, room uint64) {
 
 // matchLedgers sets the topic's new events against its ledgers, and in equal parts against members' debts.
 // What has gone by its age needs no match.
-func (t *topicHistory) matchLedgers() {
+func (t *topicHistory) matchLedgers(groups int) {
 	l := &t.ledgers
 	fresh := t.disk - l.added - l.events
-	l.events, l.matched = l.events+fresh, min(max(l.matched, t.floor.GetLedgers())+fresh, l.added)
+	l.events, l.matched = l.events+fresh, min(max(l.matched, t.floor.GetLedgers())+fresh*uint64(max(groups, 1)), l.added)
 	debtors := uint64(quorum.Count(l.debts, func(debt uint64) bool { return debt > 0 }))
 	if debtors == 0 {
 		l.debts = nil

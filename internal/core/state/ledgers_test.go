@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -142,13 +144,39 @@ func TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn(t *testing.T) {
 
 func TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks(t *testing.T) {
 	l := quietTopic(noGroups, retain(24*time.Hour, 32*megabyte, megabyte))
-	appendLarge(l, 480)
+	appendLarge(l, 570)
 	c := ownChurner(l, 1)
 	c.room = megabyte
 	for range 150 {
 		c.joinAndLeave()
 	}
 	if start, bytes := keptOf(l, 1); start > 0 || bytes < 26*megabyte {
+		t.Errorf("%d events are gone, and %d bytes are kept", start, bytes)
+	}
+}
+
+func TestATopicKeepsAboutItsSizeThoughItsGroupsLedgersTogetherOutgrowItsEvents(t *testing.T) {
+	l := newLog(retain(24*time.Hour, 2*megabyte, megabyte), func(c *wire.Cluster) { c.Topics[0].Lanes = 512 })
+	var churners []churner
+	l.Execute(nil, l.Change(func(c *wire.Cluster) {
+		model := c.Groups[0]
+		quickHandoff(model)
+		// They end where the events go, and so hold none back.
+		model.Bounds, c.Groups = wire.Encode(&wire.GroupBounds{Until: append([]uint64{0}, slices.Repeat([]uint64{1}, 511)...)}), nil
+		for member := range wire.MemberID(4) {
+			g := proto.CloneOf(model)
+			g.Name = fmt.Sprint("g", member)
+			c.Groups, churners = append(c.Groups, g), append(churners, churner{l, l.Keys.Credential(member, identity.Worker), g.Name, 0})
+		}
+	})...)
+	for range 40 {
+		for _, c := range churners {
+			c.joinAndLeave()
+		}
+		appendLarge(l, 2)
+	}
+	idle(l, time.Minute)
+	if start, bytes := keptOf(l, 1); start == 0 || bytes > 3*megabyte {
 		t.Errorf("%d events are gone, and %d bytes are kept", start, bytes)
 	}
 }

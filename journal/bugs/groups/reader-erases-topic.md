@@ -6,10 +6,12 @@
 
 **Fix.** Under the sixth rules there are two parts, both in `core/state/ledgers.go`.
 
-1. Records, and steps with no event, count toward a size only as later events match them, byte for byte. That holds wherever a record comes from, so no entrance can be forgotten. Only a writer can make events pass the size, and they keep at least half of it.
+1. Records, and steps with no event, count toward a size only as later events match them: a byte of events matches one for each voted group, and at least one. That holds wherever a record comes from, so no entrance can be forgotten. Only a writer can make events pass the size, and beside one group they keep at least half of it.
 2. Disks are guarded by an account for each member and topic, which new events pay off in equal parts. An own group is charged for each record as it is made. Its joins, pauses and commits are refused when its member is overdrawn, and its sessions end at twice that. In a voted group, a join or pause is charged the moves that it may cause, and an overdrawn member is slowed to 1 MiB in ten minutes.
 
 The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB after 75 s.
+
+**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32.
 
 **What is open.** When disks are half full and the sizes need the rest, unmatched bytes past a topic's share of a sixteenth of `retention_bytes` count again. Allowances then shrink to fit that share (`TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks`), but never below 1 MiB. So on such disks events can still be pushed out by debts from before, and by a voted group's slowed joins or needlessly small commits.
 

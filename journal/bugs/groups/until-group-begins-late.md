@@ -8,6 +8,6 @@
 
 **Tests.** `TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote` and `TestAGroupNeitherEndsNorIsAwaitedBeforeItsStart` fail without the fixes.
 
-**Cost.** On a topic that is losing events all the time, such a group needs a later start.
+**Cost.** On a topic that is losing events all the time, such a group needs a later start, as the refusal says. A tester reported that as a regression. It stays, since the group would otherwise silently lack events that were kept when it was proposed.
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
