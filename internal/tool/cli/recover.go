@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -89,7 +90,11 @@ can only have left brokers out. Copies that were signed side by side can be join
 				if err := operator.SignRecovery(profile, plan); err != nil {
 					return fmt.Errorf("cannot sign: %w", err)
 				}
-				if err := config.Replace(args[0], plan.File(), config.Public); err != nil {
+				path, err := filepath.EvalSymlinks(args[0]) // the members may share one file
+				if err == nil {
+					err = config.Replace(path, plan.File(), config.Public)
+				}
+				if err != nil {
 					return err
 				}
 			}

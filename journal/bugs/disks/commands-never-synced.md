@@ -12,4 +12,6 @@ This is row 6.2 of the list of known faults, apart from `archive restore`, which
 
 **An attempt that failed.** The check first tracked whole folders, and so blamed `cert renew` for a scratch file that it had already removed. It now tracks names. It is not used on `broker mark-restored`, since the vote log leaves its last seal unsynced on purpose.
 
+The first fix replaced a plan that was a symbolic link, and left its target unsigned. An independent tester of the fix (a model) read that, and the link is now followed.
+
 **Cost.** A few more syncs in each command. Signing a plan now needs leave to write in its folder.
