@@ -131,10 +131,7 @@ func (m *model) want(b bounds, lanes, gone, oldest int) (events []seen, mayFail 
 		case fromOffset:
 			from, mayFail = uint64(b.start), mayFail || uint64(b.start) < m.endAfter(lane, gone)
 		case fromEnd:
-			if b.end > 0 {
-				from = m.endAfter(lane, gone)
-			}
-			from = max(from, to-min(to, uint64(b.start)))
+			from = max(m.endAfter(lane, gone), to-min(to, uint64(b.start)))
 		}
 		for _, e := range m.events {
 			if e.Lane == lane && from <= e.Offset && e.Offset < to {

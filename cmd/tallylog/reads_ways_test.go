@@ -53,7 +53,7 @@ func (r *readers) ways() []way {
 		{"an archive in Go", r.inGo(r.archive), all[:3], true, never},
 		{"consume", r.byCommand(), all, false, never},
 		{"consume --archive", r.byCommand("--archive", "a"), all, true, never},
-		{"a group", r.inGroup, all[:3], false, r.startsPastAnEnd},
+		{"a group", r.inGroup, all, false, r.startsPastAnEnd},
 		{"the gateway", r.throughGateway, all[1:3], false, never},
 	}
 }

@@ -285,7 +285,7 @@ func TestDamagedPlacesGoThoughTheirBundlesAreMendedElsewhere(t *testing.T) {
 		_, err := offer(voter, height, voter.Bundles.Store, openStore(t, other))
 		must(t, err)
 	}
-	if left := append(inspect(t, own).Problems, inspect(t, other).Problems...); len(left) > 0 {
+	if left := slices.Concat(inspect(t, own).Problems, inspect(t, other).Problems); len(left) > 0 {
 		t.Errorf("these are left: %q", left)
 	}
 }

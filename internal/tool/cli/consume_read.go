@@ -54,6 +54,13 @@ func (r *consumption) run(ctx context.Context, topic string) error {
 	if r.group != "" {
 		return r.work(ctx, topic)
 	}
+	if r.offset.fromEnd {
+		asking, cancel := context.WithTimeout(ctx, r.app.timeout)
+		defer cancel()
+		if err := cmp.Or(r.offset.reachIntoArchives(asking, r.client, topic, r.ranges), r.checkKept()); err != nil {
+			return r.ended(ctx, err)
+		}
+	}
 	return cmp.Or(r.read(ctx, topic), r.out.flush())
 }
 
@@ -66,27 +73,7 @@ func (r *consumption) openUntil(ctx context.Context, name string) error {
 	if err == nil {
 		err = r.open(ctx, name)
 	}
-	if err = cmp.Or(err, r.endAt(cut)); err != nil || !r.offset.fromEnd || !operator.Archived(r.client, name) {
-		return err
-	}
-	return r.reachIntoArchives(ctx, name)
-}
-
-// reachIntoArchives has the lanes start where the archives do, if their last events before the cut are not all kept.
-func (r *consumption) reachIntoArchives(ctx context.Context, topic string) error {
-	if !slices.ContainsFunc(r.ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 && l.End < l.Start+r.offset.n }) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
-	defer cancel()
-	oldest, err := r.client.OffsetsAt(ctx, topic, time.Unix(0, 1))
-	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
-		return err
-	}
-	for i, l := range r.ranges {
-		r.ranges[i].Start = min(l.Start, lane.At(oldest, i))
-	}
-	return r.checkKept()
+	return cmp.Or(err, r.endAt(cut))
 }
 
 func (r *consumption) readArchive(ctx context.Context, archive *tallylog.Archive, topic string) (err error) {
@@ -264,13 +251,14 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 	var text bytes.Buffer
 	for i := range records {
 		record := &records[i]
-		if errors.Is(record.Err, tallylog.ErrLost) {
+		switch {
+		case errors.Is(record.Err, tallylog.ErrLost):
 			note("lane %d, offset %d: %v", record.Lane, record.Offset, record.Err)
 			continue
-		} else if errors.Is(record.Err, private.ErrFormerKey) {
+		case errors.Is(record.Err, private.ErrFormerKey):
 			return nil, fmt.Errorf("%w: lane %d, offset %d: %s. Have the member run tallylog cert reading-keys. If it has lost that key, start later, or list such events with --json",
 				tallylog.ErrNoReadingKey, record.Lane, record.Offset, record.Err.Error())
-		} else if record.Err != nil {
+		case record.Err != nil:
 			note("lane %d, offset %d, from %s: %v", record.Lane, record.Offset, record.Member, record.Err)
 			continue
 		}

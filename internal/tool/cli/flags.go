@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func requiredFlag(cmd *cobra.Command, into *string, name, usage string) {
@@ -87,6 +91,22 @@ func (f *offsetFlag) in(l tallylog.LaneRange) (offset uint64, given bool) {
 		return f.n, true
 	}
 	return l.Start, false
+}
+
+// reachIntoArchives has some lanes start where the archives do, if the last events that are asked for are not all kept.
+func (f *offsetFlag) reachIntoArchives(ctx context.Context, c *tallylog.Client, topic string, lanes []tallylog.LaneRange) error {
+	short := func(l tallylog.LaneRange) bool { return l.Start > 0 && l.End < l.Start+f.n }
+	if !f.fromEnd || !operator.Archived(c, topic) || !slices.ContainsFunc(lanes, short) {
+		return nil
+	}
+	oldest, err := c.OffsetsAt(ctx, topic, time.Unix(0, 1))
+	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
+		return err
+	}
+	for i, l := range lanes {
+		lanes[i].Start = min(l.Start, lane.At(oldest, i))
+	}
+	return nil
 }
 
 // laneOffsetsFlag is an offset for each of some lanes.

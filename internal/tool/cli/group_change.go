@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
@@ -62,17 +64,22 @@ func (a *app) groupCreate() *cobra.Command {
 		case !*own && !cmd.Flags().Changed("members"):
 			return tallylog.Change{}, badInputf("--members is required, unless the group is made with --own")
 		}
-		offsets, err := start.resolve(ctx, c, group.Topic)
-		if err != nil || until.IsZero() {
+		if until.IsZero() {
+			offsets, err := start.resolve(ctx, c, group.Topic, nil)
 			return tallylog.CreateGroup(group, offsets), err
 		}
 		cut, err := c.Cut(ctx, group.Topic, until.Time)
+		if err != nil {
+			return tallylog.Change{}, err
+		}
+		offsets, err := start.resolve(ctx, c, group.Topic, cut.Ends)
 		return tallylog.CreateGroupUntil(group, offsets, cut), err
 	})
 }
 
 // resolve turns the start into offsets now, so that approvers see exactly what they sign.
-func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic string) ([]uint64, error) {
+// The last events are those before the group's own ends, if it has any.
+func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic string, ends []uint64) ([]uint64, error) {
 	if s.offset.text == "" && s.since.IsZero() && s.lanes == nil {
 		return nil, nil
 	}
@@ -84,7 +91,10 @@ func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic stri
 		return nil, err
 	}
 	ranges, err := c.DescribeTopic(ctx, topic)
-	if err != nil {
+	for i := 0; s.offset.fromEnd && ends != nil && i < len(ranges); i++ {
+		ranges[i].End = lane.At(ends, i)
+	}
+	if err := cmp.Or(err, s.offset.reachIntoArchives(ctx, c, topic, ranges)); err != nil {
 		return nil, err
 	}
 	offsets = append(offsets, make([]uint64, max(len(ranges)-len(offsets), 0))...) // for a split in between
