@@ -34,6 +34,8 @@ const (
 type Accounts interface {
 	Charge(topic wire.TopicID, member wire.MemberID, bytes uint64)
 	Debt(c *identity.Cluster, topic wire.TopicID, member wire.MemberID) (debt, most uint64)
+	// Harmless is a debt that every member may have, and no event would go for it.
+	Harmless(c *identity.Cluster) uint64
 }
 
 // overdrawn reports whether a member owes the group's topic more than so many times what it may.
@@ -42,11 +44,11 @@ func (g *group) overdrawn(env Env, member wire.MemberID, times uint64) bool {
 		return false
 	}
 	debt, most := env.Accounts.Debt(env.Cluster, wire.TopicID(g.Topic), member)
-	return debt > times*most
+	return debt > times*most && (g.own() || debt > env.Accounts.Harmless(env.Cluster))
 }
 
 // chargeHistory takes the records that a join or a pause may cause from its member's account. A group that was voted for must
-// go on, so there a member that is overdrawn is only slowed. An own group is charged for each record as it is made.
+// go on, so there a member that is overdrawn keeps a slow rate. An own group is charged for each record as it is made.
 func (g *group) chargeHistory(env Env, member wire.MemberID, bytes int) *wire.Refusal {
 	switch {
 	case !env.sixthRules() || env.Accounts == nil:

@@ -38,11 +38,16 @@ func (r *retention) limitUnmatched(c *identity.Cluster, room uint64) {
 	if c.Rules() < identity.SixthRules {
 		most = 0
 	} else if kept := r.kept(); room < kept && room < bytes-min(bytes, kept)+slack(c) {
-		most = bytes / wasteShare / uint64(len(r.topics))
+		most = leastUnmatched(c)
 	}
 	for i := range r.topics {
 		r.topics[i].mostUnmatched = most
 	}
+}
+
+// leastUnmatched is what a topic may keep beside its size on any disks.
+func leastUnmatched(c *identity.Cluster) uint64 {
+	return c.Config.GetSettings().GetRetentionBytes() / wasteShare / uint64(len(c.Config.GetTopics()))
 }
 
 // matchLedgers sets the topic's new events against its ledgers, and in equal parts against members' debts.
@@ -73,6 +78,11 @@ func (a accounts) Charge(id wire.TopicID, member wire.MemberID, bytes uint64) {
 	}
 	t.ledgers.debts = append(t.ledgers.debts, make([]uint64, max(int(member)+1-len(t.ledgers.debts), 0))...)
 	t.ledgers.debts[member] += bytes
+}
+
+// Harmless is an equal share of half of what is always kept beside a size.
+func (accounts) Harmless(c *identity.Cluster) uint64 {
+	return leastUnmatched(c) / 2 / uint64(c.Members())
 }
 
 // Debt lets a member owe what others leave of a quarter of the topic's size, and always an equal share of that.

@@ -181,6 +181,18 @@ func TestATopicKeepsAboutItsSizeThoughItsGroupsLedgersTogetherOutgrowItsEvents(t
 	}
 }
 
+func TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster(t *testing.T) {
+	c := votedChurner(quietTopic(retain(24*time.Hour, 8<<30, megabyte), func(c *wire.Cluster) { c.Topics[0].RetentionBytes = 2 * megabyte }))
+	for i := range 100 {
+		if refusal := c.joinAndLeave(); refusal != nil {
+			t.Fatalf("join %d: %v", i, refusal)
+		}
+	}
+	if start, _ := keptOf(c.Log, 1); start > 0 {
+		t.Errorf("%d events are gone", start)
+	}
+}
+
 func churnedOnShortDisks() (start, bytes uint64) {
 	c := votedChurner(quietTopic())
 	for range 60 {

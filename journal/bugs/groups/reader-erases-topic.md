@@ -11,7 +11,7 @@
 
 The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB after 75 s.
 
-**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32.
+**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32. A voted group's joins were first limited by the topic's size alone, and the same tester's 78th run of an honest job was refused. They are now limited only once the debt matters to the whole cluster (`TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster`).
 
 **What is open.** When disks are half full and the sizes need the rest, unmatched bytes past a topic's share of a sixteenth of `retention_bytes` count again. Allowances then shrink to fit that share (`TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks`), but never below 1 MiB. So on such disks events can still be pushed out by debts from before, and by a voted group's slowed joins or needlessly small commits.
 
@@ -24,6 +24,6 @@ The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB afte
 
 **Tests.** `TestMovesOfLanesPushOutNoEventAndAreBounded`, `TestOneTopicsLedgersTakeNothingOfAnothersShare` and `TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn` fail without the fix. `TestLedgersGiveWayBeforeTheDisksFill` shows the bound, and the marked `TestMovesOfLanesPushOutNoEventThoughDisksAreShort` what is open.
 
-**Cost.** A topic whose ledger outgrows its events can take more than its size while disks have room. The only worker of an idle group of 512 lanes may in the end start only 16 times in ten minutes. Snapshots gain five fields. Speed was not measured.
+**Cost.** A topic whose ledger outgrows its events can take more than its size while disks have room. The only worker of an idle group of 512 lanes may in the end start only 16 times in ten minutes, and further starts fail with `ErrLimit`. Snapshots gain five fields. Speed was not measured.
 
 **Found by** an independent tester of groups (a model), on real processes. It is row 3.1, with the first part of row G3, of the list of known faults.
