@@ -25,6 +25,7 @@ type Archive struct {
 	chain   *identity.Chain
 	profile *config.Profile // may be nil
 	member  string
+	inS3    bool
 }
 
 // ArchiveOption changes how OpenArchive sets one up.
@@ -51,7 +52,7 @@ func ArchivedBy(member string) ArchiveOption { return func(o *archiveOptions) { 
 // OpenArchive takes s3://BUCKET/PREFIX or the path of a folder, and the path of a cluster file, which may be empty for a profile's own.
 // It does not yet touch the archive.
 func OpenArchive(url, clusterFile string, options ...ArchiveOption) (_ *Archive, err error) {
-	a, o := &Archive{}, archiveOptions{}
+	a, o := &Archive{inS3: !bucket.IsFolder(url)}, archiveOptions{}
 	for _, option := range options {
 		option(&o)
 	}
@@ -241,7 +242,7 @@ type ArchivedTopic struct {
 // its archive_age, and must reach through, unless that is zero. The error joins one for each object that is missing, changed
 // or out of date. Unless [ArchivedBy] or the profile names its signer, an archive must start as early as any listed member's. Progress, which may be nil, counts steps.
 func (a *Archive) Verify(ctx context.Context, through time.Time, progress func(done, total uint64)) (topics []ArchivedTopic, _ error) {
-	check := archive.Check{Through: wire.Time(through), Owner: a.member, Keys: a.keys(), Progress: progress}
+	check := archive.Check{Through: wire.Time(through), Owner: a.member, Backup: a.inS3, Keys: a.keys(), Progress: progress}
 	if a.member == "" && a.profile != nil {
 		check.Owner = a.chain.Cluster().Member(a.profile.Credential.Member).GetName()
 	}

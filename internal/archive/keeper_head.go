@@ -242,8 +242,8 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 	if err != nil {
 		return err
 	}
-	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil && h.LastFront != nil {
-		err = k.put(ctx, spareHead, stored)
+	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil {
+		err = k.keepSpare(ctx, stored)
 	}
 	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
 	return err

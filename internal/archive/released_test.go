@@ -49,7 +49,7 @@ func TestWhatTheFifthReleaseStoredOpensWhole(t *testing.T) {
 	_, faults := Copy(t.Context(), b, copied, chain, nil)
 	must(t, errors.Join(faults...))
 	for _, b := range []bucket.Bucket{b, copied} {
-		if reports, faults := Verify(t.Context(), b, chain, Check{}); len(faults) > 0 || reports[0].Events != 60 || reports[0].Unindexed > 0 {
+		if reports, faults := Verify(t.Context(), b, chain, Check{Backup: true}); len(faults) > 0 || reports[0].Events != 60 || reports[0].Unindexed > 0 {
 			t.Errorf("it has %+v: %v", reports, faults)
 		}
 	}

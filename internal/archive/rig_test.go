@@ -312,7 +312,7 @@ func (c *cluster) open(b bucket.Bucket) *Topic {
 }
 
 func (c *cluster) verify(b bucket.Bucket) error {
-	_, faults := Verify(c.Context(), b, c.chain(), Check{})
+	_, faults := Verify(c.Context(), b, c.chain(), Check{Backup: true})
 	return errors.Join(faults...)
 }
 

@@ -428,3 +428,15 @@ func TestAKilledArchiverLeavesNoObjectForEver(t *testing.T) {
 		})
 	})
 }
+
+func TestASpareHeadStaysCurrentOnceTheArchiveIsListedAgain(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		b := c.archive(newMemory())
+		b.objects[topic+"/"+spareHead] = b.objects[topic+"/"+headObject]
+		c.grow(1)
+		if c.archive(b); !slices.Equal(b.objects[topic+"/"+spareHead], b.objects[topic+"/"+headObject]) {
+			c.Error("the spare is an older head")
+		}
+	})
+}

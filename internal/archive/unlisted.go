@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -46,6 +47,16 @@ func (k *keeper) keepUp(ctx context.Context) error {
 		k.spare = k.draft.stored
 	}
 	return cmp.Or(unrenewed, err)
+}
+
+// keepSpare copies a new head, if it needs a spare or has one that would go stale.
+func (k *keeper) keepSpare(ctx context.Context, stored []byte) error {
+	if _, err := k.get(ctx, spareHead, 0, 1); err != nil && !isFault(err) {
+		return err
+	} else if errors.Is(err, bucket.ErrNotFound) && k.draft.head.LastFront == nil {
+		return nil
+	}
+	return k.put(ctx, spareHead, stored)
 }
 
 // readSpare returns nil if there is no sound one.

@@ -141,6 +141,8 @@ type Check struct {
 	// Owner, unless it is empty, is the member whose archive this is known to be.
 	Owner string
 	Keys  Keys
+	// Backup has any backup in pieces read too. A folder keeps its own as plain files, which only their owner may read.
+	Backup bool
 	// Progress gets the steps that are done, and their total.
 	Progress func(done, total uint64)
 }
@@ -166,7 +168,9 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 		}
 		reports = append(reports, r)
 	}
-	v.note(backupsIn(b, chain).verify(ctx))
+	if check.Backup {
+		v.note(backupsIn(b, chain).verify(ctx))
+	}
 	return reports, v.faults
 }
 

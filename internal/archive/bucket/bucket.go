@@ -52,3 +52,6 @@ func Open(url string, access Access) (Bucket, error) {
 	}
 	return folder(url), nil
 }
+
+// IsFolder reports whether a URL that Open takes is a path.
+func IsFolder(url string) bool { return !strings.Contains(url, "://") }

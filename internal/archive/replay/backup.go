@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -79,7 +78,7 @@ func (b *brittle) Get(ctx context.Context, name string, offset, length int64) ([
 
 func (a *Archive) backupFiles(b bucket.Bucket, url string) (files, error) {
 	all := files{}
-	if !strings.Contains(url, "://") {
+	if bucket.IsFolder(url) {
 		entries, err := os.ReadDir(filepath.Join(url, archive.BackupFolder))
 		for _, e := range entries {
 			if info, err := e.Info(); err == nil {

@@ -193,7 +193,7 @@ func (a *app) archiveRestore() *cobra.Command {
 			from, fromErr := flags.bucket(args[0])
 			if err = cmp.Or(err, fromErr); err != nil {
 				return badInput(err)
-			} else if isFolder(args[0]) {
+			} else if bucket.IsFolder(args[0]) {
 				return badInputf("a folder has its backup ready for use, in %s", filepath.Join(args[0], archive.BackupFolder))
 			} else if _, err := os.Lstat(args[1]); err == nil {
 				return badInputf("%s exists already", args[1])
@@ -211,8 +211,6 @@ func (a *app) archiveRestore() *cobra.Command {
 	require(cmd, "archived-by")
 	return cmd
 }
-
-func isFolder(url string) bool { return !strings.Contains(url, "://") }
 
 // counting returns what shows a bar, or with no terminal a line now and then, and what takes the bar away.
 func counting(label, unit string) (show func(done, total uint64), stop func()) {

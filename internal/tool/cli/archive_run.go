@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -104,11 +105,11 @@ func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, erro
 	switch {
 	case f.backupEvery <= 0:
 		return nil, errors.New("--backup-every must be above zero")
-	case f.backupDir != "" && (!f.backup || isFolder(f.url)):
+	case f.backupDir != "" && (!f.backup || bucket.IsFolder(f.url)):
 		return nil, errors.New("--backup-dir needs --backup, and an archive in S3")
-	case isFolder(f.url) && f.s3 != "":
+	case bucket.IsFolder(f.url) && f.s3 != "":
 		return nil, fmt.Errorf("--s3 needs --to s3://BUCKET/PREFIX, and %q names a folder", f.url)
-	case isFolder(f.url):
+	case bucket.IsFolder(f.url):
 		f.backupDir = filepath.Join(f.url, archive.BackupFolder)
 	case f.backup && f.backupDir == "":
 		cache, err := os.UserCacheDir()
@@ -128,7 +129,7 @@ func (f *archiveRunFlags) run(ctx context.Context, a *app, conn *blocking.Conn, 
 		}
 		if err != nil {
 			return backupError(ctx, f.backupDir, err)
-		} else if isFolder(f.url) {
+		} else if bucket.IsFolder(f.url) {
 			return nil
 		}
 		return archiver.PutBackup(ctx, f.backupDir)
