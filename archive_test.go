@@ -3,6 +3,7 @@ package tallylog_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -532,6 +533,26 @@ func TestACopyKeepsAHeadThatHasGivenUpSteps(t *testing.T) {
 		copied, faults := archive.Copy(t.Context(), a.Bucket, mirror.archiver(cluster.Client(0), 0).Bucket, chain, nil)
 		if kept, _ := filepath.Glob(mirror.dir + "/*/head-given-up-*"); len(faults) > 0 || !copied[0].Head || len(kept) != 1 {
 			t.Errorf("it copied %+v, and kept %v: %v", copied, kept, faults)
+		}
+	})
+}
+
+func TestBrokersServeTheArchivedStepsBesideALostOne(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := archiveRig{T: t, dir: t.TempDir()}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
+		c := cluster.Client(0)
+		brief := tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 4 * time.Second })
+		applyChanges(t, cluster, archiveFor(0, "bank-0"), brief, tallylog.DeleteGroup(tallytest.Group))
+		r.addSteps(c, 3)
+		time.Sleep(10 * time.Second)
+		steps, _ := filepath.Glob(r.dir + "/*/steps/*/*")
+		must(t, os.Remove(steps[len(steps)-2]))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		got, err := collect(c.Read(ctx, tallylog.Span{Topic: tallytest.Topic, From: map[int]uint64{0: 0}, To: map[int]uint64{0: 39}}))
+		if err != nil || len(got) != 39 {
+			t.Errorf("the first step gives %d events: %v", len(got), err)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -437,6 +438,17 @@ func TestASpareHeadStaysCurrentOnceTheArchiveIsListedAgain(t *testing.T) {
 		c.grow(1)
 		if c.archive(b); !slices.Equal(b.objects[topic+"/"+spareHead], b.objects[topic+"/"+headObject]) {
 			c.Error("the spare is an older head")
+		}
+	})
+}
+
+func TestOneArchiveGoesOnAcrossAStepThatIsVotedLost(t *testing.T) {
+	known.Bug(t)
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(3)
+		c.config.Lost = lost.Set{Steps: []lost.Steps{{Topic: 1, After: c.seal(0).Height, Height: c.seal(1).Height, Previous: idOf(c.seal(0)).hash}}}.Encode()
+		if c.archive(newMemory()); c.claims() != 3 {
+			c.Errorf("it claims %d steps", c.claims())
 		}
 	})
 }

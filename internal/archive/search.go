@@ -3,13 +3,16 @@ package archive
 import (
 	"context"
 	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // edge is where a step begins or ends.
 type edge struct {
 	height uint64
 	time   int64
-	offset func(lane uint32) uint64
+	offset func(number uint32) uint64
 }
 
 func (s *Step) start() edge {
@@ -101,4 +104,9 @@ func (t *Topic) firstAbove(ctx context.Context, height uint64) (uint64, error) {
 		}
 	}
 	return t.searchFrom(ctx, from, func(e edge) bool { return e.height > height })
+}
+
+// Find is search for a goal in one lane.
+func (t *Topic) Find(ctx context.Context, number uint32, met datadir.Goal) (uint64, error) {
+	return t.search(ctx, func(e edge) bool { return met(lane.Head{End: e.offset(number)}, e.height, e.time) })
 }

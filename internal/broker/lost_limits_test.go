@@ -69,3 +69,21 @@ func TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup(t *testing.
 	l.Backup(backup)
 	l.restoreFrom(backup)
 }
+
+// The second event is in no chapter yet, so no scrub has come to it.
+func TestOneVoteCoversAllDamage(t *testing.T) {
+	known.Bug(t)
+	l, want := withOneChapter(t)
+	l.appendOthers([]string{"the newest event"})
+	l.damage(l.Nodes, "bundles-", want[1])
+	for _, n := range l.Nodes {
+		l.RunFor(time.Second)
+		name := n.Machine.Disk.Find([]byte("the newest event"))
+		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
+		n.Machine.Disk.FlipBit(name, int64(bytes.Index(data, []byte("the newest event"))))
+	}
+	l.voteLost(1)
+	l.appendMany(30, 100_000)
+	l.damage(l.Nodes, "") // a restart, which empties their caches
+	l.expectOther([]string{want[0], "lost", want[2], "lost"})
+}

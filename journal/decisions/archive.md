@@ -91,5 +91,4 @@ Four archivers in three parts ran for two minutes under load, with a retention o
 - Nothing can prove the steps before a seal whose hash is lost from a later root. So if whole steps are voted lost before any archive has them, a new archive must begin.
 - Events from before the fifth rules could be proved by their lanes' running hashes and the chain of seals. That would be a third form of proof, for one upgrade.
 - A head that is made again, or indexes under another's signature, take a reading of every step.
-- A search that probes a damaged step fails, even if it would not have needed that step.
 - An archiver's signature counts offline until its CA is retired, since cluster files have no revocations.

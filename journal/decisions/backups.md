@@ -25,7 +25,7 @@ Only the last was built.
 
 **The manifest is the only commit.** It holds those blocks itself. In a vote log, a run that was killed would have left the earlier checkpoint below later votes, which is the very fault of a copy. Until it is written, files are only added. Whoever reads the folder passes over those above the manifest's checkpoint.
 
-**A backup is no member's.** One is enough for a whole cluster, whoever took it. It never counts as one of the f+1 folders that prove something to an export. A broker believes it as it does its own folder; checking its signatures at a restore was left out.
+**A backup is no member's.** One is enough for a whole cluster, whoever took it. It never counts as one of the f+1 folders that prove something to an export. Checking its signatures at a restore was left out at first, and [came later](../bugs/archives/changed-backup-believed.md).
 
 **Each run reads everything back.** Otherwise it would call a rotten folder whole. That took 2 to 5 s for 1 GB on a crowded machine.
 

@@ -1,6 +1,6 @@
 # What the archive assumes of a bucket
 
-An archive needs only to put an object, read a range of one, and delete one. It never lists, so paging does not arise, and a folder can stand in for S3.
+An archive needs only to put an object, read a range of one, and delete one. It lists only to judge a target with no head, and to find stray pieces of backups. So a folder can stand in for S3.
 
 ## The client
 
@@ -13,7 +13,7 @@ The library's own retries end once the headers have come, so a body that broke o
 | Assumption | What we found | So |
 |---|---|---|
 | A put is whole or absent, and the last writer wins | Amazon's reference for PutObject says both | Archivers need no lease |
-| A read sees the last put | True of Amazon now. Its older pages, and other services, promise less | An old head costs only time |
+| A read sees the last put | True of Amazon now. Its older pages, and other services, promise less | An old head costs only time. [Two archivers that keep one backup](../bugs/archives/two-archivers-spoil-backup.md) need it |
 | An absent object gives 404 | Wrong. The reference for GetObject gives 403 unless the key may list the bucket | The error and the manual name that right |
 | A 404 means an absent object | SeaweedFS gives one for a misspelt bucket too | Only `NoSuchKey` counts |
 | A put needs no checksum | Wrong under Object Lock, which is what a bank would use | Each has `Content-MD5`, and no SHA-256 of the body |

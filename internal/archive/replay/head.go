@@ -115,8 +115,13 @@ func (h *head) find(ctx context.Context, id lane.ID, met datadir.Goal) (n uint64
 			near = 0
 		}
 		s, err := h.step(ctx, probe)
-		if err != nil {
-			return 0, step{}, err
+		if err != nil { // it may not need that step
+			if n, err = h.Find(ctx, id.Number, met); err == nil && n == h.End {
+				break
+			} else if err == nil {
+				found, err = h.step(ctx, n)
+			}
+			return n, found, err
 		}
 		switch e := s.Extent(id.Number); {
 		case !met(e.End, e.Height, e.Time):

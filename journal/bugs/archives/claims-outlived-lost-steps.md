@@ -17,8 +17,18 @@
 | Cutting the head back to the loss, and catching up as usual | Readers would lose all later steps meanwhile, and for good if nobody has the lost one |
 | Letting any lower claim replace a higher one | Parts' claims overtake each other |
 
-**What remains.** A loss of neighbouring steps shows at the next claim if it is an eighth of those kept, or of the older ones. A single step takes up to one claim for every eight of them. A claim comes with each new step or round of steps, and else every 30 s. So a step that is lost just before retention removes it is found too late, just as one that is lost afterwards is. Other members' archives are for those. Damage behind a step's front is found only by `verify`.
-
 **Tests.** `TestStepsThatABucketLosesAreStoredAgainWhileBrokersKeepThem`, `TestAnArchiveThatHasLostAStepTakesBackItsClaimsUntilItHasCopiedIt`, `TestAnEmptiedArchiveTakesBackItsClaims` and `TestAStepWaitsAgainForAnArchiveThatTakesBackItsClaims` each failed first. The script `archive-loses-steps` uses the real programs.
 
 **Found by** a model that did not write the code.
+
+## Sampling fronts was not enough
+
+This is row A1 of the list of known faults, which a model took from this file. Damage behind a step's front was never found, and a single lost step could take days.
+
+**Fix.** The archiver reads each step whole about two minutes before its age or the topic's size would release it. Parts share that work. It also goes round all that brokers keep at 256 KiB a second, and `--until-end` reads them all. An independent tester of the fix (a model) found that a step on a bad sector stayed claimed. Such a step is now stored again, and claims are taken back if a kept step cannot be read twice in a row.
+
+**Tests.** Those in `keeper_scrub_test.go`.
+
+**Cost.** Every step is downloaded and checked once more, which by the figures for `verify` about doubles an archiver's work. That was not measured. The slow round reads up to 23 GB a day for each topic and part.
+
+**What remains.** A claim stands while no archiver runs, and a vote can release steps at once. Retention would have to wait for a second claim, made once a step is due, and a stopped archiver would then hold what it had stored. That was not tried. The script `archive-unwatched-claim` is marked.

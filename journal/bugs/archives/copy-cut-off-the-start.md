@@ -10,6 +10,6 @@
 
 ## So could a member that was not listed
 
-`verify` took the start from the signer's listing, and asked for none if there was no listing. So a bucket and any unlisted member could drop the first years, unless `--archived-by` was given. Such a signer is now held to the latest listing. `TestVerifyCatchesWhatOnlyAnArchiverVouchesFor` has the case. A member that was listed later can still sign for its own shorter archive, so the flag still matters.
+`verify` took the start from the signer's listing, and asked for none if there was no listing. So a bucket and any unlisted member could drop the first years, unless `--archived-by` was given. Such a signer is now held to the latest listing. `TestVerifyCatchesWhatOnlyAnArchiverVouchesFor` has the case. A member that was listed later could still sign for its own shorter archive, [until that was mended too](verify-passed-too-much.md).
 
 **Found by** a model that did not write the code, the first on real processes and the second by reading.

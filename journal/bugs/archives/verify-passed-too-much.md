@@ -1,0 +1,19 @@
+# Verify passed a shorter archive, and an old one
+
+This is row A3 of the list of known faults.
+
+**How it showed.** Without `--archived-by`, it passed an archive that a member who was listed later had signed in place of the owner's. Without `--through`, it passed a copy of any age.
+
+**Cause.** Both checks were options.
+
+**Fix.** An archive must reach to ten minutes ago unless `--through` says otherwise. Unless the flag or the profile names its signer, it must start as early as any listed member's.
+
+**A wrong guess.** We took an idle cluster's checkpoints to stand still, and had brokers attest that a topic was quiet. Its test passed without it, so it went again.
+
+**What remains.** A revoked archiver's signature still counts, since cluster files have no revocations. It vouches only for what `verify` checks anyway, but a search trusts it. The script `archive-revoked-signer` is marked.
+
+**Tests.** `TestAMemberThatWasListedLaterCannotSignAwayAnothersFirstSteps` and `TestVerifyPassesAnOldArchiveOnlyIfToldHowFarItMustReach`.
+
+**Cost.** Scripts that verify old archives need `--through`, and those that verify a later member's need its name.
+
+**Found by** a model that read the journal for admitted faults.
