@@ -90,7 +90,7 @@ const (
 	ProblemNoStore       ProblemKind = health.ProblemNoStore       // each of its stores is full, hung or not connected
 	ProblemBehind        ProblemKind = health.ProblemBehind        // its last executed block is over 5 s old
 	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full, or it or its stores will fill within a day
-	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers, or cannot fetch their members' events
+	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers, or lacks a link for their members' events
 	ProblemStore         ProblemKind = health.ProblemStore         // one of its stores is not connected, or is slow or full
 	ProblemHistory       ProblemKind = health.ProblemHistory       // it has yet to fetch part of the kept history
 	ProblemCertificate   ProblemKind = health.ProblemCertificate   // its certificate, or a store's, ends within 30 days

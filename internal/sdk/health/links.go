@@ -38,15 +38,19 @@ func (b Broker) ends() (all []end) {
 // exchanges reports whether events can pass both ways between two members. They take other connections than votes, and
 // execution does not show a cut in those: a broker that gets no events keeps up while none are sent, and after each checkpoint.
 func (b Broker) exchanges(other *Broker) bool {
-	theirs := other.ends()
-	return slices.ContainsFunc(b.ends(), func(own end) bool {
-		return slices.ContainsFunc(theirs, func(e end) bool { return own.reaches(e) && e.reaches(own) })
-	})
+	return b.anyEnds(other, func(own, theirs end) bool { return own.reaches(theirs) && theirs.reaches(own) })
 }
 
 // misses reports whether, by its own word, one of a member's ends does not reach one of another's.
 func (b Broker) misses(other *Broker) bool {
-	return slices.ContainsFunc(b.ends(), func(own end) bool { return other.ID < len(own.unreached) && own.unreached[other.ID] != 0 })
+	return b.anyEnds(other, func(own, theirs end) bool { return !own.reaches(theirs) })
+}
+
+func (b Broker) anyEnds(other *Broker, are func(own, theirs end) bool) bool {
+	theirs := other.ends()
+	return slices.ContainsFunc(b.ends(), func(own end) bool {
+		return slices.ContainsFunc(theirs, func(e end) bool { return are(own, e) })
+	})
 }
 
 // deafTo counts the voting brokers that do not hear one. It takes n-f to fault
@@ -65,7 +69,7 @@ func (s *Report) judgeLinks() {
 		for _, other := range sound {
 			if other.ID != b.ID && !b.hears(other.ID) {
 				unheard = append(unheard, other.Member)
-			} else if other.ID != b.ID && !b.exchanges(other) && b.misses(other) {
+			} else if other.ID != b.ID && b.misses(other) {
 				cut = append(cut, other.Member)
 			}
 		}
@@ -73,7 +77,7 @@ func (s *Report) judgeLinks() {
 			s.complain(ProblemLink, b.Member, "it does not hear %s in time: try tallylog doctor", strings.Join(unheard, ", "))
 		}
 		if cut != nil {
-			s.complain(ProblemLink, b.Member, "it cannot fetch events from %s: see that their stores, or else their brokers, can dial each other", strings.Join(cut, ", "))
+			s.complain(ProblemLink, b.Member, "a link for events to %s is down: see that all their stores, or else their brokers, can dial each other", strings.Join(cut, ", "))
 		}
 	}
 }

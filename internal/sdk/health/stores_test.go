@@ -94,3 +94,12 @@ func TestAStoreIsNotCalledUnknownWhileItsBrokerIsDown(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Too few brokers say so to blame the store, and its sibling keeps the member sound.
+func TestACutToOneOfTwoStoresIsAProblem(t *testing.T) {
+	all := healthyAnswers().withStores(serving, serving)
+	all[4].Unreached = []uint32{1: 0b10}
+	if s := all.judged(); fmt.Sprint(problemsOf(s, 7)) != "[link 4]" || s.Spare != 2 {
+		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
+	}
+}

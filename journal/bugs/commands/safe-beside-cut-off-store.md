@@ -10,6 +10,8 @@
 
 **Cost.** A status has a few more bytes for each link that is down. A restarted server counts up to a quarter of a second later, once the others have dialled it. A silent cut takes about 4 s to show, and servers of earlier releases report none.
 
+**A gap in the fix.** A tester of it (a model) cut off one of a member's two stores. With another broker down, too few said so to blame that store, and `status` showed no problem of it. Any such link that is down between sound members is now a `link` problem (`TestACutToOneOfTwoStoresIsAProblem`).
+
 **Not chosen.** Distrusting a broker after a jump until it has executed another member's bundle would have missed a cut in an idle cluster, and delayed every rolling restart there.
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
