@@ -173,8 +173,16 @@ func TestAVoteThatFollowsACommitInItsBlockHasItsOwnEpochAndCanBeProved(t *testin
 		if f, err := c.Verify(proof); err != nil || len(f.Event.Rejections) != 1 {
 			t.Errorf("the proof shows %+v: %v", f.Event, err)
 		}
-		if p, _, _ := dispute.Decode(proof); len(p.Requests) > 0 {
+		p, _, _ := dispute.Decode(proof)
+		if len(p.Requests) > 0 {
 			t.Error("the proof discloses the commit of another event")
+		}
+		proof, err = c.Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, err)
+		other, _, _ := dispute.Decode(proof)
+		p.Requests = other.Requests
+		if _, err := c.Verify(dispute.EncodeEvent(p)); err != nil {
+			t.Errorf("with that commit, as the fifth release made it: %v", err)
 		}
 	})
 }
