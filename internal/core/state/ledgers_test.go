@@ -193,6 +193,16 @@ func TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster(t *testin
 	}
 }
 
+func TestAJobThatStartsOftenIsNotRefusedWhileDisksHaveRoom(t *testing.T) {
+	known.Bug(t)
+	c := votedChurner(quietTopic(retain(24*time.Hour, 512*megabyte, megabyte), func(c *wire.Cluster) { c.Topics[0].RetentionBytes = 2 * megabyte }))
+	for i := range 100 {
+		if refusal := c.joinAndLeave(); refusal != nil {
+			t.Fatalf("join %d: %v", i, refusal)
+		}
+	}
+}
+
 func churnedOnShortDisks() (start, bytes uint64) {
 	c := votedChurner(quietTopic())
 	for range 60 {

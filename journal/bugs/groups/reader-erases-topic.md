@@ -11,7 +11,7 @@
 
 The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB after 75 s.
 
-**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32. A voted group's joins were first limited by the topic's size alone, and the same tester's 78th run of an honest job was refused. They are now limited only once the debt matters to the whole cluster (`TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster`). That tester's cluster keeps only 512 MiB, so its job, which runs several times a second, is still refused there. It does exactly what the hostile member did, and had added 3 MB of moves to 78 tiny events.
+**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32. A voted group's joins were first limited by the topic's size alone, and the same tester's 78th run of an honest job was refused. They are now limited only once the debt matters to the whole cluster (`TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster`). That tester's cluster keeps only 512 MiB, so its job, which runs several times a second, is still refused there. It does exactly what the hostile member did, and had added 3 MB of moves to 78 tiny events. That refusal is an open bug, though a lesser one than the loss, and `TestAJobThatStartsOftenIsNotRefusedWhileDisksHaveRoom` is marked for it.
 
 **What is open.** When disks are half full and the sizes need the rest, unmatched bytes past a topic's share of a sixteenth of `retention_bytes` count again. Allowances then shrink to fit that share (`TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks`), but never below 1 MiB. So on such disks events can still be pushed out by debts from before, and by a voted group's slowed joins or needlessly small commits.
 
