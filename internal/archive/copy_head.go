@@ -94,10 +94,7 @@ func (t *Topic) stepsBeyond(ctx context.Context, f folder) (earlier, later bool,
 
 // copyHead replaces the one that was read before the copy began.
 func (t *Topic) copyHead(ctx context.Context, to folder, stored []byte, c *Copied) error {
-	err := to.checkHead(ctx, stored)
-	if err == nil {
-		err = to.put(ctx, headObject, t.stored)
-	}
+	err := to.replaceHead(ctx, stored, t.stored)
 	if errors.Is(err, errOvertaken) {
 		return fmt.Errorf("%s/%s has been replaced in the target meanwhile, and is left as it is: copy again", t.name, headObject)
 	} else if c.Head = err == nil; !c.Head {

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -141,7 +142,7 @@ func (k *keeper) publish(ctx context.Context, floor uint64, now *wire.TopicReten
 		if spare, err := k.readSpare(ctx); err != nil {
 			return err
 		} else if spare != nil && spare.head.Last.GetHeight() == now.GetNext().GetAfter() && spare.kept(spare.head.Last.Height) {
-			return cmp.Or(k.put(ctx, headObject, spare.stored), errOvertaken)
+			return cmp.Or(k.replaceHead(ctx, t.stored, spare.stored), errOvertaken)
 		}
 		return errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
 	} else if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
@@ -233,13 +234,9 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 		}
 		k.found.Store(false)
 	}
-	// Any head is true, but one that another archiver has stored meanwhile may have more.
-	if err := k.checkHead(ctx, t.stored); err != nil {
-		k.dirty = true
-		return err
-	}
-	stored, err := k.putSigned(ctx, k.folder, headObject, domainHead, h)
+	stored, err := k.storeHead(ctx, h)
 	if err != nil {
+		k.dirty = true
 		return err
 	}
 	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil {
@@ -249,13 +246,19 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 	return err
 }
 
-// checkHead fails unless the bucket's head is still one that was read, or is absent.
-func (f folder) checkHead(ctx context.Context, read []byte) error {
-	stored, err := f.get(ctx, headObject, 0, maxObject)
-	if err == nil && !slices.Equal(stored, read) {
+func (k *keeper) storeHead(ctx context.Context, h *wire.ArchiveHead) ([]byte, error) {
+	object, err := k.sign(domainHead, h)
+	if err != nil {
+		return nil, err
+	}
+	return object, k.replaceHead(ctx, k.draft.stored, object)
+}
+
+// replaceHead fails unless the bucket's is still one that was read, or is absent. Any head is true, but one that was stored meanwhile may have more.
+func (f folder) replaceHead(ctx context.Context, read, object []byte) error {
+	err := f.bucket.Replace(ctx, f.name+"/"+headObject, read, object)
+	if errors.Is(err, bucket.ErrReplaced) {
 		return errOvertaken
-	} else if isFault(err) {
-		return nil
 	}
 	return err
 }

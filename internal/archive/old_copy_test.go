@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -65,6 +64,10 @@ func (w *tripwire) Get(ctx context.Context, name string, offset, length int64) (
 
 func (w *tripwire) Put(ctx context.Context, name string, data []byte) error {
 	return w.pass(func() error { return w.memory.Put(ctx, name, data) })
+}
+
+func (w *tripwire) Replace(ctx context.Context, name string, old, data []byte) error {
+	return w.pass(func() error { return w.memory.Replace(ctx, name, old, data) })
 }
 
 func (w *tripwire) Delete(ctx context.Context, name string) error {
@@ -254,33 +257,20 @@ func TestWhatIsFoundInABucketIsSyncedBeforeItCounts(t *testing.T) {
 	})
 }
 
-// A bucket has no locks, so a head that is held up on its way replaces a later one. No step goes, and the next run or copy mends it.
+// One copy is held up at each request, while one from a later source runs.
 func TestNoWriteLosesTheOldCopyOfAnArchiveHoweverLateItLands(t *testing.T) {
-	known.Bug(t)
-	inMadeUpTime(t, func(c *cluster) { c.copyBesideAnother(func(_, _ *memory) {}) })
-}
-
-func TestTheNextCopyOrRunMendsWhatALateWriteHasLeft(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
-		c.copyBesideAnother(func(source, b *memory) { must(c, c.copy(source, b)) })
-		c.copyBesideAnother(func(_, b *memory) { c.archive(b) })
-	})
-}
-
-// copyBesideAnother holds up a copy at each request, while one from a later source runs.
-func (c *cluster) copyBesideAnother(then func(source, b *memory)) {
-	archives := []*memory{newMemory()}
-	for i := range 3 {
-		c.grow(1)
-		archives = append(archives, c.archive(archives[i].clone()))
-	}
-	atEachRequest(archives[1], func(w *tripwire) {
-		var other error
-		w.holdFor(func() { other = c.copy(archives[3], w.memory) })
-		if _ = c.copy(archives[2], w); w.tripped {
-			if then(archives[3], w.memory); other != nil || c.stepsIn(w.memory) != len(c.steps) {
-				c.Fatalf("it has %d steps of %d: %v", c.stepsIn(w.memory), len(c.steps), other)
-			}
+		archives := []*memory{newMemory()}
+		for i := range 3 {
+			c.grow(1)
+			archives = append(archives, c.archive(archives[i].clone()))
 		}
+		atEachRequest(archives[1], func(w *tripwire) {
+			var other error
+			w.holdFor(func() { other = c.copy(archives[3], w.memory) })
+			if _ = c.copy(archives[2], w); w.tripped && (other != nil || c.stepsIn(w.memory) != 3) {
+				c.Fatalf("it has %d steps: %v", c.stepsIn(w.memory), other)
+			}
+		})
 	})
 }

@@ -71,6 +71,17 @@ func (m *memory) Put(_ context.Context, name string, data []byte) error {
 	return m.change(func() { m.objects[name] = slices.Clone(data) })
 }
 
+func (m *memory) Replace(_ context.Context, name string, old, data []byte) (replaced error) {
+	err := m.change(func() {
+		if stored, ok := m.objects[name]; ok && !slices.Equal(stored, old) {
+			replaced = bucket.ErrReplaced
+		} else {
+			m.objects[name] = slices.Clone(data)
+		}
+	})
+	return errors.Join(err, replaced)
+}
+
 func (m *memory) Delete(_ context.Context, name string) error {
 	return m.change(func() { delete(m.objects, name) })
 }

@@ -200,14 +200,21 @@ func union[T cmp.Ordered](lists ...[]T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
-func (a *Archiver) putSigned(ctx context.Context, f folder, name string, d identity.Domain, m proto.Message) (_ []byte, err error) {
+func (a *Archiver) putSigned(ctx context.Context, f folder, name string, d identity.Domain, m proto.Message) ([]byte, error) {
+	object, err := a.sign(d, m)
+	if err != nil {
+		return nil, err
+	}
+	return object, f.put(ctx, name, object)
+}
+
+func (a *Archiver) sign(d identity.Domain, m proto.Message) (_ []byte, err error) {
 	credential := a.Credential.Current()
 	s := &wire.ArchiveSigned{Body: wire.Encode(m), Member: uint32(credential.Member), Certificate: credential.Certificate}
 	if s.Signature, err = timeless(a.Source.Trust().Cluster()).Sign(credential.Signer, d, s.Body); err != nil {
 		return nil, err
 	}
-	object := wire.Encode(s)
-	return object, f.put(ctx, name, object)
+	return wire.Encode(s), nil
 }
 
 // due reports whether some work is this part's by now. The others take it up one after another.

@@ -78,7 +78,7 @@ func (k *keeper) bringBack(ctx context.Context) error {
 	case err != nil:
 		return err
 	case spare != nil && (missing || spare.head.Last.GetHeight() > k.draft.head.Last.GetHeight() && spare.kept(spare.head.Last.Height)):
-		return k.put(ctx, headObject, spare.stored)
+		return k.replaceHead(ctx, k.draft.stored, spare.stored)
 	case !missing:
 		return nil
 	}
@@ -114,8 +114,9 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	old, _, err := readHead(ctx, k.folder, k.chain)
 	if err == nil && old.keptNothing() {
 		old.head.Unlisted, old.head.Chain, old.head.Indexes, old.head.Spent, old.head.Topics = h.Unlisted, k.chain.Links(), nil, nil, nil
-		if t.stored, err = k.putSigned(ctx, k.folder, headObject, domainHead, old.head); err == nil {
-			k.dirty, k.published = false, time.Now()
+		var stored []byte
+		if stored, err = k.storeHead(ctx, old.head); err == nil {
+			t.stored, k.dirty, k.published = stored, false, time.Now()
 		}
 	}
 	return err

@@ -16,6 +16,8 @@ var (
 	ErrNotFound = errors.New("no such object")
 	// ErrUnreadable means that the disk under an object fails, so that it must be stored again.
 	ErrUnreadable = errors.New("the object cannot be read")
+	// ErrReplaced takes a new look at the object.
+	ErrReplaced = errors.New("another writer has replaced the object")
 	// ErrRefused takes a change of the settings, or of the bucket's permissions.
 	ErrRefused = errors.New("the bucket refuses the request")
 	// ErrFull takes more space.
@@ -26,6 +28,9 @@ var (
 type Bucket interface {
 	// Put returns once the object is durable. Readers see all of it, or all of what had the name before.
 	Put(ctx context.Context, name string, data []byte) error
+	// Replace is Put, but fails with ErrReplaced if there is a readable object that is not the old one. Only an
+	// S3 service that has no conditional puts leaves a moment between the look and the write.
+	Replace(ctx context.Context, name string, old, data []byte) error
 	// Get returns length bytes from an offset on, or fewer if the object ends first. It takes
 	// memory only for those that there are, so a length may be a mere limit.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)

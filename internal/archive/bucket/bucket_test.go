@@ -2,11 +2,14 @@ package bucket_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +80,24 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 		})
 	}
 	writers.Wait()
+
+	var replaced atomic.Int64
+	for range 4 {
+		writers.Go(func() {
+			for range 20 {
+				old, _ := b.Get(ctx, "head", 0, math.MaxInt32)
+				if err := b.Replace(ctx, "head", old, fmt.Appendln(bytes.Clone(old), rand.Text())); err == nil {
+					replaced.Add(1)
+				} else if !errors.Is(err, bucket.ErrReplaced) {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if got, err := b.Get(ctx, "head", 0, math.MaxInt32); err != nil || int64(bytes.Count(got, []byte("\n"))) != replaced.Load() {
+		t.Errorf("%d writers each added a line, which left %q: %v", replaced.Load(), got, err)
+	}
 
 	if err := errors.Join(b.Delete(ctx, name), b.Delete(ctx, name)); err != nil {
 		t.Error(err)

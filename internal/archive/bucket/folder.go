@@ -1,9 +1,11 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,25 +24,55 @@ const unfinishedFolder, abandonedAfter = "_unfinished", time.Hour
 type folder string
 
 func (f folder) Put(ctx context.Context, name string, data []byte) error {
+	return f.write(ctx, name, "", data, os.Rename)
+}
+
+// write has rename give an object's name to a synced file, whose own ends with a suffix.
+func (f folder) write(ctx context.Context, name, suffix string, data []byte, rename func(temp, path string) error) error {
 	return f.at(ctx, name, func(path string) error {
 		unfinished := filepath.Join(string(f), unfinishedFolder)
 		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o750), os.MkdirAll(unfinished, 0o750)); err != nil {
 			return err
 		}
 		sweep(unfinished)
-		temp := filepath.Join(unfinished, rand.Text())
+		temp := filepath.Join(unfinished, rand.Text()+suffix)
 		file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 		if err != nil {
 			return err
 		}
 		_, err = file.Write(data)
 		if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-			err = os.Rename(temp, path)
+			err = rename(temp, path)
 		}
 		if err != nil {
-			return errors.Join(err, os.Remove(temp))
+			return errors.Join(err, os.RemoveAll(temp))
 		}
 		return disk.SyncName(path)
+	})
+}
+
+func (f folder) Replace(ctx context.Context, name string, old, data []byte) error {
+	return f.write(ctx, name, fmt.Sprintf(".%x", sha256.Sum256([]byte(name))), data, func(temp, path string) error {
+		// A lock would let a frozen writer stop the others. So each removes its rivals' files before it looks, and those can then no longer be renamed.
+		entries, err := os.ReadDir(filepath.Dir(temp))
+		for _, e := range entries {
+			if err == nil && e.Name() != filepath.Base(temp) && filepath.Ext(e.Name()) == filepath.Ext(temp) {
+				err = f.Delete(ctx, unfinishedFolder+"/"+e.Name())
+			}
+		}
+		if err != nil {
+			return err
+		}
+		stored, err := f.Get(ctx, name, 0, int64(len(old))+1)
+		if err == nil && !bytes.Equal(stored, old) {
+			return ErrReplaced
+		} else if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrUnreadable) {
+			return err
+		}
+		if err = os.Rename(temp, path); errors.Is(err, fs.ErrNotExist) {
+			return ErrReplaced
+		}
+		return err
 	})
 }
 

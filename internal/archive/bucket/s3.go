@@ -66,17 +66,49 @@ func openS3(location string, a Access) (Bucket, error) {
 }
 
 func (b *s3) Put(ctx context.Context, name string, data []byte) error {
+	return b.put(ctx, name, data, minio.PutObjectOptions{})
+}
+
+func (b *s3) Replace(ctx context.Context, name string, old, data []byte) error {
+	for refused := false; ; refused = true {
+		var condition minio.PutObjectOptions
+		switch stored, tag, err := b.get(ctx, name, 0, int64(max(len(old), len(data)))+1); {
+		case errors.Is(err, ErrNotFound):
+			condition.SetMatchETagExcept("*")
+		case err != nil || bytes.Equal(stored, data): // an attempt may have landed unanswered
+			return err
+		case !bytes.Equal(stored, old):
+			return ErrReplaced
+		case tag != "":
+			condition.SetMatchETag(tag)
+		}
+		if refused { // though the condition holds, so the service does not know of any
+			return b.Put(ctx, name, data)
+		} else if err := b.put(ctx, name, data, condition); !errors.Is(err, ErrRefused) {
+			return err
+		}
+	}
+}
+
+func (b *s3) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	options.DisableContentSha256 = true
 	sum := md5.Sum(data) //nolint:gosec // a bucket with Object Lock refuses an object without it
 	return b.retry(ctx, name, func(ctx context.Context, key string, w *watchdog) error {
 		_, err := b.client.PutObject(ctx, b.bucket, key, io.TeeReader(bytes.NewReader(data), w), int64(len(data)),
-			base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+			base64.StdEncoding.EncodeToString(sum[:]), "", options)
 		return err
 	})
 }
 
-func (b *s3) Get(ctx context.Context, name string, offset, length int64) (data []byte, err error) {
+func (b *s3) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, _, err := b.get(ctx, name, offset, length)
+	return data, err
+}
+
+// get also returns the object's tag, unless it has no byte in the range.
+func (b *s3) get(ctx context.Context, name string, offset, length int64) (data []byte, tag string, err error) {
 	if offset < 0 || offset > maxObject || length < 0 {
-		return nil, fs.ErrInvalid
+		return nil, "", fs.ErrInvalid
 	}
 	var options minio.GetObjectOptions
 	options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+min(max(length, 1), maxObject)-1))
@@ -93,11 +125,11 @@ func (b *s3) Get(ctx context.Context, name string, offset, length int64) (data [
 		}
 		got := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), length, maxBelieved)+bytes.MinRead))
 		if _, err = got.ReadFrom(io.TeeReader(io.LimitReader(body, min(length, maxObject)), w)); err == nil {
-			data = got.Bytes()
+			data, tag = got.Bytes(), info.ETag
 		}
 		return err
 	})
-	return data, err
+	return data, tag, err
 }
 
 func (b *s3) Delete(ctx context.Context, name string) error {
@@ -163,7 +195,7 @@ func classify(err error) (lasting bool, _ error) {
 	// Amazon has no quotas, and the other services differ.
 	case r.StatusCode == http.StatusInsufficientStorage || strings.HasSuffix(r.Code, "QuotaExceeded"):
 		return true, fmt.Errorf("%w: %w", ErrFull, said)
-	case r.StatusCode >= http.StatusInternalServerError || r.StatusCode == http.StatusTooManyRequests || r.StatusCode == http.StatusRequestTimeout ||
+	case r.StatusCode >= http.StatusInternalServerError && r.StatusCode != http.StatusNotImplemented || r.StatusCode == http.StatusTooManyRequests || r.StatusCode == http.StatusRequestTimeout ||
 		r.StatusCode == http.StatusConflict || r.Code == "RequestTimeout" || r.Code == "BadDigest":
 		return false, fmt.Errorf("the bucket is failing: %w", said)
 	case r.Code == minio.AccessDenied:

@@ -109,3 +109,18 @@ func TestOnlyTheBucketsOwnWordMakesAnObjectAbsent(t *testing.T) {
 		}
 	}
 }
+
+func TestAServiceWithoutConditionalPutsStillReplacesAnObject(t *testing.T) {
+	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed} {
+		b, requests := mock(t, func(_ int32, w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("ETag", `"1"`); r.Header.Get("If-Match") == `"1"` {
+				w.WriteHeader(refusal)
+			} else if r.Method == http.MethodGet {
+				_, _ = io.WriteString(w, "old")
+			}
+		})
+		if err := b.Replace(t.Context(), "head", []byte("old"), []byte("new")); err != nil || requests.Load() != 4 {
+			t.Errorf("the status %d gave %v after %d requests", refusal, err, requests.Load())
+		}
+	}
+}
