@@ -129,3 +129,15 @@ func TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain(t *te
 		}
 	})
 }
+
+func TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := endedRig(t)
+		r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: "live", Topic: topic, Members: []string{"*"}}, []uint64{3}))
+		r.join("same", group)
+		live := r.join("same", "live")
+		records, _ := live.fetch(3, 1, fetchWait)
+		live.only(3, records)
+	})
+}

@@ -367,3 +367,16 @@ func TestBatchOfSmallRecordsUnderFourMiBIsStored(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	wantOffset(t, r.dial("p").produce(7, 0, 0, slices.Repeat([]string{strings.Repeat("x", 45)}, batch.MaxEvents)...), 0)
 }
+
+func TestAClientCanTellThatARecordWithoutAcknowledgementWasRefused(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		w, request := newRig(t, tallytest.Config{Lanes: 1}, quietly).dial("p"), produceRequest(-1, 9, -1, "astray")
+		request.Acks = 0
+		w.send(request)
+		_, _ = w.Write(w.format.AppendRequest(nil, &kmsg.ApiVersionsRequest{}, 1)) // it may be closed by now
+		if _, err := w.frame(); err == nil {
+			t.Error("its connection goes on as if nothing had happened")
+		}
+	})
+}

@@ -10,4 +10,4 @@ This is row 2.1 of the list of known faults. An independent tester of the gatewa
 
 **Test.** `TestAConsumerGetsNothingThatItsGroupMayNotHandleFromAnyOffset` failed before, and both scripts pass.
 
-**Cost.** A reader of the same caller waits at that offset until the consumer has let the lane go. No attempt failed.
+**Cost.** A reader of the same caller waits at that offset until the consumer has let the lane go. So does that caller's consumer of another group, as a tester (a model) showed of the old code too. `TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID` is marked for that.

@@ -6,7 +6,7 @@ This is row K8 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** A KafkaJS program that compares a group's state with `Empty` must look at its members instead.
 
-**Records with `acks=0`.** Their refusals are now counted in `kafka_errors_total`, as `TestRefusalWithoutAcknowledgementIsCounted` checks. The protocol has no answer for them, and hanging up [lost later records](../../decisions/kafka.md#records-that-get-no-answer).
+**Records with `acks=0`.** Their refusals are now counted in `kafka_errors_total`, as `TestRefusalWithoutAcknowledgementIsCounted` checks. The protocol has no answer for them, and hanging up [lost later records](../../decisions/kafka.md#records-that-get-no-answer). So the client is still not told, and `TestAClientCanTellThatARecordWithoutAcknowledgementWasRefused` is marked.
 
 ## Before that
 
