@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/console"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -122,6 +123,17 @@ func TestABrokerWhoseCertificateHasExpiredIsNeitherReadyNorCounted(t *testing.T)
 	w.renew(1, 1, filepath.Join(w.dir.Member(1), "broker.crt"), 4*time.Second)
 	w.eventually("its probe", "others refuse its certificate", func() string { return w.get(1, "/ready") })
 	w.eventually("the metrics", "(0 spare", w.byMetrics)
+}
+
+// The members with stores run no standalone relay, which status lists as a problem.
+func TestTheCheckFailsAtEveryProblemThatIsListed(t *testing.T) {
+	known.Bug(t)
+	w := startWatched(t)
+	for range 20 {
+		if w.eventually("status", trouble{spare: 1}.summary(), w.byStatus); w.command("status --check") == nil {
+			t.Fatal("the check passes")
+		}
+	}
 }
 
 func TestNoNameIsNotThatOfAnEmptySeat(t *testing.T) {

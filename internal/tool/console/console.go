@@ -212,7 +212,7 @@ func (c *Console) askRelays(ctx context.Context) {
 	if cluster == nil {
 		return
 	}
-	problems := operator.RelayProblems(ctx, c.client, cluster)
+	problems := append(operator.RelayProblems(ctx, c.client, cluster), operator.MissingRelays(cluster)...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.relays = problems

@@ -55,10 +55,18 @@ func LackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
 	return names
 }
 
-// RelayProblems names the standalone relays that do not answer. The cluster soon
-// forgets those, so it also names the members that need one and have none.
+const relayProblem = "relay"
+
+// MissingRelays words LackingRelays. The cluster soon forgets a relay that does not answer.
+func MissingRelays(cluster *tallylog.ClusterInfo) (problems []tallylog.Problem) {
+	for _, member := range LackingRelays(cluster) {
+		problems = append(problems, tallylog.Problem{Kind: relayProblem, Member: member, Text: "it has stores, and no standalone relay is running"})
+	}
+	return problems
+}
+
+// RelayProblems names the standalone relays that do not answer, or whose certificates end soon.
 func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallylog.ClusterInfo) []tallylog.Problem {
-	const kind = "relay"
 	problems := make([]tallylog.Problem, len(cluster.Relays))
 	var dials sync.WaitGroup
 	for i, relay := range cluster.Relays {
@@ -68,16 +76,13 @@ func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallyl
 			}
 			expires, err := ReachRelay(ctx, client, relay)
 			if err != nil {
-				problems[i] = tallylog.Problem{Kind: kind, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
+				problems[i] = tallylog.Problem{Kind: relayProblem, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
 			} else if when := health.Expiring(expires, time.Now()); when != "" {
-				problems[i] = tallylog.Problem{Kind: kind, Member: relay.Member, Text: "the certificate of its relay at " + relay.Address + " " + when + ": run tallylog cert renew"}
+				problems[i] = tallylog.Problem{Kind: relayProblem, Member: relay.Member, Text: "the certificate of its relay at " + relay.Address + " " + when + ": run tallylog cert renew"}
 			}
 		})
 	}
 	dials.Wait()
-	for _, member := range LackingRelays(cluster) {
-		problems = append(problems, tallylog.Problem{Kind: kind, Member: member, Text: "it has stores, and no standalone relay is running"})
-	}
 	return slices.DeleteFunc(problems, func(p tallylog.Problem) bool { return p.Kind == "" })
 }
 

@@ -11,6 +11,13 @@
 | With no inodes left, one vote may free too few | Each chapter needs an extract for each topic in it | `TestOneVoteFreesDisksWithoutInodesHoweverManyChaptersHaveEveryTopic` |
 | After a failed sync, a broker cannot start on a full disk that copies on write | It has no room to write the doubtful pages again | `TestABrokerStartsOnSuchADiskAfterAFailedSyncToo` |
 
-[Earlier attempts](vote-frees-too-little.md) at the first only moved the size at which disks stop, and no new one was made at any of these.
+[Earlier attempts](vote-frees-too-little.md) at the first only moved the size at which disks stop. One more let new events take three quarters of the room that is kept for mending, and was not kept. Each cell counts the runs of six that outlasted four bursts.
+
+| Size and disk, in MiB | 4 on 12 | 8 on 16 | 16 on 32 |
+|---|---|---|---|
+| As it is | 6 | 0 | 0 |
+| With that room | 5 | 0 | 1 |
+
+No attempt was made at the other rows.
 
 The third may have no fix. Its reports are the same as those of f+1 honest full disks beside liars that claim room. Going on there would use up the room that the vote to free them needs. A lower share for the fourth would also cut what one honest member can commit when it alone can drain a group.
