@@ -68,8 +68,12 @@ func (b backups) verify(ctx context.Context) error {
 			return nil
 		})
 	})
-	if errors.Is(err, errNoBackup) {
-		return nil
+	if !errors.Is(err, errNoBackup) {
+		return err
+	}
+	begun, err := b.begun(ctx, 1)
+	if begun {
+		return fmt.Errorf("%s/%s: %w", b.name, recentList, bucket.ErrNotFound)
 	}
 	return err
 }

@@ -153,3 +153,12 @@ func TestABackupThatMayHaveMoreThanTheClusterIsLeftAsItIs(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupWhoseListsAreGoneFailsToVerify(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		b := c.withBackup()
+		f := backupsIn(b, c.chain())
+		must(c, f.delete(c.Context(), []string{recentList, listObject(1)}))
+		wantError(c, f.verify(c.Context()), recentList)
+	})
+}

@@ -8,7 +8,7 @@ This is row 1.3 of the list of known faults.
 
 **Fix.** Each run compares every piece with its folder's, and `verify` reads a backup in S3. Our first version also looked into a folder's `_backup`, which only its owner may read, so `verify` failed for other users. A tester of the fix found that, and it is undone.
 
-**Tests.** `TestABackupsDamagedPieceIsNamedAndStoredAgain`.
+**Tests.** `TestABackupsDamagedPieceIsNamedAndStoredAgain` and `TestABackupWhoseListsAreGoneFailsToVerify`.
 
 **Cost.** Each freshening downloads the whole backup, by default every ten minutes.
 
