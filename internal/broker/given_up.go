@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -37,7 +38,8 @@ func (g *givenUp) free(refs ...batch.Ref) {
 		return
 	}
 	for _, ref := range refs {
-		if uint64(ref.Stream) > era.Serial { // as are all of its own streams
+		kept := func(s *wire.StreamInfo) bool { return s.Id == uint64(ref.Stream) && ref.Number < s.Next }
+		if uint64(ref.Stream) > era.Serial || slices.ContainsFunc(era.Terms.GetStreams(), kept) { // its own streams are all above its serial
 			g.stores.Discard(ref)
 		} else {
 			g.loop.Post(func() { g.add(ref) })

@@ -499,3 +499,30 @@ func TestARecoveryLosesNothingThoughOneSurvivorWasNeverEnrolled(t *testing.T) {
 		})
 	}
 }
+
+func TestASendThatALostBlockMayHaveAppendedIsNotCalledRefused(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	l.appendMany(1, 100)
+	l.RunFor(time.Second)
+	l.Nodes[3].Kill()
+	l.appendMany(1, 100)
+	l.RunFor(time.Second)
+	ticket, _, _ := l.producer.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}}})
+	l.RunFor(100 * time.Microsecond) // it is sent, and not yet answered
+	for _, node := range l.Nodes[:3] {
+		node.Kill()
+	}
+	l.Restart(3)
+	l.wipe(0, 1, 2)
+	l.apply(l.plan(3))
+	l.RunFor(30 * time.Second)
+	select {
+	case <-ticket.Done():
+	default:
+		t.Fatal("the send has no outcome")
+	}
+	if _, _, err := ticket.Outcome(); !errors.Is(err, client.ErrUnknown) || !errors.Is(err, client.ErrHistoryLost) || errors.Is(err, client.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -19,6 +20,7 @@ type Disk interface {
 	ReadParts([]payloads.Part) ([][]byte, error)
 	File(payloads.Chapter, chapter.Table) (held []bool, err error)
 	Trim(floor uint64) error
+	SpareGivenUp(era *identity.Era, floor uint64) (uint64, error)
 	Tend() error
 
 	// These do not block.

@@ -41,6 +41,7 @@ type Batch struct {
 	filled  time.Time // zero unless it has fullBytes
 	hurried bool      // it goes as if it were full
 	sentAt  time.Time
+	doubted bool // it was in flight at a recovery, so a lost block may have appended it
 
 	done    chan struct{}
 	offsets []uint64

@@ -27,7 +27,7 @@ func (p *Producer) recovered(lost error) {
 			p.Stop(fmt.Errorf("signing a batch: %w", err))
 			return
 		}
-		b.sealed = signed
+		b.sealed, b.doubted = signed, b.doubted || !p.era.Upgrade
 	}
 	p.route.leave()
 	p.takeUp()

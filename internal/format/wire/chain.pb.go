@@ -172,6 +172,7 @@ type Opening struct {
 	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`          // the plan's date, which counts only if no block came before
 	Roster        []byte                 `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`      // as it is once the era is in force; empty for the founders'
 	Rules         uint32                 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`       // likewise, from the sixth. The members' reading keys, bans and allowances then count too
+	Streams       []*StreamInfo          `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`    // from the sixth rules: the id and next number of each that was open at proven
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +289,13 @@ func (x *Opening) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Opening) GetStreams() []*StreamInfo {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
 }
 
 // EraRecord is what an opening repeats of an earlier one.
@@ -484,7 +492,7 @@ const file_chain_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xca\x02\n" +
+	"\aaccepts\x18\x02 \x03(\v2\x10.tallylog.SignedR\aaccepts\"\xfa\x02\n" +
 	"\aOpening\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -498,7 +506,8 @@ const file_chain_proto_rawDesc = "" +
 	" \x01(\x04R\x04term\x12\x12\n" +
 	"\x04time\x18\t \x01(\x03R\x04time\x12\x16\n" +
 	"\x06roster\x18\v \x01(\fR\x06roster\x12\x14\n" +
-	"\x05rules\x18\f \x01(\rR\x05rules\"\x8d\x01\n" +
+	"\x05rules\x18\f \x01(\rR\x05rules\x12.\n" +
+	"\astreams\x18\r \x03(\v2\x14.tallylog.StreamInfoR\astreams\"\x8d\x01\n" +
 	"\tEraRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -536,6 +545,7 @@ var file_chain_proto_goTypes = []any{
 	(*MembersChange)(nil),  // 6: tallylog.MembersChange
 	(*Signed)(nil),         // 7: tallylog.Signed
 	(*Member)(nil),         // 8: tallylog.Member
+	(*StreamInfo)(nil),     // 9: tallylog.StreamInfo
 }
 var file_chain_proto_depIdxs = []int32{
 	6, // 0: tallylog.Link.change:type_name -> tallylog.MembersChange
@@ -543,12 +553,13 @@ var file_chain_proto_depIdxs = []int32{
 	7, // 2: tallylog.EraCertificate.accepts:type_name -> tallylog.Signed
 	8, // 3: tallylog.Opening.members:type_name -> tallylog.Member
 	3, // 4: tallylog.Opening.ancestors:type_name -> tallylog.EraRecord
-	0, // 5: tallylog.Links.links:type_name -> tallylog.Link
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 5: tallylog.Opening.streams:type_name -> tallylog.StreamInfo
+	0, // 6: tallylog.Links.links:type_name -> tallylog.Link
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }

@@ -259,6 +259,7 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 		return nil, nil
 	}
 	opening := s.Parent.Child(s.Plan.GetSerial(), state.Height(), state.Height()+uint64(len(s.carried)))
+	streams := state.Streams()
 	for _, hash := range s.carried {
 		block, err := state.OpenNext(s.blocks[hash])
 		if err != nil {
@@ -268,6 +269,11 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 	}
 	opening.Plan, opening.Time, opening.Term = s.Name(), s.Plan.GetTime(), state.Doubts().Term()
 	opening.Members, opening.Roster, opening.Rules = state.NewerContacts(s.Plan)
+	if identity.Rules(opening.Rules) >= identity.SixthRules {
+		for stream := range streams.All() {
+			opening.Streams = append(opening.Streams, &wire.StreamInfo{Id: uint64(stream.ID), Next: stream.Next})
+		}
+	}
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))
 	if err != nil {
 		return nil, err

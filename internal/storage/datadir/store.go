@@ -3,6 +3,7 @@ package datadir
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,9 +37,11 @@ type Store struct {
 
 	unwritten *Label // until there is room for it
 
-	filing sync.Mutex               // held while places are written or removed
-	forked bool                     // under filing: the chapters ahead of the voter followed one that a recovery gave up
-	newest atomic.Pointer[contents] // for readers that name a bundle just as its chapter is written
+	filing  sync.Mutex               // held while places are written or removed
+	forked  bool                     // under filing: the chapters ahead of the voter followed one that a recovery gave up
+	named   map[key]bool             // under filing: the chapters that the present voter has named by their hashes
+	namedBy uint64                   // as ahead.voters counts it
+	newest  atomic.Pointer[contents] // for readers that name a bundle just as its chapter is written
 
 	mu      sync.Mutex
 	damaged []payloads.Chapter
@@ -225,6 +228,9 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 	if err := s.places.put(c, places, refs); err != nil {
 		return nil, err
 	}
+	if s.places.alone {
+		s.namedByVoter()[keyOfChapter(c)] = true
+	}
 	if last := s.newest.Load(); last == nil || last.chapter.Height <= c.Height {
 		s.newest.Store(newContents(c, table))
 	}
@@ -275,6 +281,7 @@ func (s *Store) Trim(floor uint64) error {
 	if left := s.places.present(); s.places.alone && len(left) > 0 {
 		floor = min(floor, left[0].height-1)
 	}
+	maps.DeleteFunc(s.named, func(k key, _ bool) bool { return k.height <= floor })
 	s.log.Trim(floor)
 	return err
 }

@@ -3,10 +3,12 @@ package datadir
 import (
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/storage/bundlelog"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -19,13 +21,17 @@ const chaptersAhead = 3
 // came back on a backup. The voter's blocks order them again, and it can name them only by their refs.
 type ahead struct {
 	voterAt atomic.Pointer[uint64] // the height of its latest checkpoint, once it has said
+	voters  atomic.Uint64          // counts its connections
 
 	mu    sync.Mutex // held while a chapter is read through
 	names map[key]map[batch.Ref]payloads.Name
 }
 
 // VoterAt gives the height of the voter's latest checkpoint, when it connects. It does not block.
-func (s *Store) VoterAt(height uint64) { s.ahead.voterAt.Store(&height) }
+func (s *Store) VoterAt(height uint64) {
+	s.ahead.voterAt.Store(&height)
+	s.ahead.voters.Add(1)
+}
 
 // passed notes that the voter has a checkpoint at a height.
 func (a *ahead) passed(height uint64) {
@@ -99,6 +105,7 @@ func (s *Store) unfileRivals(c payloads.Chapter) error {
 			if same, err := s.places.fileOf(c); err != nil {
 				return err
 			} else if same != nil {
+				s.namedByVoter()[k] = true
 				continue
 			}
 		}
@@ -124,6 +131,56 @@ func (s *Store) unfileAhead() error {
 	}
 	s.forked = false // until the next rival, since each try reads the whole chapter
 	return nil
+}
+
+// namedByVoter starts anew for each voter, since the last may have been of a history that was given up.
+func (s *Store) namedByVoter() map[key]bool {
+	if voter := s.ahead.voters.Load(); s.named == nil || s.namedBy != voter {
+		s.named, s.namedBy = map[key]bool{}, voter
+	}
+	return s.named
+}
+
+// SpareGivenUp undoes the next chapter up to a floor that an era or its ancestors gave up, and returns how far Trim may go.
+// A voter that comes back after retention has passed such a chapter names no rival for it.
+func (s *Store) SpareGivenUp(era *identity.Era, floor uint64) (uint64, error) {
+	if era.LastRecovery().Parent == nil {
+		return floor, nil
+	}
+	s.filing.Lock()
+	defer s.filing.Unlock()
+	named, present := s.namedByVoter(), s.places.present()
+	for _, k := range present[:present.above(floor)] {
+		if named[k] = named[k] || !s.givenUp(era, k); named[k] {
+			continue
+		}
+		if delete(named, k); len(s.Loose()) > maxLooseAhead {
+			return k.after, nil
+		} else if err := asFull(s.unfile(k)); !errors.Is(err, ErrFull) {
+			return k.after, err
+		}
+		return k.after, nil
+	}
+	return floor, nil
+}
+
+// givenUp reports whether a chapter ends above a recovery's cut, with a bundle from before that recovery.
+func (s *Store) givenUp(era *identity.Era, k key) bool {
+	file, _ := s.places.open(k)
+	if file == nil {
+		return false
+	}
+	for i := range slices.Backward(file.places) {
+		if b, err := file.read(s.log, i); err == nil {
+			for ; era.Parent != nil && uint64(b.Ref.Stream) <= era.Serial; era = era.Parent {
+				if !era.Upgrade && k.height > era.Proven {
+					return true
+				}
+			}
+			break
+		}
+	}
+	return false
 }
 
 // unfile removes a chapter's places only once the restart file has its bundles as loose.

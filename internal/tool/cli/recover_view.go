@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
@@ -110,6 +111,9 @@ func planRisks(p *recovery.Plan) []string {
 	}
 	if len(p.Statement.GetCheckpoints()) == 0 && len(p.Holders()) < p.Cluster.Quorum() {
 		add("No checkpoint is proved by %d brokers, so those that are behind can catch up only if the others can give them every block and bundle.", p.Cluster.Witnesses())
+	}
+	if p.Cluster.Rules() < identity.FifthRules {
+		add("If the cluster has not voted for version %d of the rules, this puts them in force. Brokers and clients of releases that lack them then stop.", identity.FifthRules)
 	}
 	return risks
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
@@ -43,5 +44,17 @@ func TestAPlanSaysWhomTheMarkedBrokersWaitFor(t *testing.T) {
 	}
 	if got := strings.Join(planRisks(plan), "\n"); !strings.Contains(got, "--without bank-1") || strings.Count(got, "--without") != 1 {
 		t.Errorf("got:\n%s", got)
+	}
+}
+
+func TestAPlanSaysThatItMayRaiseTheRules(t *testing.T) {
+	for rules := identity.FourthRules; rules <= identity.NewestRules; rules++ {
+		plan := &recovery.Plan{
+			Cluster:   identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) }).Cluster,
+			Statement: &wire.RecoveryStatement{}, Accounts: []*wire.RecoveryAccount{{}, {}, {}, {}},
+		}
+		if got := strings.Join(planRisks(plan), "\n"); strings.Contains(got, "version 5 of the rules") != (rules < identity.FifthRules) {
+			t.Errorf("under rules %d:\n%s", rules, got)
+		}
 	}
 }

@@ -10,11 +10,13 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
@@ -177,6 +179,11 @@ func (s *stopped) backUp() (restore func(id int, storesToo bool)) {
 // pastBackup returns a stopped cluster that has filed several chapters since its backups, and the values in those alone.
 func pastBackup(t *testing.T, stores int) (s *stopped, restore func(int, bool), givenUp []string) {
 	s = start(t, uint32(identity.NewestRules), identitytest.Stores(stores))
+	restore, givenUp = s.goPastBackup(func(*stopped) {})
+	return s, restore, givenUp
+}
+
+func (s *stopped) goPastBackup(beforeBackup func(*stopped)) (restore func(int, bool), givenUp []string) {
 	appendMany := func(prefix string, count int) {
 		add := s.produce(prefix, firstLane)
 		for range count {
@@ -184,6 +191,7 @@ func pastBackup(t *testing.T, stores int) (s *stopped, restore func(int, bool), 
 		}
 	}
 	appendMany("kept-", 7)
+	beforeBackup(s)
 	restore = s.backUp()
 	s.restartWithStores(0, 1, 2, 3)
 	s.Await("every broker votes", time.Minute, s.AllVoting)
@@ -191,7 +199,7 @@ func pastBackup(t *testing.T, stores int) (s *stopped, restore func(int, bool), 
 	s.RunFor(time.Second)
 	s.stopWithStores()
 	givenUp, s.values = slices.Clone(s.values[7:]), s.values[:7]
-	return s, restore, givenUp
+	return restore, givenUp
 }
 
 // Member 3 is out of reach while the others go back to their backups. It then does as its broker's last words say.
@@ -236,6 +244,43 @@ func TestGivenUpBundlesThatAnAbsentMemberHadFiledAreKept(t *testing.T) {
 			}
 			s.expectAll(s.disks(3)...)
 		})
+	}
+}
+
+func TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	returnAfterRetention(t, func(*stopped) {})
+}
+
+func TestKeptBundlesOfAClosedStreamAreNotSetAsideAfterRetention(t *testing.T) {
+	known.Bug(t)
+	returnAfterRetention(t, func(s *stopped) {
+		s.stopWithStores()
+		s.restartWithStores(0, 1, 2, 3)
+		s.RunFor(control.StreamIdle + 5*time.Second)
+	})
+}
+
+func returnAfterRetention(t *testing.T, beforeBackup func(*stopped)) {
+	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1), func(c *wire.Cluster) { c.Settings.RetentionBytes = 3 << 20 })
+	restore, givenUp := s.goPastBackup(beforeBackup)
+	for id := range 3 {
+		restore(id, true)
+	}
+	s.restartWithStores(0, 1, 2)
+	s.RunFor(10 * time.Second)
+	s.apply(s.plan())
+	s.RunFor(10 * time.Second)
+	add := s.produce("later-", firstLane)
+	for range 250 {
+		add(40_000)
+	}
+	s.disk(3).Wipe()
+	s.restartWithStores(3)
+	s.RunFor(3 * time.Minute)
+	s.stopWithStores()
+	if got := s.setAside(s.disk(3)); !slices.Equal(got, givenUp) {
+		t.Errorf("got %d events of %d: %.8q", len(got), len(givenUp), got)
 	}
 }
 

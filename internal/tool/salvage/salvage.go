@@ -44,6 +44,8 @@ type History struct {
 	base     *state.LaneView        // as of the checkpoint
 	tail     map[lane.ID][]lane.Run // of one topic, after it
 
+	named *identity.Cluster // has every member that the file or a folder proves
+
 	lineage
 	witnesses []*datadir.View // folders whose word counts for the events before a gap
 }
@@ -95,13 +97,21 @@ func (h *History) Unpack(e lane.Event) (lane.Event, error) {
 
 // take gives each broker's folder those of its stores, and then all others, whose own broker's may have no index.
 func (h *History) take(folders []*datadir.View) error {
+	h.named = h.known
+	for _, f := range folders {
+		if !f.Label.IsStore() {
+			if c := h.chainOf(f).Cluster(); c.Members() > h.named.Members() {
+				h.named = c
+			}
+		}
+	}
 	for i, f := range folders {
 		switch {
 		case f.Label.Cluster != h.genesis.ID:
 			return fmt.Errorf("%w: folder %d belongs to cluster %s, not to %s", datadir.ErrForeign, i+1, f.Label.Cluster, h.genesis.ID)
 		case f.Label.IsBackup():
 			h.folders = append(h.folders, f)
-		case h.known.Member(f.Label.Member) == nil || !f.Label.IsStore() && anyOf(h.folders, f.Label.Member):
+		case h.named.Member(f.Label.Member) == nil || !f.Label.IsStore() && anyOf(h.folders, f.Label.Member):
 			return fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", datadir.ErrForeign, i+1, f.Label.Member)
 		case f.Label.IsStore():
 			h.stores = append(h.stores, f)
@@ -161,7 +171,7 @@ func (h *History) nameOf(f *datadir.View) string {
 	if f.Label.IsBackup() {
 		return "a backup"
 	}
-	return h.known.Member(f.Label.Member).GetName()
+	return h.named.Member(f.Label.Member).GetName()
 }
 
 // GivenUp calls each once for every batch in the bundles that brokers set aside after a recovery. Nothing proves

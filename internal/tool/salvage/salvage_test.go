@@ -393,3 +393,23 @@ func TestEventsAreExportedFromStoresFolders(t *testing.T) {
 		t.Errorf("without the stores, it exported %d events, with the doubts %q", len(values), doubts)
 	}
 }
+
+func TestALaterVotersFolderIsExportedWithTheFirstClusterFile(t *testing.T) {
+	t.Parallel()
+	s := start(t, uint32(identity.NewestRules))
+	next := s.Keys.Cluster.Unchanged()
+	if err := identity.Admit(next, s.Keys.Member(4)); err != nil {
+		t.Fatal(err)
+	}
+	s.Carry(next, 0, 1, 2)
+	s.RunFor(time.Second)
+	var file *identity.Chain
+	admin, _ := s.Client(0, identity.Admin)
+	admin.Export(identity.NewChain(s.Keys.Cluster), 5*time.Second, func(chain *identity.Chain, _ error) { file = chain })
+	s.Await("an export", 10*time.Second, func() bool { return file != nil })
+	s.Join(file)
+	s.produce("paid-", firstLane)(100)
+	s.RunFor(5 * time.Second)
+	s.stop()
+	s.expectAll(s.disk(0), s.disk(1), s.disk(4))
+}

@@ -1,7 +1,5 @@
 # Stores freed the given-up bundles that they had filed
 
-This bug is fixed, but for one limit.
-
 ## How it showed
 
 A recovery set aside only loose bundles. A store that had filed later blocks kept their places until a new chapter ended at the same height, or retention passed it, and then freed the bundles. In the tests, 28 of 30 acknowledged events were missing from `recover export --given-up`. It took a store that went on beside a voter that went back: one restored from a backup, or one that was out of reach, stopped, and was started on an empty folder as its message says.
@@ -25,9 +23,11 @@ An answer waits only for the chapters that it overlaps. Those above the voter's 
 - An idle relay's empty bundles each got a file.
 - The manual did not say that a recovery that loses nothing can leave files.
 
-## What is left
+## A member that comes back after retention
 
-If the member comes back only after retention has passed those heights, its voter never names a chapter there, and the store frees them as expired. The manual has the operator copy the stores' folders first.
+This is the first part of row R1 of the list of known faults. Its voter never names a chapter at those heights, so the store freed them as expired.
+
+Before a store trims a chapter that its present voter has not named, it now reads one bundle of it. Streams are numbered from their era's serial, so that dates the chapter with no new field. If it is from before a recovery and ends above that cut, the store makes it loose. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it. The cost is that such a store trims nothing further until its voter has room for the copies.
 
 ## Tests
 

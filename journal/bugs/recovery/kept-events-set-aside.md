@@ -8,6 +8,8 @@ Nothing was lost, but an operator who appended the export again would have doubl
 
 **Fix.** Before it copies any bundle, the broker reads the tables of the chapters up to the era's cut, once for its whole queue, and frees the bundles that they name. That covers second copies from any source, such as a sibling store. It compares hashes too: a stream's last ordered number would have been cheaper, but a given-up block may have ordered a rival under the same number.
 
-**What is left.** A broker that comes back after retention has removed those chapters cannot tell, since extracts do not name bundles. It sets such bundles aside, which is the safe side, and the manual says so.
+**After retention,** which is the second part of row R1 of the list of known faults, those chapters are gone. From the sixth rules an opening lists how far each open stream was ordered in its proven blocks, which no block of the parent era can contradict. A broker frees those bundles. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it.
+
+**Still open.** Nothing records the end of a stream that had closed before the cut. Its kept bundles are set aside, if they share a chapter with given-up ones or are second copies. That is the safe side, and the manual has the operator compare them. `TestKeptBundlesOfAClosedStreamAreNotSetAsideAfterRetention` is marked.
 
 **Another race in that script** showed in those runs, in about one of four. It stopped the broker half a second after its start, before any checkpoint of its own had said that it has stores, so `inspect` took their bundles for missing. The script now waits for the broker to vote before it sends more.

@@ -1,0 +1,13 @@
+# A recovery put the fifth rules in force, and its plan did not say so
+
+**How it showed.** A cluster under the fourth rules recovered on new brokers. Its workers of the fourth release stopped, and no broker could go back.
+
+**Cause.** An era needs the fifth rules, so an opening brings them. Neither the plan nor the manual said that.
+
+**Fix.** Both say it, so the quorum that signs a plan has agreed to it. No recovery brings later rules unless a vote for them is proved.
+
+**Tests.** `TestAPlanSaysThatItMayRaiseTheRules`, and `TestAnOpeningClosesStreamsRaisesIdsAndBringsTheLatestRules`.
+
+**Cost.** The plan may say it of a cluster that has voted already, since a chain need not show that vote.
+
+**Found by** an independent tester of earlier leads (a model), on real processes.
