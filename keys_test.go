@@ -546,8 +546,8 @@ func TestAnExpiredHoldersReadingKeyOpensNoLaterEvent(t *testing.T) {
 		c, err := tallylog.DialWith(t.Context(), tallylog.Credentials(credentials), madeup.Dialer(t))
 		must(t, err)
 		defer func() { _ = c.Close() }()
-		for record := range c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}) {
-			if record.Value != nil {
+		for record, err := range c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}) {
+			if err == nil && record.Value != nil {
 				t.Errorf("the expired holder's key opens %q", record.Value)
 			}
 		}

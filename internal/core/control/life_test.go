@@ -306,3 +306,15 @@ func TestAVoterLeavesOnlyOnceNoTopicListsItsArchive(t *testing.T) {
 		t.Error("an unlisted one may not, or a leaver may be listed")
 	}
 }
+
+// A ban makes no link, so the chain of a first recovery need not have it.
+func TestASecondRecoveryKeepsABanThatItsBackupHas(t *testing.T) {
+	l := newLife(t, identity.NewestRules)
+	l.vote(func(c *wire.Cluster) { c.Members[3].Banned = true })
+	file := l.export()
+	_, first := l.recoverFrom(l.State, file)
+	file, err := file.Follow(first)
+	if c, _ := l.recoverFrom(l.State, file); err != nil || !c.Member(3).Banned {
+		t.Errorf("the ban is lifted (error %v)", err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -73,17 +74,36 @@ func (c *Cluster) WithContacts(contacts Contacts) (*wire.Cluster, error) {
 		}
 	}
 	config.Rules = max(uint32(max(c.Rules(), FifthRules)), contacts.GetRules())
-	unlistLeavers(config)
+	if unlistLeavers(config); sixth {
+		liftBans(config, members)
+	}
 	return config, nil
 }
 
-// keepSixth gives a member what contacts have from the sixth rules. A ban that was lifted must not come
-// back, since beside a later expulsion it could leave too few admins to lift it again.
+// keepSixth gives a member what contacts have from the sixth rules.
 func keepSixth(m, to *wire.Member) {
 	if !bytes.Equal(m.ReadingKey, to.ReadingKey) {
 		m.ReadingKey, m.TopicKeys = to.ReadingKey, nil
 	}
-	m.Banned, m.Allowance = m.Banned && to.Banned, to.Allowance
+	m.Allowance = to.Allowance
+}
+
+// liftBans acts only if voters' bans and the later roster leave too few admins to vote. No vote allows
+// that, so some of those bans were lifted in between, and the contacts say which.
+func liftBans(config *wire.Cluster, contacts []*wire.Member) {
+	roster, err := RosterOf(config)
+	if err != nil { // the configuration will be refused
+		return
+	}
+	free := func(seat wire.Seat) bool { return !config.Members[roster.MemberAt(seat)].Banned }
+	if quorum.Count(roster.held, free) >= roster.Quorum() {
+		return
+	}
+	for _, seat := range roster.held {
+		if m := roster.MemberAt(seat); !contacts[m].Banned {
+			config.Members[m].Banned = false
+		}
+	}
 }
 
 // Recovered returns the cluster that an opening with those contacts makes of c. It keeps its version unless they change something.

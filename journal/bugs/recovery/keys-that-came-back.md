@@ -6,9 +6,9 @@ This is row 4.3 and row 4.7 of the list of known faults.
 
 **Cause.** An opening took only signing keys, addresses and the roster from the newest configuration. It was then applied like one vote, for which a wholly new CA ends the old one's revocations and published keys.
 
-**Fix.** From the sixth rules an opening also carries the rules, reading keys and allowances, and lifts bans that were lifted. A vote for rules or reading keys gets into the chain by a [restatement](upgraded-cluster-lost-its-links.md). An opening keeps every revocation, and keeps published keys unless the reading key or the broker's key was replaced.
+**Fix.** From the sixth rules an opening also carries the rules, reading keys and allowances, and lifts the bans that were lifted if they would leave no quorum. A vote for rules or reading keys gets into the chain by a [restatement](upgraded-cluster-lost-its-links.md). An opening keeps every revocation, and keeps published keys unless the reading key or the broker's key was replaced.
 
-**An attempt that failed.** A vote for a reading key was first made a link of its own. It then took force a block later, and refused the publications that follow it.
+**Attempts that failed.** At first an opening lifted every ban that the chain lacked. A ban makes no link, so a second recovery lifted one that nobody had. An independent tester (a model) found that, and `TestASecondRecoveryKeepsABanThatItsBackupHas` shows it. A vote for a reading key was first made a link of its own. It then took force a block later, and refused the publications that follow it.
 
 **Tests.** `TestARecoveryKeepsALaterReadingKeyAndTheRulesThatKeepIt`, `TestARecoveryKeepsWhatAMemberRevokedAndPublishedBeforeItChangedItsCA` and `TestALiftedBanDoesNotComeBackBesideAnExpulsion`. `TestARecoveryTakesEachFieldFromTheNewestKeysOrFromTheKeptBlock` fails for any field that nobody has decided on.
 
