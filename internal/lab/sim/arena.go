@@ -57,7 +57,7 @@ func (r *run) newArena(lanes int) *arena {
 	a.topic = wire.TopicID(len(r.exported.Cluster().Config.Topics) + 1)
 	a.change(true, func(c *wire.Cluster) {
 		all := c.Groups[0].Members
-		c.Topics = append(c.Topics, &wire.Topic{Id: uint32(a.topic), Name: arenaName, Lanes: uint32(lanes), Writers: all, Readers: all})
+		c.Topics = append(c.Topics, &wire.Topic{Id: uint32(a.topic), Name: arenaName, Lanes: uint32(lanes), Writers: all, Readers: everyMember(c)})
 		a.addGroup(c, a.topic)
 	})
 	// The checks rely on a steady load, and a liar's relay may slow its own member's producers at will.
@@ -69,6 +69,16 @@ func (r *run) newArena(lanes int) *arena {
 		})
 	})
 	return a
+}
+
+// everyMember returns the readers of a topic that is not private.
+func everyMember(c *wire.Cluster) (ids []uint32) {
+	for id, m := range c.Members {
+		if !m.Left {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids
 }
 
 func (*arena) addGroup(c *wire.Cluster, topic wire.TopicID) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -255,9 +254,10 @@ func TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp(t *testing.
 func TestKeptBundlesOfAClosedStreamAreNotSetAsideAfterRetention(t *testing.T) {
 	known.Bug(t)
 	returnAfterRetention(t, func(s *stopped) {
+		s.RunFor(time.Second)
 		s.stopWithStores()
-		s.restartWithStores(0, 1, 2, 3)
-		s.RunFor(control.StreamIdle + 5*time.Second)
+		s.restartWithStores(0, 1, 2, 3) // whose relays open new streams
+		s.Await("every broker votes", time.Minute, s.AllVoting)
 	})
 }
 
