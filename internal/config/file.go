@@ -7,6 +7,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -142,6 +143,18 @@ func write(path string, content []byte, mode fs.FileMode, publish func(from, to 
 	if err := publish(f.Name(), path); err != nil {
 		return in(path, errors.Unwrap(err))
 	}
+	return syncName(path)
+}
+
+// makeFolder durably makes a private one, and any above it.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return cmp.Or(makeFolder(filepath.Dir(path)), os.MkdirAll(path, 0o700), syncName(path))
+}
+
+func syncName(path string) error {
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

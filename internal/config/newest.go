@@ -16,7 +16,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // newestSuffix names the copy of a cluster file in which clients keep the changes of keys and the recoveries
@@ -153,7 +152,7 @@ func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confir
 		return nil
 	}
 	if err == nil {
-		err = disk.MakeDir(filepath.Dir(spare), 0o700)
+		err = makeFolder(filepath.Dir(spare))
 	}
 	if err == nil {
 		err = write(spare)

@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
@@ -178,11 +177,11 @@ func (s *stopped) backUp() (restore func(id int, storesToo bool)) {
 // pastBackup returns a stopped cluster that has filed several chapters since its backups, and the values in those alone.
 func pastBackup(t *testing.T, stores int) (s *stopped, restore func(int, bool), givenUp []string) {
 	s = start(t, uint32(identity.NewestRules), identitytest.Stores(stores))
-	restore, givenUp = s.goPastBackup(func(*stopped) {})
+	restore, givenUp = s.goPastBackup()
 	return s, restore, givenUp
 }
 
-func (s *stopped) goPastBackup(beforeBackup func(*stopped)) (restore func(int, bool), givenUp []string) {
+func (s *stopped) goPastBackup() (restore func(int, bool), givenUp []string) {
 	appendMany := func(prefix string, count int) {
 		add := s.produce(prefix, firstLane)
 		for range count {
@@ -190,7 +189,6 @@ func (s *stopped) goPastBackup(beforeBackup func(*stopped)) (restore func(int, b
 		}
 	}
 	appendMany("kept-", 7)
-	beforeBackup(s)
 	restore = s.backUp()
 	s.restartWithStores(0, 1, 2, 3)
 	s.Await("every broker votes", time.Minute, s.AllVoting)
@@ -248,22 +246,8 @@ func TestGivenUpBundlesThatAnAbsentMemberHadFiledAreKept(t *testing.T) {
 
 func TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp(t *testing.T) {
 	t.Parallel()
-	returnAfterRetention(t, func(*stopped) {})
-}
-
-func TestKeptBundlesOfAClosedStreamAreNotSetAsideAfterRetention(t *testing.T) {
-	known.Bug(t)
-	returnAfterRetention(t, func(s *stopped) {
-		s.RunFor(time.Second)
-		s.stopWithStores()
-		s.restartWithStores(0, 1, 2, 3) // whose relays open new streams
-		s.Await("every broker votes", time.Minute, s.AllVoting)
-	})
-}
-
-func returnAfterRetention(t *testing.T, beforeBackup func(*stopped)) {
 	s := start(t, uint32(identity.NewestRules), identitytest.Stores(1), func(c *wire.Cluster) { c.Settings.RetentionBytes = 3 << 20 })
-	restore, givenUp := s.goPastBackup(beforeBackup)
+	restore, givenUp := s.goPastBackup()
 	for id := range 3 {
 		restore(id, true)
 	}

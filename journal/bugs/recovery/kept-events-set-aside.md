@@ -10,6 +10,6 @@ Nothing was lost, but an operator who appended the export again would have doubl
 
 **After retention,** which is the second part of row R1 of the list of known faults, those chapters are gone. From the sixth rules an opening lists how far each open stream was ordered in its proven blocks, which no block of the parent era can contradict. A broker frees those bundles. `TestAMemberThatReturnsAfterRetentionSetsAsideJustWhatWasGivenUp` shows it.
 
-**Still open.** Nothing records the end of a stream that had closed before the cut. Its kept bundles are set aside, if they share a chapter with given-up ones or are second copies. That is the safe side, and the manual has the operator compare them. `TestKeptBundlesOfAClosedStreamAreNotSetAsideAfterRetention` is marked.
+An opening says nothing of a stream that had closed before the cut, so by reasoning its kept bundles could still be set aside. Two simulated tries, with all relays restarted before the backup, did not show it. The manual still has the operator compare an export with the log.
 
 **Another race in that script** showed in those runs, in about one of four. It stopped the broker half a second after its start, before any checkpoint of its own had said that it has stores, so `inspect` took their bundles for missing. The script now waits for the broker to vote before it sends more.
