@@ -141,3 +141,15 @@ func TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID(t *testing.T) {
 		live.only(3, records)
 	})
 }
+
+func TestAReaderFromAGivenOffsetDoesNotWaitBesideAPausedGroup(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		r.propose(tallylog.PauseGroup(group))
+		w := r.dial("reader")
+		records, _ := w.fetch(1, 1, 5*time.Second)
+		w.only(1, records)
+	})
+}

@@ -24,8 +24,13 @@ const (
 	renumbers
 	// reuses fails the batch and gives its sequence to the next, as KafkaJS does. It has one batch at a time.
 	reuses
+	// redates retries for ever, and dates each retry anew, as KafkaJS may. So it can be refused.
+	redates
 	habits
 )
+
+// rebuilds reports whether it is one of KafkaJS's, whose program replaces a producer that is refused.
+func (h habit) rebuilds() bool { return h == reuses || h == redates }
 
 const (
 	longestBatch = 4
@@ -202,9 +207,13 @@ func (c *kafkaClient) send() bool {
 		if b == nil {
 			continue
 		}
-		run := &appender.Run{Numbering: b.Numbering, Topic: "payments", Partition: int32(i), Rebuilds: c.habit == reuses}
+		run := &appender.Run{Numbering: b.Numbering, Topic: "payments", Partition: int32(i), Rebuilds: c.habit.rebuilds()}
 		for _, r := range b.records {
-			run.Events = append(run.Events, r.fields())
+			e := r.fields()
+			if c.habit == redates {
+				e.Timestamp = int64(c.Elapsed().Truncate(time.Millisecond))
+			}
+			run.Events = append(run.Events, e)
 		}
 		b.inFlight, batches, runs = true, append(batches, b), append(runs, run)
 	}
@@ -241,7 +250,7 @@ func (c *kafkaClient) answered(b *kafkaBatch, run *appender.Run) {
 	default:
 		c.fail(b.records, run.Err)
 		b.done = true
-		if c.renumber(); c.habit == reuses { // its program replaces it
+		if c.renumber(); c.habit.rebuilds() { // its program replaces it
 			c.restart()
 			c.failUnbatched(run.Err)
 		}

@@ -27,8 +27,13 @@ type gateway struct {
 	core *client.Client
 }
 
-func (s *sim) startGateway() *gateway {
-	core, process := s.Client(0, identity.Producer|identity.Reader)
+// startGateway lets all but the first read.
+func (s *sim) startGateway(n int) *gateway {
+	roles := identity.Producer
+	if n > 0 {
+		roles |= identity.Reader
+	}
+	core, process := s.Client(0, roles)
 	return &gateway{process, core}
 }
 
@@ -60,6 +65,10 @@ func (s *sim) dial(c *kafkaClient) *connection {
 func (g *gateway) compare(topic string, events []lane.Fields, stored []batch.KeptRun, done func(error)) {
 	if len(stored) == 0 {
 		done(nil)
+		return
+	}
+	if !g.core.Credential.Peer.Roles.Has(identity.Reader) {
+		g.Loop.Post(func() { done(kerr.UnknownServerError) })
 		return
 	}
 	k := stored[0]
@@ -154,7 +163,7 @@ func (s *sim) fault() {
 	switch g := s.gateways[n]; random.IntN(12) {
 	case 0, 1:
 		g.Kill()
-		s.gateways[n] = s.startGateway()
+		s.gateways[n] = s.startGateway(n)
 		for _, c := range s.clients {
 			if c.conn != nil && c.conn.gateway == g {
 				c.hangUp()

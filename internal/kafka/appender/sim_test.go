@@ -24,7 +24,7 @@ import (
 var seeds = flag.Int("seeds", 8, "how many seeds the gateways' simulation runs")
 
 const (
-	simLanes, simGateways, simClients = 3, 3, 6
+	simLanes, simGateways, simClients = 3, 3, 8
 	faultsFor, faultEvery             = 12 * time.Second, 250 * time.Millisecond
 )
 
@@ -74,8 +74,8 @@ func simulate(t *testing.T, seed uint64, bug plant) *sim {
 		records: map[string]*record{}, batches: map[*record][][]*record{}, seen: map[string]int{}, broken: map[string]string{},
 	}
 	s.Log = nil
-	for range simGateways {
-		s.gateways = append(s.gateways, s.startGateway())
+	for n := range simGateways {
+		s.gateways = append(s.gateways, s.startGateway(n))
 	}
 	for n := range simClients {
 		s.clients = append(s.clients, s.newClient(n))
@@ -141,7 +141,7 @@ func (s *sim) judge(log [simLanes][]lane.Event) {
 			_, value := e.KeyValue()
 			r := s.records[string(value)]
 			// What a replaced producer had given up may land behind its successor's records, as in Kafka.
-			ordered := r.client.habit != reuses || r.offset != nil
+			ordered := !r.client.habit.rebuilds() || r.offset != nil
 			if stored[r] || ordered && r.number < latest[r.client] {
 				s.breach(storedOnce, "%s is at offset %d of lane %d", value, offset, number)
 			}

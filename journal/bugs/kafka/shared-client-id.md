@@ -16,4 +16,4 @@ This is row K3 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** Consumers on other machines must set `client.id`. A reader that starts ahead of a consumer of its own caller makes the lane start again once. A connection that reads under a default id costs one search of `/proc`, or one run of `lsof` on other systems.
 
-**What is open.** A reader of the consumer's own caller still counts for it if it fetches the gap before the consumer leaps, or fetches it again after the refusal. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked. Its requests are those of one sound consumer that has dialled again.
+**What is open.** A reader of the consumer's own caller still counts for it if it fetches the gap before the consumer leaps, as a tester (a model) showed on real processes, or fetches it again after the refusal. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked. Its requests are those of one sound consumer that has dialled again.

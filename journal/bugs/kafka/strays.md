@@ -10,4 +10,4 @@ An independent tester of clients (a model) found this on real processes.
 
 **Tests.** `TestAConsumerThatHasYetToHearOfARestartStopsWhereItsGroupDoes` and `TestOnlyAReaderThatLookedItsStartUpPassesAGroupsEndAtOnce` failed before, and the script passes.
 
-**Cost.** Other readers' first fetches wait for the groups to be described, and up to 20 s by default at such a bound. The fix rests on time, so a consumer that goes on fetching for longer with no heartbeat is served as a reader. No attempt failed.
+**Cost.** Other readers' first fetches wait for the groups to be described, and up to 20 s by default at such a bound. That is open, and `TestAReaderFromAGivenOffsetDoesNotWaitBesideAPausedGroup` is marked for it. The fix rests on time, so a consumer that goes on fetching for longer with no heartbeat is served as a reader. No attempt failed.
