@@ -61,7 +61,9 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 		many := func(late []int) bool { return late[member] > g.few() || 2*late[member] > lanes }
 		switch {
 		case many(slow):
-			behind, ages = behind+oneIf(many(unflooded)), append(ages, oldest[member])
+			// Where keys are uneven, every worker that falls behind has some lane that seems flooded.
+			most := env.sixthRules() && 2*slow[member] > lanes
+			behind, ages = behind+oneIf(many(unflooded) || most), append(ages, oldest[member])
 		case g.heldBack(env, uint32(member)) && many(lateUnflooded): // it is only trying again
 		case lanes > 0:
 			keepingUp++
