@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/storage/bundlelog"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
@@ -93,8 +94,11 @@ func (s *Store) ReadParts(parts []payloads.Part) ([][]byte, error) {
 // fill is ReadParts for so many parts, each with the place for its bytes. It passes over those that have some.
 func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err error) {
 	f, size := finder{Store: s}, 0
-	var excerpts []bundlelog.Excerpt
-	var of []int32 // each excerpt's part
+	type placedPart struct {
+		bundlelog.Place
+		index int
+	}
+	var of []placedPart // one for each excerpt
 	for i := range count {
 		p, into := part(i)
 		if *into != nil {
@@ -105,26 +109,25 @@ func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err e
 				return err
 			}
 		} else if at := f.find(&p.Name); at.Exists() && uint64(p.At)+uint64(p.Length) <= uint64(at.Size) {
-			if excerpts == nil {
-				excerpts, of = make([]bundlelog.Excerpt, 0, count-i), make([]int32, 0, count-i)
-			}
-			excerpts, of, size = append(excerpts, bundlelog.Excerpt{Place: at.Place, At: p.At}), append(of, int32(i)), size+int(p.Length)
+			of, size = append(slices.Grow(of, count-i), placedPart{at.Place, i}), size+int(p.Length)
 		}
 	}
-	buffer := make([]byte, size)
-	for j, i := range of {
-		p, _ := part(int(i))
-		excerpts[j].Into, buffer = buffer[:p.Length:p.Length], buffer[p.Length:]
+	// A quiet lane has about one event in a segment, and opening that costs more than reading it.
+	slices.SortStableFunc(of, func(a, b placedPart) int { return cmp.Compare(a.Segment, b.Segment) })
+	excerpts, buffer := make([]bundlelog.Excerpt, len(of)), make([]byte, size)
+	for j, at := range of {
+		p, _ := part(at.index)
+		excerpts[j], buffer = bundlelog.Excerpt{Place: at.Place, At: p.At, Into: buffer[:p.Length:p.Length]}, buffer[p.Length:]
 	}
 	for next := 0; next < len(excerpts); next++ {
 		done, err := s.log.ReadExcerpts(excerpts[next:])
 		for end := next + done; next < end; next++ {
-			_, into := part(int(of[next]))
+			_, into := part(of[next].index)
 			*into = excerpts[next].Into
 		}
 		if IsAbsent(err) && next < len(excerpts) {
 			// This notes the loss, or finds where compaction has moved the bundle.
-			p, into := part(int(of[next]))
+			p, into := part(of[next].index)
 			var bundle []byte
 			if bundle, err = s.ReadBundle(p.Name); uint64(p.At)+uint64(p.Length) <= uint64(len(bundle)) && err == nil {
 				copy(excerpts[next].Into, bundle[p.At:])
