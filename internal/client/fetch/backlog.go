@@ -74,12 +74,12 @@ func (c *cursor) patience(now time.Time) time.Duration {
 	case c.live() && !c.behind(now):
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
-		return max(flowingPatience, f.patience(), f.timeFor(delivery.MinPortion))
+		return max(flowingPatience, f.patience(), f.round())
 	case !c.flowing && len(f.active) < f.cluster().Quorum() && !f.choice.delayed:
 		// It may have just changed hands. Among n-f sources, no liars can hold it up.
-		return max(f.patience(), f.timeFor(delivery.MinPortion))
+		return max(f.patience(), f.round())
 	}
-	return max(f.patience(), backlogPatience, f.timeFor(delivery.MinPortion))
+	return max(f.patience(), backlogPatience, f.round())
 }
 
 // Brokers ration old events, and each tells the consumer its share. A lane that advances at half
@@ -91,6 +91,12 @@ func (f *Fetcher) timeFor(cost uint64) time.Duration {
 	seconds := 2 * float64(cost) * float64(max(f.choice.lanesBehind, 1)) / float64(f.choice.share)
 	return time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
 }
+
+// round is how long a source may take to come round to each lane that is behind.
+func (f *Fetcher) round() time.Duration { return f.timeFor(delivery.MinPortion) }
+
+// rationed reports whether brokers are so short of room for a backlog that any source is late with some lane.
+func (f *Fetcher) rationed() bool { return f.choice.lanesBehind > 0 && f.round() > backlogPatience }
 
 // excuse accounts for the time that old events of that cost took, which had waited since then.
 // Time is never saved up, so a source that stops is noticed as soon as an unthrottled one.

@@ -55,6 +55,25 @@ func TestAConsumerIsToldOfExactlyTheLostOffsets(t *testing.T) {
 	})
 }
 
+// The source is asked to skip as far as the lane is verified, which is past both holes.
+func TestANewSourceVouchesAcrossSeveralHoles(t *testing.T) {
+	r := newRig(t, setup{cacheBytes: 1})
+	r.append(30, 10, 0)
+	r.lost = lost.Set{Ranges: []lost.Range{rangeOf(0, 5, 10), rangeOf(0, 15, 20)}}
+	for _, b := range r.brokers {
+		b.follow(r.lost)
+	}
+	c := r.consume(1, 0)
+	c.vouching[0] = true // so that it commits nothing yet
+	r.idle(2 * spareStay)
+	for _, id := range c.sourceIDs()[:2] {
+		r.brokers[id].process.Kill()
+	}
+	c.vouching[0] = false
+	c.commit(0)
+	c.mustCatchUp(5 * time.Second)
+}
+
 // Brokers learn of the vote at different times, some still have the events, and f of them name other holes.
 // The rig fails any event that is neither the true one nor voted lost, and any commit without its vouchers.
 func TestNoSourceCanMakeAConsumerSkipAnEventThatWasNotVotedLost(t *testing.T) {

@@ -215,6 +215,9 @@ func (f *Fetcher) Vouchable(spans []Span) (parts []Span) {
 	return parts
 }
 
+// CatchingUp reports whether some lanes have a backlog, or had one just now.
+func (f *Fetcher) CatchingUp() bool { return f.loop.Now().Before(f.choice.catchingUpUntil) }
+
 func (s *source) withholdsVoucher(now time.Time) bool {
 	return len(s.asked) > 0 && now.Sub(s.asked[0].at) >= cutPatience
 }

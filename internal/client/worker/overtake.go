@@ -29,6 +29,30 @@ func (s *session) overtake() {
 	}
 }
 
+// packReleases parts the lanes of a backlog by the sources that have sent them. Together they would wait until
+// f+1 had sent them all, which may be past the deadline of their handoff.
+func (s *session) packReleases(lanes []*Lane) (commits []*commit) {
+	for s.fetcher.CatchingUp() && len(lanes) > 0 {
+		var spans []fetch.Span
+		for _, c := range pack(lanes) {
+			spans = append(spans, c.spans()...)
+		}
+		lacking := map[uint32]uint64{} // the events that the best set of sources has yet to send
+		for _, span := range spans {
+			lacking[span.Lane] = span.To - span.From
+		}
+		for _, part := range s.fetcher.Vouchable(spans) {
+			lacking[part.Lane] -= part.To - part.From
+		}
+		ready := slices.DeleteFunc(slices.Clone(lanes), func(l *Lane) bool { return lacking[l.Number] > 0 })
+		if len(ready) == 0 {
+			break
+		}
+		commits, lanes = append(commits, pack(ready)...), slices.DeleteFunc(lanes, func(l *Lane) bool { return lacking[l.Number] == 0 })
+	}
+	return append(commits, pack(lanes)...)
+}
+
 // markOvertaken is for a routine commit that is being submitted.
 func (s *session) markOvertaken(first *commit) {
 	shared := func(l *Lane) bool { // the lanes of a commit are in order

@@ -644,6 +644,7 @@ type RowsAsk struct {
 	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	MaxBytes      uint32                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Doubted       bool                   `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"` // the first event was absent or wrong, so its row and bundle are to be checked
+	Small         bool                   `protobuf:"varint,6,opt,name=small,proto3" json:"small,omitempty"`     // no rows are wanted if the first event is over homelink.SmallEvent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,10 +714,18 @@ func (x *RowsAsk) GetDoubted() bool {
 	return false
 }
 
+func (x *RowsAsk) GetSmall() bool {
+	if x != nil {
+		return x.Small
+	}
+	return false
+}
+
 type RowsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*RowsAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"` // one for each ask
-	Rows          *EventRows             `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`       // of them all, in order
+	Answers       []*RowsAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`                          // one for each ask
+	Rows          *EventRows             `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`                                // of them all, in order
+	TakesSmall    bool                   `protobuf:"varint,3,opt,name=takes_small,json=takesSmall,proto3" json:"takes_small,omitempty"` // the voter knows of small asks, so a call may have many
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +772,13 @@ func (x *RowsReply) GetRows() *EventRows {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *RowsReply) GetTakesSmall() bool {
+	if x != nil {
+		return x.TakesSmall
+	}
+	return false
 }
 
 type RowsAnswer struct {
@@ -1092,16 +1108,19 @@ const file_home_proto_rawDesc = "" +
 	"\x05topic\x18\x05 \x01(\rR\x05topic\x12(\n" +
 	"\x06copies\x18\x06 \x01(\x0e2\x10.tallylog.CopiesR\x06copies\"1\n" +
 	"\bRowsCall\x12%\n" +
-	"\x04asks\x18\x01 \x03(\v2\x11.tallylog.RowsAskR\x04asks\"~\n" +
+	"\x04asks\x18\x01 \x03(\v2\x11.tallylog.RowsAskR\x04asks\"\x94\x01\n" +
 	"\aRowsAsk\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\bR\adoubted\"d\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x14\n" +
+	"\x05small\x18\x06 \x01(\bR\x05small\"\x85\x01\n" +
 	"\tRowsReply\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tallylog.RowsAnswerR\aanswers\x12'\n" +
-	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\"8\n" +
+	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x1f\n" +
+	"\vtakes_small\x18\x03 \x01(\bR\n" +
+	"takesSmall\"8\n" +
 	"\n" +
 	"RowsAnswer\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\fR\x06before\x12\x12\n" +

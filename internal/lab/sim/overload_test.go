@@ -6,6 +6,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // figure is one measurement of a case, and the range that is its goal.
@@ -37,9 +39,9 @@ type overload struct {
 	script func(l *load, rate int) []figure
 	rate   int
 	site   site
-	// unmet is the unit of a goal of mere speed that the product misses. All else is still checked.
-	unmet string
-	slow  bool // it takes a minute or more
+	// knownBug is the unit of a goal that the product misses. A marked test checks it.
+	knownBug string
+	slow     bool // it takes a minute or more
 	// long is set if it takes several. It runs only with a timeout above the default, as in CI.
 	long bool
 }
@@ -56,11 +58,11 @@ var overloads = []overload{
 		site: site{lanes: 32, producers: 16, workers: 8, eventBytes: 4 << 10, lateAfter: 500 * time.Millisecond, slower: 4, heavier: 35, sharedCores: 4},
 	},
 	{
-		name: "GroupFarBehind", script: groupFarBehind, rate: 1000, unmet: "s-of-longest-stall",
+		name: "GroupFarBehind", script: groupFarBehind, rate: 1000,
 		site: site{lanes: 256, producers: 16, workers: 32, eventBytes: 1 << 10, lateAfter: 2 * time.Second, slower: 16, sharedCores: 2},
 	},
 	{
-		name: "ManyClients", script: manyClients, rate: 1250, unmet: "p99-ms",
+		name: "ManyClients", script: manyClients, rate: 1250, knownBug: "p99-ms",
 		site: site{lanes: 128, producers: 52, workers: 76, eventBytes: 1 << 10, lateAfter: 500 * time.Millisecond, slower: 8, sharedCores: 2},
 	},
 	{
@@ -70,9 +72,10 @@ var overloads = []overload{
 			slower: 40, brokerCores: 2, brokerLink: 2 << 20,
 		},
 	},
+	{name: "BacklogOnEveryLane", script: backlogOnEveryLane, rate: 4000, site: manyQuietLanes},
 	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
 	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true, long: true},
-	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true, unmet: "s-to-normal"},
+	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true},
 }
 
 // measure plays one seed, logs its figures, and fails for a broken promise.
@@ -100,11 +103,25 @@ func TestOverloadPasses(t *testing.T) {
 			}
 			t.Parallel()
 			for _, f := range o.measure(t, 1) {
-				if !f.met() && f.unit != o.unmet {
+				if !f.met() && f.unit != o.knownBug {
 					t.Error(f)
 				}
 			}
 		})
+	}
+}
+
+func TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss(t *testing.T) {
+	known.Bug(t)
+	for _, o := range overloads {
+		if o.knownBug == "" {
+			continue
+		}
+		for _, f := range o.measure(t, 1) {
+			if !f.met() && f.unit == o.knownBug {
+				t.Error(o.name, f)
+			}
+		}
 	}
 }
 

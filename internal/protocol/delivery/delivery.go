@@ -141,3 +141,14 @@ func Voucher(hello *wire.FeedHello, key identity.PublicKey, receipts *wire.FeedR
 	}
 	return v
 }
+
+// FrameWeight is what any frame of events weighs beyond their cost.
+const FrameWeight = 64 << 10
+
+// Weight stands for the work that a frame makes for its consumer.
+func Weight(down *wire.FeedDown) (weight uint64) {
+	for _, p := range down.Parts {
+		weight += p.Cost
+	}
+	return weight + FrameWeight*uint64(min(len(down.Parts), 1))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -43,11 +44,16 @@ func (h *History) Since(time int64) func(height uint64, time int64) bool {
 // Diagnose. There is at least one row, and they may stop well short of maxBytes, but at the lane's
 // end there are none. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
 func (h *History) Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
-	before, rows, err := h.locateInChapter(id, from, maxBytes, true)
+	return h.LocateWithin(id, from, maxBytes, math.MaxInt)
+}
+
+// LocateWithin is Locate, but gives no rows if the first event alone is over firstBytes.
+func (h *History) LocateWithin(id lane.ID, from uint64, maxBytes, firstBytes int) (lane.Head, []payloads.Row, error) {
+	before, rows, err := h.locateInChapter(id, from, maxBytes, firstBytes)
 	// A quiet lane has few events in each chapter, and each call costs its reader several round trips.
 	left := maxBytes - sizeOf(rows)
 	for spans := 1; spans < maxSpans && len(rows) > 0 && len(rows) < maxRun && left > maxBytes/2; spans++ {
-		_, more, _ := h.locateInChapter(id, from+uint64(len(rows)), left, false) // the next call reports any error
+		_, more, _ := h.locateInChapter(id, from+uint64(len(rows)), left, left) // the next call reports any error
 		more = more[:min(len(more), maxRun-len(rows))]
 		if len(more) == 0 {
 			break
@@ -64,22 +70,21 @@ func sizeOf(rows []payloads.Row) (bytes int) {
 	return bytes
 }
 
-// locateInChapter gives an event of over maxBytes only if it is the first of a read.
-func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes int, first bool) (lane.Head, []payloads.Row, error) {
+func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes, firstBytes int) (lane.Head, []payloads.Row, error) {
 	newest := h.bundles.newest.Load()
-	before, rows, err := h.locate(id, from, maxBytes, first)
+	before, rows, err := h.locate(id, from, maxBytes, firstBytes)
 	// A row that names no chapter finds a filed bundle only in the newest.
 	overtaken := len(rows) > 0 && rows[0].Local == nil && h.bundles.newest.Load() != newest
 	if IsAbsent(err) || overtaken {
 		// The chapter may have moved to disk, or been trimmed, under the first try.
-		if before, rows, again := h.locate(id, from, maxBytes, first); !errors.Is(again, ErrMissing) {
+		if before, rows, again := h.locate(id, from, maxBytes, firstBytes); !errors.Is(again, ErrMissing) {
 			return before, rows, again
 		}
 	}
 	return before, rows, err
 }
 
-func (h *History) locate(id lane.ID, from uint64, maxBytes int, first bool) (lane.Head, []payloads.Row, error) {
+func (h *History) locate(id lane.ID, from uint64, maxBytes, firstBytes int) (lane.Head, []payloads.Row, error) {
 	p, err := h.findWith(id, PastOffset(from), h.catalog.glance)
 	switch {
 	case err != nil:
@@ -100,7 +105,7 @@ func (h *History) locate(id lane.ID, from uint64, maxBytes int, first bool) (lan
 	} else if len(rows) == 0 {
 		return lane.Head{}, nil, h.Diagnose(id, from)
 	}
-	if !first && sizeOf(rows) > maxBytes {
+	if int(rows[0].Length) > firstBytes {
 		return before, nil, nil
 	}
 	if err := p.readLocal(h.bundles, rows); err != nil {

@@ -13,8 +13,13 @@ const (
 	MaxBlockLocal = 4 << 20
 )
 
-// MaxAsks bounds the lanes of one call for old rows.
-const MaxAsks = 8
+// One call for old rows has at most MaxAsks lanes, or smallPerAsk small reads in the place of each.
+const (
+	MaxAsks     = 8
+	smallPerAsk = 32
+	// maxReply allows each small read a thousand rows, with their bytes.
+	maxReply = MaxAsks * smallPerAsk * 256 << 10
+)
 
 var (
 	// BlocksChannel carries wire.HomeWant up and wire.HomeBlock down.
@@ -26,8 +31,8 @@ var (
 	// RowsChannel carries wire.RowsCall up and wire.RowsReply down, so that no block waits behind old events.
 	RowsChannel = transport.Channel{
 		Name: "tallylog/rows/1", Callers: identity.Broker, Server: identity.Broker, Conns: maxConns,
-		Up:   transport.Limits{Head: 4 << 10, Queue: 8 << 10},
-		Down: transport.Limits{Head: MaxAsks * 2 << 20, Queue: MaxAsks * 2 << 20},
+		Up:   transport.Limits{Head: 16 << 10, Queue: 32 << 10},
+		Down: transport.Limits{Head: maxReply, Queue: maxReply},
 	}
 )
 

@@ -11,6 +11,9 @@ import (
 // Reads share a call to the stores until it is for sharedBytes, since small frames cost the most.
 const sharedBytes = 256 << 10
 
+// SmallEvent bounds the first event of a small read.
+const SmallEvent = 16 << 10
+
 // ErrUnread means that no store gave an event's true bytes.
 var ErrUnread = errors.New("no store has the event whole")
 
@@ -22,11 +25,30 @@ type Read struct {
 	MaxBytes int
 	Done     func(lane.Run, error)
 	Doubted  bool // this is the second try
+	// Small is set if the read is to fail where its first event is over SmallEvent. So what it brings is bounded, and many can go together.
+	Small bool
 
 	// Once it is located, it has rows, or an error, or is at the lane's end.
 	Before lane.Head
 	Rows   []payloads.Row
 	Err    error
+}
+
+// Together returns how many of the first reads one call for rows may have. That is at least one.
+func Together(reads []*Read) int {
+	// The rows of any read, with the bytes that a voter has itself, fit in its part of a reply.
+	const partBytes = lane.MaxEventSize / smallPerAsk
+	room := MaxAsks * smallPerAsk
+	for i, r := range reads {
+		parts := smallPerAsk
+		if r.Small {
+			parts = min(1+(r.MaxBytes-1)/partBytes, parts)
+		}
+		if room -= parts; room < 0 {
+			return i
+		}
+	}
+	return len(reads)
 }
 
 // Fetch ends some located reads, or passes them to again.

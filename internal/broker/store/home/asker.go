@@ -27,6 +27,7 @@ type asker struct {
 	changed func() // when conn has
 
 	conn            transport.Conn // nil while it is down
+	takesSmall      bool           // its voter has said so, which one of an earlier release does not
 	waiting, called []*homelink.Read
 }
 
@@ -46,23 +47,33 @@ func (a *asker) call() {
 		return
 	}
 	n := min(len(a.waiting), homelink.MaxAsks)
+	if a.takesSmall {
+		n = homelink.Together(a.waiting)
+	}
 	a.called, a.waiting = a.waiting[:n], slices.Clone(a.waiting[n:])
 	call := &wire.RowsCall{}
 	for _, r := range a.called {
 		call.Asks = append(call.Asks, &wire.RowsAsk{
-			Topic: uint32(r.Lane.Topic), Lane: r.Lane.Number, From: r.From, MaxBytes: uint32(r.MaxBytes), Doubted: r.Doubted,
+			Topic: uint32(r.Lane.Topic), Lane: r.Lane.Number, From: r.From, MaxBytes: uint32(r.MaxBytes), Doubted: r.Doubted, Small: r.Small,
 		})
 	}
 	transport.Send(a.conn, call)
 }
 
 func (a *asker) open(conn transport.Conn) transport.Handler {
-	a.conn = conn
+	a.conn, a.takesSmall = conn, false
 	a.changed()
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
-			located, err := decodeReply(f.Head)
-			return func() { a.answered(located) }, err
+			reply := &wire.RowsReply{}
+			if err := wire.Decode(f.Head, reply); err != nil {
+				return nil, err
+			}
+			located, err := locatedBy(reply)
+			return func() {
+				a.takesSmall = reply.TakesSmall
+				a.answered(located)
+			}, err
 		},
 		Closed: func(error) {
 			if a.conn == conn {
@@ -72,11 +83,7 @@ func (a *asker) open(conn transport.Conn) transport.Handler {
 	}
 }
 
-func decodeReply(head []byte) ([]homelink.Read, error) {
-	reply := &wire.RowsReply{}
-	if err := wire.Decode(head, reply); err != nil {
-		return nil, err
-	}
+func locatedBy(reply *wire.RowsReply) ([]homelink.Read, error) {
 	rows, err := homelink.DecodeRows(reply.Rows)
 	located := make([]homelink.Read, len(reply.Answers))
 	for i, answer := range reply.Answers {

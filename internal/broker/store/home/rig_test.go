@@ -135,6 +135,14 @@ func (r *rig) Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloa
 	return before, slices.Clone(rows[from:to]), nil
 }
 
+func (r *rig) LocateWithin(id lane.ID, from uint64, maxBytes, firstBytes int) (lane.Head, []payloads.Row, error) {
+	before, rows, err := r.Locate(id, from, maxBytes)
+	if len(rows) > 0 && int(rows[0].Length) > firstBytes {
+		rows = nil
+	}
+	return before, rows, err
+}
+
 func (r *rig) Diagnose(lane.ID, uint64) error {
 	r.diagnosed++
 	return errors.New("the bundle is not here")

@@ -2,6 +2,8 @@ package homes
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/link/homelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -14,8 +16,9 @@ import (
 
 // Index is a voter's chapters. Its calls block.
 type Index interface {
-	// Locate returns a lane's head at an offset, and the rows of about maxBytes of events from there on.
-	Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error)
+	// LocateWithin returns a lane's head at an offset, and the rows of about maxBytes of events from there on.
+	// There are none if the first alone is over firstBytes.
+	LocateWithin(id lane.ID, from uint64, maxBytes, firstBytes int) (lane.Head, []payloads.Row, error)
 	// Diagnose checks an event's row, and its bundle if that is in the voter's folder, so that damage becomes a gap.
 	Diagnose(id lane.ID, offset uint64) error
 }
@@ -36,9 +39,13 @@ func (h History) locate(l loop.Loop, reads []*homelink.Read, done func()) {
 	l.Go(func() {
 		for _, r := range reads {
 			if r.Doubted {
-				_ = h.Index.Diagnose(r.Lane, r.From) // Locate goes by what it found
+				_ = h.Index.Diagnose(r.Lane, r.From) // LocateWithin goes by what it found
 			}
-			r.Before, r.Rows, r.Err = h.Index.Locate(r.Lane, r.From, r.MaxBytes)
+			firstBytes := math.MaxInt
+			if r.Small {
+				firstBytes = homelink.SmallEvent
+			}
+			r.Before, r.Rows, r.Err = h.Index.LocateWithin(r.Lane, r.From, r.MaxBytes, firstBytes)
 		}
 	}, func() {
 		r := reads[0]
@@ -54,19 +61,33 @@ func (h History) locate(l loop.Loop, reads []*homelink.Read, done func()) {
 // acceptRows tells a home where old events lie. The home makes one call at a time, and shares its calls among members.
 func (v *Homes) acceptRows(conn transport.Conn) transport.Handler {
 	return transport.Handler{Receive: transport.Decoding(func(call *wire.RowsCall, _ []byte) (func(), error) {
-		if len(call.Asks) == 0 || len(call.Asks) > homelink.MaxAsks {
+		reads := make([]*homelink.Read, len(call.Asks))
+		for i, ask := range call.Asks {
+			id := lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}
+			reads[i] = &homelink.Read{Lane: id, From: ask.From, MaxBytes: int(ask.MaxBytes), Doubted: ask.Doubted, Small: ask.Small}
+		}
+		if len(reads) == 0 || homelink.Together(reads) < len(reads) {
 			return nil, errors.New("a call for rows has too few lanes, or too many")
 		}
-		return func() { v.answerRows(conn, call) }, nil
+		return func() { v.answerRows(conn, reads) }, nil
 	})}
 }
 
-func (v *Homes) answerRows(conn transport.Conn, call *wire.RowsCall) {
-	reads, left := make([]homelink.Read, len(call.Asks)), len(call.Asks)
-	for i, ask := range call.Asks {
-		id := lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}
-		reads[i] = homelink.Read{Lane: id, From: ask.From, MaxBytes: int(ask.MaxBytes), Doubted: ask.Doubted}
-		v.cfg.History.locate(v.cfg.RowsLoop, []*homelink.Read{&reads[i]}, func() {
+// answerRows shares the reads among about MaxAsks trips to the disk.
+func (v *Homes) answerRows(conn transport.Conn, reads []*homelink.Read) {
+	var trips [][]*homelink.Read
+	var plain []*homelink.Read
+	for _, r := range reads {
+		if r.Doubted {
+			trips = append(trips, []*homelink.Read{r})
+		} else {
+			plain = append(plain, r)
+		}
+	}
+	trips = slices.AppendSeq(trips, slices.Chunk(plain, 1+(len(reads)-1)/homelink.MaxAsks))
+	left := len(trips)
+	for _, trip := range trips {
+		v.cfg.History.locate(v.cfg.RowsLoop, trip, func() {
 			if left--; left == 0 {
 				transport.Send(conn, replyOf(reads))
 			}
@@ -74,11 +95,10 @@ func (v *Homes) answerRows(conn transport.Conn, call *wire.RowsCall) {
 	}
 }
 
-func replyOf(reads []homelink.Read) *wire.RowsReply {
-	rows, named, reply := &homelink.RowEncoder{}, map[payloads.Name]uint32{}, &wire.RowsReply{}
+func replyOf(reads []*homelink.Read) *wire.RowsReply {
+	rows, named, reply := &homelink.RowEncoder{}, map[payloads.Name]uint32{}, &wire.RowsReply{TakesSmall: true}
 	var last payloads.Chapter
-	for i := range reads {
-		r := &reads[i]
+	for _, r := range reads {
 		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.Before.Chain[:], Rows: uint32(len(r.Rows))})
 		for j := range r.Rows {
 			row := &r.Rows[j]
