@@ -2,6 +2,7 @@ package datadir_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -90,14 +91,23 @@ func TestHollowExtractsOnDiskBecomeGapsAfterAStart(t *testing.T) {
 	expectHeld(t, st, times)
 }
 
+func TestInspectFindsHollowExtracts(t *testing.T) { inspectHollow(t, math.MaxInt) }
+
+// Only the state says where a topic's oldest extract must start.
 func TestAHollowExtractNeverCountsAsPresent(t *testing.T) {
 	known.Bug(t)
+	inspectHollow(t, 1)
+}
+
+// inspectHollow expects a problem in a folder whose first so many extracts are hollow.
+func inspectHollow(t *testing.T, count int) {
 	script, _ := twoTopicsUnder(identity.ThirdRules, 41)
 	d := simhost.NewDisk(1)
 	st := create(t, d.Mount())
 	must(t, playAndExtract(script, st))
 	for _, o := range script.Blocks[:st.History.Floor()] {
-		if len(o.Seals) > 0 && o.Seals[1].Disk > 0 {
+		if len(o.Seals) > 0 && o.Seals[1].Disk > 0 && count > 0 {
+			count--
 			sound, body := extractOf(t, st, o.Height)
 			must(t, st.PutExtract(hollowOut(t, sound, body)))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -271,6 +272,9 @@ func (in *Inspection) checkExtracts(s *Dir) error {
 				in.Extracts, in.ExtractedEvents = in.Extracts+1, in.ExtractedEvents+summary.Events()
 			}
 		}
+	}
+	if err := x.dropHollow(0, math.MaxInt); err != nil {
+		return err
 	}
 	x.visitGaps(func(topic wire.TopicID, top, bottom uint64) {
 		in.problem("what topic %d keeps of blocks %d to %d is missing or damaged", topic, bottom+1, top)
