@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // lateGroup starts a second group 6 s behind. Then the load falls, so that any links have room for it.
@@ -16,7 +18,7 @@ func lateGroup(l *load, rate int) []figure {
 	l.heal(rate / 8)
 	return []figure{
 		noted("p99-ms-before", float64(before.p99.Milliseconds())),
-		noted("p99-ms-during", float64(during.p99.Milliseconds())),
+		atMost("p99-ms-during", float64(during.p99.Milliseconds()), 1000),
 		atLeast("share-handled", during.events/float64(rate), 0.98),
 		noted("late-group/arrivals", handled),
 	}
@@ -27,6 +29,16 @@ func lateGroupOn(link int) overload {
 		stores: 2, relays: 1, lanes: 64, producers: 16, workers: 12, eventBytes: 16 << 10, lateAfter: time.Second,
 		roundTrip: time.Millisecond, brokerLink: link << 20,
 	}}
+}
+
+func TestALateGroupThatTheLinksCannotCarryKeepsNoOtherASecondLate(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	for _, f := range lateGroupOn(22).measure(t, 1) {
+		if !f.met() {
+			t.Error(f)
+		}
+	}
 }
 
 func BenchmarkLateGroup(b *testing.B) {

@@ -22,7 +22,7 @@ func TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.stores == 3 {
-				known.Bug(t)
+				known.Race(t) // about one seed in twelve shows it
 			}
 			t.Parallel()
 			s := site{

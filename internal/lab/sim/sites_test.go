@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -69,12 +70,13 @@ func (l *load) cutOff(nodes []*node) {
 }
 
 // siteReturns cuts off the leader's site for 4 s, and goes on for so many seconds after that. Each member has
-// one link for its stores, which carries 1.4 times the load. It logs the p99 of the other members' events by second.
-func siteReturns(t testing.TB, seed uint64, seconds time.Duration) (worst time.Duration) {
+// one link for its stores, which carries so many tenths of the load. It logs the p99 of the other members' events by second,
+// and returns the worst before the return and after it.
+func siteReturns(t testing.TB, seed uint64, seconds time.Duration, tenths int) (before, after time.Duration) {
 	const rate, eventBytes, lost = 600, 32 << 10, 4
 	s := site{
 		characters: slices.Repeat([]character{sound}, 7), stores: 2, lanes: 30, eventBytes: eventBytes,
-		roundTrip: 200 * time.Microsecond, betweenMembers: 65 * time.Millisecond, brokerLink: rate * eventBytes * 14 / 10,
+		roundTrip: 200 * time.Microsecond, betweenMembers: 65 * time.Millisecond, brokerLink: rate * eventBytes * tenths / 10,
 	}
 	result := playLoad(seed, s, func(l *load) {
 		for _, b := range l.brokers {
@@ -92,7 +94,7 @@ func siteReturns(t testing.TB, seed uint64, seconds time.Duration) (worst time.D
 		l.phase(rate, time.Second)
 		carried := l.phase(rate, (seconds-1)*time.Second).events / rate
 		others := p99BySecond(l.handledFrom(func(m int) bool { return !atLeadersSite(m) }, began))
-		worst = slices.Max(others[1+lost:])
+		before, after = slices.Max(others[:1+lost]), slices.Max(others[1+lost:])
 		t.Logf("seed %d: %v, and %.2f times the load was carried after the return", seed, others, carried)
 		if l.lanesLost > 0 {
 			t.Errorf("%d lanes were lost", l.lanesLost)
@@ -101,7 +103,7 @@ func siteReturns(t testing.TB, seed uint64, seconds time.Duration) (worst time.D
 	for _, v := range result.Violations {
 		t.Error(v)
 	}
-	return worst
+	return before, after
 }
 
 func TestASitesReturnKeepsNoOtherMemberASecondLate(t *testing.T) {
@@ -109,14 +111,22 @@ func TestASitesReturnKeepsNoOtherMemberASecondLate(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	if worst := siteReturns(t, 1, 3); worst > time.Second {
+	if _, worst := siteReturns(t, 1, 3, 14); worst > time.Second {
 		t.Errorf("other members' events had a p99 of %v", worst)
+	}
+}
+
+func TestASitesLossAndReturnOnNearlyFullLinksKeepNoOtherMemberASecondLate(t *testing.T) {
+	known.Race(t) // it misses narrowly
+	t.Parallel()
+	if before, after := siteReturns(t, 1, 3, 11); max(before, after) > time.Second {
+		t.Errorf("other members' events had a p99 of %v before the return, and %v after", before, after)
 	}
 }
 
 // BenchmarkSiteReturns plays one seed an iteration.
 func BenchmarkSiteReturns(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
-		siteReturns(b, seed, 10)
+		siteReturns(b, seed, 10, 14)
 	}
 }
