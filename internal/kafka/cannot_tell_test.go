@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/known"
@@ -33,6 +35,53 @@ func TestRetryThatIsDatedAnewLearnsItsOffset(t *testing.T) {
 			r.crash()
 		}
 		r.wantLane("pay 10")
+	})
+}
+
+// The client had the first answer, and sends what it would if it had not.
+func TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		wantOffset(t, r.dial("p").append(inEpoch(0, 0, 0, "pay 10")), 0)
+		wantOffset(t, r.dial("p").append(inEpoch(1, 0, 0, "pay 10")), 1)
+	})
+}
+
+// KafkaJS gives a failed send's sequences to its next records.
+func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "pay 1")))), 0)
+		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "pay 2")))), 1)
+	})
+}
+
+func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, writeOnly(1), quietly)
+		wantOffset(t, r.dial("p").append(dated(10, inEpoch(0, 0, 0, "a", "b"))), 0)
+		wantOffset(t, r.dial("p").append(dated(10, inEpoch(1, 0, 0, "new"))), 2)
+	})
+}
+
+// The program commits from an answer that it had kept. One that has handled the second copy sends the same.
+func TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, tallylog.Event{})
+		c := r.join("c", group)
+		c.one(0)
+		must(r.cluster.TakeLane(t.Context(), group, 0))(t)
+		eventually(t, "it is asked to rejoin", func() bool { return c.heartbeat() == kerr.RebalanceInProgress.Code })
+		c.lanes = nil
+		c.awaitLanes()
+		c.one(0)
+		c.commit(1)
+		r.wantCommitted(0)
 	})
 }
 

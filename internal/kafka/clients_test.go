@@ -371,6 +371,12 @@ func TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills(t *testing.T) {
 	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report", "8", "undated")
 }
 
+// It sends a retry to another partition, with that one's next sequence.
+func TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills(t *testing.T) {
+	known.Race(t)
+	kafkaJSThroughKills(t, promise{once: true, noErrors: true}, "report")
+}
+
 func kafkaJSThroughKills(t *testing.T, want promise, args ...string) {
 	throughKills(t, want, func(r *rig, payments <-chan payment, report report) {
 		reported := make(chan struct{}, 1)

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -145,8 +146,20 @@ func TestFranzStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
 
 // The packaged unit restarts the gateway after 5 s.
 func TestSaramaSetAsDocumentedOutlastsARestartOfFiveSeconds(t *testing.T) {
+	saramaOutlastsRestart(t, saramaIdempotent())
+}
+
+// It gives up while nothing listens.
+func TestSaramaWithItsDefaultMetadataRetriesOutlastsARestartOfFiveSeconds(t *testing.T) {
+	known.Bug(t)
+	config := saramaIdempotent()
+	config.Metadata.Retry.Max = sarama.NewConfig().Metadata.Retry.Max
+	saramaOutlastsRestart(t, config)
+}
+
+func saramaOutlastsRestart(t *testing.T, config *sarama.Config) {
 	t.Parallel()
-	r, config := newRig(t, tallytest.Config{}), saramaIdempotent()
+	r := newRig(t, tallytest.Config{})
 	config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, r
 	config.Producer.Return.Successes = true
 	producer := must(sarama.NewSyncProducer([]string{r.address}, config))(t)

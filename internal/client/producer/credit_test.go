@@ -31,11 +31,12 @@ func slowDisks(c *brokertest.Cluster, syncTime time.Duration) {
 
 func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
 	for _, after := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second} {
-		t.Run(after.String(), func(t *testing.T) { expectBacklogAtProducers(t, after) })
+		t.Run(after.String(), func(t *testing.T) { expectBacklogAtProducers(t, 40*time.Millisecond, after, after == time.Second) })
 	}
+	t.Run("slower disks", func(t *testing.T) { expectBacklogAtProducers(t, 80*time.Millisecond, time.Second, false) })
 }
 
-func expectBacklogAtProducers(t *testing.T, after time.Duration) {
+func expectBacklogAtProducers(t *testing.T, syncTime, after time.Duration, mayHaveDrained bool) {
 	c := start(t)
 	c.Relay(1)
 	var senders []*sender
@@ -44,7 +45,7 @@ func expectBacklogAtProducers(t *testing.T, after time.Duration) {
 		senders[lane].lane = lane
 	}
 	load(c, 200*time.Millisecond, senders...)
-	slowDisks(c, 40*time.Millisecond)
+	slowDisks(c, syncTime)
 	for _, s := range senders {
 		s.fill(40)
 	}
@@ -53,7 +54,7 @@ func expectBacklogAtProducers(t *testing.T, after time.Duration) {
 	for _, s := range senders {
 		left += quorum.Count(s.tickets, func(t producer.Ticket) bool { return s.outcome(t) != nil })
 	}
-	if sent < min(8, left) || sent > 64 || left == 0 && after < time.Second {
+	if sent < min(8, left) || sent > 64 || sent < 8 && !mayHaveDrained {
 		t.Errorf("%d batches of %d were under way", sent, left)
 	}
 	for _, s := range senders {

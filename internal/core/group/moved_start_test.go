@@ -48,3 +48,12 @@ func TestAGroupThatWorkedFromAMovedStartIsToldFromASoundOne(t *testing.T) {
 		t.Error("it counts as begun at its start")
 	}
 }
+
+// A broker that lies, lags or is of an earlier release can have the join ordered, and the third rules must execute as recorded.
+func TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved(t *testing.T) {
+	known.Bug(t)
+	f := movedUnderThirdRules(t)
+	if _, refusal := f.tryJoin(f.peer(0)); refusal == nil {
+		t.Error("it has joined")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // loadInTurn gives each of many topics that share a size its events, and checks that each keeps
@@ -56,4 +57,9 @@ func TestTopicsThatEachOnceHadAllTheRoomKeepOnlyTheirShares(t *testing.T) {
 func TestATopicKeepsAtMostOneEventBeyondItsSize(t *testing.T) {
 	const event = 1_000_000
 	loadInTurn(t, 32, 16*megabyte, event, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 3, event)...) })
+}
+
+func TestTopicsWhoseEventsAreLargerThanTheirSharesStayWithinAQuarterMore(t *testing.T) {
+	known.Bug(t)
+	loadInTurn(t, 32, 16*megabyte, 0, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 1, 1_000_000)...) })
 }

@@ -1,6 +1,10 @@
 package votelog
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
+)
 
 // Releases before the fourth kept no anchor, and these harmless histories leave their files as a restore does.
 // That may cost one rejoin, at the first start with an anchor, and costs nothing once there is one.
@@ -30,5 +34,29 @@ func TestAHarmlessHistoryMarksOnlyAFolderWithoutAnAnchorAndOnlyOnce(t *testing.T
 				}
 			})
 		}
+	}
+}
+
+// The label is written once, so it shows the restore for good.
+func TestAFolderThatHasVotedSinceItsRestoreIsNotMarkedAtAnUpgrade(t *testing.T) {
+	known.Bug(t)
+	m := newMachine(t)
+	m.run(false)
+	m.sh("cp -Rp member backup; sleep 1.1; cp -R backup/. member")
+	if m.run(false) {
+		t.Fatal("marked before the upgrade")
+	}
+	if m.run(true) {
+		t.Error("a log with all its votes is marked at the upgrade")
+	}
+}
+
+// A new name moves a file's time of change, as a restore in place does.
+func TestAFolderWithAHardLinkedBackupIsNotMarkedAtAnUpgrade(t *testing.T) {
+	known.Bug(t)
+	m := newMachine(t)
+	m.run(false)
+	if m.sh("sleep 1.1; mkdir backup; ln member/data/* backup"); m.run(true) {
+		t.Error("a log with all its votes is marked at the upgrade")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // onMachine has a member's folder on the real file system, with its data inside.
@@ -216,5 +217,17 @@ func TestANewLogIsNotMarkedForAChangeOfOwner(t *testing.T) {
 	m := newMachine(t)
 	if m.sh("sleep 1.1; chmod -R g+r member"); m.run(true) {
 		t.Error("marked")
+	}
+}
+
+// The anchors and the log agree, and only the files' times of change are new, as at each start of a container that sets their owner.
+func TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked(t *testing.T) {
+	known.Bug(t)
+	m := newMachine(t)
+	m.run(true)
+	m.sh("cp -Rp member backup")
+	m.run(false)
+	if m.sh("sleep 1.1; cp -Rp backup/. member"); !m.run(true) {
+		t.Error("not marked")
 	}
 }

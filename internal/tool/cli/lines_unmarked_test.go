@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // docs/commands.md says that UTF-16 is refused. iconv -t UTF-16LE, for one, writes it with no mark.
@@ -58,6 +60,19 @@ func TestUTF16ThatReadsAsOtherTextIsStoredByteForByte(t *testing.T) {
 		}
 		if got := strings.Join(read, "\n"); !errors.Is(err, io.EOF) || got != strings.TrimSuffix(saved, "\n") {
 			t.Errorf("%q is read as %q, and then %v", saved, got, err)
+		}
+	}
+}
+
+func TestUTF16ThatReadsAsOtherTextIsRefused(t *testing.T) {
+	known.Bug(t)
+	for _, text := range []string{"付款", "上海分行:付款", "પટેલ:ચુકવણી", "あい:いえ\n"} {
+		saved, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if line, err := newLines(strings.NewReader(saved)).next(); err == nil {
+			t.Errorf("%q would be appended", line)
 		}
 	}
 }

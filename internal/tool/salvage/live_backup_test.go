@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/votelog"
@@ -386,4 +387,107 @@ func TestACopyOfARunningFolderNeverGivesAWrongAnswer(t *testing.T) {
 			t.Fatalf("%s: the broker has %d of %d events, with the doubts %q", picked, len(values), len(s.values), doubts)
 		}
 	}
+}
+
+func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []identity.Rules{identity.FourthRules, identity.NewestRules} {
+		s := start(t, uint32(rules))
+		add := s.produce("a", firstLane)
+		repeat(8, add, 40_000)
+		s.RunFor(300 * time.Millisecond)
+		older := s.beginBackup(s.disk(0)).take("")
+		add(1)
+		s.RunFor(300 * time.Millisecond)
+		torn := s.beginBackup(s.disk(3)).take("bundles")
+		repeat(3, add, 1)
+		s.RunFor(300 * time.Millisecond)
+		s.stop()
+		s.restore(older, nil, nil, torn)
+		if ids, _ := s.plan().Traces(); !slices.Contains(ids, 3) {
+			t.Errorf("the plan says that it gives up blocks of brokers %v", ids)
+		}
+		s.expectRecovery(9)
+	}
+}
+
+// The lock is of a block that the folder had not seen decided, and that a recovery would decide.
+func TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	for writes, acknowledged := 1, false; !acknowledged; writes++ {
+		s := start(t, newest)
+		add := s.produce("a", firstLane)
+		add(1)
+		s.RunFor(300 * time.Millisecond)
+		torn := s.beginBackup(s.disk(3)).take("bundles")
+		from := s.disk(3).Syncs()
+		var watch func()
+		watch = func() {
+			if s.disk(3).Syncs() >= from+writes {
+				torn.take("")
+			} else {
+				s.Nodes[3].Loop.After(10*time.Microsecond, watch)
+			}
+		}
+		s.Nodes[3].Loop.Post(watch)
+		add(1)
+		acknowledged = len(torn.left) > 0
+		s.stop()
+		s.restore(nil, nil, nil, torn)
+		s.expectRecovery(1)
+	}
+}
+
+func TestABackupThatOutlastsTheNewestCheckpointsIsExportedAndRecovered(t *testing.T) {
+	t.Parallel()
+	s, b := slowBackup(t, 300*time.Millisecond)
+	if values, _ := s.export(b.take("").to); len(values) < 60 || !slices.Equal(values, s.values[:len(values)]) {
+		t.Errorf("%d events were exported", len(values))
+	}
+	s.restore(nil, nil, nil, b)
+	s.expectRecovery(60)
+}
+
+// The chapters go that the copy has yet to read, and the extracts that replace them are not on its list.
+func TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents(t *testing.T) {
+	known.Bug(t)
+	s := start(t, newest, twoTopics)
+	kept := s.produce("a", firstLane)
+	brief := s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
+	load := func() {
+		for range 20 {
+			kept(10)
+			brief(100_000)
+			s.RunFor(200 * time.Millisecond)
+		}
+	}
+	load()
+	b := s.beginBackup(s.disk(3)).take("bundles")
+	load()
+	s.RunFor(8 * time.Second)
+	s.stop()
+	if values, doubts := s.export(b.skip("votes").take("").to); len(values) < 10 || !slices.Equal(values, s.values[:len(values)]) {
+		t.Errorf("%d events were exported, with the doubts %q", len(values), doubts)
+	}
+}
+
+// The copy has read its newest checkpoint before the proof was added, and has outlasted its votes.
+func TestABackupWhoseNewestCheckpointHasNoProofIsRecovered(t *testing.T) {
+	known.Bug(t)
+	s := start(t, newest)
+	add := s.produce("a", firstLane)
+	for range 22 {
+		add(40_000)
+		s.RunFor(50 * time.Millisecond)
+	}
+	s.stop()
+	b := s.beginBackup(s.disk(3)).skip("votes").take("")
+	checkpoint := fmt.Sprintf("checkpoint-%016d", s.Nodes[3].Broker.Status().Checkpoint)
+	section, _, err := disk.ReadChecked(b.to.Mount(), checkpoint)
+	if err != nil || disk.WriteChecked(b.to.Mount(), checkpoint, section, nil) != nil {
+		t.Fatal("cannot cut ", checkpoint)
+	}
+	s.restore(nil, nil, nil, b)
+	s.expectRecovery(1)
 }

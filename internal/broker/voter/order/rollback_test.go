@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -67,6 +68,13 @@ func TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing(t *testing.T) {
+	known.Bug(t)
+	c := newCluster(t, 7, 1)
+	rollback{n: 7, liars: 2, old: 1, away: 2, cut: 2}.play(c)
+	c.RunFor(20 * time.Second) // which fails on a fork
 }
 
 // This is the stated limit. It also shows that the test above would notice a fork.
