@@ -341,7 +341,7 @@ func TestStatusGoesByNoMoveThatARecoveryGaveUp(t *testing.T) {
 // Such a client may have seen the change before, and cannot know.
 func TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		err := wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t).MemberProfile(0)), 3*time.Second)
+		err := wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, false).MemberProfile(0)), 3*time.Second)
 		if err == nil || !strings.Contains(err.Error(), "keep no file") {
 			t.Errorf("the read ended with %v", err)
 		}
@@ -350,7 +350,7 @@ func TestAClientThatCanKeepNoFileTakesNoEventFromReplacedKeys(t *testing.T) {
 
 func TestAClientWithADayOldFileTakesNoEventFromReplacedKeys(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		profile := serveWithReplacedKey(t).MemberProfile(0)
+		profile := serveWithReplacedKey(t, false).MemberProfile(0)
 		ageClusterFile(t, profile, 25*time.Hour)
 		for range 2 { // the first try must not count as a confirmation
 			c, err := tallylog.Dial(t.Context(), profile, madeup.Dialer(t))
@@ -384,6 +384,14 @@ func ageClusterFile(t *testing.T, profile string, age time.Duration) {
 	var file config.ProfileFile
 	must(t, config.Read(profile, &file))
 	must(t, os.Chtimes(config.Beside(profile, file.Cluster), time.Time{}, time.Now().Add(-age)))
+}
+
+// Member 1's folder is from before the change, so its broker is an honest one that missed it, and truly knows of none.
+func TestAClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		_ = wantNoEvent(t, dialFromMemory(t, serveWithReplacedKey(t, true).MemberProfile(0)), 10*time.Second)
+	})
 }
 
 func TestAClientThatCanKeepNoFileFollowsAChangeOfKeysAndGoesOn(t *testing.T) {
@@ -422,7 +430,8 @@ func dialFromMemory(t *testing.T, profile string) *tallylog.Client {
 }
 
 // serveWithReplacedKey has member 2 lie with the key that member 3 replaced. They serve an event that the cluster never had.
-func serveWithReplacedKey(t *testing.T) devnet.Dir {
+// With behind, member 1 goes on running, and hears only from those two.
+func serveWithReplacedKey(t *testing.T, behind bool) devnet.Dir {
 	port, ports, err := devnet.ClaimPorts()
 	must(t, err)
 	t.Cleanup(func() { must(t, ports.Close()) })
@@ -457,7 +466,11 @@ func serveWithReplacedKey(t *testing.T) devnet.Dir {
 	t.Cleanup(run(stolen, 2, 3))
 	stop = run(stolen, 1)
 	appendPayments(t, dialAll(t, stolen), 1, 0, 1)
-	stop()
+	if behind {
+		t.Cleanup(stop)
+	} else {
+		stop()
+	}
 	return stolen
 }
 
@@ -519,7 +532,7 @@ func TestAProducerGoesOnThoughItsCAIsRetiredAsItsCertificateIsRenewed(t *testing
 func TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys(t *testing.T) {
 	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
-		profile := serveWithReplacedKey(t).MemberProfile(0)
+		profile := serveWithReplacedKey(t, false).MemberProfile(0)
 		ageClusterFile(t, profile, 25*time.Hour)
 		ageClusterFile(t, profile, 0) // which is all that a copy changes
 		c, err := tallylog.Dial(t.Context(), profile, madeup.Dialer(t))

@@ -14,9 +14,10 @@ import (
 
 // loadInTurn gives each of many topics that share a size its events, and checks that each keeps
 // its share, and that together they take no more than a quarter more, beside a slack for each.
-func loadInTurn(t *testing.T, topics wire.TopicID, size, slack uint64, load func(*statetest.Log, wire.TopicID)) {
+func loadInTurn(t *testing.T, slack uint64, load func(*statetest.Log, wire.TopicID)) {
+	const topics, size = 32, 16 * megabyte
 	l := newLog(retain(time.Hour, size, size/8), noGroups, func(c *wire.Cluster) {
-		for id := uint32(2); id <= uint32(topics); id++ {
+		for id := uint32(2); id <= topics; id++ {
 			c.Topics = append(c.Topics, &wire.Topic{Id: id, Name: fmt.Sprint("topic-", id), Lanes: 1, Writers: []uint32{0}, Readers: []uint32{0}})
 		}
 	})
@@ -28,11 +29,11 @@ func loadInTurn(t *testing.T, topics wire.TopicID, size, slack uint64, load func
 	var all uint64
 	for topic := wire.TopicID(1); topic <= topics; topic++ {
 		kept := describeTopic(l, topic).GetTopic().GetRetention().GetKeptBytes()
-		if all += kept; kept < size/uint64(topics) {
+		if all += kept; kept < size/topics {
 			t.Errorf("topic %d keeps only %d bytes", topic, kept)
 		}
 	}
-	if all > size+size/4+uint64(topics)*slack {
+	if all > size+size/4+topics*slack {
 		t.Errorf("the topics keep %d bytes, with a size of %d", all, size)
 	}
 }
@@ -42,11 +43,11 @@ func eventsOf(topic wire.TopicID, count, size int) []lane.Fields {
 }
 
 func TestTopicsThatEachGetOneLargeBatchKeepOnlyTheirShares(t *testing.T) {
-	loadInTurn(t, 32, 16*megabyte, 0, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 200, 10_000)...) })
+	loadInTurn(t, 0, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 200, 10_000)...) })
 }
 
 func TestTopicsThatEachOnceHadAllTheRoomKeepOnlyTheirShares(t *testing.T) {
-	loadInTurn(t, 32, 16*megabyte, 0, func(l *statetest.Log, topic wire.TopicID) {
+	loadInTurn(t, 0, func(l *statetest.Log, topic wire.TopicID) {
 		for range 8/topic + 1 {
 			l.Append(eventsOf(topic, 200, 10_000)...)
 		}
@@ -56,10 +57,10 @@ func TestTopicsThatEachOnceHadAllTheRoomKeepOnlyTheirShares(t *testing.T) {
 // A topic keeps its size, and an event goes only as a whole.
 func TestATopicKeepsAtMostOneEventBeyondItsSize(t *testing.T) {
 	const event = 1_000_000
-	loadInTurn(t, 32, 16*megabyte, event, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 3, event)...) })
+	loadInTurn(t, event, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 3, event)...) })
 }
 
 func TestTopicsWhoseEventsAreLargerThanTheirSharesStayWithinAQuarterMore(t *testing.T) {
 	known.Bug(t)
-	loadInTurn(t, 32, 16*megabyte, 0, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 1, 1_000_000)...) })
+	loadInTurn(t, 0, func(l *statetest.Log, topic wire.TopicID) { l.Append(eventsOf(topic, 1, 1_000_000)...) })
 }

@@ -17,6 +17,7 @@ Names lack the prefix `Test`.
 | Test | Now |
 |---|---|
 | `AnUnmarkedOldDiskBesideTwoLiarsForksNothing` | Marked. Two liars of seven and a machine that was rolled back unnoticed fork the log |
+| `AClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind` | Marked. A liar, a replaced key and a broker that missed the change give it an event that the cluster never had |
 | `ThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` | Marked. A restore in place goes unnoticed if a release with no anchor cast the votes that it overwrites |
 | `AFolderThatHasVotedSinceItsRestoreIsNotMarkedAtAnUpgrade`, `AFolderWithAHardLinkedBackupIsNotMarkedAtAnUpgrade` | Marked. A sound folder with no anchor must rejoin once |
 | `BeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` | Marked. The third rules execute such a join if a broker has it ordered |
@@ -46,7 +47,6 @@ Names lack the prefix `Test`.
 | `AKeptCopyWithAGivenUpChangeYieldsToAnExportThatTellsOfNoRecovery` | **None** asks for it, and it is not fixed. The export is the old file byte for byte, and in `AKeptCopyOutranksAFileOnlyByWhatItsChainProves` the case "an old file" requires that the copy wins |
 | `ALaterRecoveryFromTheSameBackupsUsesLaterTermsThoughAllClocksWereAhead` | `ALaterRecoveryFromTheSameBackupsHasAHigherSerialThoughAllClocksWereAhead` passes, by the admins' records of what they signed. **None** has those records lost too |
 | `AClientThatNeverSawAChangeOfKeysTakesNoEventFromTheOldOnes` | The marked `AClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys` has the same brokers and check |
-| `AClientThatCanKeepNoFileIsNotMisledBesideABrokerThatIsBehind` | **None.** `AClientThatCanKeepNoFileTakesNoEventFromReplacedKeys` lacks the broker that is behind |
 | `RetryLearnsItsOffsetThroughAGatewayThatMayNotRead`, `RetryLearnsItsOffsetThoughItsRecordIsOutOfReach` | `EachOfTheLastFiveBatchesLearnsItsOffsetAmongEqualRecords` passes. Its gateway may not read, so every record is out of its reach, though none has expired |
 | `RetryLearnsItsOffsetAfterItsNameWasReusedAndTheGatewayRestarted`, `RetryLearnsItsOffsetAfterMoreSessionsThanACursorLists` | `ShortLivedProducersLeaveNoSessionAndAreRemembered` passes, after 240 other producers' sessions and a crash. The test above has eight connections of one producer, where the old one had 30 sessions |
 | `RetryLearnsItsOffsetThroughAGatewayThatMayNotReadAfterAStopInAnOutage` | `RetryLearnsItsOffsetAfterAStopInAnOutage` is the same case, and passes |

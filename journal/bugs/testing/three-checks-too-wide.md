@@ -10,6 +10,6 @@ These seeds fail at `84517640`, and pass there with the mended checks.
 
 The third was first put down to the replay of decided blocks, but those are opened off the loop. It is `restoreVotes` that takes this time on the loop, for the few blocks that were in flight.
 
-**Tests:** `TestABundleLosesOnlyToATwinThatAloneHasAQuorum` and `TestOnlyTheVouchersOfALoggedRequestAreExemptOnTheLoop`. The first row has no scripted test.
+**Tests:** `TestABundleLosesOnlyToATwinThatWasOrdered` and `TestOnlyTheVouchersOfALoggedRequestAreExemptOnTheLoop`. The first row has no scripted test.
 
 **Found by** a model that did not write the code, with fresh seeds.
