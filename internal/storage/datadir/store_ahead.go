@@ -172,7 +172,7 @@ func (s *Store) givenUp(era *identity.Era, k key) bool {
 	}
 	for i := range slices.Backward(file.places) {
 		if b, err := file.read(s.log, i); err == nil {
-			for ; era.Parent != nil && uint64(b.Ref.Stream) <= era.Serial; era = era.Parent {
+			for ; era.Parent != nil && uint64(b.Stream) <= era.Serial; era = era.Parent {
 				if !era.Upgrade && k.height > era.Proven {
 					return true
 				}
