@@ -22,13 +22,16 @@ import (
 // that they have seen. They would otherwise trust replaced keys, and a dead era, again at each start.
 const newestSuffix = ".newest"
 
+// mendedSuffix is added for a copy that would keep clients of the fifth release from starting, while those may share the file.
+const mendedSuffix = "-mended"
+
 // spareCopy returns where the user's clients keep that copy if they cannot write beside their file, and whether it is there.
-func (k Known) spareCopy() (path string, exists bool, err error) {
+func (k Known) spareCopy(suffix string) (path string, exists bool, err error) {
 	folder, err := os.UserConfigDir()
 	if err != nil {
 		return "", false, err
 	}
-	path = filepath.Join(folder, "tallylog", k.Cluster.ID.String()+newestSuffix)
+	path = filepath.Join(folder, "tallylog", k.Cluster.ID.String()+newestSuffix+suffix)
 	_, err = os.Stat(path)
 	return path, err == nil, nil
 }
@@ -38,7 +41,7 @@ func (k Known) CanRemember() bool {
 	if writable(filepath.Dir(k.path)) {
 		return true
 	}
-	spare, _, err := k.spareCopy()
+	spare, _, err := k.spareCopy("")
 	if err != nil {
 		return false
 	}
@@ -66,14 +69,21 @@ func (k Known) Newest() (Known, error) {
 	return newest, nil
 }
 
+// copies returns the paths that may have one.
+func (k Known) copies() []string {
+	paths := []string{k.path + newestSuffix, k.path + newestSuffix + mendedSuffix}
+	for _, suffix := range []string{"", mendedSuffix} {
+		if spare, exists, _ := k.spareCopy(suffix); exists { // a user with no such folder has kept nothing there
+			paths = append(paths, spare)
+		}
+	}
+	return paths
+}
+
 // readCopies passes over a copy that is undecided, and tells of it in doubt.
 func (k Known) readCopies() (newest Known, doubt, err error) {
-	paths := []string{k.path + newestSuffix}
-	if spare, exists, _ := k.spareCopy(); exists { // a user with no such folder has kept nothing there
-		paths = append(paths, spare)
-	}
 	newest, from := k, k.path
-	for _, path := range paths {
+	for _, path := range k.copies() {
 		kept, err := LoadCluster(path)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
@@ -125,8 +135,7 @@ func (k Known) outranks(file Known) (later, settled bool) {
 
 // Distrust has the next client ask a quorum before it believes the file or its copies, after a change could not be kept. It takes no room.
 func (k Known) Distrust() {
-	spare, _, _ := k.spareCopy()
-	for _, path := range []string{k.path, k.path + newestSuffix, spare} {
+	for _, path := range append(k.copies(), k.path) {
 		_ = os.Chtimes(path, time.Time{}, time.Unix(1, 0)) // it may be missing, or another user's
 	}
 }
@@ -146,8 +155,12 @@ func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confir
 		}
 		return os.Chtimes(path, confirmed, confirmed)
 	}
-	beside := write(k.path + newestSuffix)
-	spare, exists, err := k.spareCopy()
+	suffix := ""
+	if chain.Mended() {
+		suffix = mendedSuffix
+	}
+	beside := write(k.path + newestSuffix + suffix)
+	spare, exists, err := k.spareCopy(suffix)
 	if beside == nil && !exists { // one that exists must follow, or it could contradict the other
 		return nil
 	}

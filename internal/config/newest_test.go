@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
@@ -119,5 +121,19 @@ func TestAKeptCopyOutranksAFileThatEndsWithAParticipant(t *testing.T) {
 		if later, settled := after(edit).outranks(file); !later || !settled {
 			t.Errorf("after %s, the copy does not count", name)
 		}
+	}
+}
+
+func TestACopyThatTheFifthReleaseCannotFollowIsKeptOutOfItsWay(t *testing.T) {
+	keys := identitytest.New(4, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.FourthRules) }).Cheap()
+	c, first := controltest.New(keys), identity.NewChain(keys.Cluster)
+	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) })...)
+	c.Decide(nil, c.Change(func(c *wire.Cluster) { _ = identity.Admit(c, keys.Member(4)) })...)
+	k := Known{Chain: first, Cluster: keys.Cluster, path: filepath.Join(t.TempDir(), "cluster.toml")}
+	if err := k.Remember(following(t, first, identity.Links(c.Proofs()...)...), nil, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	if kept, _ := filepath.Glob(k.path + "*"); len(kept) != 1 || kept[0] == k.path+".newest" || !slices.Contains(k.copies(), kept[0]) {
+		t.Errorf("it is kept as %v", kept)
 	}
 }

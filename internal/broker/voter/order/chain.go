@@ -105,7 +105,8 @@ func (o *Order) endorse() {
 // ownRestatement returns the broker's signature of its configuration if the chain lacks that, which is rare, and otherwise nil.
 func (o *Order) ownRestatement() *wire.Signed {
 	e, c := &o.eras, o.state.Cluster()
-	if o.synced.Load().stage != c.Stage() || o.rejoin.past == nil || o.sealed() || !o.cfg.Trust.Chain().Lacks(c) {
+	// In a first era that earlier releases recovered, clients would take it for a change that was given up.
+	if o.synced.Load().stage != c.Stage() || o.rejoin.past == nil || o.sealed() || o.state.OpensEra() || !o.cfg.Trust.Chain().Lacks(c) {
 		return nil
 	}
 	if e.restated != c {

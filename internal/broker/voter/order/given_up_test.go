@@ -282,3 +282,27 @@ func TestTheUpgradeOfAClusterThatHasHadARecoveryOpensAnEra(t *testing.T) {
 	l.loseDisks(l.brokers[6])
 	l.awaitVoting(10*time.Second, l.brokers...)
 }
+
+func TestNothingIsRestatedBeforeAnUpgradesEraOpens(t *testing.T) {
+	t.Parallel()
+	l := giveUpBlocks(t, identity.FourthRules)
+	chain := &controltest.Chain{Keys: l.keys, State: l.stateAt(uint64(len(l.chain))), Now: l.Now().UnixNano()}
+	var upgraded uint64
+	restated := false
+	l.edit = func(_, _ wire.Seat, frame *wire.OrderFrame) {
+		if upgraded == 0 && l.tip.Cluster.Rules() == identity.NewestRules {
+			upgraded = l.tip.Height
+		}
+		restated = restated || frame.GetPing().GetRestatement() != nil
+		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && upgraded > 0 && claim.Height > upgraded {
+			drop(frame)
+		}
+	}
+	for _, r := range chain.Change(func(next *wire.Cluster) { next.Rules = uint32(identity.NewestRules) }) {
+		l.submit(r, l.brokers[:5]...)
+		l.RunFor(100 * time.Millisecond)
+	}
+	if l.RunFor(3 * time.Second); upgraded == 0 || l.era().Parent != nil || restated {
+		t.Errorf("upgraded at %d, in era %d, and restated: %v", upgraded, l.era().Serial, restated)
+	}
+}
