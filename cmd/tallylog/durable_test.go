@@ -23,7 +23,8 @@ var (
 // or could leave a file with neither its old contents nor its new ones.
 func durably(ts *testscript.TestScript, _ bool, args []string) {
 	const calls = "trace=/^(openat|mkdirat|renameat2?|linkat|write|pwrite64|copy_file_range|fsync|fdatasync)$"
-	ts.Check(ts.Exec("strace", append([]string{"-fyzqq", "-s0", "-e", calls, "-o", "trace"}, args...)...))
+	// A signal's line would cut in two that of a call in another thread.
+	ts.Check(ts.Exec("strace", append([]string{"-fyzqq", "-s0", "-e", "signal=none", "-e", calls, "-o", "trace"}, args...)...))
 	unsynced, unnamed := map[string]bool{}, map[string]bool{}
 	for _, call := range tracedCall.FindAllStringSubmatch(ts.ReadFile("trace"), -1) {
 		var paths []string

@@ -10,7 +10,7 @@ This is row 6.2 of the list of known faults, apart from `archive restore`, which
 
 **Test.** `durable-commands.txtar` runs each command under `strace`. It fails if one writes a file in place, names a file before syncing it, or ends with a write or a name unsynced. It fails without the fix. The tester's two cases pass.
 
-**An attempt that failed.** The check first tracked whole folders, and so blamed `cert renew` for a scratch file that it had already removed. It now tracks names. It is not used on `broker mark-restored`, since the vote log leaves its last seal unsynced on purpose.
+**An attempt that failed.** The check first tracked whole folders, and so blamed `cert renew` for a scratch file that it had already removed. It now tracks names. It also failed once under the race detector, since `strace` splits a call's line if another thread gets a signal meanwhile. It now leaves signals out. It is not used on `broker mark-restored`, since the vote log leaves its last seal unsynced on purpose.
 
 The first fix replaced a plan that was a symbolic link, and left its target unsigned. An independent tester of the fix (a model) read that, and the link is now followed.
 
