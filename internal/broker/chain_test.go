@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // startWithLostLinks returns a stopped cluster as the fifth release left one that was upgraded, and then admitted
@@ -56,8 +58,19 @@ func TestOneFolderWithLostLinksIsEnoughForARecovery(t *testing.T) {
 	t.Parallel()
 	l := startWithLostLinks(t)
 	l.Restart(0)
-	l.wipe(1, 2, 3)
-	l.apply(l.plan(3))
+	for _, node := range l.Nodes[1:] {
+		node.Machine.Disk.Wipe()
+	}
+	// Empty brokers cannot restate what they have yet to fetch, which from a backup takes the plan.
+	late := true
+	for id := range wire.Seat(3) {
+		l.Restart(id+1, func(c *broker.Config) { c.Network = lateToAgree{c.Network, &late} })
+	}
+	l.RunFor(2 * time.Second)
+	if refusal := l.apply(l.plan(3))[0]; refusal != nil {
+		t.Fatal(refusal)
+	}
+	late = false
 	l.expectRecovered(1, 2, 3)
 	if !l.exportFile().Cluster().Gone(4) {
 		t.Error("the export still lacks the votes")
@@ -84,4 +97,49 @@ func TestAClientEntersAnEraThatGaveUpAnExpulsion(t *testing.T) {
 			l.Await("the client enters the era", 30*time.Second, func() bool { return core.Era().Serial > 0 })
 		})
 	}
+}
+
+// leaveOutTheBest recovers a cluster from an old folder, while broker 3 is down with later blocks.
+func leaveOutTheBest(t *testing.T) *loaded {
+	l := startLoaded(t, 4, keepAll())
+	l.appendMany(2, 100)
+	l.Nodes[0].Kill()
+	l.appendMany(5, 100)
+	for _, node := range l.Nodes[1:] {
+		node.Kill()
+	}
+	l.Restart(0)
+	l.wipe(1, 2)
+	l.apply(l.plan(3))
+	l.Await("the others vote", 20*time.Second, l.AllVoting)
+	l.RunFor(time.Second)
+	return l
+}
+
+func TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp(t *testing.T) {
+	known.Bug(t)
+	l := leaveOutTheBest(t)
+	for _, node := range l.Nodes[:3] {
+		node.Kill()
+	}
+	l.Restart(3)
+	l.wipe(2)
+	l.RunFor(5 * time.Second)
+	l.Nodes[3].Kill()
+	l.Restart(0)
+	l.Restart(1)
+	l.RunFor(10 * time.Second) // a broker that stops fails the test
+}
+
+func TestABrokerOnABetterFolderStaysUpForASecondRecovery(t *testing.T) {
+	known.Bug(t)
+	l := leaveOutTheBest(t)
+	l.filed = l.exportFile().Links()
+	for _, node := range l.Nodes[:3] {
+		node.Kill()
+	}
+	l.Restart(3)
+	l.wipe(0, 1, 2)
+	l.apply(l.plan(3))
+	l.Await("every broker votes", 20*time.Second, l.AllVoting)
 }

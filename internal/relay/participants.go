@@ -66,6 +66,7 @@ func (r *Relay) scaleCrowd(c *identity.Cluster) {
 func (m *member) follow(now time.Time, window int) {
 	m.window = window
 	m.bytes.SetLimitAt(now, rate.Limit(min(uint64(windowsPerSecond*window), m.allowance.Bytes)))
+	m.bytes.SetBurstAt(now, int(min(maxWaiting, m.allowance.Bytes))) // every relay grants this anew
 	for _, allowance := range []*rate.Limiter{m.batches, m.sends} {
 		allowance.SetLimitAt(now, rate.Limit(m.crowd.scale*float64(m.allowance.Batches)))
 		allowance.SetBurstAt(now, 1+int(m.crowd.sure*float64(m.allowance.Batches)/4)+min(max(len(m.producers), 1), int(m.allowance.Producers)))

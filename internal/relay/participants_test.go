@@ -118,3 +118,30 @@ func TestParticipantsWaitLittleLongerThanVotersProducers(t *testing.T) {
 		t.Errorf("their p99 is %v, and that of the voters' is %v", participants, voters)
 	}
 }
+
+func TestAParticipantWithASmallAllowanceLacksTheBurstOfAVotersGuests(t *testing.T) {
+	t.Parallel()
+	const allowance, size = 128 << 10, 32 << 10
+	keys := identitytest.Crowded(4, 1, 1, func(c *wire.Cluster) { c.Members[4].Allowance = wire.Encode(&wire.Allowance{Bytes: allowance}) })
+	c := brokertest.Start(t, keys.Cheap(), 1)
+	core, _ := c.Client(4, identity.Producer)
+	var tickets []producer.Ticket
+	producer.Open(producer.Config{Client: core}, time.Second, func(p *producer.Producer, _ error) {
+		for range 100 {
+			ticket, _, _ := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, size)}})
+			tickets = append(tickets, ticket)
+		}
+	})
+	c.RunFor(2 * time.Second)
+	sent := 0
+	for _, ticket := range tickets {
+		select {
+		case <-ticket.Done():
+			sent += size
+		default:
+		}
+	}
+	if sent < allowance || sent >= 2<<20 {
+		t.Errorf("it sent %d KiB in 2 s", sent>>10)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // life is a cluster whose members go on changing.
@@ -316,5 +317,29 @@ func TestASecondRecoveryKeepsABanThatItsBackupHas(t *testing.T) {
 	file, err := file.Follow(first)
 	if c, _ := l.recoverFrom(l.State, file); err != nil || !c.Member(3).Banned {
 		t.Errorf("the ban is lifted (error %v)", err)
+	}
+}
+
+func TestOneMembersPublicationsDoNotGrowTheStateWithoutBound(t *testing.T) {
+	known.Bug(t)
+	l := newLife(t, identity.NewestRules)
+	l.vote(func(c *wire.Cluster) { c.Members[3].ReadingKey = l.readingKey() })
+	keys := make([]identity.TopicKey, identity.MaxTopicKeys)
+	for round := range uint32(144) { // a day's
+		for i := range keys {
+			keys[i] = identity.TopicKey{Topic: fmt.Sprintf("%064d", i), Generation: round + 1, Public: l.State.Cluster().Member(3).ReadingKey}
+		}
+		publication, err := l.State.Cluster().Publish(l.Keys.Key("ca-3"), 3, identity.EncodeTopicKeys(keys))
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Decide(nil, l.Sign(l.Keys.Credential(3, identity.Admin), publication))
+		for range 600 {
+			l.Advance(time.Second)
+			l.Decide(nil)
+		}
+		if size := len(wire.Encode(l.State.Snapshot())); size > 2<<20 {
+			t.Fatalf("after %d publications, every checkpoint has %d bytes of them for ever", round+1, size)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAStolenKeyCannotHoldOffItsRevocation(t *testing.T) {
@@ -140,4 +141,23 @@ func TestAMembersManyAdminsCannotMakeAnHonestLeaderLate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation(t *testing.T) {
+	known.Bug(t)
+	c := newChain()
+	pool, junk := poolOf(c.Reports()...), &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: [][]byte{make([]byte, 16)}}}
+	var stolen *identity.Credential
+	for range control.RevocationRoom {
+		stolen = c.Keys.Credential(0, identity.Admin)
+		if err := pool.AddRequest(c.State, c.Sign(stolen, &wire.Request{Op: junk})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for pool.AddRequest(c.State, c.Sign(stolen, &wire.Request{Op: junk})) == nil {
+		continue
+	}
+	if err := pool.AddRequest(c.State, c.Revoke(stolen)); err != nil {
+		t.Error(err)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func addTopic(c *wire.Cluster) {
@@ -100,5 +101,15 @@ func TestListingProducersShowsCursorsOnlyToTheirMember(t *testing.T) {
 	}
 	if other := list(2, closed.Session); len(other) != 1 || other[0].Name != "open" || other[0].Cursor != nil {
 		t.Errorf("another member sees %v", other)
+	}
+}
+
+func TestACertificateThatIsLimitedToOneGroupDescribesNoOther(t *testing.T) {
+	known.Bug(t)
+	l := newLog()
+	limits := identity.Limits("group:other topic:" + identitytest.Topic)
+	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
+	if l.Do(l.Keys.Limited(0, identity.Worker, limits), &wire.Request{Op: &wire.Request_Group{Group: describe}}).GetRefusal() == nil {
+		t.Error("it sees the other group's offsets and workers")
 	}
 }

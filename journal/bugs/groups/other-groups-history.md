@@ -18,7 +18,11 @@ Brokers refuse it if the certificate names groups, and not that one. `Prove` lea
 
 ## Cost
 
-It needs no vote, but holds only once at most f brokers answer such a query. Descriptions of groups are still limited by topic alone.
+It needs no vote, but holds only once at most f brokers answer such a query.
+
+## Still open
+
+Descriptions of groups are limited by topic alone. This is part of row S8 of the list of known faults, and `TestACertificateThatIsLimitedToOneGroupDescribesNoOther` is marked. The refusal is one line under new rules. But `trace` and the Kafka gateway describe other groups of a topic, and must first learn to go without. That was not tried.
 
 ## A second try at breaking it
 

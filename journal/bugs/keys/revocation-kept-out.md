@@ -19,3 +19,7 @@
 **A third try** read the turns afresh, and found no way for the thief of one admin key to keep another from its turn. Sixteen stolen keys can fill the front of a broker's queue, where the turns are taken. A leader that has forgotten the turns still takes each broker's evidence first once in as many blocks as there are brokers. None of this was run.
 
 **Found by** the models that reviewed the third release.
+
+**Still open, as row S6 of the list of known faults.** `TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation` is marked. With sixteen keys in front and the queue full, another admin's revocation is turned away. A wider front would only move the number, and no fix was tried. The other members can end it with `member replace`.
+
+That row also says that a send which was turned back stays on disks under a revoked reader's key. The producer encrypted and sent it before it could know of the revocation, and a hostile broker can keep what it was sent. So no deletion would close it. A producer that calls `DescribeCluster` after the revocation sends no such copy.

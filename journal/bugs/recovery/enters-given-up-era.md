@@ -33,7 +33,9 @@ The test's second recovery was at first from better backups, and the stop itself
 
 ## What is left
 
-By reasoning, a broker that knows of no recovery yet can still be fed given-up blocks of its own era, by a peer that has kept them and shows no certificate. It stops once it learns better. A newly exported cluster file prevents that, so the manual still asks for one.
+This is row R2 of the list of known faults, and `TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp` is marked. Waiting for a quorum before executing anything would close it, and would keep f+1 brokers from serving reads. No fix was tried.
+
+A broker that knows of no recovery yet can still be fed given-up blocks of its own era, by a peer that has kept them and shows no certificate. It stops once it learns better. A newly exported cluster file prevents that, so the manual still asks for one.
 
 ## Tests
 
