@@ -13,7 +13,7 @@
 // archive.proto. An archiver signs as in the first era, whichever it is in.
 //
 //	head                    a signed ArchiveHead of format 1
-//	head-spare              a copy of it, once the topic no longer lists the archive, or all steps have expired
+//	head-spare              a copy of it, once it could not be made again
 //	head-given-up-HASH      an earlier one, with steps that a recovery gave up
 //	steps/*/NUMBER-HASH     one step, as in step_encode.go, named by its seal; the number is 0 before the fifth rules
 //	tiles/LEVEL-FIRST-HASH  256 hashes of every eighth level of the tree, with zeros from before the archive began

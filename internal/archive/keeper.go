@@ -97,7 +97,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if k.rests() && k.caughtUp && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
 		return waiting, sleep(ctx, time.Since(k.published)/4) // each look is an ordered request
 	}
-	if err := k.adopt(ctx, c); err != nil {
+	if err := k.adoptBest(ctx, c); err != nil {
 		return waiting, err
 	}
 	t := k.draft

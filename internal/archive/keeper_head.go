@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -139,11 +138,6 @@ func (k *keeper) publish(ctx context.Context, floor uint64, now *wire.TopicReten
 		height = now.GetCheckpoint()
 	}
 	if h.End == 0 && now.GetNext().GetAfter() > from && now.GetNext().GetAfter() <= floor {
-		if spare, err := k.readSpare(ctx); err != nil {
-			return err
-		} else if spare != nil && spare.head.Last.GetHeight() == now.GetNext().GetAfter() && spare.kept(spare.head.Last.Height) {
-			return cmp.Or(k.replaceHead(ctx, t.stored, spare.stored), errOvertaken)
-		}
 		return errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
 	} else if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
 		return nil
@@ -202,6 +196,7 @@ func (k *keeper) signAgain(ctx context.Context, opening []byte, a *wire.Attested
 
 func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error {
 	t, h := k.draft, k.draft.head
+	irreplaceable := attested == h.Attested || h.LastFront != nil
 	for i, aid := range h.Aids {
 		if k.signAgain(ctx, attested.Opening, aid) != nil {
 			fresh, err := k.Source.Ask(ctx, aid.Query)
@@ -240,7 +235,7 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 		return err
 	}
 	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil {
-		err = k.keepSpare(ctx, stored)
+		err = k.keepSpare(ctx, stored, irreplaceable)
 	}
 	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
 	return err

@@ -452,3 +452,24 @@ func TestOneArchiveGoesOnAcrossAStepThatIsVotedLost(t *testing.T) {
 		}
 	})
 }
+
+func TestAListedArchiveTakesBackASpareThatHasMoreThanItsHead(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		c.grow(1)
+		older := c.archive(newMemory())
+		c.grow(1)
+		sound := c.archive(older.clone())
+		c.grow(2)
+		c.trimmed, c.listed = 3, c.seal(2).Height // so it is only renewed
+		wantError(c, c.archiver(sound, 0).Run(c.Context()), "fallen behind")
+		for _, head := range [][]byte{nil, older.objects[topic+"/head"]} {
+			b := sound.clone()
+			if b.objects[topic+"/head"] = head; head == nil {
+				delete(b.objects, topic+"/head")
+			}
+			if err := c.archiver(b, 0).Run(c.Context()); c.stepsIn(b) != 2 {
+				c.Errorf("it has %d steps: %v", c.stepsIn(b), err)
+			}
+		}
+	})
+}

@@ -20,7 +20,7 @@ import (
 // lagAtEnd is how far a head may be behind its unlisting. No archiver gets the step that is open then, nor any that it has yet to fetch.
 const lagAtEnd = 5 * time.Minute
 
-// spareHead is a copy of such a head, or of one whose steps have all expired. Brokers attest no step that retention has removed, so it could not be made again.
+// spareHead is a copy of a head that is only renewed, or whose steps have all expired. Brokers attest no step that retention has removed, so it could not be made again.
 const spareHead = headObject + "-spare"
 
 var errGivenUp = errors.New("a recovery has given up all its steps")
@@ -32,15 +32,11 @@ func (k *keeper) keepUp(ctx context.Context) error {
 	}
 	c := k.Source.Trust().Cluster()
 	k.draft = nil
-	err := k.adopt(ctx, c)
-	if err == nil && (k.spare == nil || !slices.Equal(k.spare, k.draft.stored)) {
-		if err = k.bringBack(ctx); err == nil {
-			k.draft = nil
-			err = k.adopt(ctx, c)
-		}
-	}
-	if err != nil || k.draft.stored == nil {
+	err := k.adoptBest(ctx, c)
+	if err != nil {
 		return err
+	} else if k.draft.stored == nil {
+		return k.checkNeverHeaded(ctx)
 	}
 	unrenewed := k.renewUnlisted(ctx, c)
 	if err = k.put(ctx, spareHead, k.draft.stored); err == nil {
@@ -50,10 +46,10 @@ func (k *keeper) keepUp(ctx context.Context) error {
 }
 
 // keepSpare copies a new head, if it needs a spare or has one that would go stale.
-func (k *keeper) keepSpare(ctx context.Context, stored []byte) error {
+func (k *keeper) keepSpare(ctx context.Context, stored []byte, needed bool) error {
 	if _, err := k.get(ctx, spareHead, 0, 1); err != nil && !isFault(err) {
 		return err
-	} else if errors.Is(err, bucket.ErrNotFound) && k.draft.head.LastFront == nil {
+	} else if errors.Is(err, bucket.ErrNotFound) && !needed {
 		return nil
 	}
 	return k.put(ctx, spareHead, stored)
@@ -71,17 +67,26 @@ func (k *keeper) readSpare(ctx context.Context) (spare *Topic, _ error) {
 	return spare, err
 }
 
-// bringBack puts the spare in place of a head that is missing or older, unless the archive has never had one.
-func (k *keeper) bringBack(ctx context.Context) error {
-	spare, err := k.readSpare(ctx)
-	switch missing := k.draft.stored == nil; {
-	case err != nil:
+// adoptBest is adopt, but first puts any spare in place of a head that is missing or older.
+func (k *keeper) adoptBest(ctx context.Context, c *identity.Cluster) error {
+	if err := k.adopt(ctx, c); err != nil {
 		return err
-	case spare != nil && (missing || spare.head.Last.GetHeight() > k.draft.head.Last.GetHeight() && spare.kept(spare.head.Last.Height)):
-		return k.replaceHead(ctx, k.draft.stored, spare.stored)
-	case !missing:
-		return nil
 	}
+	spare, err := k.readSpare(ctx)
+	if spare == nil {
+		return err
+	}
+	h, last := k.draft.head, spare.head.Last.GetHeight()
+	if k.draft.stored != nil && (!spare.kept(last) || cmp.Or(cmp.Compare(last, h.Last.GetHeight()), cmp.Compare(spare.First, h.First)) <= 0 || slices.Equal(spare.stored, k.draft.stored)) {
+		return nil
+	} else if err := k.replaceHead(ctx, k.draft.stored, spare.stored); err != nil {
+		return err
+	}
+	k.draft = nil
+	return k.adopt(ctx, c)
+}
+
+func (k *keeper) checkNeverHeaded(ctx context.Context) error {
 	names, err := listedTopics(ctx, k.bucket)
 	if slices.Contains(names, k.name) {
 		return fmt.Errorf("%s/%s is missing, and the topic no longer lists this archive: put back an older copy of that object, "+

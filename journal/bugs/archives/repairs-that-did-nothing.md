@@ -6,11 +6,11 @@ This is row 1.11 of the list of known faults.
 
 **Cause.** Brokers attest no step that retention has removed, so such a head cannot be made again. And the tile in which an archive begins has zeros for earlier steps, so no other archive has that object.
 
-**Fix.** The archiver keeps a spare of a head that is unlisted, or whose steps have all expired, and puts that in place of a missing or shorter one. With no spare it fails, and says what to do. A copy builds the first tile from the source's hashes. A tester of the fix found that an older head overwrote the spare, and that a spare went stale after a relisting. Both are mended.
+**Fix.** The archiver keeps a spare of a head that is unlisted, or whose steps have all expired, and puts that in place of a missing or shorter one. With no spare it fails, and says what to do. A copy builds the first tile from the source's hashes. A tester of the fix found that an older head overwrote the spare, and that a spare went stale after a relisting. Another found that a relisted archive ignored its spare, and overwrote it. All three are mended.
 
 The tile's script now finds 500 events more than it expects, since the target [takes in the earlier steps](copy-onto-damaged-head.md) that the copy brought. It passes if those are allowed.
 
-**Tests.** `TestTheHeadOfAnUnlistedTopicComesBack`, `TestASpareHeadStaysCurrentOnceTheArchiveIsListedAgain` and `TestACopyMendsATileFromAnArchiveThatBeganEarlier`.
+**Tests.** `TestTheHeadOfAnUnlistedTopicComesBack`, `TestAListedArchiveTakesBackASpareThatHasMoreThanItsHead`, `TestASpareHeadStaysCurrentOnceTheArchiveIsListedAgain` and `TestACopyMendsATileFromAnArchiveThatBeganEarlier`.
 
 **Cost.** One more request for each head.
 
