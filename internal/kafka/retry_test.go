@@ -18,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -578,6 +579,29 @@ func TestLosingTheRightToOneTopicFailsNoOtherBatchOfItsConnection(t *testing.T) 
 		})
 		r.wantLane("x", "x")
 	})
+}
+
+// retryOnceDenied stores a batch, has a change shut its gateway out, and requires that its retry is not called unstored.
+func retryOnceDenied(t *testing.T, change tallylog.Change) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, func(r *rig) { r.member = 1 })
+		w, stored := r.dial("p"), produceRequest(7, 0, 0, "paid")
+		wantOffset(t, w.insist(stored), 0)
+		r.propose(change)
+		time.Sleep(time.Minute)
+		if answer := w.insist(stored); answer.ErrorCode != 0 || answer.BaseOffset != 0 {
+			wantCode(t, answer.ErrorCode, kerr.UnknownServerError)
+		}
+	})
+}
+
+func TestAGatewayThatIsTurnedAwayCallsNoStoredBatchRefused(t *testing.T) {
+	retryOnceDenied(t, tallylog.Ban("bank-1", true))
+}
+
+func TestAGatewayThatLosesATopicCallsNoStoredBatchRefused(t *testing.T) {
+	known.Bug(t)
+	retryOnceDenied(t, tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.Writers = []string{"bank-0"} }))
 }
 
 func TestANumberedRecordIsProvedLikeAnyOther(t *testing.T) {

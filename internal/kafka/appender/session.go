@@ -112,7 +112,7 @@ func (s *Session) open() {
 			s.unwatch = [...]func(){s.client.WatchHistory(changed), s.client.WatchWelcome(s.fail)}
 			s.producer, s.topic = p, ""
 		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrLimit), errors.Is(err, client.ErrClosed), errors.Is(err, identity.ErrOutdated):
-			s.line.Refuse(err)
+			s.line.Refuse(s.inDoubt(err))
 		default:
 			s.client.Loop.After(openPause, resume)
 			return
@@ -140,7 +140,7 @@ func (s *Session) send(r *Run) bool {
 	ticket, room, err := s.producer.AddRuns(numbers, events)
 	if err != nil {
 		s.client.Loop.Post(func() {
-			s.line.Refuse(err)
+			s.line.Refuse(s.inDoubt(err))
 			s.fail(err)
 		})
 	}
@@ -172,6 +172,8 @@ func (s *Session) resolved(b *producer.Batch) {
 			// The refusal may be another topic's. The retry will get its own.
 			if failure = err; s.topic == mixed || !errors.Is(err, client.ErrDenied) {
 				err = fmt.Errorf("%w: %w", kerr.RequestTimedOut, err)
+			} else {
+				err = s.inDoubt(err)
 			}
 			s.line.Land(run, Landing{Err: err})
 		}
@@ -180,6 +182,15 @@ func (s *Session) resolved(b *producer.Batch) {
 		s.end(failure, func() {})
 	}
 	s.client.Loop.Post(s.flow)
+}
+
+// inDoubt keeps a denial from passing for word that a run is not stored. A gateway that
+// the brokers turn away can learn neither a run's outcome, nor whether it is a retry.
+func (s *Session) inDoubt(err error) error {
+	if errors.Is(err, client.ErrDenied) && (errors.Is(err, client.ErrUnknown) || s.client.Unwelcome() != nil) {
+		return fmt.Errorf("%w: %w", kerr.UnknownServerError, err)
+	}
+	return err
 }
 
 func (s *Session) fail(cause error) {
