@@ -69,3 +69,20 @@ func TestASlowSourceCannotMakeABacklogOfAnOutagesExcuse(t *testing.T) {
 	c.mustCatchUp(time.Second)
 	c.mustHaveWaitedAtMost(busyPatience + 200*ms)
 }
+
+// A source that was dropped rests for a moment, and its new connection's first status comes before that is over.
+func TestAConsumerWhoseConnectionsAllEndTogetherWaitsForNoFurtherStatus(t *testing.T) {
+	r := newRig(t, setup{})
+	for _, b := range r.brokers[3:] {
+		b.process.Kill()
+	}
+	c := r.consume(0, 0)
+	r.flow(2*time.Second, 0)
+	c.delay = 0
+	for _, s := range c.active {
+		s.link.Conn().Close()
+	}
+	r.flow(time.Second, 0)
+	c.mustCatchUp(time.Second)
+	c.mustHaveWaitedAtMost(2 * minRest)
+}

@@ -215,8 +215,21 @@ func (f *Fetcher) Vouchable(spans []Span) (parts []Span) {
 	return parts
 }
 
-// CatchingUp reports whether some lanes have a backlog, or had one just now.
-func (f *Fetcher) CatchingUp() bool { return f.loop.Now().Before(f.choice.catchingUpUntil) }
+// OutOfStep reports whether a source may take long to send what others have sent.
+func (f *Fetcher) OutOfStep() bool {
+	now := f.loop.Now()
+	return now.Before(f.choice.catchingUpUntil) || slices.ContainsFunc(f.active, func(s *source) bool { return s.trailsSince(now.Add(-backlogPatience)) })
+}
+
+// Foremost returns the f+1 sources that have sent most of a span, by rising seat.
+func (f *Fetcher) Foremost(span Span) (seats []wire.Seat) {
+	byReach := slices.SortedStableFunc(slices.Values(f.active), func(a, b *source) int { return cmp.Compare(b.reach(span), a.reach(span)) })
+	for _, s := range byReach[:min(len(byReach), f.witnesses())] {
+		seats = append(seats, s.id)
+	}
+	slices.Sort(seats)
+	return seats
+}
 
 func (s *source) withholdsVoucher(now time.Time) bool {
 	return len(s.asked) > 0 && now.Sub(s.asked[0].at) >= cutPatience

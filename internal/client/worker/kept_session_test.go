@@ -34,7 +34,6 @@ func TestAWorkerWhoseCommitsWaitEighteenSecondsKeepsItsSession(t *testing.T) {
 }
 
 func TestAWorkerThatLiarsKeptStrandedWorksSoonAfterItsLinkIsMended(t *testing.T) {
-	known.Bug(t)
 	c := start(t, 7, seldom)
 	c.corrupt("call-silent")
 	victim, _, _ := c.colleagues()

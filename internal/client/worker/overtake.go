@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,25 +34,18 @@ func (s *session) overtake() {
 // packReleases parts the lanes of a backlog by the sources that have sent them. Together they would wait until
 // f+1 had sent them all, which may be past the deadline of their handoff.
 func (s *session) packReleases(lanes []*Lane) (commits []*commit) {
-	for s.fetcher.CatchingUp() && len(lanes) > 0 {
-		var spans []fetch.Span
-		for _, c := range pack(lanes) {
-			spans = append(spans, c.spans()...)
-		}
-		lacking := map[uint32]uint64{} // the events that the best set of sources has yet to send
-		for _, span := range spans {
-			lacking[span.Lane] = span.To - span.From
-		}
-		for _, part := range s.fetcher.Vouchable(spans) {
-			lacking[part.Lane] -= part.To - part.From
-		}
-		ready := slices.DeleteFunc(slices.Clone(lanes), func(l *Lane) bool { return lacking[l.Number] > 0 })
-		if len(ready) == 0 {
-			break
-		}
-		commits, lanes = append(commits, pack(ready)...), slices.DeleteFunc(lanes, func(l *Lane) bool { return lacking[l.Number] == 0 })
+	if len(lanes) < 2 || !s.fetcher.OutOfStep() {
+		return pack(lanes)
 	}
-	return append(commits, pack(lanes)...)
+	bySources := map[string][]*Lane{}
+	for _, l := range lanes {
+		sources := fmt.Sprint(s.fetcher.Foremost(fetch.Span{Lane: l.Number, From: l.committed, To: l.done}))
+		bySources[sources] = append(bySources[sources], l)
+	}
+	for _, sources := range slices.Sorted(maps.Keys(bySources)) {
+		commits = append(commits, pack(bySources[sources])...)
+	}
+	return commits
 }
 
 // markOvertaken is for a routine commit that is being submitted.

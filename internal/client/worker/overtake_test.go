@@ -77,6 +77,15 @@ func TestAWorkerKeepsItsLanesWhileEachSourceIsLateWithAnother(t *testing.T) {
 	wantLanesKeptThough(t, func(broker, place int) bool { return broker%3 == place }).wantEachEventOnce()
 }
 
+func TestAWorkerLeavesInGoodOrderWhileEachSourceIsLateWithAnotherLane(t *testing.T) {
+	c, members := playLateSources(t, func(broker, place int) bool { return broker%3 == place })
+	m := members[0]
+	m.Leave()
+	if c.Await("it has left", 3*time.Second, func() bool { return m.stopped }); m.err != nil {
+		t.Error(m.err)
+	}
+}
+
 func TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith(t *testing.T) {
 	known.Bug(t)
 	wantLanesKeptThough(t, func(broker, _ int) bool { return broker > 0 })

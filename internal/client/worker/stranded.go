@@ -64,8 +64,13 @@ func (ls *links) whenInReach(join func()) {
 	}
 	up := func(link *transport.Link) bool { return link.Conn() != nil }
 	rested := c.Loop.Now().Add(ls.rest)
+	lacked := false
 	look := loop.Every(c.Loop, lookEvery, func() {
-		if !c.Loop.Now().Before(rested) && quorum.Count(ls.links, up) >= cluster.Quorum() && quorum.Count(sources, up) >= cluster.Witnesses() {
+		reached := quorum.Count(ls.links, up)
+		lacked = lacked || reached < len(ls.links)
+		// The last link's return ends the rest. Liars cannot bring that about while an honest broker is out of reach.
+		mended := lacked && reached == len(ls.links)
+		if (mended || !c.Loop.Now().Before(rested)) && reached >= cluster.Quorum() && quorum.Count(sources, up) >= cluster.Witnesses() {
 			ls.stopWaiting()
 			join()
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// manyQuietLanes has machines so busy that each step from one to another takes 25 ms.
-var manyQuietLanes = site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 256, roundTrip: 50 * time.Millisecond, lateAfter: time.Second}
+// manyQuietLanes has machines so busy that each step from one to another takes 50 ms.
+var manyQuietLanes = site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 256, roundTrip: 100 * time.Millisecond, lateAfter: time.Second}
 
 // backlogOnEveryLane has workers come and go just after a loss of power, while the load goes on.
 func backlogOnEveryLane(l *load, rate int) []figure {

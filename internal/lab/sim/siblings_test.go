@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // With two members dead and the other five in trouble, no choice of sources helps.
@@ -14,22 +12,21 @@ func TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond(t *testing.T) {
 	t.Parallel()
 	const rate, members = 200, 5
 	for name, test := range map[string]struct {
+		seed               uint64
 		stores, eventBytes int
 		cuts               [][2]int
 	}{
-		"under load":        {2, 128 << 10, [][2]int{{0, 1}, {1, 0}}},
-		"one link of three": {3, 100, [][2]int{{0, 1}, {1, 0}}},
+		"under load":                     {1, 2, 128 << 10, [][2]int{{0, 1}, {1, 0}}},
+		"one link of three":              {1, 3, 100, [][2]int{{0, 1}, {1, 0}}},
+		"a worker loses all its sources": {6, 3, 100, [][2]int{{0, 1}, {1, 0}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if test.stores == 3 {
-				known.Race(t) // about one seed in twelve shows it
-			}
 			t.Parallel()
 			s := site{
 				characters: slices.Repeat([]character{sound}, 7), stores: test.stores, relays: 1, lanes: 16, producers: 7, workers: 7,
 				eventBytes: test.eventBytes, roundTrip: 200 * time.Microsecond, betweenMembers: 10 * time.Millisecond, lateAfter: time.Second,
 			}
-			result := playLoad(1, s, func(l *load) {
+			result := playLoad(test.seed, s, func(l *load) {
 				for _, b := range l.brokers[members:] {
 					for _, s := range b.servers() {
 						s.kill()

@@ -63,3 +63,11 @@ At 25 MB/s the simulator had delivered nothing after 3 s. Arriving bytes already
 
 Where a third store reaches both ends, the two now stop serving after a second, which took that case from 1.4 to 1.1 s. A feed also retries a missing event after an eighth of the time that it has waited, which was not measured by itself.
 See `TestSilentLinksBetweenSiblingsStopDeliveriesForAboutASecond`. It was not run again with real processes.
+
+## A consumer waited for one more status
+
+This is part of row B8 of the list of known faults. Where a third store reaches both ends of the cut, an event still took 1.7 s in about one seed of twelve, and 1.1 s in the others.
+
+When the two stores stopped serving, a worker lost all its sources, and had new connections within 30 ms. But a source that was dropped rests for 100 ms, and the worker looked for sources again only at the next status, 750 ms later. It now also looks when the rest is over. See `TestAConsumerWhoseConnectionsAllEndTogetherWaitsForNoFurtherStatus`. That costs nothing, and was not run with real processes.
+
+**Found by** the simulator's test of silent links.

@@ -13,3 +13,5 @@
 **Pipes.** A kill can cut a line that is longer than a pipe holds, and the next worker on that pipe joins its event to the part. A writer cannot see what a pipe has carried, and a lock ends with its process. A newline before each write would turn the part into a line that looks whole, and to refuse long lines would stop their lane for good. A newline at the start of JSON output would break readers that parse every line, and would not help a worker that was already running. But a pipe has an inode, whose mode outlives a kill. So a writer sets the sticky bit while a line that does not fit is half written, and any writer that finds the bit under the lock stops. A worker that cannot set it refuses the line. That costs one `fstat` for each write and each wait. `TestAWorkerDoesNotJoinAnEventToPartOfALineInAPipe` now kills a real writer, where it used to write the part by hand. This half was found by reading.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+**Still open.** That a kill or a pause stops the other workers is part of row G4 of the list of known faults. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` is marked for the kill. A file could be marked during each write, as a pipe is, so that a worker knows the part for a worker's and removes it. That was not tried.

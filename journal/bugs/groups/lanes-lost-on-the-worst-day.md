@@ -1,6 +1,6 @@
 # Healthy workers lose lanes on the worst day
 
-This is open, and no test shows it yet. The figures come from one run of `everything.toml` at full size, in which healthy workers lost 5,410 lanes.
+Its causes are described with [the collapse after a backlog](collapse-after-a-backlog.md). The figures come from one run of `everything.toml` at full size, in which healthy workers lost 5,410 lanes.
 
 None was lost for silence, although a broker called workers silent. The records do not tell a stall from a missed release deadline. Only 2,289 tenures of honest workers are marked as taken, so over 3,100 losses left no tenure, probably because no event had reached a handler. Of the 2,289, 1,860 had their last call in the first 80 s, before the wipe and both outages. Two honest members were seen to be held back at 10 s, and all five by 46 s.
 

@@ -15,3 +15,5 @@
 **Cost.** A worker can hold 32 MiB more. When many calls turn slow at once, a lane with a large event waits 3 s for each 32 ahead of it.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+**Still open.** This is row G4 of the list of known faults, and `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is marked for it. That test wants 70 calls of a megabyte at once, and `TestSlowCallsHoldAtMost64MiB` forbids them in the same run, so both cannot pass.

@@ -17,3 +17,7 @@ A worker whose session ended by silence joins again only once it has connections
 **Cost.** Such a worker's lanes wait for three to four timeouts. The brokers that hear it, the worker itself and one other worker of the group must have this release. A worker that liars keep stranded holds up its share of the lanes at each try, and may wait a minute after its links are mended. With more than f faults, as when two liars answer no heartbeat and a third broker is down, a hostile worker that claims to be well can have the others' sessions ended. They could do no work then anyway.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## It stayed away after its link was mended
+
+This is part of row G7 of the list of known faults. The rest now ends as soon as the worker has connections to all brokers, having lacked one. Liars cannot bring that about while an honest broker is out of reach. See `TestAWorkerThatLiarsKeptStrandedWorksSoonAfterItsLinkIsMended`. While some other broker stays down, the whole rest still applies. With two liars that is more than f faults.

@@ -104,8 +104,8 @@ func (a *asker) answered(located []homelink.Read) {
 	}
 	for i, r := range reads {
 		r.Before, r.Rows = lane.Head{End: r.From, Chain: located[i].Before.Chain}, located[i].Rows
-		if len(r.Rows) == 0 {
-			r.Err = errNoRows
+		if len(r.Rows) == 0 || r.Small && r.Rows[0].Length > homelink.SmallEvent { // a voter may not know of small reads
+			r.Rows, r.Err = nil, errNoRows
 		}
 		// A read that begins at a hole runs on into events that are here already.
 		for j := range r.Rows {

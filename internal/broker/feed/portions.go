@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// portion is the room that a lane's read has, from being queued until it is sent.
+type portion struct {
+	bytes int
+	small bool // as in homelink.Read
+}
+
+// nextPortion is small where many lanes wait, so that a round of them all takes few trips. A worker can use a lane's
+// events only once f+1 sources have sent them, so after a long round most of what it has been sent is of no use yet.
+func (s *subscription) nextPortion() portion {
+	c := s.consumer
+	lanes := c.account.reads + len(c.cold) + 1
+	bytes := max(roundBytes/lanes, delivery.MinPortion)
+	if s.earns() {
+		bytes = max(bytes, int(s.allowance.growthIn(longRound, c.feed.cfg.Loop.Now())))
+	}
+	if bytes = min(bytes, max(s.readSize(), delivery.MinPortion)); s.large || s.trimmed() || lanes <= roundBytes/readBytes || bytes >= readBytes {
+		return portion{bytes: readBytes}
+	}
+	return portion{bytes, true}
+}
+
+// hold counts a read's portion against its consumer and member, or with -1 gives it back.
+func (s *subscription) hold(reads int) {
+	c := s.consumer
+	c.portions += reads * s.portion.bytes
+	c.account.portions += reads * s.portion.bytes
+	c.account.reads += reads
+}
+
+func (c *consumer) mayRead() bool { return len(c.cold) > 0 && c.portions < maxConsumerReads*readBytes }
+
+// queueReads asks the disk for the consumer's cold lanes, in turn. A member's consumers take turns at its room,
+// or those that have some would take it again whenever they gave it back.
+func (c *consumer) queueReads() {
+	f, a := c.feed, c.account
+	for c.awaitRoom(); len(a.cramped) > 0 && a.hasRoom(); {
+		var next *consumer
+		next, a.cramped = shift(a.cramped)
+		for next.cramped = false; next.mayRead() && a.hasRoom(); {
+			next.queueRead()
+		}
+		next.awaitRoom()
+	}
+	f.startReads(&f.recentReads)
+	f.startReads(&f.reads)
+}
+
+func (a *account) hasRoom() bool { return a.portions < maxMemberReads*readBytes }
+
+func (c *consumer) awaitRoom() {
+	if c.mayRead() && !c.cramped {
+		c.cramped, c.account.cramped = true, append(c.account.cramped, c)
+	}
+}
+
+func (c *consumer) queueRead() {
+	f := c.feed
+	var s *subscription
+	s, c.cold = shift(c.cold)
+	s.portion = s.nextPortion()
+	c.reading++
+	if s.hold(1); s.trimmed() && f.cfg.Archive != nil && !s.dropped {
+		s.readArchived()
+		return
+	}
+	r, cost := &f.reads, max(s.askedBytes(), delivery.MinPortion)
+	if f.block.Lanes.End(s.lane) <= s.next+recentEvents && s.earns() {
+		// Such a read takes a trip whatever its size, and seldom finds as much as it has room for.
+		r, cost = &f.recentReads, 1
+	}
+	r.queue.PushDiluted(c.member, s, cost, f.cfg.Trust.Cluster().Dilution(c.member))
+}
+
+func (s *subscription) askedBytes() int {
+	if s.portion.small {
+		return min(s.readSize(), s.portion.bytes)
+	}
+	return s.readSize()
+}
+
+func (r *reads) survey() {
+	if latest := float64(max(r.ended, 1)) / statusPeriod.Seconds(); r.rested {
+		r.pace.Mean = 0
+	} else if r.pace.Mean == 0 {
+		r.pace.Mean = latest
+	} else {
+		r.pace.Add(latest, 4)
+	}
+	r.rested, r.ended = r.trips < maxTrips, 0
+}
+
+// surveyReads finds what each consumer can count on where the disks or processors are slower than the shares.
+// One that was told more would take its sources for late, and add others, which would then all be slower still.
+func (f *Feed) surveyReads() {
+	f.reads.survey()
+	f.recentReads.survey()
+	var readers wire.PerMember[uint64]
+	for _, c := range f.consumers {
+		if c.reading > 0 {
+			*readers.Of(c.member)++
+		}
+	}
+	brought := uint64((f.reads.pace.Mean + f.recentReads.pace.Mean) * delivery.MinPortion)
+	for member, a := range f.accounts.All() {
+		// Members take turns, so none can lower another's share by adding consumers.
+		a.readShare = brought / uint64(max(len(readers.Values()), 1)) / max(readers.Get(member), 1)
+	}
+}
