@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -143,5 +144,40 @@ func TestAParticipantWithASmallAllowanceLacksTheBurstOfAVotersGuests(t *testing.
 	}
 	if sent < allowance || sent >= 2<<20 {
 		t.Errorf("it sent %d KiB in 2 s", sent>>10)
+	}
+}
+
+// carriedBy returns the bytes that some relays carry in 8 s for a participant that floods each in turn.
+func carriedBy(t *testing.T, relays int) (carried int) {
+	const size, step = 32 << 10, 20 * time.Millisecond
+	keys := identitytest.Crowded(4, 1, 1, func(c *wire.Cluster) { c.Members[4].Allowance = wire.Encode(&wire.Allowance{Bytes: 128 << 10}) })
+	c := brokertest.Start(t, keys.Cheap(), 1)
+	sent := 0
+	for m, node := range c.Nodes[:relays] {
+		core, _ := c.Client(4, identity.Producer)
+		link := transport.Keep(core.Loop, core.Network, channel.Produce, func() transport.Target {
+			return transport.Target{Member: wire.MemberID(m), Address: node.Machine.Address}
+		},
+			func(transport.Conn) transport.Handler {
+				return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+					return func() { carried += size * min(len(m.GetResult().GetLeaf()), 1) }, nil
+				})}
+			})
+		for range int(8*time.Second/step) / relays {
+			if conn := link.Conn(); conn != nil {
+				sent++
+				conn.Send(nil, batchOf(core, size+sent))
+			}
+			c.RunFor(step)
+		}
+	}
+	return carried
+}
+
+func TestAParticipantGainsNoAllowanceByUsingMoreRelays(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	if one, four := carriedBy(t, 1), carriedBy(t, 4); four > one*3/2 {
+		t.Errorf("in 8 s one relay carried %d KiB for it, and four carried %d", one>>10, four>>10)
 	}
 }

@@ -13,3 +13,5 @@ This is row S8 of the list of known faults.
 **Cost.** None at the default allowance. The allowance is still for each relay, as the manual says.
 
 **Found by** a model that tested participants on real processes.
+
+**Still open.** Each relay keeps its own count, so a participant that moves on gets a new burst and leaves its debt behind. `TestAParticipantGainsNoAllowanceByUsingMoreRelays` is marked, and no fix was tried.

@@ -15,3 +15,5 @@
 **Found by** a tester, a model that did not write the code, on real processes.
 
 **Still open.** That a kill or a pause stops the other workers is part of row G4 of the list of known faults. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` is marked for the kill. A file could be marked during each write, as a pipe is, so that a worker knows the part for a worker's and removes it. That was not tried.
+
+`TestAWorkerThatIsPausedInAWriteStopsNoOtherOfItsFile` is marked for the pause, for which no fix was tried either. It holds the lock by hand, and signals no process.

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -271,4 +272,20 @@ func FuzzQueries(f *testing.F) {
 			t.Fatalf("honest brokers answered %v and %v", first, second)
 		}
 	})
+}
+
+// Three brokers of seven can answer, and they agree on all but the height.
+func TestAReadCanStartFromFPlusOneBrokersThoughOneIsBehind(t *testing.T) {
+	known.Bug(t)
+	for behind := range uint64(2) {
+		r := newRig()
+		cluster := r.keys.Cluster
+		for i, at := range []uint64{height, height, height - behind} {
+			r.servers[i].Outlined(&state.Outcome{Height: at, Cluster: cluster, Lanes: state.New(cluster).Lanes()})
+		}
+		outline := &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: cluster.Topic(identitytest.TopicID).GetName()}}
+		if _, err := r.ask(0, identity.Reader, outline); err != nil {
+			t.Errorf("no outline with a broker that is behind by %d: %v", behind, err)
+		}
+	}
 }

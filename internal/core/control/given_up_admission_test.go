@@ -1,0 +1,20 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
+)
+
+func TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead(t *testing.T) {
+	known.Bug(t)
+	l := newLife(t, identity.NewestRules)
+	backup := l.State.Clone()
+	l.vote(func(c *wire.Cluster) { _ = identity.Admit(c, l.Keys.Member(4)) })
+	if c, _ := l.recoverFrom(backup, l.export()); slices.Contains(c.Config.Topics[0].Readers, 4) && !c.Gone(4) {
+		t.Errorf("member 4 was admitted in history that is given up, and the readers are %v", c.Config.Topics[0].Readers)
+	}
+}
