@@ -56,6 +56,7 @@ These are single runs of `worst-day.toml` on part of a machine whose other cores
 | | With that, in its first form | 0 | 7, 8 | 84,000 |
 | 8, 4,096, 12,000 | Before | 908 | 9, 14 | 118,000 |
 | | All, with the first way to part releases | 0 | 4, 7 | 62,000 |
+| | All | 0 | 5, 11 | 96,000 |
 
 The first row is the worst run that this page mentions. It fell behind before any fault, and was not repeated with all the fixes. At the other two loads the old build lost lanes but did not collapse, so they do not show that the collapse is gone. No honest member was held back in the fourth row or the sixth.
 
