@@ -17,6 +17,7 @@ Each file under `bugs/AREA/` tells of one bug: how it showed, who found it, its 
 | [eager-bundles](decisions/eager-bundles.md) | Across sites, the leader proposes a bundle as it arrives |
 | [heights-in-flight](decisions/heights-in-flight.md) | Up to eight heights are in flight there |
 | **Speed** | |
+| [cost-of-fixes](decisions/cost-of-fixes.md) | The sixth rules' fixes cost the main job nothing that shows |
 | [flow-of-appends](decisions/flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
 | [delivery](decisions/delivery.md) | Consumers take turns by height, and a lane's owner comes first |
 | [choosing-sources](decisions/choosing-sources.md) | A consumer adds a spare source, and blames none |

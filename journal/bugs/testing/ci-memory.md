@@ -1,0 +1,13 @@
+# CI nearly ran out of memory
+
+This is row T13 of the list of known faults. An independent reviewer of the tests (a model) measured it.
+
+**How it showed.** `.ci/run` peaked at 99 GB of 125, and later at 118.
+
+**The cause.** The 300 seeds ran in one process for each core. Each grew to about 2 GB, and at idle priority all 32 lived for five minutes, which took 68 GB. The simulator's largest tests, of up to 10 GB each, all ran at once beside them.
+
+**A wrong guess.** I first blamed only those tests, which sum to 44 GB, and the worst day. Running three at a time, with earlier collections, brought them to 15 GB together, and left the peak where it was.
+
+**The fix.** The seeds now follow those tests, in seven processes. The same tests and seeds run.
+
+**Test.** There is none but the run itself, with `free` sampled every 3 s.

@@ -1,0 +1,17 @@
+# The sixth rules' fixes cost the main job nothing that shows
+
+Many fixes add a check or a sync, so the main job was timed against `85cfc302`. The two builds ran in turn, four times each, on an AMD EPYC virtual machine of 32 cores that did nothing else.
+
+```sh
+tallylab run scenarios/clearing.toml --rate 100000 --duration 10s --json \
+    --set setup=7s --set drain=2s --set settings.retention_bytes=512MiB
+```
+
+| Build | p50, ms | p99, ms | Processor µs an event | Stolen cores |
+|---|---|---|---|---|
+| `85cfc302` | 56, 56, 56, 56 | 105, 101, 100, 93 | 197, 194, 197, 198 | 0.5, 0.9, 0.3, 0.7 |
+| `f5665cb3` | 57, 54, 54, 72 | 102, 96, 97, 131 | 199, 192, 194, 193 | 1.3, 0.2, 0.1, 1.9 |
+
+Every run passed its checks. The worst was the one from which the host stole the most, though one run cannot show that to be the cause.
+
+This job has no stores, archivers, gateway or faults. What the fixes cost there was not measured, and each bug's file says what is expected.
