@@ -8,6 +8,6 @@ This is row T13 of the list of known faults. An independent reviewer of the test
 
 **A wrong guess.** I first blamed only those tests, which sum to 44 GB, and the worst day. Running three at a time, with earlier collections, brought them to 15 GB together, and left the peak where it was.
 
-**The fix.** The seeds now follow those tests, in seven processes. The same tests and seeds run, and the next run peaked at 57 GiB.
+**The fix.** The seeds now follow those tests, in four processes. The same tests and seeds run. With seven, two runs peaked at 57 and 63 GiB, which left too little below the goal of 64.
 
 **Test.** There is none but the run itself, with `free` sampled every 3 s.
