@@ -223,9 +223,10 @@ func carry(t *testing.T, cluster *tallytest.Cluster, change tallylog.Change) {
 }
 
 // moveAndForget moves bank-3, and removes the admin's note of that, by which a recovery would keep the move.
+// It has none if it closed before it had the proof.
 func moveAndForget(t *testing.T, cluster *tallytest.Cluster, address string) {
 	carry(t, cluster, tallylog.MoveMember("bank-3", address))
-	must(t, os.Remove(filepath.Join(filepath.Dir(cluster.AdminProfile()), member.ClusterFile+".newest")))
+	must(t, os.RemoveAll(filepath.Join(filepath.Dir(cluster.AdminProfile()), member.ClusterFile+".newest")))
 }
 
 // exportFile returns the path of a newly exported cluster file.
