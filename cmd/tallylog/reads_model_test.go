@@ -75,8 +75,7 @@ func appendPeriod(ts *testscript.TestScript, _ bool, args []string) {
 			send(0, args[1], "")
 		}
 	}
-	// Block time may lead the clock by a second. See journal/bugs/brokers/dated-after-acknowledged.md.
-	m.marks = append(m.marks, time.Now().Truncate(time.Millisecond).Add(time.Second+2*time.Millisecond)) // Kafka has no finer times
+	m.marks = append(m.marks, time.Now().Truncate(time.Millisecond).Add(2*time.Millisecond)) // Kafka has no finer times
 	_, err = c.Cut(ctx, m.topic, m.marks[len(m.marks)-1])
 	ts.Check(err)
 }

@@ -15,7 +15,7 @@ const (
 	// maxStep bounds what one block adds to elapsed time, so that an outage expires nothing.
 	// Block time never falls by less: it stands still instead.
 	maxStep = time.Second
-	// maxLead bounds how far f+1 calendars can take block time past what a quorum's allow.
+	// maxLead bounds how far f+1 calendars can take block time from what a quorum's allow.
 	maxLead = time.Second
 	// settleAfter is how long block time must stay ahead before settled time jumps to it.
 	settleAfter = 24 * time.Hour
@@ -28,7 +28,7 @@ type clock struct {
 	agreedAt              int64 // elapsed time at which settled last was time
 	// Calendars from before a correction cannot undo it, or a leader could replay them.
 	roseAt, fellAt uint64
-	lead           int64 // the part of time that rests on only f+1 calendars
+	lead           int64 // the part of time that rests on only f+1 calendars; it may be negative
 	began          int64 // the first block's time, or 0 if that is not known
 }
 
@@ -70,19 +70,23 @@ func (s *State) clockAfter(reports []*Report) (clock, bool) {
 	return next, true
 }
 
-// addLead moves block time on to what f+1 calendars have reached. So many honest brokers had each of the
-// block's events when they reported, so none is dated before it was sent. Leads do not add up.
+// addLead moves block time to what f+1 calendars have reached. So many honest brokers had each of the block's events
+// when they reported, so none is dated before it was sent, or after it is acknowledged. Leads do not add up.
 func (s *State) addLead(next *clock, reports []*Report) {
 	if next.fellAt > s.height {
 		return
 	}
-	near := slices.DeleteFunc(highestOfEach(reports, s.fellAt, (*wire.Report).GetClock), func(reading int64) bool {
-		return reading <= next.time || reading-next.time > int64(maxLead)
+	readings := highestOfEach(reports, s.fellAt, func(r *wire.Report) int64 {
+		if clock := r.GetClock(); clock >= next.time-int64(maxLead) && clock-int64(maxLead) <= next.time {
+			return clock
+		}
+		return next.time // a calendar that is far off pulls neither way
 	})
-	to := max(next.time, s.time)
-	if len(near) >= s.cluster.Witnesses() {
-		to = max(to, quorum.Reached(s.cluster.Witnesses(), near))
+	to := next.time
+	if len(readings) >= s.cluster.Witnesses() {
+		to = quorum.Reached(s.cluster.Witnesses(), readings)
 	}
+	to = max(to, s.time)
 	next.time, next.lead = to, to-next.time
 }
 

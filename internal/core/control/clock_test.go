@@ -281,6 +281,34 @@ func TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports(t *testing.T)
 	}
 }
 
+// A broker that restarts has a stopwatch that is behind, so one block's step can be longer than the time that passed.
+func TestWithRightClocksABlockIsDatedWhenItsReportsWereMade(t *testing.T) {
+	base := newChain()
+	rapid.Check(t, func(t *rapid.T) {
+		c := *base
+		restart(t, &c)
+		var now time.Duration
+		stopwatches := slices.Repeat([]control.Stopwatch{control.Stopwatch{}.After(c.State, now)}, 7)
+		for range 20 {
+			now += time.Duration(rapid.IntRange(1, 900).Draw(t, "pause")) * time.Millisecond
+			var reports []*control.Report
+			for _, broker := range rapid.Permutation([]wire.Seat{0, 1, 2, 3, 4, 5, 6}).Draw(t, "reporters")[:5] {
+				if rapid.Bool().Draw(t, "restarted") {
+					stopwatches[broker] = control.Stopwatch{}.After(c.State, now)
+				}
+				body := &wire.Report{Height: c.State.Height(), Clock: c.Now + int64(now), Steady: stopwatches[broker].Read(now, 0)}
+				reports = append(reports, control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body))
+			}
+			if late := time.Duration(c.State.Apply(c.Block(reports)).Time-c.Now) - now; late != 0 {
+				t.Fatalf("the block is dated %v late", late)
+			}
+			for i := range stopwatches {
+				stopwatches[i] = stopwatches[i].After(c.State, now)
+			}
+		}
+	})
+}
+
 func TestLiarsAndOneFastClockCannotGoOnPushingBlockTime(t *testing.T) {
 	c := newChain()
 	for ahead := range time.Duration(60) {

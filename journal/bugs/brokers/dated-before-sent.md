@@ -10,7 +10,7 @@
 
 **What is open.** If block time is over a second behind, events are dated early until it is corrected. A lying leader can do that until it is replaced, and [a slow clock](slow-clock-holds-dates.md) for longer.
 
-**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. The audit keeps its wider bound, and was not run again.
+**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. The audit now excuses an early date only under a lying leader, or across sites in a run that began under the fifth rules.
 
 **Cost.** Clocks that are fast or lying at f+1 brokers can now date events up to a second late.
 
