@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/console"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -127,7 +126,6 @@ func TestABrokerWhoseCertificateHasExpiredIsNeitherReadyNorCounted(t *testing.T)
 
 // The members with stores run no standalone relay, which status lists as a problem.
 func TestTheCheckFailsAtEveryProblemThatIsListed(t *testing.T) {
-	known.Bug(t)
 	w := startWatched(t)
 	for range 20 {
 		if w.eventually("status", trouble{spare: 1}.summary(), w.byStatus); w.command("status --check") == nil {

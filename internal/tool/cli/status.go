@@ -32,13 +32,9 @@ signed evidence. A broker's word never counts against another by itself.`,
 			if err != nil {
 				return err
 			}
-			var faulty, missing []tallylog.Problem
 			if status.Spare >= 0 && !skipRelays { // only a quorum can list the relays
-				faulty, missing = relayProblems(ctx, c)
+				status.Problems = append(status.Problems, relayProblems(ctx, c)...)
 			}
-			// A member may choose to run none, and would then fail every member's check for good.
-			faults := len(status.Problems) + len(faulty)
-			status.Problems = append(append(status.Problems, faulty...), missing...)
 			err = a.print(status, func(t *table) {
 				printBrokers(t, status)
 				printStores(t, status)
@@ -52,28 +48,28 @@ signed evidence. A broker's word never counts against another by itself.`,
 				printHealth(t, status)
 			})
 			if check {
-				return cmp.Or(err, failIfAny(faults))
+				return cmp.Or(err, failIfAny(len(status.Problems)))
 			}
 			return err
 		}),
 	}
 	// It puts health into the exit code (gain not measured). It is off, since a report of problems is no
 	// failure of the command. Turn it on in probes and scripts. See journal/decisions/switches.md.
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem but a member's want of a standalone relay")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem")
 	// It spares the dials (gain not measured). It is off, since a dead relay is a problem. Turn it on where a
 	// firewall lets only producers reach relays. See journal/bugs/commands/check-fails-for-relays.md.
 	cmd.Flags().BoolVar(&skipRelays, "skip-relays", false, "do not check the relays, as on a machine that may not dial them")
 	return cmd
 }
 
-func relayProblems(ctx context.Context, c *tallylog.Client) (faulty, missing []tallylog.Problem) {
+func relayProblems(ctx context.Context, c *tallylog.Client) []tallylog.Problem {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	cluster, err := c.DescribeCluster(ctx)
 	if err != nil {
-		return []tallylog.Problem{{Kind: "relay", Text: "the relays could not be listed: " + err.Error()}}, nil
+		return []tallylog.Problem{{Kind: "relay", Text: "the relays could not be listed: " + err.Error()}}
 	}
-	return operator.RelayProblems(ctx, c, cluster), operator.MissingRelays(cluster)
+	return append(operator.RelayProblems(ctx, c, cluster), operator.MissingRelays(cluster)...)
 }
 
 // failIfAny is the error of a check that found so many problems.
