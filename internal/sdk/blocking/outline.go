@@ -18,6 +18,9 @@ type Outline struct {
 	Basis client.Basis
 }
 
+// End returns a lane's end, or 0 if the outline has none.
+func (o Outline) End(number int) uint64 { return lane.At(o.Lanes.GetTopic().GetEnds(), number) }
+
 // Archived reports whether brokers may have events below the lanes' starts.
 func (o Outline) Archived() bool {
 	return len(o.Topic.GetArchives())+len(o.Lanes.GetTopic().GetRetention().GetArchives()) > 0
@@ -46,15 +49,20 @@ func outlineOn(basis client.Basis, topic *wire.Topic, lanes *wire.Result) Outlin
 
 // AnyOutline may be old. That is safe for a read with no end and no start time: it
 // follows any later split, and a start that retention has passed fails with ErrTrimmed.
+// It has no ends if the brokers that answered differ about them.
 func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
 	return OrUnordered(ctx,
 		func(ctx context.Context) (Outline, error) { return c.CurrentOutline(ctx, name) },
 		func(ctx context.Context) (Outline, error) { return c.executedOutline(ctx, name) })
 }
 
-// executedOutline needs f+1 brokers at one height, as they are when the cluster stands still.
+// executedOutline needs f+1 brokers that agree on the topic's configuration.
 func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error) {
 	basis := client.Basis{Position: identity.Position{Era: c.Core.Era()}}
 	found, err := c.Ask(context.WithValue(ctx, pinnedEra{}, basis.Era), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
-	return outlineOn(basis, found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes()), err
+	o := outlineOn(basis, found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes())
+	if o.Basis.Ends == nil { // so there is nothing to compare, should a recovery cast doubt on that block
+		o.Basis.Config = o.Basis.Position
+	}
+	return o, err
 }

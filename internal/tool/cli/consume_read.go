@@ -113,7 +113,7 @@ func (r *consumption) open(ctx context.Context, name string) error {
 	// A read with no end and no start time can start without a quorum. For an unknown name, the longer way lists the topics.
 	if r.group == "" && !r.untilEnd && r.since.IsZero() {
 		var err error
-		if r.ranges, err = operator.PeekTopic(ctx, r.client, name); !errors.Is(err, tallylog.ErrNotFound) {
+		if r.ranges, err = operator.PeekTopic(ctx, r.client, name, r.offset.fromEnd); !errors.Is(err, tallylog.ErrNotFound) {
 			return cmp.Or(err, r.checkLanes(tallylog.TopicConfig{Name: name, Lanes: uint32(len(r.ranges))}))
 		}
 	}

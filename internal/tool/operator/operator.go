@@ -25,11 +25,15 @@ func Health(ctx context.Context, client *tallylog.Client) (*health.Report, error
 }
 
 // PeekTopic is DescribeTopic, but also answers while no quorum votes. It then gives what f+1 brokers
-// last executed, so the ends may fall short of events that were acknowledged.
-func PeekTopic(ctx context.Context, client *tallylog.Client, name string) (lanes []tallylog.LaneRange, err error) {
+// last executed, so the ends may fall short of events that were acknowledged. If those brokers differ about
+// the ends, it waits for a quorum where they are needed, and else gives the starts in their place.
+func PeekTopic(ctx context.Context, client *tallylog.Client, name string, needEnds bool) (lanes []tallylog.LaneRange, err error) {
 	o, err := blocking.Of(client).AnyOutline(ctx, name)
-	for lane, end := range o.Lanes.GetTopic().GetEnds() {
-		lanes = append(lanes, tallylog.LaneRange{Lane: lane, Start: o.Lanes.GetTopic().Starts[lane], End: end})
+	if err == nil && needEnds && o.Basis.Ends == nil {
+		o, err = blocking.Of(client).CurrentOutline(ctx, name)
+	}
+	for lane, start := range o.Lanes.GetTopic().GetStarts() {
+		lanes = append(lanes, tallylog.LaneRange{Lane: lane, Start: start, End: max(start, o.End(lane))})
 	}
 	return lanes, err
 }

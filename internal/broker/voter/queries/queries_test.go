@@ -18,7 +18,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -276,7 +275,6 @@ func FuzzQueries(f *testing.F) {
 
 // Three brokers of seven can answer, and they agree on all but the height.
 func TestAReadCanStartFromFPlusOneBrokersThoughOneIsBehind(t *testing.T) {
-	known.Bug(t)
 	for behind := range uint64(2) {
 		r := newRig()
 		cluster := r.keys.Cluster

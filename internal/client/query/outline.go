@@ -1,0 +1,47 @@
+package query
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// commonOutline returns what enough brokers at different heights say alike of a topic, or nil. Where they differ,
+// it has the value with which a liar can hide nothing: the lowest starts, the highest height, and no ends.
+func commonOutline(replies []*wire.QueryReply, like *wire.QueryAnswer, enough int) *wire.QueryAnswer {
+	if like.GetLanes().GetTopic() == nil {
+		return nil
+	}
+	common, shape := proto.CloneOf(like), shapeOf(like)
+	lanes := common.Lanes.GetTopic()
+	for _, reply := range replies {
+		if !proto.Equal(shapeOf(reply.Answer), shape) {
+			continue
+		}
+		enough--
+		theirs := reply.Answer.Lanes
+		common.Lanes.Height = max(common.Lanes.Height, theirs.Height)
+		for i, start := range theirs.GetTopic().Starts {
+			lanes.Starts[i] = min(lanes.Starts[i], start)
+		}
+		if !slices.Equal(lanes.Ends, theirs.GetTopic().Ends) {
+			lanes.Ends = nil
+		}
+	}
+	if enough > 0 {
+		return nil
+	}
+	return common
+}
+
+// shapeOf leaves out of an outline whatever changes without a vote.
+func shapeOf(outline *wire.QueryAnswer) *wire.QueryAnswer {
+	shape := proto.CloneOf(outline)
+	if lanes := shape.GetLanes().GetTopic(); lanes != nil {
+		shape.Lanes.Height, lanes.Ends = 0, nil
+		clear(lanes.Starts)
+	}
+	return shape
+}
