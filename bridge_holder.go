@@ -187,8 +187,6 @@ type HeldLane struct {
 	core         *worker.Lane
 	wanted, lost atomic.Bool
 	committed    atomic.Uint64
-	// passed has the gaps that no commit has reached yet, in order. It belongs to the client's loop.
-	passed []passedGap
 }
 
 func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
@@ -254,8 +252,11 @@ func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 		passed = append(passed, passedGap{Gap{min(gap.From, offset), min(gap.To, offset)}, reason})
 	}
 	l.client.conn.Loop.Post(func() {
-		l.passed = append(l.passed, passed...)
+		l.mu.Lock()
+		l.passed = slices.DeleteFunc(append(l.passed, passed...), func(gap passedGap) bool { return gap.To <= l.core.Next() })
 		slices.SortStableFunc(l.passed, func(a, b passedGap) int { return cmp.Compare(a.From, b.From) })
+		l.passed = slices.Compact(l.passed)
+		l.mu.Unlock()
 		end, unreadable := l.settle(offset)
 		finish := func(to uint64) {
 			for ; len(unreadable) > 0 && unreadable[0].Offset < to; unreadable = unreadable[1:] {
@@ -274,7 +275,6 @@ func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 			}
 		}
 		finish(end)
-		l.passed = slices.DeleteFunc(slices.Compact(l.passed), func(gap passedGap) bool { return gap.To <= l.core.Next() })
 		l.core.Hurry()
 		if l.core.Owes() {
 			l.fill()

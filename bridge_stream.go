@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -65,13 +66,16 @@ type Stream struct {
 	// A held lane may be committed up to opened, and must list the unreadable events below that.
 	opened     uint64
 	unreadable []worker.Rejection
+	// passed has the gaps that no commit has reached yet, in order. Only the client's loop changes it.
+	passed []passedGap
 }
 
 // Peek returns the events at hand from an offset on, without waiting, and forgets those
 // below it. Events that it has returned before may not be at hand again at once.
 // An offset below Start gives ErrInvalid. Any other error means that no more will come,
 // unless it is ErrNoReadingKey. The next event is then one that others may be able to open,
-// and the stream goes on once the key file has its key, or once Peek is given a later offset.
+// and the stream goes on once the key file has its key, or once Peek is given a later offset. A held
+// lane passes it only if [HeldLane.CommitPast] also names it in a gap.
 // As with [Client.Read], a reader's stream has a record for an event that is [ErrForOthers].
 func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	s.mu.Lock()
@@ -91,7 +95,7 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 		s.asked = true
 		s.room.miss(&s.pace)
 		s.records, s.sizes = nil, nil // so that an idle lane holds on to no payloads
-		if s.opening && (s.locked == nil || s.lockedAt < offset && errors.Is(s.locked, ErrNoReadingKey)) {
+		if s.opening && (s.locked == nil || s.unwanted(s.lockedAt) && errors.Is(s.locked, ErrNoReadingKey)) {
 			return nil, nil
 		}
 		if s.locked != nil {
@@ -227,9 +231,7 @@ func (s *Stream) receive(first uint64, events []fetch.Event) {
 // since a hostile writer can make each event cost a key exchange, or give it 130,000 headers.
 func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 	for {
-		records, err := s.client.openAll(ctx, s.lane, first, events, func(r *Record) bool {
-			return r.Offset < s.Start() || !s.held && errors.Is(r.Err, ErrForOthers)
-		})
+		records, err := s.client.openAll(ctx, s.lane, first, events, s.passes)
 		s.mu.Lock()
 		if ctx.Err() != nil { // they were dropped
 			s.mu.Unlock()
@@ -248,6 +250,17 @@ func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 		}
 		time.Sleep(keysPoll)
 	}
+}
+
+// passes reports whether to go on past an event that this client cannot open, and others may.
+func (s *Stream) passes(r *Record) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unwanted(r.Offset) || !s.held && errors.Is(r.Err, ErrForOthers)
+}
+
+func (s *Stream) unwanted(offset uint64) bool {
+	return offset < s.start && (!s.held || slices.ContainsFunc(s.passed, func(gap passedGap) bool { return gap.From <= offset && offset < gap.To }))
 }
 
 // add takes the records of the first events, and leaves out those that Peek has passed meanwhile.

@@ -373,7 +373,16 @@ func TestAHolderListsWhatNobodyCanOpenAndWaitsAtWhatOthersCan(t *testing.T) {
 			t.Fatalf("committed %d, and rejected %v", l.Committed(), got)
 		}
 
-		// A caller may choose to pass it, and the ledger then says so.
+		_, _ = l.Peek(3)
+		time.Sleep(3 * time.Second)
+		l.Commit(4)
+		time.Sleep(time.Second)
+		if _, err := l.Peek(3); !errors.Is(err, tallylog.ErrNoReadingKey) || l.Committed() != 2 {
+			t.Fatalf("a look past the event gives %v, and lets a commit reach %d", err, l.Committed())
+		}
+
+		// A caller may reject it by name, as it may any event.
+		l.CommitPast(3, []tallylog.Gap{{From: 2, To: 3}}, "not wanted")
 		until(gives(l.Stream, 3, "b"))
 		l.Commit(4)
 		until(func() bool { return l.Committed() == 4 })

@@ -10,7 +10,7 @@ One error stood both for "no reader can open this" and for "this client cannot".
 
 ## Fix
 
-The second case also matches `ErrForOthers`. A worker handles the events before such a one and then waits, and the rules for late lanes move the lane to another member. Streams wait too, and so do `Hold` and the gateway. A held lane cannot be committed past an event that it has not opened, unless its caller peeks past it, and the ledger then lists the event. `Read` passes nothing for good, so it still gives a record with the error.
+The second case also matches `ErrForOthers`. A worker handles the events before such a one and then waits, and the rules for late lanes move the lane to another member. Streams wait too, and so do `Hold` and the gateway. A held lane cannot be committed past an event that it has not opened, unless its caller [rejects it by name](peek-passes-event-for-others.md), and the ledger then lists the event. `Read` passes nothing for good, so it still gives a record with the error.
 
 ## Tests
 
