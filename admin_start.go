@@ -14,11 +14,12 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// checkStarts refuses a configuration with a new group whose start a lane does not hold now.
+// checkStarts refuses a configuration with a new group whose start a lane does not hold now, or whose end retention has passed.
 // Votes are counted ahead of execution, which alone knows the lanes, so brokers cannot refuse one for that.
 func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
 	for _, g := range next.GetGroups() {
-		if len(g.Start) == 0 || current.Group(g.Name) != nil {
+		until := identity.BoundsOf(g).Until
+		if len(g.Start)+len(until) == 0 || current.Group(g.Name) != nil {
 			continue
 		}
 		if err := a.client.conn.Core.Trust.TakesWork(); err != nil { // those rules would move a start that a lane does not hold
@@ -36,7 +37,14 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 			if lanes = o.Lanes.GetTopic(); o.Topic.Id != topic.Id || o.Topic.Lanes%topic.Lanes != 0 {
 				return fmt.Errorf("%w: %w: topic %s, as group %s was to have it", ErrRefused, ErrHistoryLost, topic.Name, g.Name)
 			}
-			if err := a.client.lowerStarts(ctx, o, g.Start); err != nil {
+			if len(g.Start) == 0 && group.Emptied(lanes.Starts, until) {
+				return fmt.Errorf("%w: the events before the end of group %s are %w", ErrRefused, g.Name, ErrTrimmed)
+			} else if len(g.Start) == 0 {
+				continue
+			}
+			if err := a.client.lowerStarts(ctx, o, g.Start); errors.Is(err, ErrDenied) {
+				clear(lanes.Starts) // only a reader can ask how far archives go
+			} else if err != nil {
 				return client.Unasked(err)
 			}
 		}
@@ -94,10 +102,14 @@ func (c *Client) checkStart(ctx context.Context, g *wire.Group) error {
 		if group.VotedPast(g, lane, at) {
 			continue
 		}
-		for _, err := range c.Ledger(ctx, HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: id + 1}) {
-			if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) {
-				return nil
-			}
+		var committed bool
+		err := c.scanRecords(ctx, new(polls), HistoryFilter{Group: g.Name, GroupID: &id, FromHeight: id + 1}, wire.GroupRecord_COMMIT, func(*wire.GroupRecord) bool {
+			committed = true
+			return false
+		})
+		if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) {
+			return nil
+		} else if err != nil || committed {
 			return err
 		}
 		// The name may have passed to a group with another start.

@@ -93,7 +93,8 @@ func beginsAfter(start []uint64, cut Cut) (after bool) {
 }
 
 // CreateGroupUntil is [CreateGroup] for one that ends at a cut. Its workers get no later event, and it holds none back from retention.
-// With no start, it begins at the oldest events that are kept when it is proposed, or not at all.
+// With no start, it begins at the topic's first events or not at all. If retention had removed some before it was
+// proposed, it begins at the oldest that are kept when it is approved, unless none before the cut is.
 func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 	create := CreateGroup(group, start)
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
@@ -124,7 +125,8 @@ func (a Admin) fitBounds(ctx context.Context, current *identity.Cluster) Change 
 	}}
 }
 
-// fixStarts gives each new group that has only an end the oldest kept offsets, or retention could empty it during the vote.
+// fixStarts has each new group that has only an end start at 0 if its topic is whole, so that it cannot lack an event unnoticed.
+// Once retention is moving, no vote could keep up with it.
 func (a Admin) fixStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
 	for _, g := range next.Groups {
 		until, topic := identity.BoundsOf(g).Until, current.Topic(wire.TopicID(g.Topic))
@@ -135,11 +137,8 @@ func (a Admin) fixStarts(ctx context.Context, current *identity.Cluster, next *w
 		if err != nil {
 			return fmt.Errorf("group %s has no start, and its topic's oldest events cannot be found: %w", g.Name, err)
 		}
-		for _, l := range lanes {
-			g.Start = append(g.Start, l.Start)
-		}
-		if beginsAfter(g.Start, Cut{Ends: until}) {
-			return fmt.Errorf("the events before the end of group %s are %w", g.Name, ErrTrimmed)
+		if !slices.ContainsFunc(lanes, func(l LaneRange) bool { return l.Start > 0 }) {
+			g.Start = make([]uint64, len(lanes))
 		}
 	}
 	return nil

@@ -260,3 +260,44 @@ func TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupWithOnlyAnEndBeginsWhileRetentionMovesUnlessNothingIsLeft(t *testing.T) {
+	for end, want := range map[uint64]error{2: tallylog.ErrTrimmed, 3: nil} {
+		madeup.Run(t, fmt.Sprint("until ", end), func(t *testing.T) {
+			cluster := oneLane(t, "a")
+			c := cluster.Client(0)
+			applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group),
+				tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 20 * time.Second }))
+			for i := range 2 {
+				time.Sleep(10 * time.Second)
+				appendPayments(t, c, 1, i, i+1)
+			}
+			awaitStart(t, c, 1)
+			day := tallylog.GroupConfig{Name: "day", Topic: tallytest.Topic, Members: []string{"*"}}
+			p, err := c.Admin().Propose(t.Context(), "", tallylog.CreateGroupUntil(day, nil, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{end}}))
+			must(t, err)
+			awaitStart(t, c, 2)
+			for member := 1; member < 3; member++ {
+				if _, err := cluster.Client(member).Admin().Approve(t.Context(), p.ID); !errors.Is(err, want) {
+					t.Fatalf("for a group that ends at %d, an approval gives %v", end, err)
+				}
+			}
+			if info, err := c.DescribeGroup(t.Context(), "day"); want == nil && (err != nil || info.Lanes[0].Committed != 2) {
+				t.Errorf("the group is %+v: %v", info, err)
+			}
+		})
+	}
+}
+
+// awaitStart waits for retention in the first lane.
+func awaitStart(t *testing.T, c *tallylog.Client, start uint64) {
+	t.Helper()
+	for range 120 {
+		lanes, err := c.DescribeTopic(t.Context(), tallytest.Topic)
+		if must(t, err); lanes[0].Start >= start {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	t.Fatalf("retention has not reached offset %d", start)
+}

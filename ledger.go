@@ -32,6 +32,7 @@ type HistoryFilter struct {
 	// Since and FromHeight skip older entries, and make the search quicker. If retention has
 	// passed where they start, that is ErrTrimmed. With neither, it starts at the oldest entry kept.
 	// It is ErrTrimmed too if retention overtakes a search that has already given an entry.
+	// A FromHeight past entries that this client gave, and that a recovery gave up, is ErrHistoryLost.
 	Since      time.Time
 	FromHeight uint64
 }
@@ -87,7 +88,7 @@ func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[Led
 // Rejected yields the events that a group's handlers rejected, as Ledger does commits.
 func (c *Client) Rejected(ctx context.Context, filter HistoryFilter) iter.Seq2[RejectedEvent, error] {
 	return func(yield func(RejectedEvent, error) bool) {
-		err := c.scanRecords(ctx, filter, wire.GroupRecord_REJECTION, func(r *wire.GroupRecord) bool {
+		err := c.scanRecords(ctx, &c.polls, filter, wire.GroupRecord_REJECTION, func(r *wire.GroupRecord) bool {
 			for offset := range r.Rejection().Offsets() { // events with one reason share a record
 				if (filter.Offset == nil || offset == *filter.Offset) && !yield(newRejectedEvent(c.conn.Cluster(), r, offset), nil) {
 					return false
@@ -135,7 +136,7 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 	convert func(*identity.Cluster, *wire.GroupRecord) T,
 ) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		err := c.scanRecords(ctx, filter, kind, func(r *wire.GroupRecord) bool { return yield(convert(c.conn.Cluster(), r), nil) })
+		err := c.scanRecords(ctx, &c.polls, filter, kind, func(r *wire.GroupRecord) bool { return yield(convert(c.conn.Cluster(), r), nil) })
 		if err != nil {
 			var none T
 			yield(none, err)
@@ -144,13 +145,16 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 }
 
 // scanRecords visits the matching records until visit returns false.
-func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
+func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
 	for tryArchives := true; ; {
 		var begun bool
 		var givenUp error
 		s, basis, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (search, error) { return c.newSearch(ctx, filter, kind) })
 		if s.archived != nil && tryArchives {
 			s.query, s.gap, tryArchives = s.archived, nil, false
+		}
+		if err == nil {
+			err = polled.check(c.conn.Core, filter.poll(kind), filter.FromHeight, identity.Position{Era: basis.Era, Height: s.present})
 		}
 		if err == nil && (s.gap == nil || s.oneEvent) {
 			basis.Height = s.query.Height
@@ -159,7 +163,10 @@ func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wir
 					return false
 				}
 				begun = begun || len(page.Answer.Records) > 0
-				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
+				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool {
+					polled.gave(filter.poll(kind), identity.Position{Era: basis.Era, Height: r.Height})
+					return !visit(r)
+				})
 			})
 			if err != nil {
 				givenUp = c.conn.CheckKept(basis)

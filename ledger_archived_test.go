@@ -28,3 +28,19 @@ func TestAFoundingGroupsLedgerReachesIntoTheArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestMembersThatOnlyWriteATopicCanApproveAReplayOfItsArchive(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, reader := archiveRig{T: t, dir: t.TempDir()}, []string{"bank-0"}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
+		c := cluster.Client(0)
+		applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group), tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) {
+			c.Readers, c.Archives, c.RetentionAge.Duration = reader, reader, 4*time.Second
+		}))
+		r.keepRunning(c)
+		appendPayments(t, c, 1, 0, 1)
+		awaitStart(t, c, 1)
+		applyChanges(t, cluster, tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: reader}, []uint64{0}))
+		drain(t, c, "replay", 1)
+	})
+}

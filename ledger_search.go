@@ -21,6 +21,8 @@ type search struct {
 	oneEvent bool
 	// archived, if set, is the query that would close the gap, if brokers' archives go back so far.
 	archived *wire.Query
+	// present is the cluster's height, or at least the one asked for if the search has not learnt that.
+	present uint64
 }
 
 // newSearch asks for the filter's kept records, up to the present or to the end of their group.
@@ -54,6 +56,9 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	s := search{
 		query:    &wire.Query{Height: g.described.Height, Question: &wire.Query_Records{Records: q}},
 		oneEvent: filter.Lane != nil && filter.Offset != nil,
+	}
+	if s.present = g.described.Height; g.deleted {
+		s.present = max(s.present, filter.FromHeight)
 	}
 	reachesFloor := max(filter.FromHeight, id+1) <= floor && q.From.Height == floor+1
 	if allGone := g.deleted && g.described.Height <= floor; reachesFloor && filter.wantsRemoved(kept, allGone) {

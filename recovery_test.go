@@ -246,3 +246,38 @@ func TestCloseHearsOfARecoveryThatComesAfterItsFirstRequestHasExpired(t *testing
 		}
 	})
 }
+
+func TestAPollOfTheLedgerPassesNoEntryAtAHeightThatARecoveryUsedAgain(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "kept")
+		c := cluster.Client(0)
+		pollFrom := func(c *tallylog.Client, height uint64) ([]tallylog.LedgerEntry, error) {
+			return collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: height}))
+		}
+		drain(t, cluster.Client(1), tallytest.Group, 1)
+		backup := recoverytest.BackUp(t, cluster)
+		time.Sleep(time.Minute)
+		backup.Send(tallytest.Topic, "lost")
+		drain(t, cluster.Client(1), tallytest.Group, 2)
+		seen, err := pollFrom(c, 0)
+		must(t, err)
+		afterKept, afterLost := seen[0].Height+1, seen[1].Height+1
+
+		backup.Recover()
+		backup.Send(tallytest.Topic, "new", "new")
+		drain(t, cluster.Client(1), tallytest.Group, 3)
+		if entries, err := pollFrom(cluster.Client(0), afterLost); !errors.Is(err, tallylog.ErrHistoryLost) {
+			t.Errorf("from a height that is yet to come again, a new client gets %v and %v", entries, err)
+		}
+		time.Sleep(2 * time.Minute)
+		for range 2 {
+			if entries, err := pollFrom(c, afterLost); !errors.Is(err, tallylog.ErrHistoryLost) {
+				t.Errorf("the poll gets %v and %v", entries, err)
+			}
+		}
+		if entries, err := pollFrom(c, afterKept); err != nil || len(entries) == 0 || entries[len(entries)-1].To != 3 {
+			t.Errorf("from the last entry that was kept, it gets %v and %v", entries, err)
+		}
+		must(t, errorOf(pollFrom(c, afterLost)))
+	})
+}

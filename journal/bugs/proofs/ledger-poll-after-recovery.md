@@ -1,5 +1,15 @@
-# A poll of the ledger may miss entries after a recovery
+# A poll of the ledger missed entries after a recovery
 
-This is a lead that has been neither reproduced nor refuted, so it has no test. An independent tester of the core (a model) read it in the code, and a second model's reading agrees.
+**How it showed.** A program polled a ledger from its last entry's height. A recovery gave that block up, the group committed new events at lower heights, and the poll passed them with no error.
 
-A search of the ledger checks for a recovery only within one call, and `FromHeight` names no era. A program that polls from its last height, across a recovery that gave up blocks, may then silently pass the entries at heights that were used again. No fix has been tried.
+**Cause.** A search checked for a recovery only within one call, and `FromHeight` names no era.
+
+**Fix.** A client remembers the era and height that each kind of search has reached. A `FromHeight` past an entry that it gave, and that was given up, is `ErrHistoryLost` until that search has been given an entry of the new era. So is a height that a recovered cluster has yet to reach. A program that was not running must otherwise compare its place with the log, as the manual says for offsets.
+
+Refusing every height above a recovery's cut was rejected on paper, since each restart of a sound poller would then fail for ever.
+
+**Test.** `TestAPollOfTheLedgerPassesNoEntryAtAHeightThatARecoveryUsedAgain` fails without the fix.
+
+**Cost.** A lock for each entry. Two pollers with the same filter on one client count as one, so only the first to read again is sure to be told.
+
+**Found by** an independent tester of the core (a model), by reading.
