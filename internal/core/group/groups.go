@@ -30,7 +30,7 @@ type Env struct {
 	// These are the clocks of control.Decided. Time may step, so it only dates records.
 	Time, Settled, Elapsed, Steady int64
 	Lanes                          Lanes
-	// Checkpoints lists those that a topic's retention remembers, oldest first.
+	// Checkpoints lists those that a topic's retention remembers, and other moments at which it noted the lanes' ends, oldest first.
 	Checkpoints func(wire.TopicID) []*wire.RetentionMark
 	// Splits may be nil if no topic has had any.
 	Splits func(wire.TopicID) lane.Splits

@@ -35,7 +35,11 @@ type Accounts interface {
 	Charge(topic wire.TopicID, member wire.MemberID, bytes uint64)
 	Debt(c *identity.Cluster, topic wire.TopicID, member wire.MemberID) (debt, most uint64)
 	// Harmless is a debt that every member may have, and no event would go for it.
-	Harmless(c *identity.Cluster) uint64
+	Harmless(c *identity.Cluster, topic wire.TopicID, member wire.MemberID) uint64
+	// Pad says that no event needs so many bytes of a voted group's commit.
+	Pad(topic wire.TopicID, bytes uint64)
+	// Cramped reports whether such bytes take room on the disks that events need.
+	Cramped() bool
 }
 
 // overdrawn reports whether a member owes the group's topic more than so many times what it may.
@@ -44,7 +48,7 @@ func (g *group) overdrawn(env Env, member wire.MemberID, times uint64) bool {
 		return false
 	}
 	debt, most := env.Accounts.Debt(env.Cluster, wire.TopicID(g.Topic), member)
-	return debt > times*most && (g.own() || debt > env.Accounts.Harmless(env.Cluster))
+	return debt > times*most && (g.own() || debt > env.Accounts.Harmless(env.Cluster, wire.TopicID(g.Topic), member))
 }
 
 // chargeHistory takes the records that a join or a pause may cause from its member's account. A group that was voted for must
@@ -55,11 +59,34 @@ func (g *group) chargeHistory(env Env, member wire.MemberID, bytes int) *wire.Re
 		return nil
 	case g.own():
 		return g.ledgerFull(env)
+	case g.crowdsOut(env, member):
+		return crowdingRefusal(member)
 	case g.overdrawn(env, member, 1) && !g.spend(env, member, min(bytes, surplusBytes/env.surplusDilution(member))):
 		return wire.Refuse(wire.Refusal_LIMIT, "the joins and pauses of member %d have added far more to the topic's history than its events, so it must wait some minutes", member)
 	}
 	env.Accounts.Charge(wire.TopicID(g.Topic), member, uint64(bytes))
 	return nil
+}
+
+// crowdsOut reports whether a member has lost even its slow rate, since the disks lack the room and no event waits for it.
+func (g *group) crowdsOut(env Env, member wire.MemberID) bool {
+	if !g.overdrawn(env, member, 1) || !env.Accounts.Cramped() {
+		return false
+	}
+	// Beside others, it could make its own lanes late for the purpose. Alone, it could as well hold retention back.
+	alone := !slices.ContainsFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member != uint32(member) })
+	for number, l := range g.Lanes {
+		late := !onTime(env, l, g.config(env).StallAge) && (alone || l.Member != uint32(member))
+		if l.Committed < g.laneEnd(env, number) && !l.Paused && (l.Owner == 0 || late) {
+			return false
+		}
+	}
+	return true
+}
+
+func crowdingRefusal(member wire.MemberID) *wire.Refusal {
+	return wire.Refuse(wire.Refusal_LIMIT,
+		"the brokers' disks have no room for more moves of lanes by member %d: try again once events wait for the group, or give them more", member)
 }
 
 // chargeSurplus refuses a commit that would add to history more than its events account
@@ -68,12 +95,21 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 	if refusal := g.ledgerFull(env); env.firstRules() || refusal != nil {
 		return refusal
 	}
-	surplus := g.surplus(env, s, request, verdicts)
+	moves, padding := g.surplus(env, s, request, verdicts)
+	member, surplus := wire.MemberID(s.Peer.Member), moves+padding
 	if env.Room >= wire.Room_ROOM_RESERVE {
-		return g.chargeReserve(env, wire.MemberID(s.Peer.Member), max(surplus, keptBytes(request, verdicts)))
+		return g.chargeReserve(env, member, max(surplus, keptBytes(request, verdicts)))
 	}
-	if !g.spend(env, wire.MemberID(s.Peer.Member), surplus) {
-		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, s.Peer.Member)
+	accounted := surplus > 0 && env.sixthRules() && env.Accounts != nil && !g.own()
+	if accounted && g.crowdsOut(env, member) {
+		return crowdingRefusal(member)
+	}
+	if !g.spend(env, member, surplus) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, member)
+	}
+	if accounted {
+		env.Accounts.Charge(wire.TopicID(g.Topic), member, uint64(surplus))
+		env.Accounts.Pad(wire.TopicID(g.Topic), uint64(padding))
 	}
 	return nil
 }
@@ -104,7 +140,8 @@ func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes i
 	return bytes + proto.Size(request.Signed)
 }
 
-func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (surplus int) {
+// surplus returns the bytes of the moves that a commit causes unasked, and those of its own that no event needs.
+func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (moves, padding int) {
 	commit, witnesses := request.Body.GetGroup().GetCommit(), env.Cluster.Witnesses()
 	needed := 0
 	if env.fifthRules() {
@@ -115,7 +152,7 @@ func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts
 		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release {
 			needed += entryBytes
 			if g.Lanes[c.Lane].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
-				surplus += moveBytes
+				moves += moveBytes
 			}
 		}
 		if !credits(verdict) {
@@ -129,7 +166,7 @@ func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts
 		}
 	}
 	if !slices.ContainsFunc(verdicts, credits) { // so it is not kept
-		return surplus
+		return moves, 0
 	}
-	return surplus + max(0, proto.Size(request.Signed)-needed-envelopeBytes-witnesses*voucherBytes)
+	return moves, max(0, proto.Size(request.Signed)-needed-envelopeBytes-witnesses*voucherBytes)
 }

@@ -99,8 +99,8 @@ func TestTheLongestCertificateIsNoSurplus(t *testing.T) {
 	}}
 	signed := &wire.SignedRequest{Body: wire.Encode(body), Certificate: make([]byte, identity.MaxCertificate), Signature: make([]byte, 64)}
 	s := f.groups.sessions[wire.WorkerID(c.id)]
-	if surplus := s.group.surplus(f.env, s, &identity.Request{Body: body, Signed: signed}, []*wire.LaneVerdict{{Code: wire.LaneVerdict_ACCEPTED, To: 1}}); surplus > 0 {
-		t.Errorf("%d bytes are charged", surplus)
+	if moves, padding := s.group.surplus(f.env, s, &identity.Request{Body: body, Signed: signed}, []*wire.LaneVerdict{{Code: wire.LaneVerdict_ACCEPTED, To: 1}}); moves+padding > 0 {
+		t.Errorf("%d bytes are charged", moves+padding)
 	}
 }
 

@@ -28,6 +28,7 @@ type topicHistory struct {
 	records   uint64                // what that step's group records count for
 	ownPaidAt uint64                // before the sixth rules, the value of disk at which other history has matched all records of members' own groups
 	archives  archives
+	arrivals  []*wire.RetentionMark // oldest first
 
 	ledgers       ledgers
 	mostUnmatched uint64 // for the block in hand
@@ -63,6 +64,7 @@ func (t *topicHistory) snapshot() *wire.TopicHistory {
 		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
 		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives, OwnPaidAt: t.ownPaidAt,
 		Ledgers: t.ledgers.added, Matched: t.ledgers.matched, Events: t.ledgers.events, Debts: slices.Clone(t.ledgers.debts),
+		Churn: t.ledgers.churn.added, MatchedChurn: t.ledgers.churn.matched, Arrivals: slices.Clone(t.arrivals),
 	}
 }
 

@@ -60,7 +60,7 @@ func (m *innerMarker) pass() {
 		if disk-inner.newest().GetDisk() >= m.gap {
 			inner.add(&wire.RetentionMark{
 				Height: m.stepStart(t), Inside: m.env.Height, BlockTime: m.env.Time,
-				Disk: disk, Leaves: t.leaves, Ends: slices.Clone(ends), Ledgers: t.newest().GetLedgers(),
+				Disk: disk, Leaves: t.leaves, Ends: slices.Clone(ends), Ledgers: t.newest().GetLedgers(), Churn: t.newest().GetChurn(),
 			}, nil)
 			t.inner = inner.above
 		}

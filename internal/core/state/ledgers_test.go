@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // churner is a member's only worker in a group. It commits nothing, so all that it adds to history is moves.
@@ -38,6 +38,10 @@ func quietTopic(edits ...func(*wire.Cluster)) *statetest.Log {
 
 func ownChurner(l *statetest.Log, member wire.MemberID) churner {
 	l.Execute(nil, l.MakeOwn(member, "g", func(c *wire.OwnGroupChange) { quickHandoff(c.Group) }))
+	return workerOfOwn(l, member)
+}
+
+func workerOfOwn(l *statetest.Log, member wire.MemberID) churner {
 	return churner{l, l.Keys.Credential(member, identity.Worker), fmt.Sprint(l.Keys.Cluster.Member(member).Name, "/g"), 0}
 }
 
@@ -194,7 +198,6 @@ func TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster(t *testin
 }
 
 func TestAJobThatStartsOftenIsNotRefusedWhileDisksHaveRoom(t *testing.T) {
-	known.Bug(t)
 	c := votedChurner(quietTopic(retain(24*time.Hour, 512*megabyte, megabyte), func(c *wire.Cluster) { c.Topics[0].RetentionBytes = 2 * megabyte }))
 	for i := range 100 {
 		if refusal := c.joinAndLeave(); refusal != nil {
@@ -203,26 +206,105 @@ func TestAJobThatStartsOftenIsNotRefusedWhileDisksHaveRoom(t *testing.T) {
 	}
 }
 
-func churnedOnShortDisks() (start, bytes uint64) {
+func churnedOnShortDisks() churner {
 	c := votedChurner(quietTopic())
 	for range 60 {
 		c.joinAndLeave()
 	}
-	idleWithRoom(c.Log, megabyte, 2*time.Minute)
-	return keptOf(c.Log, 1)
-}
-
-func TestLedgersGiveWayBeforeTheDisksFill(t *testing.T) {
-	if _, bytes := churnedOnShortDisks(); bytes > 5*megabyte/2 {
-		t.Errorf("the topic keeps %d bytes", bytes)
-	}
+	c.room = megabyte
+	idleWithRoom(c.Log, c.room, 2*time.Minute)
+	return c
 }
 
 func TestMovesOfLanesPushOutNoEventThoughDisksAreShort(t *testing.T) {
-	known.Bug(t)
-	if start, _ := churnedOnShortDisks(); start > 0 {
+	if start, _ := keptOf(churnedOnShortDisks().Log, 1); start > 0 {
 		t.Errorf("%d events are gone", start)
 	}
+}
+
+func (c churner) wantGrowthToStop(t *testing.T, churn func()) {
+	t.Helper()
+	var start, before, after uint64
+	for range 3 {
+		for range 30 {
+			churn()
+			idleWithRoom(c.Log, c.room, 20*time.Second)
+		}
+		before = after
+		start, after = keptOf(c.Log, 1)
+	}
+	if start > 0 || after > before || after < 2*megabyte {
+		t.Errorf("%d events are gone, and the topic has gone from %d bytes to %d", start, before, after)
+	}
+}
+
+func TestMovesOfLanesStopBeforeTheDisksFillUnlessEventsWait(t *testing.T) {
+	c := votedChurner(quietTopic())
+	c.room = megabyte
+	c.wantGrowthToStop(t, func() { c.joinAndLeave() })
+	wantRefusal(t, c.joinAndLeave(), wire.Refusal_LIMIT)
+	c.Send(c.OpenProducer(0, "").Next(event(0, "pay")))
+	if refusal := c.joinAndLeave(); refusal != nil {
+		t.Errorf("though an event waits, a join gets %v", refusal)
+	}
+}
+
+// commit sends what a worker may for a range of its lane.
+func (c churner) commit(worker uint64, number uint32, from, to uint64, edit func(*wire.Commit)) *wire.Result {
+	epoch := c.describe().Lanes[number].Epoch
+	commit := &wire.Commit{Worker: worker, Lanes: []*wire.LaneCommit{{Lane: number, Epoch: epoch, Offset: to}}}
+	voucher := &wire.Voucher{
+		Group: c.group, Worker: worker, WorkerKey: c.author.Peer.Key[:], Topic: uint32(identitytest.TopicID),
+		Ranges: []*wire.VouchedRange{{Lane: number, Epoch: epoch, From: from, To: to}},
+	}
+	for broker := range wire.Seat(3) {
+		commit.Vouchers = append(commit.Vouchers, c.Keys.Notary(broker).Sign(identity.DomainVoucher, voucher))
+	}
+	edit(commit)
+	return c.ask(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}})
+}
+
+func TestOnShortDisksACommitCountsOnlyForWhatItsEventsNeed(t *testing.T) {
+	for name, tc := range map[string]struct {
+		edit   func(*wire.Commit)
+		counts bool
+	}{
+		"padding": {func(c *wire.Commit) { c.Vouchers = append(c.Vouchers, &wire.Signed{Body: make([]byte, 50_000)}) }, false},
+		"rejections": {func(c *wire.Commit) {
+			for l, i := c.Lanes[0], uint64(100); i > 0; i-- {
+				l.Rejections = append(l.Rejections, &wire.Rejection{Offset: l.Offset - i, Reason: strings.Repeat("x", 200)})
+			}
+		}, true},
+	} {
+		c := votedChurner(quietTopic())
+		c.room = megabyte
+		c.Append(slices.Repeat([]lane.Fields{event(0, "x")}, 2000)...)
+		worker := c.join().GetGroup().GetWorker()
+		for at := uint64(0); at < 2000; at += 100 {
+			if result := c.commit(worker, 0, at, at+100, tc.edit); result.Refusal != nil || result.GetGroup().Lanes[0].To == 0 {
+				t.Fatalf("%s: a commit gets %v", name, result)
+			}
+			restart(t, c.Log)
+		}
+		idleWithRoom(c.Log, c.room, 2*time.Minute)
+		if start, bytes := keptOf(c.Log, 1); (start > 0) != tc.counts || tc.counts && bytes > 5*megabyte/2 {
+			t.Errorf("%s: %d events are gone, and %d bytes are kept", name, start, bytes)
+		}
+	}
+}
+
+func TestLanesThatAreLetGoUnaskedStopBeforeTheDisksFill(t *testing.T) {
+	c := votedChurner(quietTopic())
+	c.room = megabyte
+	worker := c.join().GetGroup().GetWorker()
+	c.wantGrowthToStop(t, func() {
+		c.commit(worker, 0, 30, 30, func(commit *wire.Commit) {
+			commit.Lanes = nil
+			for number, l := range c.describe().Lanes {
+				commit.Lanes = append(commit.Lanes, &wire.LaneCommit{Lane: uint32(number), Epoch: l.Epoch, Offset: l.Committed, Release: true})
+			}
+		})
+	})
 }
 
 func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {

@@ -87,7 +87,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		panic("state: Execute was given other bundles than its block orders")
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
-	env.Room, env.IDFloor, env.Checkpoints, env.Splits = d.Disks.Room(cluster), d.IDFloor, m.retention.checkpointsOf, m.lanes.Splits
+	env.Room, env.IDFloor, env.Checkpoints, env.Splits = d.Disks.Room(cluster), d.IDFloor, m.retention.datedEnds, m.lanes.Splits
 	env.Approvers, env.OwnLedgersFull, env.Accounts = m.control.Approvers, m.retention.ownLedgersFull, accounts{m}
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	if env.IDFloor != floor && (cluster.Rules() >= identity.FourthRules || block.Opens()) {
@@ -121,6 +121,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
 		m.producers.sweep(env)
 		m.writers.sweep(env)
+		m.retention.noteArrivals(env, &m.lanes)
 		out.Figures = m.figures(env)
 	}
 	out.Steps, out.Proposals = m.lookUpSteps(), m.control.OpenProposals()

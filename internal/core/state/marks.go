@@ -38,7 +38,7 @@ func (ms *marks) raise(i int) {
 	m := ms.above[i]
 	ms.floor = &wire.RetentionMark{
 		Height: m.GetHeight(), Time: m.GetTime(), BlockTime: m.GetBlockTime(), Disk: m.GetDisk(), TopicDisks: m.GetTopicDisks(),
-		Leaves: m.GetLeaves(), TopicLeaves: m.GetTopicLeaves(), Inside: m.GetInside(), Ledgers: m.GetLedgers(),
+		Leaves: m.GetLeaves(), TopicLeaves: m.GetTopicLeaves(), Inside: m.GetInside(), Ledgers: m.GetLedgers(), Churn: m.GetChurn(),
 	}
 	if m.GetInside() > 0 {
 		ms.floor.Ends = m.GetEnds()

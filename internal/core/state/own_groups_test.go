@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAnOwnGroupThatOneBlockDeletesAndMakesAgainIsAnother(t *testing.T) {
@@ -53,8 +52,17 @@ func TestAnOwnGroupIsOvertakenIfNoArchiveCanHaveItsEvents(t *testing.T) {
 	}
 }
 
+func TestAGroupNeverBeginsIfRetentionHasPassedItsEnd(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, 64*megabyte, 1000))
+	appendLarge(l, 2)
+	wantStart(t, l, "in the end", 2)
+	until := make([]uint64, l.Keys.Cluster.Topic(identitytest.TopicID).Lanes)
+	until[0] = 2
+	l.Execute(nil, l.MakeOwn(1, "g", func(c *wire.OwnGroupChange) { c.Group.Bounds = wire.Encode(&wire.GroupBounds{Until: until}) }))
+	wantRefusal(t, workerOfOwn(l, 1).join().Refusal, wire.Refusal_NOT_FOUND)
+}
+
 func TestANewGroupsLagCountsTheTimeSinceTheLastCheckpoint(t *testing.T) {
-	known.Bug(t)
 	l := newLog()
 	l.Append(event(0, "pay"))
 	idle(l, 15*time.Second)
@@ -62,6 +70,28 @@ func TestANewGroupsLagCountsTheTimeSinceTheLastCheckpoint(t *testing.T) {
 	idle(l, 2*time.Second)
 	if lag := time.Duration(own.describe().Lanes[0].Lag); lag < 15*time.Second {
 		t.Errorf("the lag is %v", lag)
+	}
+}
+
+func TestANewGroupsLagIsNearItsFirstEventsAgeWhereverItStarts(t *testing.T) {
+	const seconds = 400
+	l := newLog()
+	for range seconds {
+		l.Append(event(0, "pay"))
+		idle(l, time.Second)
+	}
+	restart(t, l)
+	for member, back := range []uint64{5, 15, 30, 50, 100, 200, 400} {
+		owner := wire.MemberID(member)
+		l.Execute(nil, l.MakeOwn(owner, "g", func(c *wire.OwnGroupChange) {
+			c.Group.Start = make([]uint64, l.Keys.Cluster.Topic(identitytest.TopicID).Lanes)
+			c.Group.Start[0] = seconds - back
+		}))
+		own := workerOfOwn(l, owner)
+		age := time.Duration(int(back)+member) * time.Second // each description takes a second
+		if lag := time.Duration(own.describe().Lanes[0].Lag); lag > age+age/100 || lag < age*3/4-time.Second {
+			t.Errorf("the lag is %v, and the event's age %v", lag, age)
+		}
 	}
 }
 

@@ -1391,6 +1391,7 @@ type RetentionMark struct {
 	// Its own height is then that of the checkpoint before, and as a floor it keeps its ends.
 	Inside        uint64 `protobuf:"varint,12,opt,name=inside,proto3" json:"inside,omitempty"`
 	Ledgers       uint64 `protobuf:"varint,13,opt,name=ledgers,proto3" json:"ledgers,omitempty"` // in a mark of one topic, as in TopicHistory
+	Churn         uint64 `protobuf:"varint,14,opt,name=churn,proto3" json:"churn,omitempty"`     // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1517,13 @@ func (x *RetentionMark) GetLedgers() uint64 {
 	return 0
 }
 
+func (x *RetentionMark) GetChurn() uint64 {
+	if x != nil {
+		return x.Churn
+	}
+	return 0
+}
+
 // TopicHistory is what retention knows of one topic.
 type TopicHistory struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1530,10 +1538,13 @@ type TopicHistory struct {
 	Archives  []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"`                        // from the fifth rules
 	OwnPaidAt uint64                 `protobuf:"varint,10,opt,name=own_paid_at,json=ownPaidAt,proto3" json:"own_paid_at,omitempty"` // the value of disk at which other history has matched all records of members' own groups
 	// The sixth rules have these instead.
-	Ledgers       uint64   `protobuf:"varint,11,opt,name=ledgers,proto3" json:"ledgers,omitempty"`    // the part of disk that is group records, and steps with nothing else
-	Matched       uint64   `protobuf:"varint,12,opt,name=matched,proto3" json:"matched,omitempty"`    // the part of that which later events have matched
-	Events        uint64   `protobuf:"varint,13,opt,name=events,proto3" json:"events,omitempty"`      // the rest of disk, when they were last matched
-	Debts         []uint64 `protobuf:"varint,14,rep,packed,name=debts,proto3" json:"debts,omitempty"` // for each member, the unmatched bytes that it chose to add
+	Ledgers       uint64           `protobuf:"varint,11,opt,name=ledgers,proto3" json:"ledgers,omitempty"`    // the part of disk that is group records, and steps with nothing else
+	Matched       uint64           `protobuf:"varint,12,opt,name=matched,proto3" json:"matched,omitempty"`    // the part of that which later events have matched
+	Events        uint64           `protobuf:"varint,13,opt,name=events,proto3" json:"events,omitempty"`      // the rest of disk, when they were last matched
+	Debts         []uint64         `protobuf:"varint,14,rep,packed,name=debts,proto3" json:"debts,omitempty"` // for each member, the unmatched bytes that it chose to add
+	Churn         uint64           `protobuf:"varint,15,opt,name=churn,proto3" json:"churn,omitempty"`        // the part of ledgers that no commit of a voted group needs
+	MatchedChurn  uint64           `protobuf:"varint,16,opt,name=matched_churn,json=matchedChurn,proto3" json:"matched_churn,omitempty"`
+	Arrivals      []*RetentionMark `protobuf:"bytes,17,rep,name=arrivals,proto3" json:"arrivals,omitempty"` // each with only a height, a block time and ends
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,6 +1673,27 @@ func (x *TopicHistory) GetEvents() uint64 {
 func (x *TopicHistory) GetDebts() []uint64 {
 	if x != nil {
 		return x.Debts
+	}
+	return nil
+}
+
+func (x *TopicHistory) GetChurn() uint64 {
+	if x != nil {
+		return x.Churn
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetMatchedChurn() uint64 {
+	if x != nil {
+		return x.MatchedChurn
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetArrivals() []*RetentionMark {
+	if x != nil {
+		return x.Arrivals
 	}
 	return nil
 }
@@ -1844,7 +1876,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\x12\x1f\n" +
 	"\vin_segments\x18\n" +
 	" \x01(\x04R\n" +
-	"inSegments\"\xeb\x02\n" +
+	"inSegments\"\x81\x03\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -1861,7 +1893,8 @@ const file_snapshot_proto_rawDesc = "" +
 	" \x01(\x04R\x06leaves\x12!\n" +
 	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
 	"\x06inside\x18\f \x01(\x04R\x06inside\x12\x18\n" +
-	"\aledgers\x18\r \x01(\x04R\aledgers\"\xfe\x03\n" +
+	"\aledgers\x18\r \x01(\x04R\aledgers\x12\x14\n" +
+	"\x05churn\x18\x0e \x01(\x04R\x05churn\"\xee\x04\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1878,7 +1911,10 @@ const file_snapshot_proto_rawDesc = "" +
 	"\aledgers\x18\v \x01(\x04R\aledgers\x12\x18\n" +
 	"\amatched\x18\f \x01(\x04R\amatched\x12\x16\n" +
 	"\x06events\x18\r \x01(\x04R\x06events\x12\x14\n" +
-	"\x05debts\x18\x0e \x03(\x04R\x05debts\"\x1f\n" +
+	"\x05debts\x18\x0e \x03(\x04R\x05debts\x12\x14\n" +
+	"\x05churn\x18\x0f \x01(\x04R\x05churn\x12#\n" +
+	"\rmatched_churn\x18\x10 \x01(\x04R\fmatchedChurn\x123\n" +
+	"\barrivals\x18\x11 \x03(\v2\x17.tallylog.RetentionMarkR\barrivals\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
@@ -1966,11 +2002,12 @@ var file_snapshot_proto_depIdxs = []int32{
 	28, // 35: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
 	14, // 36: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
 	29, // 37: tallylog.TopicHistory.archives:type_name -> tallylog.ArchiveStanding
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	14, // 38: tallylog.TopicHistory.arrivals:type_name -> tallylog.RetentionMark
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

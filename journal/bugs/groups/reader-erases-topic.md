@@ -11,19 +11,21 @@
 
 The tester's case now keeps all 1,000 events, and the topic stood at 2.4 MB after 75 s.
 
-**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32. A voted group's joins were first limited by the topic's size alone, and the same tester's 78th run of an honest job was refused. They are now limited only once the debt matters to the whole cluster (`TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster`). That tester's cluster keeps only 512 MiB, so its job, which runs several times a second, is still refused there. It does exactly what the hostile member did, and had added 3 MB of moves to 78 tiny events. That refusal is an open bug, though a lesser one than the loss, and `TestAJobThatStartsOftenIsNotRefusedWhileDisksHaveRoom` is marked for it.
+**What did not work.** Events first matched byte for byte, however many groups there were. An independent tester then saw eight honest groups with small events keep 168 MiB under a size of 32. A voted group's joins were first limited by the topic's size alone, and the same tester's 78th run of an honest job was refused. They are now limited only once the debt matters to the whole cluster (`TestAVotedGroupsJoinsAreNotRefusedWhileTheyAreNothingToTheCluster`). That tester's cluster keeps only 512 MiB, so its job, which runs several times a second, was still refused there, with 3 MB of moves on a disk that had many gigabytes free. So a member may now also owe an equal share of the room that no size needs, up to `retention_bytes` in all (`TestAJobThatStartsOftenIsNotRefusedWhileDisksHaveRoom`). Such a job does exactly what the hostile member did, so some limit must stay.
 
-**What is open.** When disks are half full and the sizes need the rest, unmatched bytes past a topic's share of a sixteenth of `retention_bytes` count again. Allowances then shrink to fit that share (`TestAnOwnGroupPushesNoEventOutOfAFullTopicOnShortDisks`), but never below 1 MiB. So on such disks events can still be pushed out by debts from before, and by a voted group's slowed joins or needlessly small commits.
+**Short disks.** At first, all unmatched bytes counted again once disks were half full and the sizes needed the rest, so there slowed joins still pushed events out. The mistake was to treat two things alike. A voted group commits each event once, so its commits are bounded by the events, and are part of the size as the manual always said. Moves, padding and own groups' records are *churn*, which no event needs. Churn now has a tally of its own, and never counts unmatched, on any disk. Instead, once it takes room that the sizes need, an overdrawn member loses its slow rate too, unless events wait in a lane that is vacant or late. Lanes that are let go unasked, and padded commits, were two more entrances, and now go on the same account.
+
+On short disks, commits that are needlessly small still count. They are the same requests as those of honest workers with slow handlers, so refusing them would stop such a group, and not counting them would fill disks that were sized by the manual.
 
 | Option | Why it was not chosen, by reasoning |
 |---|---|
 | Check the old limit at pauses too | Voted groups, stalls and small commits would do the same |
 | Never count unmatched bytes | Honest commits of 300 workers can be ten times their tiny events, and would fill disks that were sized by the manual |
-| Refuse an overdrawn member's joins in a voted group | A worker that had crashed often could never handle the waiting events |
+| Refuse all of an overdrawn member's joins in a voted group | A worker that had crashed often could never handle the waiting events |
 | Charge each move to the lane's new owner | A member that leaves would run up others' accounts |
 
-**Tests.** `TestMovesOfLanesPushOutNoEventAndAreBounded`, `TestOneTopicsLedgersTakeNothingOfAnothersShare` and `TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn` fail without the fix. `TestLedgersGiveWayBeforeTheDisksFill` shows the bound, and the marked `TestMovesOfLanesPushOutNoEventThoughDisksAreShort` what is open.
+**Tests.** `TestMovesOfLanesPushOutNoEventAndAreBounded`, `TestOneTopicsLedgersTakeNothingOfAnothersShare` and `TestOneMembersLedgersStopNoOthersAndNewEventsLetItGoOn` fail without the fix. So do `TestMovesOfLanesPushOutNoEventThoughDisksAreShort`, `TestOnShortDisksACommitCountsOnlyForWhatItsEventsNeed` and `TestLanesThatAreLetGoUnaskedStopBeforeTheDisksFill`. An earlier test, that ledgers give way before the disks fill, could pass only by the loss of events. `TestMovesOfLanesStopBeforeTheDisksFillUnlessEventsWait` has taken its place.
 
-**Cost.** A topic whose ledger outgrows its events can take more than its size while disks have room. The only worker of an idle group of 512 lanes may in the end start only 16 times in ten minutes, and further starts fail with `ErrLimit`. Snapshots gain five fields. Speed was not measured.
+**Cost.** A topic whose ledger outgrows its events can take more than its size while disks have room. If another program then fills them, that churn stays until its age, new events or a vote for a shorter age, and appends may wait meanwhile. The only worker of an idle group of 512 lanes may in the end start only 16 times in ten minutes, and further starts fail with `ErrLimit`. Snapshots gain five fields. Speed was not measured.
 
 **Found by** an independent tester of groups (a model), on real processes. It is row 3.1, with the first part of row G3, of the list of known faults.
