@@ -37,11 +37,14 @@ func given[T any](cmd *cobra.Command, flag string, to *T, value T) {
 	}
 }
 
+// mayBeEmpty annotates a flag whose help gives the empty value a meaning.
+const mayBeEmpty = "may-be-empty"
+
 // refuseEmptyFlags keeps an unset shell variable, as in --group "$GROUP", from passing
 // for a flag that was left out.
 func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
 	cmd.Flags().Visit(func(f *pflag.Flag) {
-		if f.Value.Type() == "string" && f.Value.String() == "" {
+		if f.Value.Type() == "string" && f.Value.String() == "" && f.Annotations[mayBeEmpty] == nil {
 			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -82,13 +83,33 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 		at.lane = tallylog.LaneOfKey(span.Key, len(ranges))
 	}
 	for _, l := range ranges {
-		// A lane that the key has left may have dropped the offset long ago.
-		if at.hasOffset && l.Lane != at.lane && at.offset < l.Start {
-			span.To[l.Lane] = 0
-		} else if at.hasOffset {
+		if at.hasOffset {
 			span.From[l.Lane], span.To[l.Lane] = at.offset, at.offset+1
 		}
 	}
+	asked := *at
+	err = at.search(ctx, c, span)
+	if at.hasOffset && errors.Is(err, tallylog.ErrTrimmed) {
+		// A lane that the key has left may have dropped the offset long ago.
+		for _, l := range ranges {
+			if l.Lane != asked.lane && asked.offset < l.Start {
+				span.From[l.Lane], span.To[l.Lane] = 0, 0
+			}
+		}
+		if *at = asked; at.search(ctx, c, span) == nil {
+			return nil
+		}
+	}
+	if errors.Is(err, errNoSuchEvent) && !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 }) {
+		return fmt.Errorf("%w; events that retention has removed were not searched, and --since or --offset reaches those that are archived", err)
+	}
+	return err
+}
+
+var errNoSuchEvent = errors.New("found no such event")
+
+// search fills in the place of a span's only event.
+func (at *eventPlace) search(ctx context.Context, c eventSource, span tallylog.Span) error {
 	var first tallylog.Record
 	var unopened *tallylog.Record
 	count := 0
@@ -109,11 +130,11 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 	}
 	switch {
 	case count == 0 && unopened != nil && errors.Is(unopened.Err, tallylog.ErrLost):
-		return badInputf("found no such event with the key %q in lane %d, but at offset %d %v", at.key, at.lane, unopened.Offset, unopened.Err)
+		return badInputf("%w with the key %q in lane %d, but at offset %d %v", errNoSuchEvent, at.key, at.lane, unopened.Offset, unopened.Err)
 	case count == 0 && unopened != nil:
-		return badInputf("found no such event with the key %q in lane %d, but at offset %d, from %s, %v", at.key, at.lane, unopened.Offset, unopened.Member, unopened.Err)
+		return badInputf("%w with the key %q in lane %d, but at offset %d, from %s, %v", errNoSuchEvent, at.key, at.lane, unopened.Offset, unopened.Member, unopened.Err)
 	case count == 0:
-		return badInputf("found no such event with the key %q in lane %d", at.key, at.lane)
+		return badInputf("%w with the key %q in lane %d", errNoSuchEvent, at.key, at.lane)
 	case first.Lane != at.lane:
 		return badInputf("%d events have the key %q, from lane %d to lane %d: add the --lane and --offset of one, which consume --key --json shows", count, at.key, first.Lane, at.lane)
 	case count > 1:

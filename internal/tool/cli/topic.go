@@ -101,6 +101,7 @@ func topicFlags(cmd *cobra.Command, topic *tallylog.TopicConfig) {
 	// It keeps writers from adding results that no commit accounts for. It is off, since most topics have plain
 	// producers. Turn it on for a topic of results. See journal/decisions/exactly-once.md.
 	cmd.Flags().StringVar(&topic.OnlyFrom, "only-from", "", "take only what the workers of this `GROUP` emit; '' to take any event")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("only-from", mayBeEmpty, []string{"true"}))
 	cmd.Flags().StringSliceVar(&topic.Archives, "archives", nil, "the `MEMBERS` whose archives retention waits for, '*' for all with a broker, or '' for none")
 	cmd.Flags().TextVar(&topic.ArchiveAge, "archive-age", tallylog.Duration{}, "the `DURATION` for which archives keep its events, such as 10y; 0 for ever")
 	cmd.Flags().Lookup("archive-age").DefValue = ""
