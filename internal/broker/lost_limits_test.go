@@ -9,9 +9,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // withOneChapter has three events of the second topic in one chapter, each in a bundle of its own.
@@ -24,7 +26,6 @@ func withOneChapter(t *testing.T) (*loaded, []string) {
 }
 
 func TestEventsOutliveEveryCopyOfTheirChaptersIndex(t *testing.T) {
-	known.Bug(t)
 	l, want := withOneChapter(t)
 	for _, n := range l.Nodes {
 		n.Kill()
@@ -39,7 +40,6 @@ func TestEventsOutliveEveryCopyOfTheirChaptersIndex(t *testing.T) {
 }
 
 func TestABundleOutlivesAnotherFlippedBitInEachCopy(t *testing.T) {
-	known.Bug(t)
 	l, want := withOneChapter(t)
 	for id, n := range l.Nodes {
 		n.Kill()
@@ -52,6 +52,71 @@ func TestABundleOutlivesAnotherFlippedBitInEachCopy(t *testing.T) {
 	}
 	l.RunFor(time.Minute)
 	l.expectOther(want)
+}
+
+// Each copy has two bytes wrong, in places of its own. They are found while no peer is up, so every broker starts twice.
+func TestCopiesThatAreEachDamagedElsewhereAreSpliced(t *testing.T) {
+	t.Parallel()
+	want := numbered(3)
+	inSummary, atEnd := func([]byte) int { return 20 }, func(file []byte) int { return len(file) - 40 }
+	inEvent := func(file []byte) int { return bytes.Index(file, []byte(want[1])) }
+	for name, c := range map[string]struct {
+		kind          string
+		at            func(file []byte) int
+		stores, large int
+	}{
+		"a bundle": {"bundles-", inEvent, 0, 30}, "a bundle in stores": {"bundles-", inEvent, 1, 30},
+		"chapters' summaries": {"chapter-", inSummary, 0, 30}, "chapters' rows": {"chapter-", atEnd, 0, 30},
+		"an extract's summary": {"extract-", inSummary, 0, 150}, "an extract's event": {"extract-", inEvent, 0, 150},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startTwoTopics(t, func(config *wire.Cluster) {
+				config.Groups = nil
+				identitytest.Stores(c.stores)(config)
+			})
+			l.appendOthers(want)
+			l.appendMany(c.large, 100_000)
+			stop := func(id int) {
+				l.Nodes[id].Kill()
+				for _, store := range l.Nodes[id].Stores {
+					store.Kill()
+				}
+			}
+			start := func(id int) {
+				l.Restart(wire.Seat(id))
+				for k := range c.stores {
+					l.RestartStore(wire.Seat(id), k)
+				}
+			}
+			for id, n := range l.Nodes {
+				stop(id)
+				d, spoiled := append([]*simhost.Process{n.Process}, n.Stores...)[c.stores].Machine.Disk, false
+				names, _ := d.Mount().List()
+				for _, name := range names {
+					if file, _ := disk.ReadFile(d.Mount(), name); strings.HasPrefix(name, c.kind) && c.at(file) >= 0 {
+						d.FlipBit(name, int64(c.at(file)+id))
+						d.FlipBit(name, int64(c.at(file)+id+8))
+						spoiled = true
+					}
+				}
+				if !spoiled {
+					t.Fatal("there is nothing to damage in ", names)
+				}
+			}
+			for id := range l.Nodes {
+				start(id)
+				l.RunFor(20 * time.Second)
+				stop(id)
+			}
+			for id := range l.Nodes {
+				start(id)
+			}
+			l.RunFor(30 * time.Second)
+			l.awaitNoGaps()
+			l.expectOther(want)
+		})
+	}
 }
 
 func TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup(t *testing.T) {

@@ -49,12 +49,19 @@ func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done fun
 		}
 		k.giveWay(k.cfg.Loop.Now().Sub(since), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })
 	}
-	k.fetch(d, func(ok bool) {
+	fetched := func(ok bool) {
 		if ok {
 			k.fetched += d.summary.BodySize
 			k.onDisk(func() error { return k.cfg.Store.PutExtract(d.summary, d.body) }, next)
 		} else {
 			next(errNotSupplied)
+		}
+	}
+	k.fetch(d, func(ok bool) {
+		if ok {
+			fetched(true)
+		} else {
+			k.spliceExtract(d, fetched)
 		}
 	})
 }

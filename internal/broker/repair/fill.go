@@ -37,9 +37,18 @@ func (k *keeper) fillChapter(gap datadir.Gap, done func(*chapter.Summary, error)
 
 func (k *keeper) fetchSummary(gap datadir.Gap) *summaryDownload {
 	d := &summaryDownload{gap: gap, then: func() {}}
-	k.fetch(d, func(bool) {
+	over := func() {
 		d.over = true
 		d.then()
+	}
+	k.fetch(d, func(ok bool) {
+		if ok {
+			over()
+			return
+		}
+		k.gatherSummaries(0, gap.Height, func(g *gathering) {
+			spliceSummary(g.bodies(), func(summary []byte) bool { return d.take(answer{body: summary}) == complete })
+		}, over)
 	})
 	return d
 }
@@ -51,12 +60,20 @@ func (k *keeper) fillPieces(summary *chapter.Summary, ahead bool, done func(erro
 	}
 	asked, whole := 0, true
 	k.streamFirst(func() bool { return whole && asked < summary.Pieces() }, func(ended func()) (bytes int) {
+		d := pieceDownload{summary, body, asked}
 		asked++
-		k.fetch(pieceDownload{summary, body, asked - 1}, func(ok bool) {
-			whole = whole && ok
-			ended()
+		k.fetch(d, func(ok bool) {
+			if ok {
+				ended()
+				return
+			}
+			k.splicePiece(summary, d.index, func(piece []byte) {
+				copy(body[summary.Piece(d.index).Offset:], piece)
+				whole = whole && piece != nil
+				ended()
+			})
 		})
-		return int(summary.Piece(asked - 1).Length)
+		return int(summary.Piece(d.index).Length)
 	}, func() {
 		if whole {
 			k.fetched += summary.BodySize

@@ -128,12 +128,14 @@ func onePiece(names []payloads.Name, most int) (count int) {
 // download asks a store that is being drained before it asks other members. It leaves in d what is yet to be kept.
 func (m *mending) download(d *bundlesDownload, done func(error)) {
 	l := m.cfg.Loop
-	fetched := func(ok bool) {
-		if ok {
-			done(nil)
-		} else {
-			done(errNotSupplied)
-		}
+	fetched := func(bool) {
+		m.spliceBundles(d, slices.Clone(d.wanted), func() {
+			if len(d.wanted) == 0 {
+				done(nil)
+			} else {
+				done(errNotSupplied)
+			}
+		})
 	}
 	fromPeers := func() {
 		if !identity.NamesStores(d.cluster.Config) {
@@ -191,22 +193,28 @@ type bundlesDownload struct {
 }
 
 func (d *bundlesDownload) next() *wire.RepairAsk {
-	ask := &wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES, Height: d.height}
-	for _, w := range d.wanted {
-		ask.Bundles = append(ask.Bundles, w.Index)
+	return askBundles(wire.RepairAsk_BUNDLES, d.height, d.wanted)
+}
+
+func askBundles(kind wire.RepairAsk_Kind, height uint64, names []payloads.Name) *wire.RepairAsk {
+	ask := &wire.RepairAsk{Kind: kind, Height: height}
+	for _, n := range names {
+		ask.Bundles = append(ask.Bundles, n.Index)
 	}
 	return ask
 }
 
-func (d *bundlesDownload) take(a answer) verdict {
-	var found [][]byte
+func (d *bundlesDownload) take(a answer) verdict { return d.keep(a.bundles()) }
+
+func (a answer) bundles() (found [][]byte) {
+	rest := a.body
 	for _, size := range a.head.GetSizes() {
-		if int64(size) > int64(len(a.body)) {
+		if int64(size) > int64(len(rest)) {
 			break
 		}
-		found, a.body = append(found, a.body[:size]), a.body[size:]
+		found, rest = append(found, rest[:size]), rest[size:]
 	}
-	return d.keep(found)
+	return found
 }
 
 // keep is given what was found for the first of the wanted bundles.
@@ -215,16 +223,23 @@ func (d *bundlesDownload) keep(found [][]byte) verdict {
 		if len(found) == 0 {
 			return false
 		}
-		b, err := batch.ParseBundle(found[0])
-		// The hash leaves out the relay's signature, so that must be checked too.
-		if found = found[1:]; err != nil || b.Ref != w.Ref || !b.VerifyKept(d.cluster) {
-			return false
-		}
-		d.got = append(d.got, b)
-		return true
+		stored := found[0]
+		found = found[1:]
+		return d.keepOne(w, stored)
 	})
 	if len(d.wanted) > 0 {
 		return tryAnother
 	}
 	return complete
+}
+
+// keepOne reports whether some bytes are the bundle that is named.
+func (d *bundlesDownload) keepOne(name payloads.Name, stored []byte) bool {
+	b, err := batch.ParseBundle(stored)
+	// The hash leaves out the relay's signature, so that must be checked too.
+	if err != nil || b.Ref != name.Ref || !b.VerifyKept(d.cluster) {
+		return false
+	}
+	d.got = append(d.got, b)
+	return true
 }

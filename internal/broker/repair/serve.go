@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -93,7 +94,7 @@ func (s *server) next() {
 	send := func() {
 		transport.Send(c, &r.head, r.body...)
 		var wait time.Duration
-		if cost := max(r.extraCost+transport.BodySize(r.body), minAskCost); m.Kind == wire.RepairAsk_BUNDLES {
+		if cost := max(r.extraCost+transport.BodySize(r.body), minAskCost); m.Kind == wire.RepairAsk_BUNDLES || m.Kind == wire.RepairAsk_BUNDLE_REMAINS {
 			wait = fair.Spend(s.allowance, l.Now(), s.cfg.Spare.Owed(l.Now(), cost))
 		} else if !s.cfg.Spare.Covers(l.Now(), cost) { // a broker may need these to vote
 			wait = fair.Spend(s.allowance, l.Now(), cost)
@@ -105,7 +106,9 @@ func (s *server) next() {
 	}
 	switch {
 	case m.Kind == wire.RepairAsk_BUNDLES && !s.cfg.listsStores(): // a member that lists stores supplies bundles from those alone
-		s.readBundles(m, r, send)
+		s.readBundles(m, payloads.Wholes, r, send)
+	case m.Kind == wire.RepairAsk_BUNDLE_REMAINS:
+		s.readBundles(m, payloads.Remains, r, send)
 	case m.Kind == wire.RepairAsk_DECISIONS && s.cfg.Decisions != nil:
 		s.cfg.Decisions(m.Height, func(decisions []*wire.Agreement) {
 			l.Post(func() {
@@ -117,12 +120,12 @@ func (s *server) next() {
 	}
 }
 
-func (s *server) readBundles(m *wire.RepairAsk, r *reply, done func()) {
+func (s *server) readBundles(m *wire.RepairAsk, parts func([]payloads.Name) []payloads.Part, r *reply, done func()) {
 	var names []payloads.Name
 	// Whatever the error, they cannot be had here.
 	s.cfg.Loop.Go(func() { names, _ = s.cfg.Store.NamesIn(m.Height, m.Bundles) }, func() {
 		count := onePiece(names, maxBundlesAsked)
-		s.cfg.Stores.Read(s.cfg.Loop, payloads.Wholes(names[:count]), func(found [][]byte) {
+		s.cfg.Stores.Read(s.cfg.Loop, parts(names[:count]), func(found [][]byte) {
 			for _, bundle := range found {
 				r.head.Sizes = append(r.head.Sizes, uint32(r.add(bundle, nil)))
 			}
@@ -176,7 +179,15 @@ func (r *reply) addIndex(st *datadir.Dir, m *wire.RepairAsk) {
 		}
 	case wire.RepairAsk_PIECE:
 		r.add(st.ReadPiece(wire.TopicID(m.Topic), m.Height, int(m.Piece)))
+	case wire.RepairAsk_INDEX_REMAINS:
+		r.add(remainsOf(st, m), nil)
 	}
+}
+
+// remainsOf blocks.
+func remainsOf(st *datadir.Dir, m *wire.RepairAsk) []byte {
+	b := st.Remains(wire.TopicID(m.Topic), m.Height, min(max(m.Offset, 0), math.MaxInt64-pieceSize), int64(min(m.Length, pieceSize)))
+	return b[:min(len(b), maxAnswer)]
 }
 
 func (s *server) readCheckpoint(m *wire.RepairAsk, r *reply) {

@@ -30,6 +30,9 @@ const (
 	RepairAsk_PIECE      RepairAsk_Kind = 3 // one piece of a chapter's body
 	RepairAsk_BUNDLES    RepairAsk_Kind = 4 // some bundles of a chapter
 	RepairAsk_DECISIONS  RepairAsk_Kind = 5 // an OrderDecisions from a height on; only followers ask
+	// These two are answered only with what the peer knows to be damaged.
+	RepairAsk_INDEX_REMAINS  RepairAsk_Kind = 6 // a range of a chapter's file, or with no length, its header and summary
+	RepairAsk_BUNDLE_REMAINS RepairAsk_Kind = 7 // as BUNDLES
 )
 
 // Enum value maps for RepairAsk_Kind.
@@ -41,14 +44,18 @@ var (
 		3: "PIECE",
 		4: "BUNDLES",
 		5: "DECISIONS",
+		6: "INDEX_REMAINS",
+		7: "BUNDLE_REMAINS",
 	}
 	RepairAsk_Kind_value = map[string]int32{
-		"OFFER":      0,
-		"CHECKPOINT": 1,
-		"SUMMARY":    2,
-		"PIECE":      3,
-		"BUNDLES":    4,
-		"DECISIONS":  5,
+		"OFFER":          0,
+		"CHECKPOINT":     1,
+		"SUMMARY":        2,
+		"PIECE":          3,
+		"BUNDLES":        4,
+		"DECISIONS":      5,
+		"INDEX_REMAINS":  6,
+		"BUNDLE_REMAINS": 7,
 	}
 )
 
@@ -88,6 +95,8 @@ type RepairAsk struct {
 	Bundles       []uint32               `protobuf:"varint,4,rep,packed,name=bundles,proto3" json:"bundles,omitempty"` // positions in the chapter
 	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`        // of the configuration that the asker knows
 	Topic         uint32                 `protobuf:"varint,6,opt,name=topic,proto3" json:"topic,omitempty"`            // for a summary or piece of that topic's extract of the chapter
+	Offset        int64                  `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +169,20 @@ func (x *RepairAsk) GetVersion() uint64 {
 func (x *RepairAsk) GetTopic() uint32 {
 	if x != nil {
 		return x.Topic
+	}
+	return 0
+}
+
+func (x *RepairAsk) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RepairAsk) GetLength() uint32 {
+	if x != nil {
+		return x.Length
 	}
 	return 0
 }
@@ -343,14 +366,16 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x88\x02\n" +
+	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xdf\x02\n" +
 	"\tRepairAsk\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tallylog.RepairAsk.KindR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\rR\x05piece\x12\x18\n" +
 	"\abundles\x18\x04 \x03(\rR\abundles\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05topic\x18\x06 \x01(\rR\x05topic\"U\n" +
+	"\x05topic\x18\x06 \x01(\rR\x05topic\x12\x16\n" +
+	"\x06offset\x18\a \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\b \x01(\rR\x06length\"|\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -358,7 +383,9 @@ const file_repair_proto_rawDesc = "" +
 	"\aSUMMARY\x10\x02\x12\t\n" +
 	"\x05PIECE\x10\x03\x12\v\n" +
 	"\aBUNDLES\x10\x04\x12\r\n" +
-	"\tDECISIONS\x10\x05\"}\n" +
+	"\tDECISIONS\x10\x05\x12\x11\n" +
+	"\rINDEX_REMAINS\x10\x06\x12\x12\n" +
+	"\x0eBUNDLE_REMAINS\x10\a\"}\n" +
 	"\fRepairAnswer\x12&\n" +
 	"\x05offer\x18\x01 \x01(\v2\x10.tallylog.SignedR\x05offer\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12/\n" +

@@ -368,9 +368,10 @@ type StoredPlaces struct {
 	Offsets  []uint32               `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Count    *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"` // always set, so that the message is never empty
 	// A store's folder has no chapters, so its files also have these.
-	Sizes         []uint32 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Chapter       []byte   `protobuf:"bytes,5,opt,name=chapter,proto3" json:"chapter,omitempty"`     // hash of the summary
-	Marks         []uint32 `protobuf:"varint,6,rep,packed,name=marks,proto3" json:"marks,omitempty"` // the first four bytes of each bundle's hash. The third release wrote none
+	Sizes         []uint32         `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Chapter       []byte           `protobuf:"bytes,5,opt,name=chapter,proto3" json:"chapter,omitempty"`     // hash of the summary
+	Marks         []uint32         `protobuf:"varint,6,rep,packed,name=marks,proto3" json:"marks,omitempty"` // the first four bytes of each bundle's hash. The third release wrote none
+	Remains       []*StoredRemains `protobuf:"bytes,7,rep,name=remains,proto3" json:"remains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +448,74 @@ func (x *StoredPlaces) GetMarks() []uint32 {
 	return nil
 }
 
+func (x *StoredPlaces) GetRemains() []*StoredRemains {
+	if x != nil {
+		return x.Remains
+	}
+	return nil
+}
+
+// StoredRemains is where a bundle that has no place was found damaged.
+type StoredRemains struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRemains) Reset() {
+	*x = StoredRemains{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRemains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRemains) ProtoMessage() {}
+
+func (x *StoredRemains) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRemains.ProtoReflect.Descriptor instead.
+func (*StoredRemains) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredRemains) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StoredRemains) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *StoredRemains) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // StoredRestart is what a store's folder has in place of a checkpoint.
 type StoredRestart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +528,7 @@ type StoredRestart struct {
 
 func (x *StoredRestart) Reset() {
 	*x = StoredRestart{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +540,7 @@ func (x *StoredRestart) String() string {
 func (*StoredRestart) ProtoMessage() {}
 
 func (x *StoredRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +553,7 @@ func (x *StoredRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRestart.ProtoReflect.Descriptor instead.
 func (*StoredRestart) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredRestart) GetManifest() *BundleManifest {
@@ -519,7 +588,7 @@ type CheckpointContent struct {
 
 func (x *CheckpointContent) Reset() {
 	*x = CheckpointContent{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +600,7 @@ func (x *CheckpointContent) String() string {
 func (*CheckpointContent) ProtoMessage() {}
 
 func (x *CheckpointContent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +613,7 @@ func (x *CheckpointContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointContent.ProtoReflect.Descriptor instead.
 func (*CheckpointContent) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckpointContent) GetState() []byte {
@@ -578,7 +647,7 @@ type StoredCheckpoint struct {
 
 func (x *StoredCheckpoint) Reset() {
 	*x = StoredCheckpoint{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +659,7 @@ func (x *StoredCheckpoint) String() string {
 func (*StoredCheckpoint) ProtoMessage() {}
 
 func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +672,7 @@ func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCheckpoint.ProtoReflect.Descriptor instead.
 func (*StoredCheckpoint) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredCheckpoint) GetContent() *CheckpointContent {
@@ -677,7 +746,7 @@ type BundleManifest struct {
 
 func (x *BundleManifest) Reset() {
 	*x = BundleManifest{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +758,7 @@ func (x *BundleManifest) String() string {
 func (*BundleManifest) ProtoMessage() {}
 
 func (x *BundleManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +771,7 @@ func (x *BundleManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleManifest.ProtoReflect.Descriptor instead.
 func (*BundleManifest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BundleManifest) GetScanSegment() uint64 {
@@ -752,7 +821,7 @@ type LooseBundle struct {
 
 func (x *LooseBundle) Reset() {
 	*x = LooseBundle{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +833,7 @@ func (x *LooseBundle) String() string {
 func (*LooseBundle) ProtoMessage() {}
 
 func (x *LooseBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +846,7 @@ func (x *LooseBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LooseBundle.ProtoReflect.Descriptor instead.
 func (*LooseBundle) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LooseBundle) GetRef() []byte {
@@ -825,7 +894,7 @@ type StoredBackup struct {
 
 func (x *StoredBackup) Reset() {
 	*x = StoredBackup{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +906,7 @@ func (x *StoredBackup) String() string {
 func (*StoredBackup) ProtoMessage() {}
 
 func (x *StoredBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +919,7 @@ func (x *StoredBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBackup.ProtoReflect.Descriptor instead.
 func (*StoredBackup) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredBackup) GetTerm() uint64 {
@@ -947,15 +1016,20 @@ const file_store_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06events\x18\x04 \x01(\x04R\x06events\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\fR\x05chain\x12!\n" +
-	"\fchain_before\x18\x06 \x01(\fR\vchainBefore\"\xaf\x01\n" +
+	"\fchain_before\x18\x06 \x01(\fR\vchainBefore\"\xe2\x01\n" +
 	"\fStoredPlaces\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\x04R\bsegments\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\rR\aoffsets\x12\x19\n" +
 	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01\x12\x14\n" +
 	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x18\n" +
 	"\achapter\x18\x05 \x01(\fR\achapter\x12\x14\n" +
-	"\x05marks\x18\x06 \x03(\rR\x05marksB\b\n" +
-	"\x06_count\"w\n" +
+	"\x05marks\x18\x06 \x03(\rR\x05marks\x121\n" +
+	"\aremains\x18\a \x03(\v2\x17.tallylog.StoredRemainsR\aremainsB\b\n" +
+	"\x06_count\"W\n" +
+	"\rStoredRemains\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\"w\n" +
 	"\rStoredRestart\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x1a\n" +
 	"\bscrubbed\x18\x02 \x01(\x04R\bscrubbed\x12\x14\n" +
@@ -1009,39 +1083,41 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_store_proto_goTypes = []any{
 	(*ChapterSummary)(nil),    // 0: tallylog.ChapterSummary
 	(*ChapterRecords)(nil),    // 1: tallylog.ChapterRecords
 	(*ChapterLane)(nil),       // 2: tallylog.ChapterLane
 	(*StoredPlaces)(nil),      // 3: tallylog.StoredPlaces
-	(*StoredRestart)(nil),     // 4: tallylog.StoredRestart
-	(*CheckpointContent)(nil), // 5: tallylog.CheckpointContent
-	(*StoredCheckpoint)(nil),  // 6: tallylog.StoredCheckpoint
-	(*BundleManifest)(nil),    // 7: tallylog.BundleManifest
-	(*LooseBundle)(nil),       // 8: tallylog.LooseBundle
-	(*StoredBackup)(nil),      // 9: tallylog.StoredBackup
-	(*ExtractSeal)(nil),       // 10: tallylog.ExtractSeal
-	(*Floors)(nil),            // 11: tallylog.Floors
-	(*Agreement)(nil),         // 12: tallylog.Agreement
-	(*Link)(nil),              // 13: tallylog.Link
+	(*StoredRemains)(nil),     // 4: tallylog.StoredRemains
+	(*StoredRestart)(nil),     // 5: tallylog.StoredRestart
+	(*CheckpointContent)(nil), // 6: tallylog.CheckpointContent
+	(*StoredCheckpoint)(nil),  // 7: tallylog.StoredCheckpoint
+	(*BundleManifest)(nil),    // 8: tallylog.BundleManifest
+	(*LooseBundle)(nil),       // 9: tallylog.LooseBundle
+	(*StoredBackup)(nil),      // 10: tallylog.StoredBackup
+	(*ExtractSeal)(nil),       // 11: tallylog.ExtractSeal
+	(*Floors)(nil),            // 12: tallylog.Floors
+	(*Agreement)(nil),         // 13: tallylog.Agreement
+	(*Link)(nil),              // 14: tallylog.Link
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tallylog.ChapterSummary.records:type_name -> tallylog.ChapterRecords
 	2,  // 1: tallylog.ChapterSummary.lanes:type_name -> tallylog.ChapterLane
-	10, // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
-	11, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
-	7,  // 4: tallylog.StoredRestart.manifest:type_name -> tallylog.BundleManifest
-	5,  // 5: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
-	7,  // 6: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
-	8,  // 7: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
-	12, // 8: tallylog.StoredBackup.decisions:type_name -> tallylog.Agreement
-	13, // 9: tallylog.StoredBackup.chain:type_name -> tallylog.Link
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
+	12, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
+	4,  // 4: tallylog.StoredPlaces.remains:type_name -> tallylog.StoredRemains
+	8,  // 5: tallylog.StoredRestart.manifest:type_name -> tallylog.BundleManifest
+	6,  // 6: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
+	8,  // 7: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
+	9,  // 8: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
+	13, // 9: tallylog.StoredBackup.decisions:type_name -> tallylog.Agreement
+	14, // 10: tallylog.StoredBackup.chain:type_name -> tallylog.Link
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1053,14 +1129,14 @@ func file_store_proto_init() {
 	file_chain_proto_init()
 	file_retention_proto_init()
 	file_store_proto_msgTypes[3].OneofWrappers = []any{}
-	file_store_proto_msgTypes[9].OneofWrappers = []any{}
+	file_store_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

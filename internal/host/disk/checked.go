@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -33,6 +34,9 @@ func WriteChecked(folder FS, name string, section []byte, rest ...[]byte) error 
 
 // Checked returns the bytes of a checked file that has only its section.
 func Checked(section []byte) []byte { return append(headerOf(section), section...) }
+
+// CheckedSize returns the offset of what follows a section in its file.
+func CheckedSize(section []byte) int64 { return checkedHeader + int64(len(section)) }
 
 func headerOf(section []byte) []byte {
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(section)))
@@ -86,6 +90,48 @@ func readSection(f File, at int64) (section []byte, end int64, err error) {
 		err = ErrDamaged
 	}
 	return section, end, err
+}
+
+// ReadUnchecked returns what can be read of a checked file's header and section, or nil if it has no possible length.
+func ReadUnchecked(f File) []byte {
+	_, end, err := readHeader(f, 0)
+	if err != nil {
+		return nil
+	}
+	b := make([]byte, end)
+	Salvage(f, b, 0)
+	return b
+}
+
+// Corrected returns the section in what ReadUnchecked gave, if at most one bit is wrong, since the checksum then says which.
+// More damage can pass for that, so the caller needs a hash of its own.
+func Corrected(b []byte) (section []byte, ok bool) {
+	if len(b) <= checkedHeader {
+		return nil, false
+	}
+	section = b[checkedHeader:]
+	wrong := Checksum(0, section) ^ binary.LittleEndian.Uint32(b[4:])
+	if wrong&(wrong-1) == 0 { // no bit, or one of the checksum's own
+		return section, true
+	}
+	// What a flipped bit does to the checksum depends only on its distance from the end.
+	for bit, effect := 8*len(section)-1, uint32(1); bit >= 0; bit-- {
+		if effect = effect>>1 ^ crc32.Castagnoli*(effect&1); effect == wrong {
+			section = slices.Clone(section)
+			section[bit/8] ^= 1 << (bit % 8)
+			return section, true
+		}
+	}
+	return nil, false
+}
+
+// Salvage fills b page by page, and leaves as they were those that cannot be read.
+func Salvage(f io.ReaderAt, b []byte, offset int64) {
+	for len(b) > 0 {
+		n := min(int64(len(b)), Align-offset%Align)
+		_, _ = f.ReadAt(b[:n], offset)
+		b, offset = b[n:], offset+n
+	}
 }
 
 // AsDamage makes ErrDamaged of the ways in which reading a file that should be

@@ -46,6 +46,23 @@ func (l *Log) ReadAny(p Place) (b *batch.Bundle, err error) {
 	return b, err
 }
 
+// ReadUnchecked returns what can be read of the bundle at a place, or nil.
+func (l *Log) ReadUnchecked(p Place) (bundle []byte) {
+	seg, ok := l.series.Find(p.Segment)
+	if !ok || int(p.Size) > batch.MaxBundleBytes {
+		return nil
+	}
+	defer l.wholes.forHistory(int64(p.Size))()
+	skip := int64(p.Offset % disk.Align)
+	_ = disk.With(l.fs, seg.Name(), disk.Direct, func(f disk.File) error { // whatever the error, nothing can be read
+		pages := disk.Buffer(disk.RoundUp(skip + frameOverhead + int64(p.Size)))
+		disk.Salvage(f, pages, int64(p.Offset)-skip)
+		bundle = pages[skip+frameOverhead:][:p.Size]
+		return nil
+	})
+	return bundle
+}
+
 func (l *Log) read(p Place, expected func(batch.Ref) bool) ([]byte, error) {
 	seg, ok := l.series.Find(p.Segment)
 	if !ok {

@@ -82,7 +82,7 @@ func (s *Store) sizedPlaces(k key) (file placed, sized bool, err error) {
 	if stored == nil {
 		return placed{}, true, err
 	}
-	file = placed{slices.Clone(stored.places), stored.chapter, stored.marks}
+	file = placed{places: slices.Clone(stored.places), chapter: stored.chapter, marks: stored.marks}
 	if s.census.table == nil || !slices.ContainsFunc(file.places, func(p bundlelog.Place) bool { return p.Exists() && p.Size == 0 }) {
 		return file, true, nil
 	}

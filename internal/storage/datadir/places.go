@@ -46,6 +46,8 @@ type placed struct {
 	// marks, if the file has them, tell each bundle from another at its place. The log writes
 	// there again if it went back and the places did not, as in a restore over the same files.
 	marks []uint32
+	// remains are where bundles that have no place were found damaged, by index. They keep no segment from being compacted.
+	remains map[uint32]bundlelog.Place
 }
 
 func (p *placed) size() int { return 20 * len(p.places) }
@@ -236,8 +238,29 @@ func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place, refs []ba
 	return s.write(keyOfChapter(c), file)
 }
 
+// remainsAfter returns those of a chapter that is to have these places.
+func (s *placeFiles) remainsAfter(k key, places []bundlelog.Place) map[uint32]bundlelog.Place {
+	if !slices.Contains(places, bundlelog.Place{}) {
+		return nil
+	}
+	remains := map[uint32]bundlelog.Place{}
+	if old, _ := s.open(k); old != nil {
+		maps.Copy(remains, old.remains)
+	}
+	s.locked(func() {
+		for l := range s.lost {
+			if l.chapter == k {
+				remains[uint32(l.index)] = l.at
+			}
+		}
+	})
+	maps.DeleteFunc(remains, func(i uint32, _ bundlelog.Place) bool { return int(i) >= len(places) || places[i].Exists() })
+	return remains
+}
+
 func (s *placeFiles) write(k key, file *placed) error {
 	places := file.places
+	file.remains = s.remainsAfter(k, places)
 	marked := !s.alone && slices.Contains(places, bundlelog.Place{})
 	var rival key // of a history that a recovery gave up
 	s.locked(func() { rival, _ = s.known.at(k.height) })
@@ -329,6 +352,9 @@ func (s *placeFiles) encode(file *placed) []byte {
 	for _, p := range file.places {
 		m.Segments, m.Offsets, m.Sizes = append(m.Segments, p.Segment), append(m.Offsets, p.Offset), append(m.Sizes, p.Size)
 	}
+	for _, i := range slices.Sorted(maps.Keys(file.remains)) {
+		m.Remains = append(m.Remains, &wire.StoredRemains{Index: i, Segment: file.remains[i].Segment, Offset: file.remains[i].Offset})
+	}
 	if s.alone {
 		m.Chapter, m.Marks = file.chapter, file.marks
 	} else {
@@ -339,7 +365,7 @@ func (s *placeFiles) encode(file *placed) []byte {
 
 // bytes returns the pages that some places take, with their bundles.
 func (s *placeFiles) bytes(places []bundlelog.Place) int64 {
-	return disk.RoundUp(int64(len(s.encode(&placed{places, make([]byte, proof.Size), make([]uint32, len(places))})))) + bundlelog.Occupied(places)
+	return disk.RoundUp(int64(len(s.encode(&placed{places: places, chapter: make([]byte, proof.Size), marks: make([]uint32, len(places))})))) + bundlelog.Occupied(places)
 }
 
 // decodePlaces returns nil for a malformed section.
@@ -361,5 +387,9 @@ func decodePlaces(section []byte) *placed {
 			places[i].Size = m.Sizes[i]
 		}
 	}
-	return &placed{places, m.Chapter, m.Marks}
+	remains := map[uint32]bundlelog.Place{}
+	for _, r := range m.Remains {
+		remains[r.Index] = bundlelog.Place{Segment: r.Segment, Offset: r.Offset}
+	}
+	return &placed{places, m.Chapter, m.Marks, remains}
 }

@@ -249,7 +249,7 @@ func (s *Store) forgetLost(c payloads.Chapter) error {
 	} else if file == nil {
 		return err
 	}
-	return s.places.write(k, &placed{s.places.withoutLost(k, file.places), c.Hash[:], file.marks})
+	return s.places.write(k, &placed{places: s.places.withoutLost(k, file.places), chapter: c.Hash[:], marks: file.marks})
 }
 
 // saveRestart shortens the next start. Without it, filed bundles would be loose again.

@@ -104,7 +104,9 @@ func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err e
 		if *into != nil {
 			continue
 		}
-		if p.At == 0 && p.Length == p.Size {
+		if name, ok := p.RemainsOf(); ok && p.Length == p.Size {
+			*into = s.remains(name)
+		} else if p.At == 0 && p.Length == p.Size {
 			if *into, err = s.ReadBundle(p.Name); err != nil && !IsAbsent(err) {
 				return err
 			}

@@ -70,7 +70,7 @@ func (s *Dir) thin(k key, floors *wire.Floors) (whole bool, _ error) {
 		}
 	}
 	if !slices.Equal(places, file.places) {
-		err = s.Bundles.places.write(k, &placed{places, file.chapter, file.marks})
+		err = s.Bundles.places.write(k, &placed{places: places, chapter: file.chapter, marks: file.marks})
 	}
 	return whole && err == nil, err
 }

@@ -51,6 +51,25 @@ func Wholes(names []Name) []Part {
 	return parts
 }
 
+// remainsBit of an index asks for remains. To a store of the fifth release, it is an index that no chapter has.
+const remainsBit = 1 << 31
+
+// Remains is Wholes for copies that a store knows to be damaged.
+func Remains(names []Name) []Part {
+	parts := Wholes(names)
+	for i := range parts {
+		parts[i].Index |= remainsBit
+	}
+	return parts
+}
+
+// RemainsOf returns the name that Remains was given, if the part came from there.
+func (p *Part) RemainsOf() (Name, bool) {
+	n := p.Name
+	n.Index &^= remainsBit
+	return n, n.Index != p.Index
+}
+
 // Part is a range of a bundle's bytes.
 type Part struct {
 	Name

@@ -157,14 +157,8 @@ func (w *window) move(at, n int64) {
 	w.bytes = w.bytes[:size]
 	read, err := w.file.ReadAt(w.bytes, w.start)
 	if clear(w.bytes[read:]); errors.Is(err, syscall.EIO) {
-		w.salvage()
+		disk.Salvage(w.file, w.bytes, w.start) // a bad page fails its frame's checksum
 	} else if !errors.Is(err, io.EOF) {
 		w.err = errors.Join(w.err, err)
-	}
-}
-
-func (w *window) salvage() {
-	for done := 0; done < len(w.bytes); done += disk.Align {
-		_, _ = w.file.ReadAt(w.bytes[done:][:disk.Align], w.start+int64(done)) // a bad page fails its frame's checksum
 	}
 }
