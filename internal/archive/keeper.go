@@ -55,6 +55,9 @@ type keeper struct {
 
 	audit
 	turn uint64 // of the audit
+	// The archive had checked up to this height, and has owed more since then.
+	checked   uint64
+	owedSince time.Time
 
 	merges  map[string]*merge // by the id of the result
 	merging sync.WaitGroup
@@ -94,7 +97,8 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if k.target == nil {
 		k.target = new(now.GetCheckpoint() + min(now.GetNext().GetDisk(), 1))
 	}
-	if k.rests() && k.caughtUp && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
+	owes := now.GetDue() > listing(now, k.Credential.Member).Checked
+	if k.rests() && k.caughtUp && !owes && len(k.merges) == 0 && idOf(k.draft.head.Last).hash == idBefore(now.GetNext()).hash && k.Patience == 0 {
 		return waiting, sleep(ctx, time.Since(k.published)/4) // each look is an ordered request
 	}
 	if err := k.adoptBest(ctx, c); err != nil {
@@ -114,12 +118,14 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	}
 	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx), k.expire(ctx, age), k.auditDraft(ctx, floor, now),
 		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, floor, now), k.sweep(ctx))
+	checking, unchecked := k.checkDue(ctx, floor, now)
+	err = cmp.Or(err, unchecked)
 	switch indexed := t.indexed(); {
 	case errors.Is(err, errDiverged):
 		k.draft = nil
-	case k.Patience > 0 && !k.dirty && t.head.Lacking == 0 && k.caughtUp && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
+	case k.Patience > 0 && !k.dirty && t.head.Lacking == 0 && k.caughtUp && !checking && len(k.merges) == 0 && indexed == t.head.End && t.head.Attested.GetAttested().GetQuery().GetHeight() >= *k.target:
 		return finished, cmp.Or(err, k.lateStart)
-	case indexed > before, err == nil && (t.head.Lacking > 0 && k.sound > 0 || !k.caughtUp):
+	case indexed > before, err == nil && (t.head.Lacking > 0 && k.sound > 0 || !k.caughtUp || checking):
 		return gained, err
 	}
 	return waiting, err

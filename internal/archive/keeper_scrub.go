@@ -8,8 +8,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// A claim lets brokers delete a step, perhaps days later. So an archiver reads each step whole shortly before that, while a
-// damaged one can still be had. A vote can bring that moment forward, so it also goes slowly round all that brokers keep.
+// Under the fifth rules, a claim alone lets brokers delete a step, perhaps days later. So an archiver then guesses when, and
+// reads the step whole shortly before. Under any rules, it also goes slowly round all that brokers keep.
 const (
 	releaseLead = 4 * renewEvery
 	// The slow round reads scrubBytes a second, and a step counts for at least leastScrubbed.
@@ -63,6 +63,9 @@ func (k *keeper) scrubDraft(ctx context.Context, floor uint64, now *wire.TopicRe
 
 // scrubNear reads this part's share of the steps that retention may soon remove. A run that is to end takes all for such, since nobody watches after it.
 func (k *keeper) scrubNear(ctx context.Context, now *wire.TopicRetention) error {
+	if k.caughtUp = now.Due != nil && k.Patience == 0; k.caughtUp { // brokers wait for checkDue
+		return nil
+	}
 	oldest, err := k.draft.probe(ctx, k.oldest)
 	if k.caughtUp = false; err != nil {
 		return err

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,6 +65,41 @@ func TestAStepIsReadWholeShortlyBeforeItsRelease(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDueStepsAreWholeAgainBeforeTheyAreLetGo(t *testing.T) {
+	for _, n := range []struct{ running, parts uint64 }{{1, 1}, {3, 3}, {1, 3}} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			inMadeUpTime(t, func(c *cluster) {
+				c.grow(20)
+				c.due = new(uint64)
+				b := c.archive(newMemory())
+				ctx, stop := context.WithCancel(c.Context())
+				var running sync.WaitGroup
+				for part := range n.running {
+					a := c.archiver(b, 0)
+					a.Part, a.Parts, a.Patience = part, n.parts, 0
+					running.Go(func() { _ = a.Run(ctx) })
+				}
+				time.Sleep(time.Second)
+				c.spoil(b, 0, 7, 8)
+				isChecked := func() bool {
+					c.mu.Lock()
+					defer c.mu.Unlock()
+					c.due = &c.seal(8).Height
+					return c.checked == *c.due
+				}
+				for began := time.Now(); !isChecked() && time.Since(began) < 2*time.Minute; {
+					time.Sleep(10 * time.Millisecond)
+				}
+				stop()
+				if running.Wait(); !isChecked() {
+					c.Error("they are never let go")
+				}
+				must(c, c.verify(b))
+			})
+		})
+	}
 }
 
 // unreadable fails each read of one object, until that is stored again.

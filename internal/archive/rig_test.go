@@ -137,6 +137,9 @@ type cluster struct {
 	mu        sync.Mutex
 	claimed   uint64
 	extracted int
+	// The steps up to the height due, if it is set, wait for a check of all shares.
+	due             *uint64
+	checked, shares uint64
 }
 
 // inMadeUpTime runs a test beside others, in a time that is later than the cluster's.
@@ -249,6 +252,9 @@ func (c *cluster) Describe(context.Context, string) (*wire.Topic, *wire.TopicInf
 	if claimed := c.claims(); claimed > 0 {
 		r.Archives[0].Claim = &wire.ArchiveClaim{Height: c.seal(int(claimed) - 1).Height}
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r.Due, r.Archives[0].Checked, r.Archives[0].Shares = c.due, c.checked, c.shares
 	return c.config, &wire.TopicInfo{Retention: r}, c.seal(c.trimmed - 1).GetHeight(), nil
 }
 
@@ -291,6 +297,15 @@ func (c *cluster) Claim(_ context.Context, seal *wire.ExtractSeal, _ *wire.Attes
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.claimed = max(c.claimed, seal.Number)
+	return nil
+}
+
+func (c *cluster) Checked(_ context.Context, _ *identity.Era, _ wire.TopicID, height, shares uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.shares |= shares; c.shares == state.AllShares {
+		c.checked, c.shares = height, 0
+	}
 	return nil
 }
 

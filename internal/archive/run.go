@@ -38,6 +38,7 @@ type Source interface {
 	Attest(ctx context.Context, topic wire.TopicID, height uint64) (*wire.AttestedSeal, error)
 	Ask(context.Context, *wire.Query) (*wire.Attested, error)
 	Claim(context.Context, *wire.ExtractSeal, *wire.AttestedSeal) error
+	Checked(ctx context.Context, era *identity.Era, topic wire.TopicID, height, shares uint64) error
 	Withdraw(context.Context, wire.TopicID) error
 }
 

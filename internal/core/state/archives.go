@@ -25,30 +25,33 @@ func (a archives) index(member wire.MemberID) int {
 	return slices.IndexFunc(a, func(s *wire.ArchiveStanding) bool { return wire.MemberID(s.Member) == member })
 }
 
-// claimedBy returns the height up to which so many archives have claimed, which must be at least one.
-func (a archives) claimedBy(count int) uint64 {
+func claimed(s *wire.ArchiveStanding) uint64 { return s.Claim.GetHeight() }
+func checked(s *wire.ArchiveStanding) uint64 { return min(claimed(s), s.Checked) }
+
+// reachedBy returns the height that so many archives have reached, which must be at least one.
+func (a archives) reachedBy(count int, height func(*wire.ArchiveStanding) uint64) uint64 {
 	if count > len(a) {
 		return 0
 	}
 	heights := make([]uint64, len(a))
 	for i, s := range a {
-		heights[i] = s.Claim.GetHeight()
+		heights[i] = height(s)
 	}
 	slices.Sort(heights)
 	return heights[len(a)-count]
 }
 
 // release returns the height up to which archives let history go. If it is pressed for room, f of them are not waited for.
-func (a archives) release(c *identity.Cluster, pressed bool) uint64 {
+func (a archives) release(c *identity.Cluster, pressed bool, height func(*wire.ArchiveStanding) uint64) uint64 {
 	switch {
 	case len(a) == 0:
 		return math.MaxUint64
 	case pressed && c.Rules() >= identity.SixthRules && len(a) <= 2*c.Faulty(): // fewer could all be liars, beside an honest one that is behind
-		return a.claimedBy(min(len(a), c.Witnesses()))
+		return a.reachedBy(min(len(a), c.Witnesses()), height)
 	case pressed:
-		return a.claimedBy(max(len(a)-c.Faulty(), 1))
+		return a.reachedBy(max(len(a)-c.Faulty(), 1), height)
 	}
-	return a.claimedBy(len(a))
+	return a.reachedBy(len(a), height)
 }
 
 // reach returns the last block that has an event before a mark.
@@ -56,7 +59,14 @@ func reach(mark *wire.RetentionMark) uint64 { return max(mark.GetHeight(), mark.
 
 // archived reports whether archives let the floor move to the oldest mark, once that is past a limit.
 func (t *topicHistory) archived(env group.Env, limit wire.RetentionLimit) bool {
-	return reach(t.above[0]) <= t.archives.release(env.Cluster, limit == wire.RetentionLimit_RETENTION_LIMIT_SIZE || env.Room >= wire.Room_ROOM_LOW)
+	if env.Cluster.Rules() >= identity.SixthRules {
+		return t.passedBy(checked, env, limit)
+	}
+	return t.passedBy(claimed, env, limit)
+}
+
+func (t *topicHistory) passedBy(height func(*wire.ArchiveStanding) uint64, env group.Env, limit wire.RetentionLimit) bool {
+	return reach(t.above[0]) <= t.archives.release(env.Cluster, limit == wire.RetentionLimit_RETENTION_LIMIT_SIZE || env.Room >= wire.Room_ROOM_LOW, height)
 }
 
 // followArchives takes up changes of the lists, and notes who lacks a new step.
@@ -94,12 +104,15 @@ func (r *retention) followArchives(env group.Env) {
 }
 
 // claim takes a member's word for its own archive. A recovery uses heights again, so a claim counts only in its era.
-func (r *retention) claim(env group.Env, peer identity.Peer, encoded []byte) *wire.Refusal {
+func (r *retention) claim(env group.Env, groups *group.Groups, peer identity.Peer, encoded []byte) *wire.Refusal {
 	claim := &wire.ArchiveClaim{}
 	if err := env.Cluster.ArchiverDenial(peer); err != nil {
 		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
 	} else if wire.Decode(encoded, claim) != nil || claim.Topic == 0 || int64(claim.Topic) > int64(len(r.topics)) || len(claim.Seal) != proof.Size {
 		return wire.Refuse(wire.Refusal_INVALID, "the claim names no seal of a topic")
+	}
+	if env.Cluster.Rules() < identity.SixthRules {
+		claim.Checked, claim.Shares = 0, 0
 	}
 	t := &r.topics[claim.Topic-1]
 	newest := claim.Height == t.open.After
@@ -111,7 +124,9 @@ func (r *retention) claim(env group.Env, peer identity.Peer, encoded []byte) *wi
 		return nil
 	}
 	s := proto.CloneOf(t.archives[i])
-	if claim.Height == 0 && s.Claim != nil { // its bucket has lost steps
+	if id := wire.TopicID(claim.Topic); claim.Shares != 0 {
+		check(s, min(claim.Checked, t.dueHeight(env, groups, id, r.sizeLimits(env.Cluster)[id-1])), claim.Shares)
+	} else if claim.Height == 0 && s.Claim != nil { // its bucket has lost steps
 		s.Claim, s.LacksSince = nil, cmp.Or(s.LacksSince, env.Time)
 	} else if claim.Height > s.Claim.GetHeight() {
 		if s.Claim, s.LacksSince = claim, 0; !newest {
@@ -130,10 +145,13 @@ func (r *retention) standings(env group.Env, id wire.TopicID) (all []*wire.Archi
 		return nil
 	}
 	limit := t.expiry(env, id, r.sizeLimits(env.Cluster)[id-1])
-	waits := limit != wire.RetentionLimit_RETENTION_LIMIT_NONE && !t.archived(env, limit)
+	waits := limit != wire.RetentionLimit_RETENTION_LIMIT_NONE && !t.passedBy(claimed, env, limit)
 	for _, s := range t.archives {
 		if s = proto.CloneOf(s); s.LacksSince != 0 {
 			s.Behind, s.Holds = max(env.Time-s.LacksSince, 0), waits && s.Claim.GetHeight() < reach(t.above[0])
+		}
+		if owed := env.Elapsed - s.UncheckedSince; s.UncheckedSince != 0 && owed > int64(checkPatience) {
+			s.Behind, s.Holds = max(s.Behind, owed), true
 		}
 		all = append(all, s)
 	}

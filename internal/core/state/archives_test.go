@@ -1,9 +1,11 @@
 package state_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -31,7 +33,20 @@ func appendLarge(l *statetest.Log, events int) {
 	}
 }
 
+func check(l *statetest.Log, shares uint64, members ...wire.MemberID) {
+	claim(l, &wire.ArchiveClaim{Topic: 1, Era: l.Machine.Era().Serial, Seal: make([]byte, 32), Checked: math.MaxUint64, Shares: shares}, members...)
+}
+
+// wantStart has every member check whatever falls due.
 func wantStart(t *testing.T, l *statetest.Log, when string, want uint64) {
+	t.Helper()
+	if restart(t, l); idle(l, 5*time.Second).Cluster.Rules() >= identity.SixthRules {
+		check(l, state.AllShares, 0, 1, 2, 3, 4, 5, 6)
+	}
+	wantUncheckedStart(t, l, when, want)
+}
+
+func wantUncheckedStart(t *testing.T, l *statetest.Log, when string, want uint64) {
 	t.Helper()
 	restart(t, l)
 	if start := idle(l, 10*time.Second).Lanes.Start(laneID(0)); start != want {
@@ -87,6 +102,46 @@ func TestAStepWaitsAgainForAnArchiveThatTakesBackItsClaims(t *testing.T) {
 	}
 	claim(l, newestStep(l), 1)
 	wantStart(t, l, "with a new one", 2)
+}
+
+func TestAStepWaitsForACheckThatFollowsItsExpiry(t *testing.T) {
+	aged := func(age time.Duration) func(*wire.Cluster) {
+		return func(c *wire.Cluster) { c.Settings.RetentionAge = int64(age) }
+	}
+	l := newLog(noGroups, retain(time.Hour, megabyte, 1000), archivedBy(1, 2))
+	appendLarge(l, 2)
+	claim(l, newestStep(l), 1, 2)
+	check(l, state.AllShares, 1, 2)
+	l.Execute(nil, l.Change(aged(4*time.Second))...)
+	wantUncheckedStart(t, l, "with checks from before the vote", 0)
+
+	check(l, state.AllShares, 1)
+	idle(l, time.Minute)
+	for _, s := range describeTopic(l, 1).GetTopic().GetRetention().GetArchives() {
+		if stopped := s.Member == 2; s.Holds != stopped || (s.Behind > int64(time.Minute)) != stopped {
+			t.Errorf("an archive stands at %v", s)
+		}
+	}
+	l.Execute(nil, l.Change(aged(time.Hour))...)
+	l.Execute(nil, l.Change(aged(4*time.Second))...)
+	check(l, state.AllShares, 2)
+	wantUncheckedStart(t, l, "with one check from an earlier expiry", 0)
+	l.Execute(nil, l.Change(archivedBy(2))...)
+	wantUncheckedStart(t, l, "with a check that has waited for an unlisted archive", 0)
+	check(l, 0xff, 2)
+	wantUncheckedStart(t, l, "with one part's check", 0)
+	check(l, state.AllShares&^0xff, 2)
+	wantUncheckedStart(t, l, "with both parts'", 2)
+}
+
+func TestNoCheckCountsWhileAGroupHoldsTheStep(t *testing.T) {
+	l := newLog(retain(4*time.Second, megabyte, 1000), archivedBy(1))
+	appendLarge(l, 2)
+	claim(l, newestStep(l), 1)
+	wantStart(t, l, "with the group", 0)
+	l.Execute(nil, l.Change(noGroups)...)
+	wantUncheckedStart(t, l, "without it", 0)
+	wantStart(t, l, "after another check", 2)
 }
 
 func TestADeletedTopicGoesOnceItsArchivesHaveIt(t *testing.T) {

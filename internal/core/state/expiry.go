@@ -146,7 +146,7 @@ func (t *topicHistory) expiry(env group.Env, id wire.TopicID, size uint64) wire.
 
 // free reports whether no group or archive holds the events before the oldest mark, which is past a limit.
 func (t *topicHistory) free(env group.Env, groups *group.Groups, id wire.TopicID, limit wire.RetentionLimit) bool {
-	if env.Cluster.Rules() < identity.SixthRules && len(t.archives) > 0 && reach(t.above[0]) <= t.archives.claimedBy(env.Cluster.Witnesses()) {
+	if env.Cluster.Rules() < identity.SixthRules && len(t.archives) > 0 && reach(t.above[0]) <= t.archives.reachedBy(env.Cluster.Witnesses(), claimed) {
 		groups = groups.WithinKept(env, id)
 	}
 	return t.archived(env, limit) && groups.HeldLane(env, id, t.above[0].GetEnds()) == nil
@@ -229,6 +229,9 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 	}
 	if o := t.open; env.Cluster.Rules() >= identity.FifthRules {
 		d.Next, d.Checkpoint = &wire.ExtractSeal{After: o.After, Previous: o.Previous, Number: o.Number, Disk: o.Disk}, r.stepStart(t)
+	}
+	if len(t.archives) > 0 && env.Cluster.Rules() >= identity.SixthRules {
+		d.Due = new(t.dueHeight(env, groups, id, d.LimitBytes))
 	}
 	return d
 }

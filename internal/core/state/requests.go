@@ -55,7 +55,7 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 		list, refusal := m.producers.list(env, r.Peer, op.ListProducers)
 		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
 	case *wire.Request_Claim:
-		return &wire.Result{Refusal: m.retention.claim(env, r.Peer, op.Claim)}
+		return &wire.Result{Refusal: m.retention.claim(env, m.groups, r.Peer, op.Claim)}
 	case *wire.Request_DescribeTopic:
 		info, refusal := m.describeTopic(env, r.Peer, op.DescribeTopic)
 		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}

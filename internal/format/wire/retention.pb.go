@@ -380,6 +380,7 @@ type TopicRetention struct {
 	Checkpoint    uint64             `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the height at which that step began
 	Archives      []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
 	Replayed      bool               `protobuf:"varint,9,opt,name=replayed,proto3" json:"replayed,omitempty"` // from the sixth rules: a group that was voted for has yet to commit events that only archives have
+	Due           *uint64            `protobuf:"varint,15,opt,name=due,proto3,oneof" json:"due,omitempty"`    // from the sixth rules: the height up to which history waits only for archives
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,15 +478,25 @@ func (x *TopicRetention) GetReplayed() bool {
 	return false
 }
 
+func (x *TopicRetention) GetDue() uint64 {
+	if x != nil && x.Due != nil {
+		return *x.Due
+	}
+	return 0
+}
+
 // ArchiveClaim is a member's word that its archive has a topic's steps up to one. With no height, it takes all earlier ones back.
 type ArchiveClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Topic uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"` // the serial of the one in which that step was attested
 	// These are of the step's seal.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	Time          int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	Seal          []byte `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"` // its hash
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Time   int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Seal   []byte `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"` // its hash
+	// From the sixth rules, a claim with shares says only that those of the due steps have just been read back, up to a height.
+	Checked       uint64 `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	Shares        uint64 `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"` // a bit for each remainder of a step's number by 64
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +566,20 @@ func (x *ArchiveClaim) GetSeal() []byte {
 	return nil
 }
 
+func (x *ArchiveClaim) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
+func (x *ArchiveClaim) GetShares() uint64 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
+}
+
 // ArchiveStanding is how far one member's archive of a topic has come.
 type ArchiveStanding struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -564,6 +589,11 @@ type ArchiveStanding struct {
 	From       uint64                 `protobuf:"varint,6,opt,name=from,proto3" json:"from,omitempty"`                               // the topic's floor when it was listed, above which it must have every step
 	Age        int64                  `protobuf:"varint,8,opt,name=age,proto3" json:"age,omitempty"`                                 // the topic's archive_age
 	Expired    int64                  `protobuf:"varint,9,opt,name=expired,proto3" json:"expired,omitempty"`                         // the block time up to which earlier ages have let steps go
+	// From the sixth rules, it has read back the due steps up to checked, and some shares of them up to checking.
+	Checked        uint64 `protobuf:"varint,10,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checking       uint64 `protobuf:"varint,11,opt,name=checking,proto3" json:"checking,omitempty"`
+	Shares         uint64 `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
+	UncheckedSince int64  `protobuf:"varint,13,opt,name=unchecked_since,json=uncheckedSince,proto3" json:"unchecked_since,omitempty"` // the elapsed time from which it has owed a check and gained nothing, or 0
 	// The state does not keep these.
 	Topic         uint32 `protobuf:"varint,7,opt,name=topic,proto3" json:"topic,omitempty"`
 	Behind        int64  `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"` // how long ago that was
@@ -644,6 +674,34 @@ func (x *ArchiveStanding) GetExpired() int64 {
 	return 0
 }
 
+func (x *ArchiveStanding) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetChecking() uint64 {
+	if x != nil {
+		return x.Checking
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetShares() uint64 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
+}
+
+func (x *ArchiveStanding) GetUncheckedSince() int64 {
+	if x != nil {
+		return x.UncheckedSince
+	}
+	return 0
+}
+
 func (x *ArchiveStanding) GetTopic() uint32 {
 	if x != nil {
 		return x.Topic
@@ -697,7 +755,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\xe9\x02\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\x88\x03\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -712,15 +770,19 @@ const file_retention_proto_rawDesc = "" +
 	"checkpoint\x18\b \x01(\x04R\n" +
 	"checkpoint\x125\n" +
 	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12\x1a\n" +
-	"\breplayed\x18\t \x01(\bR\breplayedB\f\n" +
+	"\breplayed\x18\t \x01(\bR\breplayed\x12\x15\n" +
+	"\x03due\x18\x0f \x01(\x04H\x01R\x03due\x88\x01\x01B\f\n" +
 	"\n" +
-	"_held_lane\"v\n" +
+	"_held_laneB\x06\n" +
+	"\x04_due\"\xa8\x01\n" +
 	"\fArchiveClaim\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\"\xfc\x01\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\x12\x18\n" +
+	"\achecked\x18\x06 \x01(\x04R\achecked\x12\x16\n" +
+	"\x06shares\x18\a \x01(\x04R\x06shares\"\xf3\x02\n" +
 	"\x0fArchiveStanding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.tallylog.ArchiveClaimR\x05claim\x12\x1f\n" +
@@ -728,7 +790,12 @@ const file_retention_proto_rawDesc = "" +
 	"lacksSince\x12\x12\n" +
 	"\x04from\x18\x06 \x01(\x04R\x04from\x12\x10\n" +
 	"\x03age\x18\b \x01(\x03R\x03age\x12\x18\n" +
-	"\aexpired\x18\t \x01(\x03R\aexpired\x12\x14\n" +
+	"\aexpired\x18\t \x01(\x03R\aexpired\x12\x18\n" +
+	"\achecked\x18\n" +
+	" \x01(\x04R\achecked\x12\x1a\n" +
+	"\bchecking\x18\v \x01(\x04R\bchecking\x12\x16\n" +
+	"\x06shares\x18\f \x01(\x04R\x06shares\x12'\n" +
+	"\x0funchecked_since\x18\r \x01(\x03R\x0euncheckedSince\x12\x14\n" +
 	"\x05topic\x18\a \x01(\rR\x05topic\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\x03R\x06behind\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds*]\n" +

@@ -11,9 +11,11 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -146,6 +148,10 @@ func (a *archives) archive(n *node, c *client.Client) {
 				return
 			}
 			a.judge(result.GetTopic().Starts[0])
+			if due := result.GetTopic().GetRetention().GetDue(); due > 0 {
+				check := &wire.ArchiveClaim{Topic: topic, Era: c.Trust.Cluster().Era().Serial, Seal: make([]byte, proof.Size), Checked: due, Shares: state.AllShares}
+				c.Submit(&wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(check)}}, requestDeadline, func(*wire.Result, error) {})
+			}
 			if info = cmp.Or(info, result.GetTopic()); !honest || a.stored[member] >= info.Ends[0] {
 				claim := &wire.ArchiveClaim{Topic: topic, Era: c.Trust.Cluster().Era().Serial, Height: info.Retention.Next.After, Seal: info.Retention.Next.Previous}
 				c.Submit(&wire.Request{Op: &wire.Request_Claim{Claim: wire.Encode(claim)}}, requestDeadline, func(*wire.Result, error) {})

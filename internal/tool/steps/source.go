@@ -234,6 +234,11 @@ func (s *Source) Claim(ctx context.Context, seal *wire.ExtractSeal, attested *wi
 	return s.claim(ctx, &wire.ArchiveClaim{Topic: seal.Topic, Era: era.Serial, Height: link.Height, Time: seal.Time, Seal: link.Hash[:]})
 }
 
+// Checked says that some shares of a topic's due steps in an era have just been read back, up to a height.
+func (s *Source) Checked(ctx context.Context, era *identity.Era, topic wire.TopicID, height, shares uint64) error {
+	return s.claim(ctx, &wire.ArchiveClaim{Topic: uint32(topic), Era: era.Serial, Seal: make([]byte, proof.Size), Checked: height, Shares: shares})
+}
+
 // Withdraw takes back all that the member has claimed of a topic.
 func (s *Source) Withdraw(ctx context.Context, topic wire.TopicID) error {
 	return s.claim(ctx, &wire.ArchiveClaim{Topic: uint32(topic), Era: s.conn.Cluster().Era().Serial, Seal: make([]byte, proof.Size)})
