@@ -545,7 +545,9 @@ func TestBrokersServeTheArchivedStepsBesideALostOne(t *testing.T) {
 		brief := tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 4 * time.Second })
 		applyChanges(t, cluster, archiveFor(0, "bank-0"), brief, tallylog.DeleteGroup(tallytest.Group))
 		r.addSteps(c, 3)
-		time.Sleep(10 * time.Second)
+		time.Sleep(5 * time.Second)
+		r.catchUp(c) // which lets the expired steps go
+		time.Sleep(5 * time.Second)
 		steps, _ := filepath.Glob(r.dir + "/*/steps/*/*")
 		must(t, os.Remove(steps[len(steps)-2]))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -30,11 +30,14 @@ func archivedRig(t *testing.T) (r *rig, secondAt time.Time) {
 	time.Sleep(time.Second)
 	r.fill(0, tallylog.Event{}, tallylog.Event{Timestamp: secondAt.Add(time.Hour)}) // its producer's clock is ahead
 	conn := blocking.Of(r.client)
-	must(0, (&archive.Archiver{
+	archiver := &archive.Archiver{
 		Source: must(steps.Open(conn))(t), Bucket: must(bucket.Open(dir, bucket.Access{}))(t), Credential: conn.Core.Credential,
 		Keys: func() archive.Keys { return archive.Keys{} }, Parts: 1, Memory: 1 << 30, Patience: time.Minute, Progress: func(archive.Progress) {}, Log: slog.Default(),
-	}).Run(t.Context()))(t)
-	eventually(t, "retention has removed them", func() bool { return must(r.client.DescribeTopic(t.Context(), topic))(t)[0].Start == 3 })
+	}
+	eventually(t, "retention has removed them", func() bool {
+		must(0, archiver.Run(t.Context()))(t)
+		return must(r.client.DescribeTopic(t.Context(), topic))(t)[0].Start == 3
+	})
 	r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: group, Topic: topic, Members: []string{"*"}}, []uint64{1}))
 	r.fill(0, tallylog.Event{})
 	return r, secondAt
