@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/backup"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -22,10 +23,13 @@ func MarkRestored(cfg *config.Broker) error {
 	}
 	return withData(cfg, func(dir *disk.Dir) error {
 		s, err := openData(dir, cfg, true)
+		if err == nil {
+			err = s.Votes.SetMustRejoin(true)
+		}
 		if err != nil {
 			return err
 		}
-		return s.Votes.SetMustRejoin(true)
+		return s.Votes.AdoptMarked(dir.Birth) // or its broker would refuse what has just been trusted
 	})
 }
 
@@ -51,14 +55,11 @@ func AdoptData(brokers []*config.Broker) error {
 	return nil
 }
 
-// openData takes a backup that cannot all be proved only if it is trusted, and never one that is known to be changed.
 func openData(dir *disk.Dir, cfg *config.Broker, trusted bool) (*datadir.Dir, error) {
-	if err := backup.Check(dir, cfg.Genesis, cfg.Chain, slog.Default()); trusted && errors.Is(err, datadir.ErrUnproved) {
-		slog.Warn("damage has cut the backup's older files off from the brokers' signatures, so they are taken on trust")
-	} else if err != nil {
-		return nil, err
-	}
-	return datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
+	return backup.Opening{
+		Genesis: cfg.Genesis, Known: cfg.Chain, Notary: identity.NewNotary(cfg.Cluster, cfg.Credential.Member, cfg.Credential.Signer),
+		Birth: dir.Birth, Records: order.Certified, Trusted: trusted, Log: slog.Default(),
+	}.Open(dir)
 }
 
 type folderUse func(*disk.Dir, datadir.Anchor) error

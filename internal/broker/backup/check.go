@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -36,15 +37,7 @@ func Check(folder disk.FS, genesis *identity.Cluster, known *identity.Chain, log
 		return err
 	}
 	// A checkpoint names the keys under which the blocks after it are checked, so it must first hold under the chain's.
-	if base.Height > 0 && !slices.ContainsFunc(append(chain.Clusters(), known.Clusters()...), func(keys *identity.Cluster) bool {
-		signers := recovery.Backers{}
-		signers.Expect(base)
-		for _, w := range v.Manifest.Decisions {
-			signers.AddReports(keys.In(t.ordering.Cluster().Era()), w.GetBlock())
-			signers.AddReports(keys, w.GetBlock())
-		}
-		return len(signers[base]) >= keys.Witnesses()
-	}) {
+	if base.Height > 0 && !reported(base, t.ordering.Cluster().Era(), append(chain.Clusters(), known.Clusters()...), v.Manifest.Decisions) {
 		return datadir.Changed("its checkpoint")
 	}
 	voted := t.ordering.Cluster().Lost()
@@ -56,4 +49,17 @@ func Check(folder disk.FS, genesis *identity.Cluster, known *identity.Chain, log
 		}
 	}
 	return v.CheckHistory(lost.Union(voted, t.ordering.Cluster().Lost()))
+}
+
+// reported says whether f+1 brokers name a checkpoint in some blocks, under any one of some sets of keys.
+func reported(c control.Checkpoint, era *identity.Era, under []*identity.Cluster, blocks []*wire.Agreement) bool {
+	return slices.ContainsFunc(under, func(keys *identity.Cluster) bool {
+		signers := recovery.Backers{}
+		signers.Expect(c)
+		for _, w := range blocks {
+			signers.AddReports(keys.In(era), w.GetBlock())
+			signers.AddReports(keys, w.GetBlock())
+		}
+		return len(signers[c]) >= keys.Witnesses()
+	})
 }

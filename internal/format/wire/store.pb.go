@@ -636,11 +636,12 @@ type StoredCheckpoint struct {
 	Content       *CheckpointContent     `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
 	Manifest      *BundleManifest        `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Floor         uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
-	Scrubbed      uint64                 `protobuf:"varint,4,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"` // height that the scrub has reached
-	Stable        uint64                 `protobuf:"varint,5,opt,name=stable,proto3" json:"stable,omitempty"`     // the highest checkpoint then known to be stable
-	Copied        uint64                 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`     // the highest up to which n-f brokers had all chapters
-	Proven        uint64                 `protobuf:"varint,7,opt,name=proven,proto3" json:"proven,omitempty"`     // the highest that f+1 reports in a decided block name
-	Stores        bool                   `protobuf:"varint,8,opt,name=stores,proto3" json:"stores,omitempty"`     // the member had stores, so bundles may be in their folders
+	Scrubbed      uint64                 `protobuf:"varint,4,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`  // height that the scrub has reached
+	Stable        uint64                 `protobuf:"varint,5,opt,name=stable,proto3" json:"stable,omitempty"`      // the highest checkpoint then known to be stable
+	Copied        uint64                 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`      // the highest up to which n-f brokers had all chapters
+	Proven        uint64                 `protobuf:"varint,7,opt,name=proven,proto3" json:"proven,omitempty"`      // the highest that f+1 reports in a decided block name
+	Stores        bool                   `protobuf:"varint,8,opt,name=stores,proto3" json:"stores,omitempty"`      // the member had stores, so bundles may be in their folders
+	Signature     []byte                 `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"` // the broker's own, by which it knows the content in a copy of its folder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +730,13 @@ func (x *StoredCheckpoint) GetStores() bool {
 		return x.Stores
 	}
 	return false
+}
+
+func (x *StoredCheckpoint) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 // BundleManifest spares a restart the reading of old segments.
@@ -1036,7 +1044,7 @@ const file_store_proto_rawDesc = "" +
 	"\x05filed\x18\x03 \x01(\x04R\x05filed\"C\n" +
 	"\x11CheckpointContent\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\fR\asummary\"\x91\x02\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\"\xaf\x02\n" +
 	"\x10StoredCheckpoint\x125\n" +
 	"\acontent\x18\x01 \x01(\v2\x1b.tallylog.CheckpointContentR\acontent\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x14\n" +
@@ -1045,7 +1053,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06stable\x18\x05 \x01(\x04R\x06stable\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\x04R\x06copied\x12\x16\n" +
 	"\x06proven\x18\a \x01(\x04R\x06proven\x12\x16\n" +
-	"\x06stores\x18\b \x01(\bR\x06stores\"\xc0\x01\n" +
+	"\x06stores\x18\b \x01(\bR\x06stores\x12\x1c\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\"\xc0\x01\n" +
 	"\x0eBundleManifest\x12!\n" +
 	"\fscan_segment\x18\x01 \x01(\x04R\vscanSegment\x12\x1f\n" +
 	"\vscan_offset\x18\x02 \x01(\rR\n" +

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -25,69 +26,153 @@ func Changed(part string) error {
 	return fmt.Errorf("%w: %s is not what the cluster's brokers signed for, so it has been changed: use another backup", ErrBackup, part)
 }
 
-// ErrUnproved is for a backup in which nothing is known to be changed, but in which damage has broken a chain of hashes.
-var ErrUnproved = errors.New("the next file of its kind is missing, damaged or another: take that from another backup or, " +
-	"if you trust this one, run tallylog broker mark-restored")
+// ErrUnproved is for a copy in which nothing is known to be changed, but of which not all leads to a signature.
+var ErrUnproved = errors.New("use another backup or, if you trust this one, run tallylog broker mark-restored")
+
+const unprovedName = "unproved"
+
+// SignCheckpoints has each later one stored with a signature. Call it before any is written.
+func (s *Dir) SignCheckpoints(sign func(control.Checkpoint) []byte) { s.sign = sign }
+
+// Signature returns that of the checkpoint with which the folder was opened, or nil.
+func (s *Dir) Signature() []byte { return s.signature }
+
+// IsUnproved reports whether DoubtUnproved made any gap in the last run, and so must be called again.
+func (s *Dir) IsUnproved() bool { return s.unproved }
+
+// findings is what does not lead by hashes to a folder's checkpoint, though its checksums hold.
+type findings struct {
+	// Files are cut off if the next of their kind is missing or damaged.
+	changed, cutOff []key
+	bundles         []payloads.Name
+}
+
+func (f *findings) firstChanged() string {
+	if len(f.changed) > 0 {
+		return f.changed[0].name(kindChapter)
+	} else if len(f.bundles) > 0 {
+		return fmt.Sprintf("bundle %d of stream %d", f.bundles[0].Number, f.bundles[0].Stream)
+	}
+	return ""
+}
 
 // CheckHistory fails unless all that can be read of a backup leads by hashes to its checkpoint. A checksum shows only
 // rot, which becomes a gap. It takes what the members have voted lost.
 func (v *View) CheckHistory(voted lost.Set) error {
-	var unproved error
-	doubt := func(k key) {
-		unproved = cmp.Or(unproved, fmt.Errorf("%w: nothing proves %s, since %w", ErrBackup, k.name(kindChapter), ErrUnproved))
+	found, err := v.prove(voted)
+	if part := found.firstChanged(); part != "" {
+		return Changed(part)
+	} else if err == nil && len(found.cutOff) > 0 {
+		return fmt.Errorf("%w: nothing proves %s, since the next file of its kind is missing, damaged or another: %w", ErrBackup, found.cutOff[0].name(kindChapter), ErrUnproved)
 	}
+	return err
+}
+
+// DoubtUnproved makes gaps of what CheckHistory would refuse, and names one if there is any. It may spare the files that are only cut off.
+func (s *Dir) DoubtUnproved(voted lost.Set, spare bool) (first string, _ error) {
+	found, err := s.prove(voted)
+	if err = cmp.Or(err, s.CheckPieces()); !spare {
+		found.changed = append(found.changed, found.cutOff...)
+	}
+	if first = found.firstChanged(); err != nil {
+		return "", err
+	} else if first == "" {
+		return "", disk.Discard(s.reserve, unprovedName)
+	}
+	for _, k := range found.changed {
+		_ = s.catalogOf(k.topic).noteChapter(k, ErrDamaged)
+	}
+	for _, name := range found.bundles {
+		if at := (&finder{Store: s.Bundles.Store}).find(&name); at.chapter.height > 0 {
+			s.Bundles.places.noteLost(at.chapter, at.index, at.Place)
+		} else {
+			s.Bundles.Discard(name.Ref)
+		}
+	}
+	if s.unproved {
+		return first, nil
+	}
+	return first, disk.WriteFile(s.reserve, unprovedName)
+}
+
+func (s *Dir) catalogOf(topic wire.TopicID) *catalog {
+	if topic == 0 {
+		return s.catalog
+	}
+	return s.History.extracts.catalog(topic)
+}
+
+func (s *Dir) prove(voted lost.Set) (found findings, _ error) {
 	sealed := map[extract.Link]bool{}
 	for _, steps := range voted.Steps {
 		sealed[extract.Link{Height: steps.After, Hash: steps.Previous}] = true
 	}
-	believe := func(s *chapter.Summary) {
-		for _, seal := range s.Seals {
+	believe := func(summary *chapter.Summary) {
+		for _, seal := range summary.Seals {
 			for _, link := range []extract.Link{extract.Last(seal), extract.Before(seal)} {
-				if _, here := v.History.extracts.kept(wire.TopicID(seal.Topic)).at(link.Height); here {
+				if _, here := s.History.extracts.kept(wire.TopicID(seal.Topic)).at(link.Height); here {
 					sealed[link] = true
 				}
 			}
 		}
 	}
-	if height := v.Latest().Height; height > 0 {
-		snapshot, err := v.ReadCheckpoint(height)
+	// judge reports whether a file is proved.
+	judge := func(f *filed, changed, linked bool) bool {
+		switch k := keyOf(f.Summary); {
+		case changed:
+			found.changed = append(found.changed, k)
+		case !linked:
+			found.cutOff = append(found.cutOff, k)
+		default:
+			believe(f.Summary)
+		}
+		return linked && !changed
+	}
+	if height := s.Latest().Height; height > 0 {
+		snapshot, err := s.ReadCheckpoint(height)
 		if err != nil {
-			return err
+			return found, err
 		}
 		believe(snapshot.summary)
 	}
-	next := v.latest().chapter
-	err := eachSound(v.catalog, v.History.Floor(), func(k key, f *filed) error {
-		if k.height < next.Height {
-			doubt(k)
-		} else if f.Hash != next.Hash {
-			return Changed(k.name(kindChapter))
+	next, proved := s.latest().chapter, true
+	err := eachSound(s.catalog, s.History.Floor(), func(k key, f *filed) error {
+		if k.height > s.Latest().Height { // no read comes to it, unless a later checkpoint proves its summary
+			return nil
 		}
+		proved = judge(f, k.height >= next.Height && f.Hash != next.Hash, proved && k.height == next.Height)
 		next.Height, next.Hash = f.After, f.Previous
-		believe(f.Summary)
-		index, err := v.catalog.open(k)
+		index, err := s.catalog.open(k)
 		for i := 0; err == nil && i < index.table.Len(); i++ {
-			err = v.checkBundle(index.name(i))
+			err = s.checkBundle(index.name(i), &found)
 		}
 		return err
 	})
-	for _, topic := range v.History.extracts.topics() {
-		if floor, ok := v.History.extracts.floor(topic); ok && err == nil {
-			err = eachSound(v.History.extracts.catalog(topic), floor, func(k key, f *filed) error {
-				if !sealed[extract.Last(f.Seals[0])] {
-					doubt(k)
-				}
-				believe(f.Summary)
-				return v.checkExtract(f, voted)
+	for _, topic := range s.History.extracts.topics() {
+		if floor, ok := s.History.extracts.floor(topic); ok && err == nil {
+			err = eachSound(s.catalogOf(topic), floor, func(_ key, f *filed) error {
+				changed, err := s.isChanged(f, voted)
+				judge(f, changed, sealed[extract.Last(f.Seals[0])])
+				return err
 			})
 		}
 	}
-	for _, ref := range v.Bundles.Loose() {
+	for _, ref := range s.Bundles.Loose() {
 		if err == nil {
-			err = v.checkBundle(payloads.Name{Ref: ref})
+			err = s.checkBundle(payloads.Name{Ref: ref}, &found)
 		}
 	}
-	return cmp.Or(err, unproved)
+	return found, err
+}
+
+// CheckPieces makes a gap of each chapter whose body does not fit its summary. Readers check rows only against their events.
+func (s *Dir) CheckPieces() error {
+	return eachSound(s.catalog, s.History.Floor(), func(_ key, f *filed) (err error) {
+		for i := 0; i < f.Pieces() && err == nil; i++ {
+			_, err = f.readPiece(i)
+		}
+		return err
+	})
 }
 
 // eachSound visits a catalog's files above a floor, newest first, and passes over damage.
@@ -105,23 +190,22 @@ func eachSound(c *catalog, floor uint64, visit func(key, *filed) error) error {
 	return nil
 }
 
-func (v *View) checkBundle(name payloads.Name) error {
-	stored, err := v.Bundles.ReadBundle(name)
+func (s *Dir) checkBundle(name payloads.Name, found *findings) error {
+	stored, err := s.Bundles.ReadBundle(name)
 	if IsAbsent(err) {
 		return nil
 	} else if _, fault := parseStored(stored, name.Ref); err == nil && fault != nil {
-		return Changed(fmt.Sprintf("bundle %d of stream %d", name.Number, name.Stream))
+		found.bundles = append(found.bundles, name)
 	}
 	return err
 }
 
-func (v *View) checkExtract(f *filed, voted lost.Set) error {
+// isChanged builds an extract again.
+func (s *Dir) isChanged(f *filed, voted lost.Set) (bool, error) {
 	body, err := f.readChecked(chapter.Span{Length: f.BodySize})
 	if err != nil {
-		return err
+		return false, err
 	}
-	if built, _, err := chapter.CheckExtract(f.Summary, body, f.CutIn(v.latest().floors), voted); err != nil || built.Hash != f.Hash {
-		return Changed(keyOf(f.Summary).name(kindChapter))
-	}
-	return nil
+	built, _, fault := chapter.CheckExtract(f.Summary, body, f.CutIn(s.latest().floors), voted)
+	return fault != nil || built.Hash != f.Hash, nil
 }

@@ -228,6 +228,9 @@ func (s *Dir) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
 		// Damage is noted only in memory, so after a restart the scrub must come to it again.
 		Scrubbed: min(s.Bundles.scrub.done.Load(), s.WholeThrough()), Stores: s.elsewhere.any(),
 	}
+	if s.sign != nil {
+		stored.Signature = s.sign(snapshot.Checkpoint)
+	}
 	if err := disk.WriteChecked(s.reserve, checkpointName(snapshot.Height), wire.Marshal(stored)); err != nil {
 		return asFull(err)
 	}

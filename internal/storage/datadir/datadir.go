@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -66,6 +67,11 @@ type Dir struct {
 	scrub          scrubber
 	extracting     extracting
 	elsewhere      elsewhere
+
+	sign func(control.Checkpoint) []byte
+	// These are as the folder was found.
+	signature []byte
+	unproved  bool
 }
 
 // Create lays out the folder of a broker in a new cluster. It is the only way to get
@@ -152,6 +158,7 @@ func load(folder disk.FS, names []string) (*Dir, error) {
 	s.Bundles = newBundles(own, s.catalog, s.Proven)
 	s.History = &History{bundles: s.Bundles, catalog: s.catalog, extracts: newExtracts(s.catalog, names), open: chapter.NewDraft(summary)}
 	s.History.extracts.voted = s.History.Voted
+	s.signature, s.unproved = stored.GetSignature(), slices.Contains(names, unprovedName)
 	s.elsewhere.stores = stored.GetStores()
 	s.History.floor.Store(stored.GetFloor())
 	if summary != nil {

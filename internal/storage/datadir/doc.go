@@ -13,6 +13,7 @@
 //	evidence-*                proof that a broker lied
 //	given-up-*                a bundle that a recovery left out
 //	must-rejoin               the mark that the vote log is not to be trusted
+//	unproved                  the mark that a copy had files which nothing proved, so that each start checks them
 //	pledge                    the last recovery plan taken, the last block to execute, and any locked opening
 //	recoveries, blocks-aside  what earlier releases kept of their recoveries; both are still read
 //	anchor, born-*            what lets a broker see that the folder is a copy

@@ -13,13 +13,10 @@ import (
 // Remains returns a range of the file of a damaged chapter, or with a topic of an extract, or nil. With no length it returns the
 // summary, after its header.
 func (s *Dir) Remains(topic wire.TopicID, height uint64, offset, length int64) (b []byte) {
-	from := s.catalog
-	if topic != 0 {
-		if _, known := s.History.extracts.floor(topic); !known {
-			return nil
-		}
-		from = s.History.extracts.catalog(topic)
+	if _, known := s.History.extracts.floor(topic); topic != 0 && !known {
+		return nil
 	}
+	from := s.catalogOf(topic)
 	if k, ok := from.all().at(height); ok && !from.present().has(k) {
 		_ = disk.With(from.fs, k.name(kindChapter), disk.Cached, func(f disk.File) error { // whatever the error, nothing remains
 			if length == 0 {

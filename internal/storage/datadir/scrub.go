@@ -95,10 +95,7 @@ func (s *Dir) nextToScrub() (key, bool) {
 
 // scrubOpen reads a chapter's summary and places afresh, or an extract's summary.
 func (s *Dir) scrubOpen(k key) (err error) {
-	from := s.catalog
-	if k.topic != 0 {
-		from = s.History.extracts.catalog(k.topic)
-	}
+	from := s.catalogOf(k.topic)
 	from.summaries.Remove(k)
 	from.payloadIndexes.Remove(k)
 	s.Bundles.places.cache.Remove(k)

@@ -92,6 +92,22 @@ func IsOriginal(folder disk.FS, a Anchor) (bool, error) {
 	return t.judged && !t.inner.damaged && !t.copied && !t.outerCopied, err
 }
 
+// IsOriginal reports whether the log's folder is the one in which it was last anchored. It may yet be an old snapshot of that.
+func (l *Log) IsOriginal(birthOf disk.BirthOf) (bool, error) {
+	inner, innerErr := readAnchor(l.fs, anchorName)
+	born, err := readBorn(l.fs, innerBorn, birthOf)
+	return inner.found && !inner.damaged && born.is(inner.birth), errors.Join(innerErr, err)
+}
+
+// AdoptMarked has a marked log take its files for the originals. The mark stays.
+func (l *Log) AdoptMarked(birthOf disk.BirthOf) error {
+	inner, err := readAnchor(l.fs, anchorName)
+	if err != nil || !l.MustRejoin() {
+		return err
+	}
+	return unlessPassing(writeInner(l.fs, inner.generation, birthOf))
+}
+
 // Adopt has a closed log take its files for the originals. That is safe only if all brokers' folders were copied together.
 // Any other sign that it is old still marks it.
 func Adopt(folder disk.FS, a Anchor) error {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,11 +15,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	taking "github.com/tallyway/tallylog/internal/broker/backup"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -57,6 +54,15 @@ func rewriteBundles(dir disk.FS) error {
 	return err
 }
 
+func rewriteCheckpoint(dir disk.FS) error {
+	return rewrite("checkpoint-", &wire.StoredCheckpoint{}, func(c *wire.StoredCheckpoint) {
+		var state wire.StateSnapshot
+		_ = wire.Decode(c.Content.State, &state)
+		state.Control.Time++
+		c.Content.State = wire.Encode(&state)
+	})(dir)
+}
+
 func TestABrokerRefusesABackupThatHasBeenChanged(t *testing.T) {
 	t.Parallel()
 	s := start(t, newest, twoTopics)
@@ -69,16 +75,11 @@ func TestABrokerRefusesABackupThatHasBeenChanged(t *testing.T) {
 	s.Nodes[0].Kill()
 	s.Restart(0, func(c *broker.Config) { settings = *c })
 	for part, change := range map[string]func(disk.FS) error{
-		"its checkpoint": rewrite("checkpoint-", &wire.StoredCheckpoint{}, func(c *wire.StoredCheckpoint) {
-			var state wire.StateSnapshot
-			_ = wire.Decode(c.Content.State, &state)
-			state.Control.Time++
-			c.Content.State = wire.Encode(&state)
-		}),
-		"block":    rewrite("backup", &wire.StoredBackup{}, func(m *wire.StoredBackup) { m.Decisions[len(m.Decisions)-1].Certificate = nil }),
-		"chapter-": rewrite("chapter-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ }),
-		"extract-": rewrite("extract-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ }),
-		"bundle":   rewriteBundles,
+		"its checkpoint": rewriteCheckpoint,
+		"block":          rewrite("backup", &wire.StoredBackup{}, func(m *wire.StoredBackup) { m.Decisions[len(m.Decisions)-1].Certificate = nil }),
+		"chapter-":       rewrite("chapter-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ }),
+		"extract-":       rewrite("extract-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ }),
+		"bundle":         rewriteBundles,
 	} {
 		d := simhost.NewDisk(0)
 		d.Restore(to.Disk.Snapshot())
@@ -98,17 +99,57 @@ func TestABrokerRefusesABackupThatHasBeenChanged(t *testing.T) {
 	}
 }
 
-func TestABrokerRefusesAChangedBackupThatIsLabelledAsItsOwnFolder(t *testing.T) {
-	known.Bug(t)
+// asCopy has a broker see that its folder is not where it was made.
+func asCopy(c *broker.Config) { c.Anchor.Birth = func(string) (uint64, error) { return 1, nil } }
+
+func TestABrokerBelievesNoChangedBackupThatIsLabelledAsItsOwnFolder(t *testing.T) {
+	t.Parallel()
 	s := start(t, newest)
-	repeat(12, s.produce("a", firstLane), 40_000)
+	repeat(24, s.produce("a", firstLane), 40_000)
+	s.RunFor(2 * time.Minute)
 	to := s.Machine("backup")
 	s.Backup(to)
-	dir := to.Disk.Mount()
-	if _, err := datadir.Open(dir, s.Keys.Cluster.ID, 0); cmp.Or(err, rewriteBundles(dir)) != nil {
-		t.Fatal("it cannot be changed: ", err)
+	var settings broker.Config
+	relabelled := func(change func(disk.FS) error) disk.FS {
+		s.Nodes[0].Kill()
+		s.disk(0).Restore(to.Disk.Snapshot())
+		dir := s.disk(0).Mount()
+		unchanged := change(dir)
+		if _, err := datadir.Open(dir, s.Keys.Cluster.ID, 0); cmp.Or(unchanged, err) != nil {
+			t.Fatal("it cannot be changed: ", unchanged, err)
+		}
+		return dir
 	}
-	if err := taking.Check(dir, s.Keys.Cluster, identity.NewChain(s.Keys.Cluster), slog.New(slog.DiscardHandler)); err == nil {
-		t.Error("it is believed")
+	for i, change := range []func(disk.FS) error{rewriteBundles, rewrite("chapter-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ })} {
+		relabelled(change)
+		s.Restart(0, asCopy, func(c *broker.Config) { settings = *c })
+		if s.Nodes[0].Broker.Status().MissingBlocks == 0 {
+			t.Errorf("change %d is believed", i)
+		}
+		s.Await("it is mended", time.Minute, func() bool { return s.AllVoting() && s.Nodes[0].Broker.Status().MissingBlocks == 0 })
+		s.Nodes[0].Kill()
+		s.expectAll(s.disk(0))
 	}
+	for part, change := range map[string]func(disk.FS) error{
+		"its checkpoint": rewriteCheckpoint,
+		"its block": rewrite("backup", &wire.StoredBackup{}, func(m *wire.StoredBackup) {
+			last := len(m.Decisions) - 1
+			m.Decisions[last].Block = m.Decisions[last-1].Block
+		}),
+	} {
+		settings.Disk = relabelled(change)
+		if _, err := broker.Start(settings); !errors.Is(err, datadir.ErrUnproved) || !strings.Contains(err.Error(), part) {
+			t.Errorf("with a change to %s, the start gave %v", part, err)
+		}
+	}
+}
+
+func TestABrokerKnowsItsOwnCheckpointInACopyThatHasNoVotes(t *testing.T) {
+	t.Parallel()
+	s := start(t, newest)
+	repeat(12, s.produce("a", firstLane), 40_000)
+	s.Nodes[0].Kill()
+	s.disk(0).Restore(s.beginBackup(s.disk(0)).skip("votes").take("").to.Snapshot())
+	s.Restart(0, asCopy)
+	s.Await("it votes", time.Minute, s.AllVoting)
 }

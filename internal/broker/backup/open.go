@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
+)
+
+// domainStored is for a wire.OfferedCheckpoint that a broker has written to its own folder.
+const domainStored identity.Domain = "tallylog/stored-checkpoint/1"
+
+// Opening opens a broker's data folder, and believes no backup or other copy unchecked, since anyone may have had it.
+type Opening struct {
+	Genesis *identity.Cluster
+	Known   *identity.Chain
+	Notary  *identity.Notary
+	// Without Birth, only a backup's label shows a copy.
+	Birth disk.BirthOf
+	// Records returns the certified blocks of a vote log from a height on.
+	Records func(votes *datadir.Votes, from uint64) iter.Seq2[*wire.Agreement, error]
+	// Trusted takes what nothing proves, but never what is known to be changed.
+	Trusted bool
+	Log     *slog.Logger
+}
+
+// Open leaves it to the caller to anchor the votes, after which the folder no longer counts as a copy.
+func (o Opening) Open(folder disk.FS) (*datadir.Dir, error) {
+	wasBackup := datadir.IsBackup(folder)
+	if err := o.unlessTrusted(Check(folder, o.Genesis, o.Known, o.Log)); err != nil {
+		return nil, err
+	}
+	dir, err := datadir.Open(folder, o.Genesis.ID, o.Notary.Member)
+	if err != nil {
+		return nil, err
+	}
+	notary := o.Notary.In(o.Genesis.Era())
+	dir.SignCheckpoints(func(c control.Checkpoint) []byte { return notary.Sign(domainStored, statementOf(c)).Signature })
+	if wasBackup {
+		return dir, dir.CheckPieces()
+	}
+	original := o.Birth == nil
+	if !original {
+		original, err = dir.Votes.IsOriginal(o.Birth)
+	}
+	if err != nil || original && !dir.IsUnproved() {
+		return dir, err
+	}
+	if height := dir.Latest().Height; height > 0 {
+		o.Log.Info("the data folder is a copy, so it is being checked against the brokers' signatures", "height", height)
+	}
+	voted, err := o.checkState(dir)
+	if err = o.unlessTrusted(err); err != nil && (!original || !errors.Is(err, datadir.ErrUnproved)) {
+		return nil, err
+	}
+	doubt, err := dir.DoubtUnproved(voted, o.Trusted)
+	if doubt != "" {
+		o.Log.Warn("nothing proves some of the copy's history, so that is fetched again", "such as", doubt)
+	}
+	return dir, err
+}
+
+func statementOf(c control.Checkpoint) *wire.OfferedCheckpoint {
+	return control.Offer{Checkpoint: c}.Wire()
+}
+
+func (o Opening) unlessTrusted(err error) error {
+	if o.Trusted && errors.Is(err, datadir.ErrUnproved) {
+		o.Log.Warn("some of the folder's files do not lead to the brokers' signatures, so they are taken on trust")
+		return nil
+	}
+	return err
+}
+
+// checkState fails unless a copy's checkpoint and later blocks are the cluster's. It returns what they have voted lost.
+func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, _ error) {
+	base, encoded, err := dir.LatestCheckpoint()
+	stored, chainErr := dir.Votes.Chain()
+	if err = errors.Join(err, chainErr); err != nil {
+		return voted, err
+	}
+	var links wire.Links
+	_ = wire.Decode(stored, &links) // a false link only fails to help
+	chain, _ := identity.NewChain(o.Genesis).Follow(links.Links...)
+	t, err := tailAfter(o.Genesis, chain, base, encoded)
+	if err != nil {
+		return voted, err
+	}
+	var records []*wire.Agreement
+	decided := map[uint64][]*wire.Agreement{}
+	for record, err := range o.Records(dir.Votes, base.Height+1) {
+		if err != nil {
+			break // nor can the broker read further
+		} else if claim, err := agree.Peek(record); err == nil && claim.Kind == agree.Accept && t.course.Keeps(claim) {
+			decided[claim.Height] = append(decided[claim.Height], record)
+		}
+		records = append(records, record)
+	}
+	voted, keys := t.ordering.Cluster().Lost(), append(chain.Clusters(), o.Known.Clusters()...)
+	for identity.NewestRules.Cover(t.ordering.Cluster().Rules()) == nil && len(decided[t.Height()+1]) > 0 {
+		if !t.take(decided[t.Height()+1]) {
+			err = fmt.Errorf("the data folder is a copy, and nothing proves its block %d: %w", t.Height()+1, datadir.ErrUnproved)
+			break
+		}
+	}
+	if base.Height > 0 && !o.signed(base, dir.Signature(), keys) && !reported(base, t.ordering.Cluster().Era(), keys, records) {
+		err = fmt.Errorf("the data folder is a copy, and nothing proves its checkpoint: %w", datadir.ErrUnproved)
+	}
+	return lost.Union(voted, t.ordering.Cluster().Lost()), err
+}
+
+// signed reports whether any key of the member's broker has signed for a checkpoint.
+func (o Opening) signed(c control.Checkpoint, signature []byte, clusters []*identity.Cluster) bool {
+	keys := []identity.PublicKey{o.Notary.Key()}
+	for _, cluster := range clusters {
+		if o.Notary.Member < cluster.Members() {
+			keys = append(keys, identity.PublicKey(cluster.Member(o.Notary.Member).GetBrokerKey()))
+		}
+	}
+	return slices.ContainsFunc(slices.Compact(keys), func(key identity.PublicKey) bool {
+		return o.Genesis.Verify(key, domainStored, wire.Encode(statementOf(c)), signature)
+	})
+}
