@@ -223,6 +223,113 @@ func TestTheExtractsAroundALostOneOutliveEveryDisk(t *testing.T) {
 	l.expectOther(want)
 }
 
+// spoilChapter damages beyond repair, in the same way on each disk, the chapter that has a block.
+func (l *loaded) spoilChapter(height uint64, inSummary bool, machines ...*simhost.Machine) {
+	for _, m := range machines {
+		names, _ := m.Disk.Mount().List()
+		for _, name := range names {
+			var after, upTo uint64
+			if n, _ := fmt.Sscanf(name, "chapter-%d-%d", &after, &upTo); n == 2 && after < height && height <= upTo {
+				file, _ := disk.ReadFile(m.Disk.Mount(), name)
+				at := int64(len(file) - 20)
+				if inSummary {
+					at = 20
+				}
+				m.Disk.FlipBit(name, at)
+				m.Disk.FlipBit(name, at+1)
+			}
+		}
+	}
+}
+
+// inThreeChapters gives each two events of the second topic, and returns a block of each, and a time before each.
+func (l *loaded) inThreeChapters() (values []string, heights []uint64, times []int64) {
+	values = numbered(6)
+	for two := range slices.Chunk(values, 2) {
+		times = append(times, l.Now().UnixNano())
+		l.appendOthers(two)
+		heights = append(heights, l.status(0).Executed)
+		l.appendMany(12, 100_000)
+	}
+	return values, heights, times
+}
+
+func TestAChapterThatIsLostEverywhereCanBeVotedLost(t *testing.T) {
+	t.Parallel()
+	for which := range 3 {
+		t.Run(fmt.Sprint(which), func(t *testing.T) {
+			t.Parallel()
+			l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
+			want, heights, times := l.inThreeChapters()
+			for id, n := range l.Nodes {
+				n.Kill()
+				l.spoilChapter(heights[which], true, n.Machine)
+				defer l.expectSound(l.Nodes[id].Machine)
+			}
+			l.damage(l.Nodes, "") // a restart
+			want[2*which], want[2*which+1] = "lost", "lost"
+			l.voteLost(2)
+			expect := func() {
+				t.Helper()
+				l.awaitNoGaps()
+				l.expectOther(want)
+				for i, at := range times {
+					q := &wire.OffsetsQuery{Topic: otherTopic, Time: at, Lanes: []*wire.LaneRange{{To: 6}}}
+					if got := l.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: q}}); !slices.Equal(got.Offsets, []uint64{uint64(2 * i)}) {
+						t.Errorf("the time of step %d gives %v", i, got)
+					}
+				}
+				ledger := &wire.Query{Question: &wire.Query_Records{Records: &wire.RecordsQuery{Topic: otherTopic, Group: "audit"}}}
+				if answer := l.ask(ledger); !strings.Contains(answer.GetRefusal().GetReason(), "lost") {
+					t.Errorf("a ledger with a hole is given as %v", answer)
+				}
+			}
+			expect()
+			l.replaceEveryDisk()
+			expect()
+			backup := l.Machine("backup")
+			l.Backup(backup)
+			l.expectSound(backup)
+			l.restoreFrom(backup)
+			expect()
+		})
+	}
+}
+
+func TestRetentionGoesOnPastALostChapter(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
+	want, heights, _ := l.inThreeChapters()
+	for _, n := range l.Nodes {
+		n.Kill()
+		l.spoilChapter(heights[1], false, n.Machine)
+	}
+	l.damage(l.Nodes, "")
+	want[2], want[3] = "lost", "lost"
+	l.voteLost(2)
+	for range 15 {
+		l.appendMany(10, 100_000)
+		l.expectOther(want)
+	}
+	if l.awaitNoGaps(); len(l.extracts()) != 2 {
+		t.Errorf("the extracts are %v", l.extracts())
+	}
+}
+
+func TestTheChaptersBeforeADamagedOneSpreadFromTheOnlyBackup(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })
+	want, heights, _ := l.inThreeChapters()
+	backup := l.Machine("backup")
+	l.Backup(backup)
+	l.spoilChapter(heights[1], false, backup)
+	l.recoverFrom(backup)
+	want[2], want[3] = "lost", "lost"
+	l.voteLost(2)
+	l.awaitNoGaps()
+	l.expectOther(want)
+}
+
 func TestATimeAmongTheEventsOfALostExtractGivesNoCut(t *testing.T) {
 	t.Parallel()
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })

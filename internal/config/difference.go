@@ -209,6 +209,9 @@ func DescribeLost(c *wire.Cluster, s lost.Set) string {
 		}
 		parts = append(parts, fmt.Sprintf("%d %s of topic %s (%s)", part.Events(), noun, t.Name, details))
 	}
+	if chapters := s.Of(lost.Chapters); chapters.Len() > 0 {
+		parts = append(parts, listLost(chapters.First(shown)))
+	}
 	return strings.Join(parts, " and ")
 }
 
@@ -231,7 +234,11 @@ func listLost(s lost.Set) string {
 		}
 	}
 	for _, st := range s.Steps {
-		entries = append(entries, fmt.Sprintf("the ledger of blocks %d to %d", st.After+1, st.Height))
+		what := "ledger"
+		if st.Topic == lost.Chapters {
+			what = "index"
+		}
+		entries = append(entries, fmt.Sprintf("the %s of blocks %d to %d", what, st.After+1, st.Height))
 	}
 	return strings.Join(entries, ", ")
 }

@@ -79,6 +79,7 @@ func (k *keeper) fillPieces(summary *chapter.Summary, ahead bool, done func(erro
 			k.fetched += summary.BodySize
 			k.onDisk(func() error { return put(summary, body) }, done)
 		} else {
+			k.cfg.Store.NoteSummary(summary)
 			done(errNotSupplied)
 		}
 	})

@@ -23,6 +23,7 @@ type lacking struct {
 	next     time.Time
 	chapters map[uint64]*lackedChapter
 	extracts lost.Set
+	absent   lost.Set // chapters, and all that they had
 	encoded  atomic.Pointer[[]byte]
 }
 
@@ -39,7 +40,7 @@ func (r *Repair) Lacking() []byte { return *cmp.Or(r.keeper.lacking.encoded.Load
 
 func (k *keeper) publishLacking() {
 	l := &k.lacking
-	sets := []lost.Set{l.extracts}
+	sets := []lost.Set{l.extracts, l.absent}
 	for _, c := range l.chapters {
 		sets = append(sets, c.events)
 	}
@@ -56,8 +57,8 @@ func (k *keeper) assessIfDue(whole bool, done func()) {
 	l, now := &k.lacking, k.cfg.Loop.Now()
 	switch {
 	case whole || k.anyStore(wire.StoreCondition_UNREACHABLE):
-		if len(l.chapters) > 0 {
-			l.chapters = nil
+		if len(l.chapters)+l.absent.Len() > 0 {
+			l.chapters, l.absent = nil, lost.Set{}
 			k.publishLacking()
 		}
 	case !now.Before(l.next):
@@ -78,9 +79,15 @@ func (k *keeper) assess(givesUp bool, done func()) {
 	var next func()
 	next = func() {
 		if len(heights) == 0 || k.changes != changes {
-			k.lacking.chapters = found
-			k.publishLacking()
-			done()
+			var absent lost.Set
+			k.onDisk(func() (err error) {
+				absent, err = st.LackedChapters()
+				return err
+			}, func(error) {
+				k.lacking.chapters, k.lacking.absent = found, absent
+				k.publishLacking()
+				done()
+			})
 			return
 		}
 		height := heights[0]

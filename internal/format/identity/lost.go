@@ -15,11 +15,18 @@ func (c *Cluster) Lost() lost.Set {
 	return c.lost
 }
 
-// SetLost gives each topic of a configuration its part of a set.
+// SetLost gives each topic of a configuration its part of a set. The first also gets the chapters.
 func SetLost(config *wire.Cluster, s lost.Set) {
 	for _, t := range config.Topics {
-		t.Lost = s.Of(wire.TopicID(t.Id)).Encode()
+		t.Lost = partOf(s, config, t).Encode()
 	}
+}
+
+func partOf(s lost.Set, config *wire.Cluster, t *wire.Topic) lost.Set {
+	if t.Id == 1 && RulesOf(config) >= SixthRules {
+		return lost.Union(s.Of(1), s.Of(lost.Chapters))
+	}
+	return s.Of(wire.TopicID(t.Id))
 }
 
 // LostOf checks and joins what a configuration's topics list as lost.
@@ -27,7 +34,7 @@ func LostOf(config *wire.Cluster) (lost.Set, error) {
 	var sets []lost.Set
 	for _, t := range config.GetTopics() {
 		s, err := lost.Parse(t.Lost)
-		if n := len(s.Ranges); err != nil || s.Of(wire.TopicID(t.Id)).Len() < s.Len() || n > 0 && s.Ranges[n-1].Lane.Number >= t.Lanes {
+		if n := len(s.Ranges); err != nil || partOf(s, config, t).Len() < s.Len() || n > 0 && (s.Ranges[0].Lane.Topic != wire.TopicID(t.Id) || s.Ranges[n-1].Lane.Number >= t.Lanes) {
 			return lost.Set{}, fmt.Errorf("topic %.80s: %w", t.Name, lost.ErrMalformed)
 		}
 		sets = append(sets, s)

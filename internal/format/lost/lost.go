@@ -28,11 +28,14 @@ type Range struct {
 	Before proof.Hash
 }
 
+// Chapters stands for a topic in the Steps that are a run of chapters, which all topics share.
+const Chapters wire.TopicID = 0
+
 // Steps is a topic's extracts above After and up to Height.
 type Steps struct {
 	Topic         wire.TopicID
 	After, Height uint64
-	// Previous is the hash of the seal at After. Both are zero if the topic keeps nothing before them.
+	// Previous is the hash of the seal at After, or of that chapter. Both are zero if the topic keeps nothing before them.
 	Previous proof.Hash
 }
 
@@ -146,6 +149,15 @@ func (s Set) Beyond(other Set) (rest Set) {
 func (s Set) StepsAt(topic wire.TopicID, height uint64) (Steps, bool) {
 	i, ok := slices.BinarySearchFunc(s.Steps, Steps{Topic: topic, Height: height}, compareSteps)
 	if !ok {
+		return Steps{}, false
+	}
+	return s.Steps[i], true
+}
+
+// StepsAround returns the first of a topic's steps that span a block.
+func (s Set) StepsAround(topic wire.TopicID, height uint64) (Steps, bool) {
+	i, _ := slices.BinarySearchFunc(s.Steps, Steps{Topic: topic, Height: height}, compareSteps)
+	if i == len(s.Steps) || s.Steps[i].Topic != topic || s.Steps[i].After >= height {
 		return Steps{}, false
 	}
 	return s.Steps[i], true

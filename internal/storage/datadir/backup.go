@@ -135,16 +135,14 @@ func (b *Backup) Finish(m *Manifest) error {
 
 // checkChain finds chapters of two histories side by side, which a cluster that went back without a trace would leave.
 func (b *Backup) checkChain() error {
-	last := b.latest().chapter
-	height, hash := last.Height, last.Hash
-	for height > b.History.Floor() {
-		summary, err := b.Summary(0, height)
+	for next := b.History.pastLost(b.latest().chapter); next.Height > b.History.Floor(); {
+		summary, err := b.Summary(0, next.Height)
 		if err != nil && !IsAbsent(err) {
 			return err
-		} else if err != nil || summary.Hash != hash {
-			return fmt.Errorf("%w: its blocks up to %d are not the cluster's, so keep it, and take a new one in another folder", ErrBackup, height)
+		} else if err != nil || summary.Hash != next.Hash {
+			return fmt.Errorf("%w: its blocks up to %d are not the cluster's, so keep it, and take a new one in another folder", ErrBackup, next.Height)
 		}
-		height, hash = summary.After, summary.Previous
+		next = b.History.pastLost(Gap{Height: summary.After, Hash: summary.Previous})
 	}
 	return nil
 }

@@ -103,6 +103,7 @@ func (s *Dir) catalogOf(topic wire.TopicID) *catalog {
 }
 
 func (s *Dir) prove(voted lost.Set) (found findings, _ error) {
+	s.History.Follow(voted)
 	sealed := map[extract.Link]bool{}
 	for _, steps := range voted.Steps {
 		sealed[extract.Link{Height: steps.After, Hash: steps.Previous}] = true
@@ -140,6 +141,7 @@ func (s *Dir) prove(voted lost.Set) (found findings, _ error) {
 		if k.height > s.Latest().Height { // no read comes to it, unless a later checkpoint proves its summary
 			return nil
 		}
+		next = s.History.pastLost(next)
 		proved = judge(f, k.height >= next.Height && f.Hash != next.Hash, proved && k.height == next.Height)
 		next.Height, next.Hash = f.After, f.Previous
 		index, err := s.catalog.open(k)

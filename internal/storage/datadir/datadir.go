@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -67,6 +69,7 @@ type Dir struct {
 	scrub          scrubber
 	extracting     extracting
 	elsewhere      elsewhere
+	before         *lru.Cache[proof.Hash, Gap] // what NoteSummary has led to
 
 	sign func(control.Checkpoint) []byte
 	// These are as the folder was found.
@@ -146,6 +149,7 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Dir, error
 func load(folder disk.FS, names []string) (*Dir, error) {
 	s := &Dir{reserve: newReserve(folder, true), extracting: extracting{refused: map[wire.TopicID]uint64{}}}
 	s.elsewhere.whole, s.elsewhere.awaiting = map[uint64]bool{}, map[uint64]bool{}
+	s.before, _ = lru.New[proof.Hash, Gap](maxChaptersSearched) // fails only for a size below 1
 	s.catalog = newCatalog(s.reserve, names)
 	stored, summary, err := s.findCheckpoints(names)
 	if err != nil {

@@ -49,7 +49,7 @@ func (h *History) Add(o *state.Outcome) {
 	h.steps = o.Steps
 	h.cluster.Store(o.Cluster)
 	h.Follow(o.Cluster.Lost())
-	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes})
+	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes.Start})
 	h.follow(o.Floor, o.Floors)
 }
 
@@ -179,7 +179,14 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 		return span, through, nil
 	}
 	floor, from, among := h.Floor(), h.catalog, h.catalog.present()
-	if height < floor {
+	if run, voted := h.lostAround(height + 1); voted && height >= floor {
+		// Only its extracts have what a topic did not lose with those chapters.
+		if from, among = h.extracts.catalog(topic), h.extracts.kept(topic); among.top() <= height && h.hadSteps(topic, height, run) {
+			return nil, 0, ErrLost
+		} else if among.top() <= height {
+			return nil, run.Height, nil
+		}
+	} else if height < floor {
 		if h.extracts.noneBetween(topic, height, floor) {
 			return nil, floor, nil
 		}

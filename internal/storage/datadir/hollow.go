@@ -3,7 +3,6 @@ package datadir
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -20,7 +19,7 @@ const hollowStep = 64
 // laneStarts is where the kept history began as of one block. Later blocks leave it true.
 type laneStarts struct {
 	floors *wire.Floors
-	lanes  *state.LaneView
+	of     func(lane.ID) uint64
 }
 
 // follows reports whether a topic had nothing to keep at or below a height.
@@ -45,7 +44,7 @@ func (b beginning) isHollow(s *chapter.Summary) bool {
 	case s.Cut: // it was checked against its cut
 		return false
 	case b.kept.follows(s.Topic, s.After):
-		first = b.kept.lanes.Start
+		first = b.kept.of
 	case b.below != nil && extract.Last(b.below.Seals[0]) == extract.Before(s.Seals[0]):
 		first = func(id lane.ID) uint64 {
 			extent, _ := b.below.Lane(id)

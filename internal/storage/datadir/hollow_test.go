@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -95,7 +94,6 @@ func TestInspectFindsHollowExtracts(t *testing.T) { inspectHollow(t, math.MaxInt
 
 // Only the state says where a topic's oldest extract must start.
 func TestAHollowExtractNeverCountsAsPresent(t *testing.T) {
-	known.Bug(t)
 	inspectHollow(t, 1)
 }
 

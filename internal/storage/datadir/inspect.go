@@ -94,7 +94,7 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if s.elsewhere.any() { // whose folders may have what this one never had
 		lacks = s.Bundles.places.hasLost
 	}
-	s.catalog.visitGaps(in.Floor, s.latest().chapter.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
+	s.visitUnvoted(s.latest().chapter.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
 		if absent {
 			in.problem("the index of blocks %d to %d is missing or damaged", bottom+1, top)
 		} else if !s.needsNoMore(top) {

@@ -55,6 +55,9 @@ func (h *History) findWith(id lane.ID, met Goal, open func(*filed) (*payloadInde
 		p.payloadIndex, err = open(found)
 		return p, err
 	}
+	if run, voted := h.lostAround(p.After); voted && p.After > floor {
+		return h.spanOver(run, id, met, p, floor)
+	}
 	return h.extracts.find(id, met, p, floor)
 }
 

@@ -3,6 +3,7 @@ package datadir
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/extract"
@@ -29,15 +30,20 @@ func (h *History) Voted() lost.Set { return *cmp.Or(h.voted.Load(), &lost.Set{})
 
 // followStored is Follow for a folder that is looked at by itself, and so has no cluster file to read its state by. m may be nil.
 func (s *Dir) followStored(m *Manifest) error {
-	if m != nil {
-		s.History.Follow(m.Lost)
-		return nil
-	}
 	_, encoded, err := s.LatestCheckpoint()
 	var snapshot wire.StateSnapshot
 	if err == nil && wire.Decode(encoded, &snapshot) == nil {
 		voted, _ := identity.LostOf(snapshot.GetControl().GetCluster()) // it was valid when it was written
 		s.History.Follow(voted)
+		s.History.extracts.starts.Store(&laneStarts{s.latest().floors, func(id lane.ID) uint64 {
+			if int(id.Topic) > len(snapshot.Topics) {
+				return math.MaxUint64
+			}
+			return lane.At(snapshot.Topics[id.Topic-1].Starts, id.Number)
+		}})
+	}
+	if m != nil {
+		s.History.Follow(m.Lost)
 	}
 	return err
 }
@@ -151,7 +157,7 @@ func (x *extracts) absent(id lane.ID, below uint64) (p laneSpan, err error) {
 // endAt returns a lane's head after the extract at a height, or only its first offset if that extract has expired.
 func (x *extracts) endAt(id lane.ID, height uint64) (lane.Head, error) {
 	if starts := x.starts.Load(); starts.follows(id.Topic, height) {
-		return lane.Head{End: starts.lanes.Start(id)}, nil
+		return lane.Head{End: starts.of(id)}, nil
 	}
 	f, err := x.filedAt(id.Topic, height)
 	if err != nil {
@@ -223,7 +229,9 @@ func (s *Dir) lackedBetween(topic wire.TopicID, bottom, top uint64) (lost.Set, e
 func (h *History) StillVoted() lost.Set {
 	voted, starts := h.Voted(), h.extracts.starts.Load()
 	return lost.Set{
-		Ranges: slices.DeleteFunc(slices.Clone(voted.Ranges), func(r lost.Range) bool { return starts != nil && r.To <= starts.lanes.Start(r.Lane) }),
-		Steps:  slices.DeleteFunc(slices.Clone(voted.Steps), func(s lost.Steps) bool { return starts.follows(s.Topic, s.Height) }),
+		Ranges: slices.DeleteFunc(slices.Clone(voted.Ranges), func(r lost.Range) bool { return starts != nil && r.To <= starts.of(r.Lane) }),
+		Steps: slices.DeleteFunc(slices.Clone(voted.Steps), func(s lost.Steps) bool {
+			return starts.follows(s.Topic, s.Height) || s.Topic == lost.Chapters && s.Height <= h.Floor()
+		}),
 	}
 }

@@ -23,7 +23,15 @@ type Gap struct {
 // false. Consecutive absent chapters are one gap, from top down to bottom, and newer
 // is the chapter that follows them, if there is one.
 func (s *Dir) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	s.catalog.visitGaps(s.History.Floor(), s.latest().chapter.Height, s.lacking(false), visit)
+	s.visitUnvoted(s.latest().chapter.Height, s.lacking(false), visit)
+}
+
+// visitUnvoted is visitGaps below a height, by some test of bundles. Chapters that are voted lost are no gap.
+func (s *Dir) visitUnvoted(height uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
+	s.catalog.visitGaps(s.History.Floor(), height, lacks, func(top, bottom uint64, absent bool, newer *key) bool {
+		top = s.History.pastLost(Gap{Height: top}).Height
+		return top <= bottom || visit(top, bottom, absent, newer)
+	})
 }
 
 func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
@@ -44,10 +52,30 @@ func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(
 	}
 }
 
-// NextGap returns the newest gap below a height. Only the newest of several absent
-// chapters can be named, since each is proved by the one after it.
+// NextGap returns the newest gap below a height. Of several absent chapters it can name the newest, since each is
+// proved by the one after it, and those to which a vote or NoteSummary leads from there.
 func (s *Dir) NextGap(below uint64) (gap Gap, found bool, err error) {
-	return s.catalog.nextGap(s.History.Floor(), s.latest().chapter, s.lacking(false), below)
+	floor := s.History.Floor()
+	s.catalog.visitGaps(floor, s.latest().chapter.Height, s.lacking(false), func(top, bottom uint64, absent bool, _ *key) bool {
+		if bottom >= below || !absent && top >= below {
+			return true
+		} else if gap, found, err = s.catalog.nextGap(floor, s.latest().chapter, s.lacking(false), top+1); !found || !gap.Absent || err != nil {
+			found = found && gap.Height < below
+			return err == nil && !found
+		}
+		for gap = s.History.pastLost(gap); gap.Height >= below && gap.Height > bottom; {
+			before, _ := s.before.Get(gap.Hash)
+			gap = s.History.pastLost(before)
+		}
+		found = gap.Height > bottom
+		return !found
+	})
+	return gap, found, err
+}
+
+// NoteSummary takes the proved summary of a chapter whose body could not be had. It does not block.
+func (s *Dir) NoteSummary(summary *chapter.Summary) {
+	s.before.Add(summary.Hash, Gap{Height: summary.After, Absent: true, Hash: summary.Previous})
 }
 
 // nextGap is given the height and hash of the newest that the catalog should have.
@@ -95,7 +123,7 @@ func (s *Dir) Incomplete() (heights []uint64) {
 func (s *Dir) WholeThrough() uint64 {
 	latest := s.latest()
 	height := latest.Height
-	s.catalog.visitGaps(s.History.Floor(), latest.chapter.Height, s.lacking(true), func(_, bottom uint64, _ bool, _ *key) bool {
+	s.visitUnvoted(latest.chapter.Height, s.lacking(true), func(_, bottom uint64, _ bool, _ *key) bool {
 		height = min(height, bottom)
 		return true
 	})
