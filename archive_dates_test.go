@@ -9,7 +9,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/archive"
+	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -92,4 +96,101 @@ func TestAnIdleOrUnlistedTopicsLastStepsGoAtTheirAge(t *testing.T) {
 			}
 		})
 	}
+}
+
+var briefRetention = tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 4 * time.Second })
+
+// catchUpFor runs the archiver again and again.
+func (r archiveRig) catchUpFor(c *tallylog.Client, span time.Duration) {
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(5 * time.Second) {
+		r.catchUp(c)
+	}
+}
+
+func TestAnUnlistedArchiveKeepsWhatAGroupHasYetToReplay(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = 40 * time.Second
+		dir := t.TempDir()
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: dir})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		r.dir = dir
+		applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+		r.addSteps(c, 1)
+		r.catchUpFor(c, 15*time.Second)
+		applyChanges(t, cluster, tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{0}))
+		applyChanges(t, cluster, archiveFor(age, "bank-1"))
+		if r.catchUpFor(c, age+10*time.Second); r.verify().Events != 40 {
+			t.Fatalf("during the replay, it has %+v", r.verify())
+		}
+		drain(t, c, "replay", 40)
+		if r.catchUpFor(c, 10*time.Second); r.verify().Events > 0 {
+			t.Errorf("after the replay, it has %+v", r.verify())
+		}
+	})
+}
+
+func TestAnExpiredArchiveGetsAHeadAfterARecoveryHasGivenUpItsLastStep(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = 15 * time.Second
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+		r.addSteps(c, 1)
+		r.catchUpFor(c, 2*age)
+		backup := recoverytest.BackUp(t, cluster)
+		r.addSteps(c, 1)
+		r.catchUpFor(c, 2*age)
+		backup.Recover()
+		c = cluster.Client(0)
+		if r.catchUpFor(c, 10*time.Second); time.Since(r.verify().Through) > age {
+			t.Errorf("it has %+v", r.verify())
+		}
+		if r.addSteps(c, 1); r.verify().Events != 40 {
+			t.Errorf("after a new step, it has %+v", r.verify())
+		}
+	})
+}
+
+func TestACopyOfAnArchiveIsFreshenedAfterClocksWereSetBack(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		ahead := new(atomic.Int64)
+		c := dialAll(t, serveWithClocks(t, ahead))
+		r, mirror := newArchiveRig(t, c), newArchiveRig(t, c)
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", listArchives)))
+		from, fromErr := bucket.Open(r.dir, bucket.Access{})
+		to, toErr := bucket.Open(mirror.dir, bucket.Access{})
+		known, err := config.LoadCluster(r.file)
+		must(t, errors.Join(fromErr, toErr, err))
+		for _, by := range []time.Duration{0, -20 * time.Minute} {
+			ahead.Store(int64(by))
+			time.Sleep(10 * time.Second)
+			r.addSteps(c, 1)
+			_, faults := archive.Copy(t.Context(), from, to, known.Chain, nil)
+			must(t, errors.Join(faults...))
+		}
+		if got := mirror.verify(); got.Events != 80 {
+			t.Errorf("the copy has %+v", got)
+		}
+	})
+}
+
+func TestAnArchiveThatIsUnlistedJustAfterAJumpOfClocksHasKeptUp(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		ahead := new(atomic.Int64)
+		c := dialAll(t, serveWithClocks(t, ahead))
+		r := newArchiveRig(t, c)
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", listArchives)))
+		ahead.Store(int64(-20 * time.Minute))
+		time.Sleep(10 * time.Second)
+		r.addSteps(c, 1)
+		ahead.Store(0)
+		time.Sleep(10 * time.Second)
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", archiveFor(0))))
+		time.Sleep(10 * time.Second)
+		through := time.Now()
+		r.catchUp(c)
+		must(t, errorOf(r.open().Verify(t.Context(), through, nil)))
+	})
 }

@@ -214,7 +214,13 @@ func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.
 			voted := c.conn.Cluster().Lost().Of(wire.TopicID(records.Topic)).Steps
 			if i := slices.IndexFunc(voted, func(s lost.Steps) bool { return records.From.GetHeight() <= s.Height && s.After < end }); i >= 0 {
 				q.Height, resume = voted[i].After, voted[i].Height+1
-				gap = lostRecords{voted[i]}
+				if gap = (lostRecords{voted[i]}); q.Height == 0 { // they were the oldest on the brokers, but an archive may have earlier ones
+					kept, err := c.describeTopicSince(ctx, records.Topic, time.Time{})
+					if err != nil {
+						return err
+					}
+					q.Height = min(kept.GetFloor(), voted[i].Height, end)
+				}
 				continue
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
 
 // follow calls use with the backup's list. An archiver may replace that meanwhile and delete pieces, so after a fault it goes on with any later one.
@@ -61,14 +62,18 @@ func (b backups) readFile(ctx context.Context, list backupList, name string) (fi
 
 // verify reads all of the backup, if there is one.
 func (b backups) verify(ctx context.Context) error {
-	sound := map[string]bool{}
+	sound, givenUp := map[string]bool{}, false
 	err := b.follow(ctx, func(list backupList) error {
+		chain, _ := b.chain.Follow(list.Chain...) // a false link only fails to help
+		givenUp = list.Reach != nil && !datadir.KeptIn(chain.Cluster(), list.Reach)
 		return b.readEach(ctx, slices.DeleteFunc(piecesOf(list.Files...), func(p filePiece) bool { return sound[p.object()] }), func(p filePiece, _ []byte) error {
 			sound[p.object()] = true
 			return nil
 		})
 	})
-	if !errors.Is(err, errNoBackup) {
+	if err == nil && givenUp {
+		return fmt.Errorf("%s: %w", b.name, errRecovered)
+	} else if !errors.Is(err, errNoBackup) {
 		return err
 	}
 	begun, err := b.begun(ctx, 1)

@@ -115,6 +115,8 @@ func (u *upload) present(ctx context.Context) (backupList, error) {
 	return list, err
 }
 
+var errRecovered = errors.New("the cluster has been recovered since the backup in the bucket was taken, " + keepBackup)
+
 // judge fails unless the bucket's backup is of the same history, and reports whether it has more of that.
 func (u *upload) judge(list backupList) (later bool, _ error) {
 	mine, theirs := u.Reach(), list.GetReach()
@@ -129,7 +131,7 @@ func (u *upload) judge(list backupList) (later bool, _ error) {
 	case err != nil:
 		return false, err
 	case !datadir.KeptIn(c, theirs) || !datadir.KeptIn(c, mine):
-		return false, errors.New("the cluster has been recovered since the backup in the bucket was taken, " + keepBackup)
+		return false, errRecovered
 	case later && theirs.Time < mine.Time:
 		return false, errors.New("the backup in the bucket is ahead of the cluster, " + keepBackup)
 	case later && (list.signer != u.Credential.Member || !list.current):

@@ -154,6 +154,21 @@ func TestABackupThatMayHaveMoreThanTheClusterIsLeftAsItIs(t *testing.T) {
 	})
 }
 
+func TestABackupThatARecoveryHasLeftBehindFailsToVerify(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		b := newMemory()
+		must(c, c.upload(b, stagedAt(5)))
+		verifyAfter := func(last uint64) error {
+			link, _ := c.Keys.Recover(1, last, last)
+			chain, err := c.chain().Follow(link)
+			must(c, err)
+			return backupsIn(b, chain).verify(c.Context())
+		}
+		must(c, verifyAfter(5))
+		wantError(c, verifyAfter(4), "has been recovered")
+	})
+}
+
 func TestABackupWhoseListsAreGoneFailsToVerify(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		b := c.withBackup()

@@ -37,7 +37,9 @@ func (t *Topic) outdoes(ctx context.Context, own *Topic) (bool, error) {
 			return false, err
 		}
 	}
-	return last <= t.head.Last.GetHeight() && (own.Member == t.Member && own.Time <= t.Time || errors.Is(own.checkStart(ctx), errLateStart)), nil
+	checkpoint := own.head.Attested.Attested.Query.Height
+	older := !own.kept(checkpoint) || checkpoint <= t.head.Attested.Attested.Query.Height // by height, since dates can fall
+	return last <= t.head.Last.GetHeight() && (own.Member == t.Member && older || errors.Is(own.checkStart(ctx), errLateStart)), nil
 }
 
 // copyOntoNoHead is for a target that is new, or whose head is lost or damaged.

@@ -48,6 +48,19 @@ func (d dates) redated(height uint64, date int64) int64 {
 	return date
 }
 
+// until returns how long after a block the time first came to a date, without its jumps.
+func (d dates) until(height uint64, from, date int64) (passed time.Duration) {
+	for _, jump := range d.jumps {
+		if jump.GetHeight() <= height {
+			continue
+		} else if from <= date && date <= jump.GetFrom() {
+			break
+		}
+		passed, from = passed+time.Duration(jump.GetFrom()-from), jump.GetTo()
+	}
+	return passed + time.Duration(date-from)
+}
+
 // reaches reports whether the archive has all that came before a moment.
 func (t *Topic) reaches(moment int64) bool {
 	return t.jumps.Since(moment)(t.head.Attested.Attested.Query.Height, t.Time)

@@ -47,7 +47,8 @@ func (k *keeper) checkDue(ctx context.Context, floor uint64, now *wire.TopicRete
 		return true, cmp.Or(k.withdraw(ctx, listed), err)
 	} else if err != nil {
 		return false, err
-	} else if !all {
+	}
+	if !all {
 		last, err := t.Step(ctx, next-1)
 		if err != nil {
 			return false, err

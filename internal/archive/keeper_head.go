@@ -134,19 +134,23 @@ func (k *keeper) expire(ctx context.Context, age int64) error {
 func (k *keeper) publish(ctx context.Context, floor uint64, now *wire.TopicRetention) error {
 	t, h := k.draft, k.draft.head
 	height, from := h.Last.GetHeight(), listing(now, t.Member).From
-	if len(k.pending) == 0 && (h.End == 0 && now.GetNext().GetAfter() <= from || idOf(h.Last).hash == idBefore(now.GetNext()).hash) {
+	missed := h.End == 0 && now.GetNext().GetAfter() > from && now.GetNext().GetAfter() <= floor
+	if len(k.pending) == 0 && (missed || h.End == 0 && now.GetNext().GetAfter() <= from || idOf(h.Last).hash == idBefore(now.GetNext()).hash) {
 		height = now.GetCheckpoint()
 	}
-	if h.End == 0 && now.GetNext().GetAfter() > from && now.GetNext().GetAfter() <= floor {
-		return errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
-	} else if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
+	if height == 0 || k.rests() && (k.Patience == 0 || height <= h.Attested.GetAttested().GetQuery().GetHeight()) {
 		return nil
 	}
 	attested, err := k.Source.Attest(ctx, wire.TopicID(t.Config.Id), height)
-	if errors.Is(err, client.ErrTrimmed) {
+	if errors.Is(err, client.ErrTrimmed) && !missed {
 		return k.renew(ctx)
 	} else if err != nil {
 		return err
+	}
+	if bare := (&Topic{Cluster: t.Cluster, Member: t.Member, head: &wire.ArchiveHead{Attested: attested}}); missed {
+		if bare.describe(); bare.checkStart(ctx) != nil { // else they are all past their age
+			return errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
+		}
 	}
 	if err := k.putAttested(ctx, attested); err != nil || h.End == 0 || h.Lacking > 0 {
 		return err

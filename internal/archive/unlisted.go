@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -104,7 +105,7 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	case h.Attested != nil && t.kept(h.Attested.Attested.Query.Height):
 		// The head proves only the age that the topic had then, and a later vote may have raised it.
 		if age := c.Topic(wire.TopicID(t.Config.Id)).GetArchiveAge(); age > 0 && t.Config.ArchiveAge > 0 {
-			unasked = cmp.Or(unasked, k.expire(ctx, max(age, t.Config.ArchiveAge)))
+			unasked = cmp.Or(unasked, k.expireUnlessReplayed(ctx, max(age, t.Config.ArchiveAge)))
 		}
 		return cmp.Or(k.renew(ctx), k.sweep(ctx), unasked)
 	case unasked != nil:
@@ -125,6 +126,18 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 		}
 	}
 	return err
+}
+
+// expireUnlessReplayed asks only about a topic with groups, since no unlisted member may describe a deleted one.
+func (k *keeper) expireUnlessReplayed(ctx context.Context, age int64) error {
+	if slices.ContainsFunc(k.draft.Cluster.Groups(), func(g *wire.Group) bool { return g.Topic == k.draft.Config.Id }) {
+		if _, info, _, err := k.Source.Describe(ctx, k.name); errors.Is(err, client.ErrDenied) { // so it cannot tell
+			return nil
+		} else if err != nil || info.GetRetention().GetReplayed() {
+			return err
+		}
+	}
+	return k.expire(ctx, age)
 }
 
 // keptNothing reports whether a recovery has given up the head's checkpoint, and any steps.
@@ -150,7 +163,7 @@ func (t *Topic) endedBy(at int64, others []*Topic) bool {
 			left = former.LacksSince
 		}
 	}
-	return left <= at && at <= t.unlistedAt(others...) && t.Time >= left-int64(lagAtEnd)
+	return left <= at && at <= t.unlistedAt(others...) && t.until(t.head.Attested.Attested.Query.Height, t.Time, left) <= lagAtEnd
 }
 
 // lists reports whether a topic lists the signer of any of some heads.

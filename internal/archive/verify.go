@@ -73,7 +73,8 @@ var errLateStart = errors.New("the steps before it are missing")
 func (t *Topic) checkStart(ctx context.Context) error { return t.checkAbove(ctx, t.listing().From) }
 
 func (t *Topic) checkAbove(ctx context.Context, height uint64) error {
-	lacks := chapter.Bounds{After: t.head.Attested.Attested.Answer.GetLanes().GetHeight(), Since: t.Time}
+	last := t.head.Attested.Attested.Answer.GetLanes()
+	lacks := chapter.Bounds{After: last.GetHeight(), Since: cmp.Or(last.GetTopic().GetRetention().GetNext().GetSince(), t.Time)}
 	if h := t.head; h.End > 0 && h.First == h.End {
 		lacks = chapter.Bounds{After: h.Last.Height, Since: h.Last.Time}
 	} else if h.End > 0 {
@@ -169,6 +170,9 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 		reports = append(reports, r)
 	}
 	if check.Backup {
+		for _, t := range topics { // whose heads may know of a later recovery
+			chain, _ = chain.Follow(t.head.Chain...)
+		}
 		v.note(backupsIn(b, chain).verify(ctx))
 	}
 	return reports, v.faults

@@ -330,6 +330,29 @@ func TestTheChaptersBeforeADamagedOneSpreadFromTheOnlyBackup(t *testing.T) {
 	l.expectOther(want)
 }
 
+// Only an answer of "removed" sends a query on to the archive.
+func TestWhatCameBeforeTheOldestKeptStepIsNotLostWithIt(t *testing.T) {
+	t.Parallel()
+	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups, c.Topics[1].RetentionAge = nil, int64(4*time.Second) })
+	values := numbered(3)
+	l.appendOthers(values[:1])
+	l.RunFor(10 * time.Second)
+	next := control.Unchanged(l.inForce())
+	next.Topics[1].RetentionAge = int64(time.Hour)
+	l.Carry(next, 0, 1, 2)
+	for i := 1; i < 3; i++ {
+		l.appendOthers(values[i : i+1])
+		l.appendMany(75, 100_000)
+	}
+	l.damage(l.Nodes, "extract-", values[1])
+	l.voteLost(1)
+	l.awaitNoGaps()
+	q := &wire.EventQuery{Topic: otherTopic}
+	if got := l.ask(&wire.Query{Question: &wire.Query_Event{Event: q}}); got.Refusal != nil || got.Event != nil {
+		t.Errorf("the first event gives %v", got)
+	}
+}
+
 func TestATimeAmongTheEventsOfALostExtractGivesNoCut(t *testing.T) {
 	t.Parallel()
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Groups = nil })

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -70,26 +69,26 @@ func (s *Store) PeekBundle(n payloads.Name) []byte {
 	return nil
 }
 
-// SealAt names a topic's last step as of a checkpoint at which a kept chapter or extract ends, and gives the checkpoint's time.
-func (h *History) SealAt(topic wire.TopicID, height uint64) (_ extract.Link, time int64, _ error) {
+// SealAt returns a topic's seal, if it has one, as of a checkpoint at which a kept chapter or extract ends, and gives the checkpoint's time.
+func (h *History) SealAt(topic wire.TopicID, height uint64) (_ *wire.ExtractSeal, time int64, _ error) {
 	for _, from := range []*catalog{h.catalog, h.extracts.catalog(topic)} {
 		if k, ok := from.present().at(height); ok {
 			f, err := from.summary(k)
 			if err != nil {
-				return extract.Link{}, 0, err
+				return nil, 0, err
 			}
 			for _, seal := range f.Seals {
 				if wire.TopicID(seal.Topic) == topic {
-					return extract.Last(seal), f.Time, nil
+					return seal, f.Time, nil
 				}
 			}
-			return extract.Link{}, f.Time, nil // the topic is newer
+			return nil, f.Time, nil // the topic is newer
 		}
 	}
 	if height <= h.Floor() {
-		return extract.Link{}, 0, ErrTrimmed
+		return nil, 0, ErrTrimmed
 	}
-	return extract.Link{}, 0, ErrMissing
+	return nil, 0, ErrMissing
 }
 
 // Build makes a topic's extract of a chapter in a process that has no folder.

@@ -209,5 +209,6 @@ func (s *Dir) isChanged(f *filed, voted lost.Set) (bool, error) {
 		return false, err
 	}
 	built, _, fault := chapter.CheckExtract(f.Summary, body, f.CutIn(s.latest().floors), voted)
-	return fault != nil || built.Hash != f.Hash, nil
+	same := fault == nil && built.Hash == f.Hash
+	return !same, nil
 }

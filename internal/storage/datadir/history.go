@@ -49,7 +49,7 @@ func (h *History) Add(o *state.Outcome) {
 	h.steps = o.Steps
 	h.cluster.Store(o.Cluster)
 	h.Follow(o.Cluster.Lost())
-	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes.Start})
+	h.extracts.starts.Store(&laneStarts{o.Floors, o.Lanes.Start, o.FloorMarks})
 	h.follow(o.Floor, o.Floors)
 }
 

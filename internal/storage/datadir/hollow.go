@@ -20,6 +20,18 @@ const hollowStep = 64
 type laneStarts struct {
 	floors *wire.Floors
 	of     func(lane.ID) uint64
+	marks  []*wire.RetentionMark // of the topics' floors, if they are known
+}
+
+// removed reports whether a goal is met within what retention has taken from a lane.
+func (l *laneStarts) removed(id lane.ID, met Goal) bool {
+	if l == nil || int(id.Topic) > len(l.marks) {
+		return false
+	}
+	floor := l.marks[id.Topic-1]
+	return !met.Holds(chapter.Extent{
+		Bounds: chapter.Bounds{After: max(floor.GetHeight(), floor.GetInside()), Since: floor.GetBlockTime()}, Start: lane.Head{End: l.of(id)},
+	})
 }
 
 // follows reports whether a topic had nothing to keep at or below a height.

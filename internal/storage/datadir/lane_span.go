@@ -56,9 +56,14 @@ func (h *History) findWith(id lane.ID, met Goal, open func(*filed) (*payloadInde
 		return p, err
 	}
 	if run, voted := h.lostAround(p.After); voted && p.After > floor {
-		return h.spanOver(run, id, met, p, floor)
+		p, err = h.spanOver(run, id, met, p, floor)
+	} else {
+		p, err = h.extracts.find(id, met, p, floor)
 	}
-	return h.extracts.find(id, met, p, floor)
+	if errors.Is(err, ErrLost) && h.extracts.starts.Load().removed(id, met) { // so an archive may have it
+		err = ErrTrimmed
+	}
+	return p, err
 }
 
 // search returns the first of some chapters by whose end a goal is met, or nil.

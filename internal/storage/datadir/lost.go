@@ -35,7 +35,7 @@ func (s *Dir) followStored(m *Manifest) error {
 	if err == nil && wire.Decode(encoded, &snapshot) == nil {
 		voted, _ := identity.LostOf(snapshot.GetControl().GetCluster()) // it was valid when it was written
 		s.History.Follow(voted)
-		s.History.extracts.starts.Store(&laneStarts{s.latest().floors, func(id lane.ID) uint64 {
+		s.History.extracts.starts.Store(&laneStarts{floors: s.latest().floors, of: func(id lane.ID) uint64 {
 			if int(id.Topic) > len(snapshot.Topics) {
 				return math.MaxUint64
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -136,8 +137,12 @@ func (s *Server) seal(peer identity.Peer, topic wire.TopicID, query *wire.Query)
 	if topic == 0 || int64(topic) > int64(len(last.archives)) {
 		return refuse(wire.Refusal_NOT_FOUND, "there is no such topic"), nil
 	}
-	link, time, err := s.cfg.History.SealAt(topic, query.Height)
+	seal, time, err := s.cfg.History.SealAt(topic, query.Height)
+	link := extract.Last(seal)
 	info := &wire.TopicInfo{Splits: last.lanes.Splits(topic), Retention: &wire.TopicRetention{}}
+	if query.TimeSteps && seal.GetDisk() == 0 { // by which an archive with no step shows that the last has expired
+		info.Retention.Next = &wire.ExtractSeal{Since: seal.GetSince()}
+	}
 	for _, a := range last.archives[topic-1] {
 		info.Retention.Archives = append(info.Retention.Archives, &wire.ArchiveStanding{Member: a.Member, From: a.From, Expired: a.Expired})
 	}

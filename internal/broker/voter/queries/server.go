@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -44,7 +43,7 @@ type History interface {
 	EndAt(id lane.ID, height uint64) (uint64, error)
 	HeadAt(id lane.ID, offset uint64) (lane.Head, error)
 	SourceOf(id lane.ID, offset uint64) (datadir.Source, error)
-	SealAt(topic wire.TopicID, height uint64) (_ extract.Link, time int64, _ error)
+	SealAt(topic wire.TopicID, height uint64) (_ *wire.ExtractSeal, time int64, _ error)
 }
 
 // Config is what a Server needs.
