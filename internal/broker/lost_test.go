@@ -348,7 +348,7 @@ func TestWhatCameBeforeTheOldestKeptStepIsNotLostWithIt(t *testing.T) {
 	l.voteLost(1)
 	l.awaitNoGaps()
 	q := &wire.EventQuery{Topic: otherTopic}
-	if got := l.ask(&wire.Query{Question: &wire.Query_Event{Event: q}}); got.Refusal != nil || got.Event != nil {
+	if got := l.ask(&wire.Query{Question: &wire.Query_Event{Event: q}}); !got.Trimmed {
 		t.Errorf("the first event gives %v", got)
 	}
 }
