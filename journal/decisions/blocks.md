@@ -156,8 +156,8 @@ Followers depose a leader that leaves out what a block could hold. A hostile mem
    forwarded ones for want of room, and is deposed.
 3. **Keep a slot for each broker's evidence, served first and in turn.** The flooder makes its requests 512 KiB each. One fills its share, so seven slots of four take 28
    large blocks, which can outlast a timeout.
-4. **A member that has filled its share of any block is owed nothing more.** Chosen. The price: a leader can delay one request of a member that is saturating its own
-   share, until the request expires or the load drops.
+4. **A member that has filled its share of any block is owed nothing more.** Four descriptions fill a share, so a leader could shut out a member that has a Kafka gateway.
+5. **A full share excuses only requests that [rank after all that it took](../bugs/brokers/descriptions-excuse-censorship.md).** Chosen.
 
 The share is a rule of validity, not only the leader's habit, so a hostile leader cannot fill blocks with its own requests either. Leader and follower use one piece of
 code for it (`admission`).

@@ -39,10 +39,15 @@ func (s *State) lineOf(r *identity.Request) (line, bool) {
 	if !s.cluster.Participant(r.Peer.Member) {
 		return line{}, false
 	}
+	return line{r.Peer.Member, s.partOf(r)}, true
+}
+
+// partOf is 1 for a heavy request, and else 0.
+func (s *State) partOf(r *identity.Request) int {
 	if r.Body.GetDescribeCluster() != nil || s.weight(r) > heavyWeight/2 { // the first is dear to weigh
-		return line{r.Peer.Member, 1}, true
+		return 1
 	}
-	return line{r.Peer.Member, 0}, true
+	return 0
 }
 
 // crowd is what participants take of a block.
@@ -95,14 +100,6 @@ func (s *State) chargeCrowd(c *crowd) {
 		}
 		s.turns[l] = s.paidAfter(l, taken)
 	}
-}
-
-// satedAt returns the last height at which a block had no more room for such a request.
-func (s *State) satedAt(r *identity.Request) uint64 {
-	if l, ok := s.lineOf(r); ok {
-		return s.waits[l]
-	}
-	return s.sated[r.Peer.Member]
 }
 
 // crowdByTurn lists participants' requests, from some evidence and from their queues, unless their allowances are spent.

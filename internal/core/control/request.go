@@ -238,11 +238,7 @@ func (s *State) spend(requests []*identity.Request) {
 			s.revokers[r.Peer.Member] = s.revokers[r.Peer.Member].with(r.Peer.Key, s.height)
 		}
 	}
-	for member, share := range taken.shares.All() {
-		if share.full(s.used.counts[member]) {
-			s.sated[member] = s.height
-		}
-	}
+	s.sate(&taken, requests)
 	s.chargeCrowd(&taken.crowd)
 	for _, r := range requests {
 		s.used.add(keyOf(r), r.ID[:])

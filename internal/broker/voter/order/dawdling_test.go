@@ -72,6 +72,29 @@ func TestALargeRequestBuysALeaderNoTimeForSmallBlocks(t *testing.T) {
 	}
 }
 
+func TestAnInvalidDraftBuysALeaderNoTime(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.gang = []wire.Seat{0}
+	for _, b := range c.brokers[1:] {
+		b.Link = &simhost.Link{BytesPerSecond: 100_000_000 / 8}
+	}
+	c.submit(c.padded(0, 20_000), c.brokers...) // so that all time their links
+	c.RunFor(time.Second)
+	c.edit = func(from, _ wire.Seat, frame *wire.OrderFrame) {
+		if from == 0 && frame.GetAgreement() != nil {
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+		}
+	}
+	c.RunFor(20 * time.Millisecond)
+	height := c.chain[len(c.chain)-1].Height + 1
+	junk := wire.Encode(&wire.Block{Height: height, ClusterVersion: 1 << 40, OldDecision: make([]byte, 1_000_000)})
+	claim := agree.Claim{Instance: c.complaint(0).Instance, Kind: agree.Write, Height: height, Block: control.HashOf(junk)}
+	claim.Parent = c.chain[len(c.chain)-1].Hash
+	c.show(0, &wire.Agreement{Vote: &wire.Signed{Body: agree.Sign(c.keys.Notary(0), claim).Signed.Body}, Block: junk}, 1, 2, 3, 4, 5, 6)
+	c.await(time.Second, "another leader", func() bool { return c.brokers[3].term() > 0 })
+}
+
 // Every quorum needs the leader's own votes, which wait behind its blocks.
 func TestLargeRequestsAtOddTimesDeposeNoHonestLeader(t *testing.T) {
 	if testing.Short() {
