@@ -2,8 +2,8 @@
 // when some brokers lie. Whatever it returns, but for [Client.Status], was confirmed by enough
 // brokers to include an honest one.
 //
-// A cluster has 4 to 31 members, of which f, under a third, may be hostile. A quorum is all
-// but f of them. Each runs one broker. A topic is
+// A cluster has 4 to 31 voters, of which f, under a third, may be hostile. A quorum is all
+// but f of them. Each runs one broker. Its other members are participants, which run none. A topic is
 // split into lanes, and an event has an offset in its lane. A group shares a topic's lanes among
 // its workers, and records how far each lane is committed.
 //

@@ -13,7 +13,7 @@ import (
 )
 
 // Pause asks, for the client's member, that a group leave some lanes alone, or all if none is given. It needs the role
-// worker or admin. A lane is paused while f+1 of the group's members ask, or all of them, so that no one member can stall the others.
+// worker or admin. A lane is paused while f+1 voters in the group ask, or all its members, so that no one member can stall the others.
 // Its owner then finishes the call in hand, commits and loses it. Approvers in the profile ask too.
 func (c *Client) Pause(ctx context.Context, group string, lanes ...int) error {
 	return c.askForPause(ctx, &wire.Pause{Group: group}, lanes)

@@ -206,7 +206,11 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 		return nil
 	}
 	if c.Participant(self) {
-		note("if it could read, it still has the participant's reading key. Make another with tallylog setup reading-key, and have the voters run member reading-keys")
+		const left = "if it could read, it still has the participant's reading key. Make another with tallylog setup reading-key, and have the voters run member reading-keys"
+		if err != nil || privateTopics(c, c.Member(self).GetName(), "") != nil {
+			return exitWith(exitFailed, errors.New("it is revoked, but "+left))
+		}
+		note(left)
 		return nil
 	}
 	f, unfound := a.folderFor(conn, arg, dir)
