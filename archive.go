@@ -208,9 +208,8 @@ func (a *Archive) Prove(ctx context.Context, topic string, laneNumber int, offse
 	}
 	if private.Encrypted(e.Event) && a.profile != nil {
 		_, key, err := t.Opener(a.keys()).Open(e.Event, e.Origin)
-		then, _ := t.Cluster.Opened(p.Opening) // which has just been verified
 		if err == nil {
-			err = dispute.Disclose(then, a.profile.Credential, p, e, key)
+			p.Readers, err = t.Readers(e.Event), dispute.Disclose(t.Cluster, a.profile.Credential, p, e, key)
 		}
 		if err != nil && !errors.Is(err, ErrUnreadable) {
 			return nil, err

@@ -175,6 +175,9 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 		chain = known.Chain
 	}
 	file := known.ClusterFile.With(chain)
+	if unread == nil {
+		file = file.BarredAsIn(c.conn.Cluster())
+	}
 	if unread == nil && chain.Cluster().Era().Parent == nil {
 		file = file.Doubting(doubts)
 	}

@@ -38,10 +38,13 @@ type privateRig struct {
 	producer *tallylog.Producer
 }
 
-func newPrivateRig(t *testing.T) *privateRig {
+func newPrivateRig(t *testing.T) *privateRig { return newPrivateRigOf(t, 4) }
+
+func newPrivateRigOf(t *testing.T, members int) *privateRig {
 	r := &privateRig{T: t, cluster: madeup.Cluster(t, tallytest.Config{
-		Topics: []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-0", "bank-1"}}},
-		Groups: []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"bank-0"}}},
+		Members: members,
+		Topics:  []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-0", "bank-1"}}},
+		Groups:  []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"bank-0"}}},
 	})}
 	r.writer = r.cluster.Client(3)
 	var err error

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -126,7 +127,7 @@ func TestOnlyAnotherReadersWordMakesContentsMoreThanAClaim(t *testing.T) {
 		shown, _, err := dispute.Decode(file)
 		must(t, err)
 		verify := func() (tallylog.Finding, error) { return r.writer.Verify(dispute.EncodeEvent(shown)) }
-		shown.Disclosure.Signature[0]++
+		shown.Disclosures[0].Signature[0]++
 		if _, err := verify(); err == nil {
 			t.Error("a forged signature holds")
 		}
@@ -134,10 +135,73 @@ func TestOnlyAnotherReadersWordMakesContentsMoreThanAClaim(t *testing.T) {
 		must(t, err)
 		e, err := dispute.EventOf(shown)
 		must(t, err)
+		shown.Disclosures = nil
 		must(t, dispute.Disclose(outsider.Cluster, outsider.Credential, shown, e, private.EventKey(shown.EventKey)))
 		f, err := verify()
 		must(t, err)
 		wantClaim("an outsider's", f.Event)
+	})
+}
+
+// Two of seven voters may be hostile together, and any reader may be the second.
+func TestAWriterAndOneReaderAreNotBelievedAgainstAnotherReader(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRigOf(t, 7)
+		file, ctx := filepath.Join(r.folder(2), member.ClusterFile), t.Context()
+		r.send("for two")
+		proof, err := r.cluster.Client(1).Prove(ctx, tallytest.Topic, 0, 0)
+		must(t, err)
+		for _, renewer := range []int{1, 2, 3, 0} {
+			f, err := tallylog.Verify(file, proof)
+			if must(t, err); f.Event.Value != nil || f.Event.Claimed == nil {
+				t.Fatalf("before member %d renews it, the proof shows %+v", renewer, f.Event)
+			}
+			proof, err = r.cluster.Client(renewer).RenewProof(ctx, proof)
+			must(t, err)
+		}
+		f, err := tallylog.Verify(file, proof)
+		if must(t, err); string(f.Event.Value) != "for two" || f.Event.DisclosedBy != "bank-1, bank-0" {
+			t.Errorf("on both readers' word, the proof shows %+v", f.Event)
+		}
+
+		// The file lists other readers, as it does those of a topic that a recovery gave up.
+		r.change(tallylog.DeleteGroup(tallytest.Group))
+		r.setReaders("bank-3", "bank-4")
+		r.send("for one")
+		proof, err = r.cluster.Client(4).Prove(ctx, tallytest.Topic, 0, 1)
+		must(t, err)
+		f, err = tallylog.Verify(file, proof)
+		if must(t, err); string(f.Event.Value) != "for one" {
+			t.Errorf("on the word of the only other reader, the proof shows %+v", f.Event)
+		}
+	})
+}
+
+func TestANewExportTakesNoWordOfARevokedOrBannedReader(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		r.send("secret")
+		folder, err := member.Open(r.folder(1))
+		must(t, err)
+		credentials, err := folder.BriefAdmin()
+		must(t, err)
+		thief, err := tallylog.DialWith(t.Context(), tallylog.Credentials(credentials), madeup.Dialer(t))
+		must(t, err)
+		proof, err := thief.Prove(t.Context(), tallytest.Topic, 0, 0)
+		must(t, errors.Join(err, thief.Close()))
+		want := func(when string, believed bool) {
+			f, err := tallylog.Verify(exportFile(t, r.cluster), proof)
+			if must(t, err); (f.Event.Value != nil) != believed || (f.Event.Claimed == nil) != believed {
+				t.Errorf("%s, the proof shows %+v", when, f.Event)
+			}
+		}
+		r.vote(tallylog.Ban("bank-1", true))
+		want("under a ban", false)
+		r.vote(tallylog.Ban("bank-1", false))
+		want("after it", true)
+		key := identity.PublicKey(credentials.Signer.Public().(ed25519.PublicKey))
+		must(t, r.cluster.Client(1).Admin().Revoke(t.Context(), key.Serial().String()))
+		want("after a revocation", false)
 	})
 }
 
@@ -167,6 +231,14 @@ func TestAProofCannotShowACommitWithoutItsRejection(t *testing.T) {
 		f, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(p))
 		if err == nil && len(f.Event.Commits) > 0 && len(f.Event.Rejections) == 0 && len(f.Replaced) == 0 {
 			t.Errorf("a rejected %q verifies as committed by a worker of %s, with no rejection and no warning", f.Event.Value, f.Event.Commits[0].Member)
+		}
+
+		p.Records = nil
+		for range 2 {
+			if _, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(p)); err == nil {
+				t.Error("the proof holds with its commit and its rejection both cut out")
+			}
+			p.Event.Query.GetEvent().Records = nil
 		}
 	})
 }

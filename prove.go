@@ -1,10 +1,12 @@
 package tallylog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,8 +38,8 @@ type ProvenEvent struct {
 	// Topic is the name that brokers signed. If they signed none, it is that in the cluster file, or else a number.
 	Topic string
 	Record
-	// DisclosedBy names the member that signed for the key of an encrypted event. Record has the contents
-	// only if that is a reader other than the writer, since a writer has keys that no reader can find.
+	// DisclosedBy names the members that signed for the key of an encrypted event, with commas between. A writer has keys
+	// that no reader can find. So Record has the contents only if those are all its other readers, or f+1 voters with the writer.
 	DisclosedBy string
 	// Claimed is the event as any other key opens it. Record.Err is then set.
 	Claimed *Record
@@ -117,11 +119,6 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 	if p.Event, err = c.conn.Ask(ctx, proto.CloneOf(query)); err != nil {
 		return nil, err
 	}
-	if asked.Indexed = dispute.NeedsIndex(p) && c.conn.Cluster().Rules() >= identity.SixthRules; asked.Indexed {
-		if p.Event, err = c.conn.Ask(ctx, query); err != nil {
-			return nil, err
-		}
-	}
 	if err := c.disclose(ctx, p); err != nil {
 		return nil, err
 	}
@@ -146,6 +143,12 @@ func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber in
 			continue
 		}
 		if err := c.proveRecords(ctx, p, group.Name, described); err != nil {
+			return nil, err
+		}
+	}
+	if asked.Indexed = dispute.NeedsIndex(p); (asked.Indexed || len(p.Records) > 0) && c.conn.Cluster().Rules() >= identity.SixthRules {
+		asked.Records = dispute.RecordsHash(p)
+		if p.Event, err = c.conn.Ask(ctx, query); err != nil {
 			return nil, err
 		}
 	}
@@ -192,8 +195,35 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 	if errors.Is(err, ErrUnreadable) {
 		return nil
 	}
+	if err == nil && c.conn.Cluster().Rules() >= identity.SixthRules {
+		p.Readers, err = c.conn.Ask(ctx, e.ReadersQuery())
+	}
 	if err == nil {
 		err = dispute.Disclose(c.conn.Cluster(), c.conn.Core.Credential, p, e, key)
+	}
+	return blocking.Refused(err)
+}
+
+// second adds this client's word to a claim, if it finds the same key.
+func (c *Client) second(ctx context.Context, p *wire.EventProof) error {
+	cluster, own := c.conn.Cluster(), c.conn.Core.Credential.Current()
+	e, err := dispute.EventOf(p)
+	if err != nil || cluster.Rules() < identity.SixthRules || !own.Peer.Roles.Has(identity.Reader) || !cluster.MayRead(own.Member, e.Lane.Topic) {
+		return err
+	}
+	readers, err := c.conn.Ask(ctx, e.ReadersQuery())
+	if errors.Is(err, ErrDenied) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if p.Readers == nil && bytes.Equal(p.Opening, c.conn.Core.Era().Opening) { // a proof has the signatures of one era
+		p.Readers = readers
+	}
+	c.reader.Recheck()
+	_, key, unopened := c.reader.OpenAsked(cluster, e.Event, e.Origin, func(wire.TopicID, uint64) (*wire.Readership, error) { return readers.Answer.Readership, nil })
+	if unopened == nil {
+		err = dispute.Disclose(cluster, own, p, e, key)
 	}
 	return blocking.Refused(err)
 }
@@ -265,7 +295,7 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	p := &ProvenEvent{
 		Topic:  cmp.Or(e.Facts.TopicName, cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
-		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: e.Discloser,
+		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: strings.Join(e.Disclosers, ", "),
 		SpareSigners: e.Spare, Renew: e.Spare < cluster.Faulty(),
 	}
 	for _, in := range e.Inputs() {
@@ -281,7 +311,7 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	case e.Claimed != nil:
 		p.Claimed = new(p.Record)
 		p.Claimed.fill(e.Claimed, nil)
-		p.Err = fmt.Errorf("%w: its contents are only claimed, as no reader in the cluster file, other than its writer, signed for its key", ErrUnreadable)
+		p.Err = fmt.Errorf("%w: its contents are only claimed, as too few readers, other than its writer, signed for its key: have another renew the proof", ErrUnreadable)
 	default:
 		p.Err = fmt.Errorf("%w: the proof does not have its key", ErrUnreadable)
 	}
@@ -301,17 +331,24 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 }
 
 // RenewProof has the present voters sign a file from Prove again, so that it outlasts more changes of
-// keys and voters. The proof must still hold, but retention may have removed its event.
+// keys and voters. The proof must still hold, but retention may have removed its event. If
+// its contents are only claimed, and the client can open the event, the client signs for them too.
 func (c *Client) RenewProof(ctx context.Context, proof []byte) ([]byte, error) {
 	if _, err := c.conn.Describe(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := c.Verify(proof); err != nil {
+	finding, err := c.Verify(proof)
+	if err != nil {
 		return nil, invalid(fmt.Errorf("the proof does not hold: %w", err))
 	}
 	p, _, _ := dispute.Decode(proof)
 	if p == nil {
 		return nil, invalid(errors.New("only the proof of an event can be renewed"))
+	}
+	if finding.Event.Claimed != nil {
+		if err := c.second(ctx, p); err != nil {
+			return nil, err
+		}
 	}
 	for _, page := range dispute.Pages(p) {
 		if err := evidence.Renew(c.conn.Cluster(), p.Opening, page, func(q *wire.Query) (*wire.Attested, error) { return c.conn.Ask(ctx, q) }); err != nil {

@@ -3,6 +3,7 @@ package tallylog
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -22,10 +23,14 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err == nil {
 		known, err = known.Newest()
 	}
+	var latest *identity.Cluster
+	if err == nil {
+		latest, err = known.Filed().ClusterFile.Barring(known.Cluster)
+	}
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster.WithoutBans(), known.Chain.Clusters(), known.ClusterFile.Doubts(), proof)
+	finding, err := verify(latest, known.Chain.Clusters(), known.ClusterFile.Doubts(), proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
@@ -49,6 +54,11 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, doubts contro
 	if err != nil {
 		return Finding{}, err
 	}
+	if p != nil { // a disclosure under a replaced CA is void
+		p.Disclosures = slices.DeleteFunc(p.Disclosures, func(d *wire.Disclosure) bool {
+			return !certified(latest, d) && slices.ContainsFunc(earlier, func(then *identity.Cluster) bool { return certified(then, d) })
+		})
+	}
 	finding, err := verifyUnder(latest, latest, p, e)
 	if err == nil {
 		return finding, nil
@@ -56,13 +66,8 @@ func verify(latest *identity.Cluster, earlier []*identity.Cluster, doubts contro
 	for _, then := range earlier {
 		if mixed, invalid := withBrokersOf(latest, then); invalid == nil {
 			if finding, unsound := verifyUnder(mixed, latest, p, e); unsound == nil {
-				// No broker stands behind a disclosure, so one under a replaced CA is a mere claim.
-				if d := p.GetDisclosure(); d != nil && !certified(latest, d) {
-					p.Disclosure = nil
-					finding, unsound = verifyUnder(mixed, latest, p, e)
-				}
 				finding.Replaced = replacedSince(mixed, latest)
-				return finding, unsound
+				return finding, nil
 			}
 		}
 	}
@@ -109,7 +114,7 @@ func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.
 		lie, err := evidence.Verify(cluster, e)
 		return Finding{Fingerprint: cluster.ID.String(), Lie: &ProvenLie{int(cluster.MemberAt(wire.Seat(e.Broker))), cluster.Broker(wire.Seat(e.Broker)).GetName(), lie}}, err
 	}
-	event, err := dispute.VerifyEvent(cluster, p)
+	event, err := dispute.VerifyEarlierEvent(cluster, latest, p)
 	if err != nil {
 		return Finding{}, err
 	}

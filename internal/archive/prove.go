@@ -8,7 +8,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -54,6 +56,14 @@ func (t *Topic) Prove(ctx context.Context, number uint32, offset uint64) (*wire.
 		leaves.SealPath = t.tree(ctx, &err).AuditPath(leaves.Seal.Number-1, t.head.Last.Number)
 	}
 	return p, err
+}
+
+// Readers returns the brokers' word of whom an encrypted event is for, unless programs may be in use that refuse a proof with that.
+func (t *Topic) Readers(e lane.Event) *wire.Attested {
+	if t.Cluster.Rules() < identity.SixthRules {
+		return nil
+	}
+	return t.aid(aidID{version: uint64(private.Version(e))})
 }
 
 // commits finds those of an event, from its own step on.

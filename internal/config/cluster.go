@@ -36,6 +36,7 @@ type ClusterFile struct {
 	Signatures []Signature `toml:"signature,omitempty"`
 	Changes    []Change    `toml:"change,omitempty"`
 	Recoveries []Recovery  `toml:"recovery,omitempty"`
+	Barred     []Barred    `toml:"barred,omitempty"`
 }
 
 // Change is one link of the signed chain. It is no part of the fingerprint.

@@ -28,9 +28,10 @@ type EventProof struct {
 	Records       []*Attested            `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	Requests      [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`                 // the SignedRequests that those name
 	EventKey      []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"` // opens the event, if it is encrypted
-	Disclosure    *Disclosure            `protobuf:"bytes,5,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
-	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"` // of the era that it was made in, unless that is the first
-	Sealed        *Sealed                `protobuf:"bytes,7,opt,name=sealed,proto3" json:"sealed,omitempty"`   // of a proof from an archive, whose event has no attestations, and which has no records
+	Disclosures   []*Disclosure          `protobuf:"bytes,5,rep,name=disclosures,proto3" json:"disclosures,omitempty"`           // one, before the sixth rules
+	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"`                   // of the era that it was made in, unless that is the first
+	Sealed        *Sealed                `protobuf:"bytes,7,opt,name=sealed,proto3" json:"sealed,omitempty"`                     // of a proof from an archive, whose event has no attestations, and which has no records
+	Readers       *Attested              `protobuf:"bytes,8,opt,name=readers,proto3" json:"readers,omitempty"`                   // for whom the event was encrypted, from the sixth rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,9 +94,9 @@ func (x *EventProof) GetEventKey() []byte {
 	return nil
 }
 
-func (x *EventProof) GetDisclosure() *Disclosure {
+func (x *EventProof) GetDisclosures() []*Disclosure {
 	if x != nil {
-		return x.Disclosure
+		return x.Disclosures
 	}
 	return nil
 }
@@ -110,6 +111,13 @@ func (x *EventProof) GetOpening() []byte {
 func (x *EventProof) GetSealed() *Sealed {
 	if x != nil {
 		return x.Sealed
+	}
+	return nil
+}
+
+func (x *EventProof) GetReaders() *Attested {
+	if x != nil {
+		return x.Readers
 	}
 	return nil
 }
@@ -447,18 +455,17 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\x97\x02\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xc7\x02\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.tallylog.AttestedR\arecords\x12\x1a\n" +
 	"\brequests\x18\x03 \x03(\fR\brequests\x12\x1b\n" +
-	"\tevent_key\x18\x04 \x01(\fR\beventKey\x124\n" +
-	"\n" +
-	"disclosure\x18\x05 \x01(\v2\x14.tallylog.DisclosureR\n" +
-	"disclosure\x12\x18\n" +
+	"\tevent_key\x18\x04 \x01(\fR\beventKey\x126\n" +
+	"\vdisclosures\x18\x05 \x03(\v2\x14.tallylog.DisclosureR\vdisclosures\x12\x18\n" +
 	"\aopening\x18\x06 \x01(\fR\aopening\x12(\n" +
-	"\x06sealed\x18\a \x01(\v2\x10.tallylog.SealedR\x06sealed\"\xef\x01\n" +
+	"\x06sealed\x18\a \x01(\v2\x10.tallylog.SealedR\x06sealed\x12,\n" +
+	"\areaders\x18\b \x01(\v2\x12.tallylog.AttestedR\areaders\"\xef\x01\n" +
 	"\x06Sealed\x12&\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x04head\x12)\n" +
 	"\x04last\x18\x02 \x01(\v2\x15.tallylog.ExtractSealR\x04last\x122\n" +
@@ -514,23 +521,24 @@ var file_dispute_proto_goTypes = []any{
 var file_dispute_proto_depIdxs = []int32{
 	4,  // 0: tallylog.EventProof.event:type_name -> tallylog.Attested
 	4,  // 1: tallylog.EventProof.records:type_name -> tallylog.Attested
-	3,  // 2: tallylog.EventProof.disclosure:type_name -> tallylog.Disclosure
+	3,  // 2: tallylog.EventProof.disclosures:type_name -> tallylog.Disclosure
 	1,  // 3: tallylog.EventProof.sealed:type_name -> tallylog.Sealed
-	4,  // 4: tallylog.Sealed.head:type_name -> tallylog.Attested
-	6,  // 5: tallylog.Sealed.last:type_name -> tallylog.ExtractSeal
-	4,  // 6: tallylog.Sealed.dictionary:type_name -> tallylog.Attested
-	2,  // 7: tallylog.Sealed.batch:type_name -> tallylog.SealedLeaves
-	2,  // 8: tallylog.Sealed.commits:type_name -> tallylog.SealedLeaves
-	6,  // 9: tallylog.SealedLeaves.seal:type_name -> tallylog.ExtractSeal
-	7,  // 10: tallylog.Attested.query:type_name -> tallylog.Query
-	8,  // 11: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
-	9,  // 12: tallylog.Attested.attestations:type_name -> tallylog.Signed
-	4,  // 13: tallylog.AttestedSeal.attested:type_name -> tallylog.Attested
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 4: tallylog.EventProof.readers:type_name -> tallylog.Attested
+	4,  // 5: tallylog.Sealed.head:type_name -> tallylog.Attested
+	6,  // 6: tallylog.Sealed.last:type_name -> tallylog.ExtractSeal
+	4,  // 7: tallylog.Sealed.dictionary:type_name -> tallylog.Attested
+	2,  // 8: tallylog.Sealed.batch:type_name -> tallylog.SealedLeaves
+	2,  // 9: tallylog.Sealed.commits:type_name -> tallylog.SealedLeaves
+	6,  // 10: tallylog.SealedLeaves.seal:type_name -> tallylog.ExtractSeal
+	7,  // 11: tallylog.Attested.query:type_name -> tallylog.Query
+	8,  // 12: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
+	9,  // 13: tallylog.Attested.attestations:type_name -> tallylog.Signed
+	4,  // 14: tallylog.AttestedSeal.attested:type_name -> tallylog.Attested
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_dispute_proto_init() }

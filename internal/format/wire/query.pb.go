@@ -453,6 +453,7 @@ type EventQuery struct {
 	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Indexed       bool                   `protobuf:"varint,4,opt,name=indexed,proto3" json:"indexed,omitempty"` // asks for the event's index too, which only brokers that have the sixth rules give
+	Records       []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`  // a hash of the rest of a proof, from the sixth rules; brokers only sign it, with the query
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +514,13 @@ func (x *EventQuery) GetIndexed() bool {
 		return x.Indexed
 	}
 	return false
+}
+
+func (x *EventQuery) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 // OffsetsQuery asks for each lane's first offset that was appended at or after a time.
@@ -1386,13 +1394,14 @@ const file_query_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"W\n" +
 	"\x0fReadershipQuery\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x82\x01\n" +
 	"\n" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
-	"\aindexed\x18\x04 \x01(\bR\aindexed\"\xad\x01\n" +
+	"\aindexed\x18\x04 \x01(\bR\aindexed\x12\x18\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\"\xad\x01\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +

@@ -60,7 +60,7 @@ func (r *run) verify(proof []byte, e *Entry) error {
 	}
 	shown := finding.Event
 	record := shown.Record
-	if shown.Claimed != nil && shown.DisclosedBy == shown.Member { // the prover's own member wrote it
+	if shown.Claimed != nil && shown.DisclosedBy == r.client.Member() { // with the writer, one reader makes only f
 		record = *shown.Claimed
 	}
 	e.Events, e.Appended, e.Rejections = received([]tallylog.Record{record}), shown.Appended.UnixNano(), shown.Rejections

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // privateEvent is one that member 1 wrote, and only member 0 may read.
@@ -59,7 +58,9 @@ func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
 	}
 
 	// The file's topic of that id is another, which a recovery gave up.
-	lost := identitytest.New(4, 1, func(c *wire.Cluster) { c.Topics[0].Readers, c.Groups = []uint32{2}, nil })
+	lost := identitytest.New(4, 1, func(c *wire.Cluster) {
+		c.Topics[0].Readers, c.Groups, c.Rules = []uint32{2}, nil, uint32(identity.FifthRules) // whose proofs name no readers
+	})
 	for name, counts := range map[string]bool{"kept": true, lost.Cluster.Topic(1).Name: false} {
 		p, e := &wire.EventProof{}, event
 		e.Facts = &wire.EventFacts{TopicName: name}
@@ -73,7 +74,6 @@ func TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader(t *testing.T) {
 }
 
 func TestOnlyAReaderSpeaksForATopicThatIsNewerThanTheFile(t *testing.T) {
-	known.Bug(t)
 	keys, e, key := privateEvent(t)
 	p := &wire.EventProof{}
 	e.Lane.Topic, e.Facts = 2, &wire.EventFacts{TopicName: "newer"}

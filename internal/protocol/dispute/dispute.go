@@ -5,6 +5,7 @@ package dispute
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -77,13 +78,13 @@ type Event struct {
 	Offset uint64
 	Event  lane.Event
 	Origin lane.Origin
-	// Plain is Event, decrypted if need be. It is nil unless a reader, other than the writer, disclosed the key for that.
+	// Plain is Event, decrypted if need be. It is nil unless enough readers, other than the writer, disclosed the key for that.
 	Plain lane.Event
 	// Claimed is what any other key gives. The readers may have been unable to open the event.
 	Claimed lane.Event
-	// Discloser names the member that signed for the key, if any did.
-	Discloser string
-	Facts     *wire.EventFacts
+	// Disclosers names the members that signed for the key.
+	Disclosers []string
+	Facts      *wire.EventFacts
 	// Spare is how many of its signers it can lose.
 	Spare int
 	// Records are the commits and rejections that cover the event.
@@ -105,6 +106,11 @@ func EventOf(p *wire.EventProof) (*Event, error) {
 
 // VerifyEvent checks an untrusted proof in the era that it names. Stands says whether that era's blocks were kept.
 func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
+	return VerifyEarlierEvent(c, c, p)
+}
+
+// VerifyEarlierEvent takes a configuration with earlier CAs. No broker stands behind a disclosure, so the latest judges those.
+func VerifyEarlierEvent(c, latest *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	c, err := c.Opened(p.GetOpening())
 	if err != nil {
 		return nil, err
@@ -123,8 +129,16 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 			return nil, err
 		}
 	}
-	if err := e.open(c, p); err != nil {
+	if p.Readers != nil {
+		if err := evidence.VerifyAttested(c, p.Readers); err != nil {
+			return nil, fmt.Errorf("the list of its readers: %w", err)
+		}
+	}
+	if err := e.open(latest.In(c.Era()), p); err != nil {
 		return nil, err
+	}
+	if made := p.Event.Query.GetEvent().Records; len(made) > 0 && !bytes.Equal(made, RecordsHash(p)) {
+		return nil, errors.New("its commits and rejections are not those that it was made with")
 	}
 	for _, page := range p.Records {
 		if err := evidence.VerifyAttested(c, page); err != nil {
@@ -151,6 +165,15 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 		e.Spare = min(e.Spare, evidence.Spare(c, page))
 	}
 	return e, nil
+}
+
+// RecordsHash goes in the query for a proof's event, so that whoever holds the file can take no commit out.
+func RecordsHash(p *wire.EventProof) []byte {
+	h := sha256.New()
+	for _, page := range p.Records {
+		h.Write(wire.Encode(evidence.Attestation(page.Query, page.Answer)))
+	}
+	return h.Sum(nil)
 }
 
 func (e *Event) addRecord(r *wire.GroupRecord) error {

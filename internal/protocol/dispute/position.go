@@ -28,12 +28,11 @@ func HeightOf(q *wire.Query, answer *wire.QueryAnswer) uint64 {
 
 // Pages returns all the parts of a proof that brokers sign.
 func Pages(p *wire.EventProof) []*wire.Attested {
-	if s := p.GetSealed(); s.GetDictionary() != nil {
-		return []*wire.Attested{s.Head, s.Dictionary}
-	} else if s != nil {
-		return []*wire.Attested{s.Head}
+	aids := slices.DeleteFunc([]*wire.Attested{p.GetSealed().GetDictionary(), p.GetReaders()}, func(a *wire.Attested) bool { return a == nil })
+	if s := p.GetSealed(); s != nil {
+		return slices.Concat([]*wire.Attested{s.Head}, aids)
 	}
-	return slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords())
+	return slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords(), aids)
 }
 
 // Stands judges the blocks of a proof by the latest era that its reader knows, and by any recoveries that the

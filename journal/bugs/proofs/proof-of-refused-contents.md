@@ -20,18 +20,22 @@ The prover signs the event's digest, writer and key. `Verify` fills in the conte
 
 A proof of a private event grows by a certificate and a signature, and older builds ask for an upgrade to read it. Older proofs, and a writer's own, show a claim. It needs no vote.
 
-## Other ways, and what remains
-
-A hostile reader in league with the writer can still sign for such a key, under its own name. So can any member, if the cluster file is older than the topic and so does not list its readers. Closing that would take a proof of how the key was derived that hides the secret.
-
 ## A second try at breaking it
 
 It found that any certificate of a reading member could sign for a key, such as a producer's or a relay's, which has no reading key. A writer that had stolen one could pass off its contents as opened by that member. The certificate must now have the reader's role and be allowed the topic, as `Prove` itself requires. `TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader` shows it. This needs no vote.
 
-## What is open
+## A reader in league with the writer
 
-Row S2 of the list of known faults gathers what `verify` cannot know offline. It takes the word of a reader in league with the writer. It goes by the file's readers, or by none for a topic that is newer than the file, and sees no later revocation and no ban. The marked `TestOnlyAReaderSpeaksForATopicThatIsNewerThanTheFile` shows one of these. Each takes a writer and a second member, whom the finding names.
+This is part of row S2 of the list of known faults. Two hostile members of seven could still pass off such contents. `verify` also went by its file's readers, which are wrong for a topic that is newer, changed or made again, and it knew no revocation or ban.
 
-Brokers could attest that the discloser was a reader when the proof was made. That was weighed and not built. It helps only if every proof without it becomes a mere claim, which would devalue all saved proofs of private events, and a true reader in league with the writer could still do the same.
+From version 6 of the rules:
+
+- Contents are believed only if the signers and the writer are f+1 voters, or include every reader. In the first case one of them is honest. In the second, every reader has the contents, so nobody can have found anything else. `prove --renew` adds a reader's signature to a claim.
+- A proof has the brokers' signed list of the event's readers. A saved proof lacks it, and so counts only by voters, until it is renewed in its own era.
+- An export lists revocations and bans. Nothing signs that list, since it can only turn contents into a claim.
+
+The tests are `TestAWriterAndOneReaderAreNotBelievedAgainstAnotherReader`, `TestOnlyAReaderSpeaksForATopicThatIsNewerThanTheFile` and `TestANewExportTakesNoWordOfARevokedOrBannedReader`.
+
+A proof takes one more query and page. Where f is 2 or more, or the writer is a participant, a topic with several other readers needs more than one of them, and saved proofs show claims until they are renewed. A proof of how the key was derived would need nobody's word, but takes public-key work for every event.
 
 **Found by** the models that reviewed the third release.

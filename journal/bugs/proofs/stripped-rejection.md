@@ -18,7 +18,7 @@ Each commit needs its request, or the brokers' signed answer to exactly the ques
 
 ## Cost
 
-A proof grows by one attested page for each commit. An older proof that has a commit with neither the request nor that page no longer verifies. It needs no vote. A commit can still be left out whole, with its rejection.
+A proof grows by one attested page for each commit. An older proof that has a commit with neither the request nor that page no longer verifies. It needs no vote.
 
 ## A second try at breaking it
 
@@ -26,6 +26,12 @@ It found the opposite fault. The first rules execute a request whose rejection h
 
 ## A commit that is left out whole
 
-This is part of row S2 of the list of known faults. What remains says only what a true proof from before the commit says, and its holder could have made that one. No verifier can refuse the one and accept the other, so `verify` says that the proof shows no commit, and never that there is none.
+This is part of row S2 of the list of known faults. Brokers signed each page alone, so whoever held a proof could cut out a commit with its rejection.
+
+From version 6 of the rules, `Prove` asks for the event once more at the end, with a hash of all its records in the query. Brokers' signatures cover the query, so a cut file fails. `TestAProofCannotShowACommitWithoutItsRejection` shows it. It costs a second read of the event. A proof from an archive has no such hash, since no broker takes part in making it.
+
+## Why no fix can exist for the rest
+
+A reader can still make a new proof that has no commit. Let it prove the event just after the append, when there is none, and keep the file. That proof is true, and `verify` must accept it for good, offline. The file and the cluster file are the same whether or not a commit follows, so the verdict is too. To refuse proofs with no commit would leave an event that no group has handled unprovable, and there is nothing offline to wait for. So `verify` says that the proof shows no commit, and never that there is none.
 
 **Found by** the models that reviewed the third release.

@@ -6,7 +6,7 @@
 
 **Fix.** The signed name comes first. A topic of another name in the file says nothing about readers, as if the file were older than the topic. Groups were already named by the signed records, and `recover export` names topics by the blocks that it executes.
 
-**What a file cannot know.** If the topic was made again under the same name and id, its readers are still the file's. An exported file [drops the lost change](../recovery/file-keeps-lost-change.md).
+**A topic that was made again** under the same name and id had the file's readers. From version 6 of the rules, [the proof names them](proof-of-refused-contents.md#a-reader-in-league-with-the-writer).
 
 **Tests.** `TestAProofNamesItsOwnTopicThoughTheFileHasAGivenUpOne` and `TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader`. The fix costs nothing.
 
