@@ -181,5 +181,5 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	if unread == nil && chain.Cluster().Era().Parent == nil {
 		file = file.Doubting(doubts)
 	}
-	return config.Encode(file.After(doubts)), nil
+	return file.After(doubts).Dated(time.Now()), nil
 }

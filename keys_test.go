@@ -380,10 +380,15 @@ func TestAClientThatReachesAQuorumFreshensItsFileForTheNext(t *testing.T) {
 	})
 }
 
-func ageClusterFile(t *testing.T, profile string, age time.Duration) {
+func ageClusterFile(t *testing.T, profile string, age time.Duration) string {
 	var file config.ProfileFile
 	must(t, config.Read(profile, &file))
-	must(t, os.Chtimes(config.Beside(profile, file.Cluster), time.Time{}, time.Now().Add(-age)))
+	path := config.Beside(profile, file.Cluster)
+	loaded, err := config.LoadCluster(path)
+	must(t, err)
+	must(t, config.Replace(path, loaded.ClusterFile.Dated(time.Now().Add(-age)), config.Public))
+	must(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+	return path
 }
 
 // Member 1's folder is from before the change, so its broker is an honest one that missed it, and truly knows of none.
@@ -530,11 +535,9 @@ func TestAProducerGoesOnThoughItsCAIsRetiredAsItsCertificateIsRenewed(t *testing
 }
 
 func TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys(t *testing.T) {
-	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		profile := serveWithReplacedKey(t, false).MemberProfile(0)
-		ageClusterFile(t, profile, 25*time.Hour)
-		ageClusterFile(t, profile, 0) // which is all that a copy changes
+		must(t, os.Chtimes(ageClusterFile(t, profile, 25*time.Hour), time.Time{}, time.Now())) // which is all that a copy changes
 		c, err := tallylog.Dial(t.Context(), profile, madeup.Dialer(t))
 		must(t, err)
 		defer func() { _ = c.Close() }()

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -125,13 +126,21 @@ func (f ClusterFile) With(chain *identity.Chain) ClusterFile {
 	return f
 }
 
+// dateLine starts a cluster file. A file's own times would not survive a copy, and earlier releases refuse a setting that they do not know.
+const dateLine = "# current at " + time.RFC3339
+
+// Dated returns the text of a file whose keys and voters were the latest at some time.
+func (f ClusterFile) Dated(confirmed time.Time) []byte {
+	return append([]byte(confirmed.UTC().Format(dateLine)+"\n"), Encode(f)...)
+}
+
 // Known is a cluster as far as its file tells.
 type Known struct {
 	ClusterFile ClusterFile
 	// Chain leads from Genesis, which is version 1, to Cluster.
 	Genesis, Cluster *identity.Cluster
 	Chain            *identity.Chain
-	// Confirmed is when a quorum last knew of no later keys or voters. The file's time of change stands for it.
+	// Confirmed is when a quorum last knew of no later keys or voters. It is zero for a file with no date.
 	Confirmed time.Time
 
 	path string
@@ -146,7 +155,7 @@ func LoadCluster(path string) (Known, error) {
 		return Known{}, err
 	}
 	k, err := parseCluster(path, text)
-	if info, err := os.Stat(path); err == nil {
+	if info, err := os.Stat(path); err == nil && info.ModTime().Before(k.Confirmed) { // as after Distrust
 		k.Confirmed = info.ModTime()
 	}
 	return k, err
@@ -154,6 +163,8 @@ func LoadCluster(path string) (Known, error) {
 
 func parseCluster(path string, text []byte) (Known, error) {
 	k := Known{path: path}
+	first, _, _ := bytes.Cut(text, []byte("\n"))
+	k.Confirmed, _ = time.Parse(dateLine, string(bytes.TrimSpace(first)))
 	err := Decode(path, text, &k.ClusterFile)
 	if err != nil {
 		return k, err

@@ -148,7 +148,7 @@ func (k Known) Remember(chain *identity.Chain, doubts control.Recoveries, confir
 	if err != nil || cmp.Or(chain.Cluster().Stage().Compare(kept.Cluster.Stage()), confirmed.Compare(kept.Confirmed)) <= 0 {
 		return err
 	}
-	text := Encode(filed.ClusterFile.After(doubts).With(chain))
+	text := filed.ClusterFile.After(doubts).With(chain).Dated(confirmed)
 	write := func(path string) error {
 		if err := Replace(path, text, Public); err != nil {
 			return err

@@ -194,8 +194,9 @@ func (d Dir) layCluster(spec Spec, folders []*member.Folder) error {
 		file.Signatures = append(file.Signatures, signature)
 		paths = append(paths, f.Path(member.ClusterFile))
 	}
+	text := file.Dated(time.Now())
 	for _, path := range paths {
-		if err := config.Create(path, config.Encode(file), config.Public); err != nil {
+		if err := config.Create(path, text, config.Public); err != nil {
 			return err
 		}
 	}

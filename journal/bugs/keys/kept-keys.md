@@ -32,6 +32,10 @@ This is row S4 of the list of known faults.
 
 A client whose folder was full forgot a change, and the next one skipped the check with a quorum. A client that fails to keep a change now backdates its files, which takes no room, and a full folder counts as one that can keep nothing. `TestAClientThatCouldNotKeepAChangeOfKeysMakesTheNextAskAQuorum` shows it. The user's spare folder is now synced when it is made.
 
-**Still open.** A folder that is thrown away and made again from an old file has a new date, as has any copy of that file. Its client is byte for byte a new one, which must be able to read from f+1 brokers. `TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys` is marked. A date inside the file would narrow this, but the fifth release refuses a file with a setting that it does not know, and `touch` would no longer let a reader start in an outage.
+A folder that was thrown away and made again from an old file looked newly confirmed, as did any copy, since the file's time of change stood for its date. The date is now the first line of an export and of a kept copy. It is a comment, since the fifth release refuses a setting that it does not know. `TestAClientWithANewCopyOfAnOldFileTakesNoEventFromReplacedKeys` shows it. A file from `setup` or from an earlier release has no date, so its first client needs a quorum, and `touch` no longer lets a reader start in an outage.
+
+## Why no fix can exist for a client beside brokers that are behind
+
+Take four brokers, and a client whose files are from before any change. In the first run nothing has changed, and broker 0 is silent for good. In the second, broker 3's key was replaced and has leaked, broker 2 lies, broker 1 has been cut off since before the change, and broker 0 is out of the client's reach. Brokers 1 to 3 can send the client the same bytes at the same times in both, and its files and clock are the same. If it refuses or waits in the second run, it does so for good in the first, where one silent member then stops it. If it refused every file past some age, the same two runs would fit within that age.
 
 **Found by** a model that tried to break an earlier fix.
