@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // startWithLostLinks returns a stopped cluster as the fifth release left one that was upgraded, and then admitted
@@ -117,7 +116,6 @@ func leaveOutTheBest(t *testing.T) *loaded {
 }
 
 func TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp(t *testing.T) {
-	known.Bug(t)
 	l := leaveOutTheBest(t)
 	for _, node := range l.Nodes[:3] {
 		node.Kill()
@@ -132,7 +130,6 @@ func TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp(t *testing.T) {
 }
 
 func TestABrokerOnABetterFolderStaysUpForASecondRecovery(t *testing.T) {
-	known.Bug(t)
 	l := leaveOutTheBest(t)
 	l.filed = l.exportFile().Links()
 	for _, node := range l.Nodes[:3] {

@@ -44,7 +44,7 @@ A liar's seal can add only what has a quorum's votes: a height must be reached b
 ## What it cannot do
 
 - One named broker can stall each plan, so f liars cost up to f+1 rounds of signatures.
-- Under a plan that gives up blocks, a liar can withhold its word on a bundle from one broker. The others then name that broker, and only it names the liar.
+- Under a plan that gives up blocks, a liar can withhold its word on a bundle from one broker. The others then name that broker, and only it names the liar, so [the commands name both](../bugs/recovery/liar-stalls-plan.md).
 - To leave a broker out may give up blocks that only it has. No protocol can tell that from a liar's boast.
 - If liars and forgetful brokers are a quorum, a loss cannot be seen by brokers. Clients that saw the lost blocks are still told.
 - No broker can tell whether a lost block ordered one of its loose bundles. So it sets them all aside, and their export proves nothing. [Stores make their filed ones loose again](../bugs/recovery/filed-and-given-up.md).

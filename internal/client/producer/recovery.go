@@ -33,6 +33,17 @@ func (p *Producer) recovered(lost error) {
 	p.takeUp()
 }
 
+// doubtedRefusal is that of a batch which was in flight at a recovery. It matches the refusal's cause, but not ErrRefused.
+type doubtedRefusal struct{ err error }
+
+func (d doubtedRefusal) Error() string {
+	return "this send is not in the log, but was under way at a recovery, which may have given it up: " + client.Cause(d.err)
+}
+
+func (d doubtedRefusal) Is(target error) bool {
+	return !errors.Is(target, client.ErrRefused) && errors.Is(d.err, target)
+}
+
 // takeUp tells the cluster how many batches were acknowledged, and with what results, until it answers whether it has them all.
 func (p *Producer) takeUp() {
 	if p.cancelTakeUp != nil {

@@ -166,15 +166,36 @@ func Expiring(end, now time.Time) string {
 	return "expires at " + end.UTC().Format(time.RFC3339)
 }
 
-// Awaited names the members whose brokers hold up a recovery plan. It takes the word of f+1 brokers, so that liars can blame nobody.
-func Awaited(c *identity.Cluster, statuses []*wire.BrokerStatus) (names []string) {
+// Awaited says which members' brokers hold up a recovery plan, and what to do, or nothing. It takes the word of f+1 brokers, so
+// that liars can blame nobody. But they can keep one honest broker waiting, and then only that one knows.
+func Awaited[T interface{ GetAwaited() []uint32 }](c *identity.Cluster, bySeat []T) string {
+	blamed := func(seat uint32) bool {
+		return quorum.Count(bySeat, func(s T) bool { return slices.Contains(s.GetAwaited(), seat) }) >= c.Witnesses()
+	}
+	var names, excuses []string
 	for _, seat := range c.Roster().Held() {
-		blames := func(s *wire.BrokerStatus) bool { return slices.Contains(s.GetAwaited(), uint32(seat)) }
-		if quorum.Count(statuses, blames) >= c.Witnesses() {
-			names = append(names, c.Broker(seat).GetName())
+		if !blamed(uint32(seat)) {
+			continue
+		}
+		var behind []string
+		for _, other := range c.Roster().Held() {
+			if int(seat) < len(bySeat) && slices.Contains(bySeat[seat].GetAwaited(), uint32(other)) && !blamed(uint32(other)) {
+				behind = append(behind, c.Broker(other).GetName())
+			}
+		}
+		name := c.Broker(seat).GetName()
+		if names = append(names, name); 0 < len(behind) && len(behind) <= c.Faulty() {
+			excuses = append(excuses, fmt.Sprintf("%s says that it waits for %s", name, strings.Join(behind, ", ")))
 		}
 	}
-	return names
+	switch {
+	case len(names) == 0:
+		return ""
+	case len(excuses) > 0:
+		return fmt.Sprintf("wait for %s, and %s: nothing shows which is at fault, so if that lasts, run tallylog recover plan --without the latter first",
+			strings.Join(names, ", "), strings.Join(excuses, ", and "))
+	}
+	return fmt.Sprintf("wait for %s: if that lasts, run tallylog recover plan --without %s", strings.Join(names, ", "), strings.Join(names, ","))
 }
 
 // planAdvice says what to do if brokers have taken a recovery plan that has opened no era.
@@ -188,8 +209,8 @@ func (s *Report) planAdvice(c *identity.Cluster) string {
 	switch awaited := Awaited(c, statuses); {
 	case sealed == 0:
 		return ""
-	case len(awaited) > 0:
-		return fmt.Sprintf("%s. They wait for %s: if that lasts, run tallylog recover plan --without %s", what, strings.Join(awaited, ", "), strings.Join(awaited, ","))
+	case awaited != "":
+		return what + ". They " + awaited
 	}
 	return what + ": if that lasts, run tallylog recover plan again"
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 )
 
 // planView is what an admin must know before signing.
@@ -96,12 +97,8 @@ func planRisks(p *recovery.Plan) []string {
 	if unheard := p.Unheard(); len(unheard) > 0 {
 		add("Not heard: %s. Any later block that only they hold is given up, so start them and plan again if you can.", names(unheard))
 	}
-	for _, id := range p.Cluster.Roster().Held() {
-		if awaiting := p.Awaiting(id); len(awaiting) > 0 && p.Accounts[id] != nil {
-			name := p.Cluster.Broker(id).GetName()
-			add("These took an earlier plan, and say that %s holds it up: %s. If this plan does not help, plan again with --without %s, "+
-				"which counts it as not heard.", name, names(awaiting), name)
-		}
+	if awaited := health.Awaited(p.Cluster, p.Accounts); awaited != "" {
+		add("The brokers that took an earlier plan %s. That counts a broker as not heard.", awaited)
 	}
 	switch {
 	case len(complete) == 0:

@@ -199,7 +199,7 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, plan *recovery.
 // awaitEra waits until a quorum of brokers vote in a plan's era with unmarked disks, so that a restart needs no new plan.
 func awaitEra(ctx context.Context, c *blocking.Conn, serial uint64) error {
 	const pollEvery = 50 * time.Millisecond
-	var awaited []string
+	var awaited string
 	for {
 		statuses, err := c.Statuses(ctx)
 		if seat, _ := c.Cluster().Roster().Attendee(); int(seat) < len(statuses) {
@@ -215,7 +215,7 @@ func awaitEra(ctx context.Context, c *blocking.Conn, serial uint64) error {
 			awaited = health.Awaited(c.Cluster(), statuses)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil && len(awaited) > 0 {
-			return fmt.Errorf("%w: the brokers that took the plan wait for those of %s", tallylog.ErrUnknown, strings.Join(awaited, ", "))
+			return fmt.Errorf("%w: the brokers that took the plan %s", tallylog.ErrUnknown, awaited)
 		} else if err != nil {
 			return fmt.Errorf("%w: only %d brokers vote in the new era so far, so restart none yet", tallylog.ErrUnknown, entered)
 		}

@@ -1,15 +1,15 @@
-# A broker on a better folder stops in a second recovery
+# A broker on a better folder stopped in a second recovery
 
-This bug is open. It is part of row R7 of the list of known faults.
+This is part of row R7 of the list of known faults.
 
-**How it shows.** A recovery goes on from an old backup, and every disk is lost again. A better backup has been found meanwhile. The second plan shows its broker the first recovery's certificate, and the broker stops, since that era gave up its blocks. Nothing is lost: `recover export` reads that folder.
+**How it showed.** A recovery went on from an old backup, and every disk was lost again. A better backup had been found meanwhile. The second plan showed its broker the first recovery's certificate, and the broker stopped, since that era gave up its blocks.
 
-**Cause.** A broker acts on a certificate as soon as it has one, and a plan's links arrive before its pledge is made.
+**Cause.** A broker acted on a certificate as soon as it had one, though no folder of that era was left.
 
-**Why it is open.** No fix was tried. [The first attempt](enters-given-up-era.md#a-wrong-guess) let a broker serve blocks that it knew were given up.
+**Fix.** Such a broker votes no more and serves no blocks, but stops only once f+1 peers are in a later era. Until then it gives its account, and a plan can start from its folder. One that has begun to serve reads also stops as soon as any peer heads for the era that gave it up.
 
-**Test.** `TestABrokerOnABetterFolderStaysUpForASecondRecovery` is marked.
+**Tests.** `TestABrokerOnABetterFolderStaysUpForASecondRecovery`.
 
-**The rest of that row** was not run again. [Eras](../../decisions/eras.md#what-it-cannot-do) says why one liar can stall each plan, and [another file](change-only-a-liar-executed.md) why `recover cluster-file` cannot tell whether it is needed. A broker that took a plan needs another, since its seal must be final.
+**Cost.** A broker that was left out stays up, without voting, while the others are down.
 
 **Found by** the model that wrote eras.

@@ -26,7 +26,11 @@ So broker 3 could not be heard. A plan without it needs the liar's seal, and in 
 | Have brokers decide the block from the ACCEPTs in its proof | By reasoning: after a restore from backups nobody has that block, and proofs under the fourth rules have no ACCEPTs |
 | Refuse the command unless the accounts show that a recovery is needed | By reasoning: the unheard broker may be the only marked one |
 
-So the command cannot tell whether the cluster needs a recovery, and its help and the manual say when to use it. If a broker is started from its file before the change is decided, in a cluster that needs none, liars can stall the cluster as in the earlier bug.
+So the command cannot tell whether the cluster needs a recovery, and its help and the manual say when to use it.
+
+## If the command is used needlessly
+
+This is part of row R7 of the list of known faults. If a broker was started from that file before the change was decided, the block lacked its vote, and silent liars stalled the cluster. A broker that has locked the block now decides it from the ACCEPTs in the proof, and f+1 honest ones have. `TestAProofOfNewKeysDecidesTheirBlockWithoutTheOldOnes` shows it. It costs nothing. A proof under the fourth rules has no ACCEPTs, so the fault stays there.
 
 ## Tests
 

@@ -4,7 +4,9 @@
 
 **Cause.** The new era did refuse the batch, and the producer passed that on. It says nothing of the era before.
 
-**Fix.** A refusal of a batch that was in flight at a recovery is now `ErrUnknown` and `ErrHistoryLost`.
+**Fix.** A refusal of a batch that was in flight at a recovery is now `ErrUnknown`, and also matches the refusal's cause.
+
+**A bug in the fix.** At first it always matched `ErrHistoryLost`, so a producer that was only fenced told of a loss after a recovery that lost nothing. An independent tester of clients' records (a model) found that.
 
 **Tests.** `TestASendThatALostBlockMayHaveAppendedIsNotCalledRefused`.
 

@@ -29,13 +29,15 @@ Liars cannot hold up n-f honest brokers, since those show each other their chain
 
 ## A wrong guess
 
-The test's second recovery was at first from better backups, and the stop itself was to wait for a quorum too, in case a later era kept what an earlier one gave up. But the brokers on those backups stop as the plan shows them the first era. That was left as it is, and the manual now says so. To delay the stop would let a broker go on serving blocks that it knows were given up.
+The test's second recovery was at first from better backups, and the stop itself was to wait for a quorum too, in case a later era kept what an earlier one gave up. But the brokers on those backups stop as the plan shows them the first era. [That is fixed](better-folder-stops.md) now.
 
-## What is left
+## A broker that knew of no recovery
 
-This is row R2 of the list of known faults, and `TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp` is marked. Waiting for a quorum before executing anything would close it, and would keep f+1 brokers from serving reads. No fix was tried.
+This is row R2 of the list of known faults. Such a broker could be fed given-up blocks of its own era, by a peer that had kept them and showed no certificate. It stopped once it learnt better.
 
-A broker that knows of no recovery yet can still be fed given-up blocks of its own era, by a peer that has kept them and shows no certificate. It stops once it learns better. A newly exported cluster file prevents that, so the manual still asks for one.
+After each start, a broker now takes no vote, block or checkpoint from peers until a quorum, with itself, have said that they know of no later era. It served no reads before it had heard a quorum anyway. The cost is that fewer than a quorum no longer fill each other's gaps. `TestAnEmptyBrokerIsNotFedBlocksThatWereGivenUp` shows it.
+
+That quorum shares f+1 brokers with the recovery's, so one of those tells, unless all of them lie or have lost their disks since. The cluster then looks just as if no recovery had been made.
 
 ## Tests
 

@@ -93,6 +93,7 @@ func (o *Order) noteHeight(p *peer, height uint64) {
 func (o *Order) tendCatchUp() {
 	c, now := &o.catchUp, o.clock.now()
 	if now-c.moved >= tickPeriod {
+		o.decideProved()
 		o.fetch()
 	}
 	height := o.height()
@@ -107,7 +108,7 @@ func (o *Order) tendCatchUp() {
 // again on that link, and one that answers with nothing rests.
 func (o *Order) fetch() {
 	c, now := &o.catchUp, o.clock.now()
-	if now < c.nextAsk {
+	if now < c.nextAsk || !o.isInformed() {
 		return
 	}
 	for range o.peers {
@@ -170,6 +171,8 @@ func (o *Order) serve(p *peer, from uint64) {
 	}
 	switch {
 	case from >= o.height() || p.serving:
+		reply()
+	case o.eras.stranded || !o.isInformed() && l.horizon > o.horizon(): // its first blocks could lead peers into an era that gave up the rest
 		reply()
 	case from >= c.first && len(c.recent) > 0:
 		for _, decision := range c.recent[from-c.first:] {

@@ -53,6 +53,19 @@ func certify(decided *control.Decided, accepts []*wire.Signed) []*wire.MembersCh
 	return []*wire.MembersChange{decided.Boundary}
 }
 
+// decideProved takes the ACCEPTs in the proof of a change for the block that is locked here. Liars may alone have
+// seen those, and a broker that has started with its new key from their proof cannot cast its own again.
+func (o *Order) decideProved() {
+	if !o.state.AtBoundary() || !o.core.Stage().Locked || !o.isInformed() {
+		return
+	}
+	if links := o.cfg.Trust.Chain().Since(o.state.Cluster().Stage()); len(links) > 0 && len(links[0].GetChange().GetHeader()) > 0 {
+		if m, err := o.open(o.state.Cluster(), &wire.Agreement{Block: o.core.Locks()[0].Block.Bytes, Certificate: links[0].GetChange().GetConfirmations()}); err == nil {
+			o.step(m)
+		}
+	}
+}
+
 // keepChain calls done once the chain is on disk. No checkpoint holds a boundary's ACCEPTs, since brokers have different ones.
 func (o *Order) keepChain(done func()) {
 	e, chain := &o.eras, o.cfg.Trust.Chain()

@@ -39,6 +39,9 @@ type eras struct {
 	waits   bool                  // for the disk, or for good
 	landing uint64                // the last checkpoint that was admitted
 
+	informed bool // a quorum have said in this run that they know of no later era
+	stranded bool // the course has given up blocks that were executed here
+
 	chainFile, pledgeFile keeper
 }
 
@@ -136,11 +139,12 @@ func (o *Order) followCourse() bool {
 		o.voting = o.voting && cut != nil && cut.Upgrade && !o.pledged()
 	}
 	past := cut != nil && height > control.Decidable(cut) && !control.Carries(cut, height, o.state.Last())
+	e.stranded = !e.course.Has(o.era()) || past && o.limit() > cut.Proven
 	switch {
-	case e.waits:
+	case e.waits, e.stranded && o.mayAwaitPlan():
 	case !e.course.Has(o.era()):
 		o.stopAsGivenUp(o.era().Last + 1)
-	case past && o.limit() > cut.Proven:
+	case e.stranded:
 		o.stopAsGivenUp(cut.Proven + 1)
 	case newest.Serial > e.stored:
 		e.waits = true
@@ -161,9 +165,27 @@ func (o *Order) followCourse() bool {
 // courseIsShared reports whether a quorum have the same last era or plan as this broker, which enters no era until then.
 // The certificate of one that was given up holds for ever, and nothing that is executed can be taken back.
 func (o *Order) courseIsShared() bool {
-	horizon := max(o.eras.course.End().Serial, o.eras.serial)
-	shares := func(p *peer) bool { return p.id == o.self || o.isLive(p) && p.link.horizon == horizon }
+	shares := func(p *peer) bool { return p.id == o.self || o.isLive(p) && p.link.horizon == o.horizon() }
 	return quorum.Count(o.voters, shares) >= o.seating.Quorum()
+}
+
+func (o *Order) horizon() uint64 { return max(o.eras.course.End().Serial, o.eras.serial) }
+
+// isInformed reports whether the broker may take blocks from peers. Those that a recovery gave up while it was away still prove themselves.
+func (o *Order) isInformed() bool {
+	knowsNoMore := func(p *peer) bool {
+		return p.id == o.self || p.link != nil && p.link.pinged && p.link.horizon <= o.horizon()
+	}
+	o.eras.informed = o.eras.informed || quorum.Count(o.voters, knowsNoMore) >= o.seating.Quorum()
+	return o.eras.informed
+}
+
+// mayAwaitPlan reports whether a stranded broker stays up. If every folder of the later era is lost too, the next plan can
+// start from this one. A broker that has begun to serve reads waits only while no peer heads for that era.
+func (o *Order) mayAwaitPlan() bool {
+	wentOn := func(p *peer) bool { return p.link != nil && p.link.era > o.era().Serial }
+	heads := func(p *peer) bool { return p.link != nil && p.link.horizon == o.eras.course.End().Serial }
+	return quorum.Count(o.voters, wentOn) < o.seating.Witnesses() && (!o.rejoin.voted || quorum.Count(o.voters, heads) == 0)
 }
 
 func (o *Order) stopAsGivenUp(from uint64) {
@@ -299,7 +321,7 @@ func (o *Order) Admit(state *control.State, done func(bool)) {
 		o.settle()
 		era, jumps := state.Cluster().Era(), state.Height() >= o.height()
 		cut := o.eras.course.After(era)
-		admitted := o.eras.course.Has(era) && (cut == nil || state.Height() <= control.Decidable(cut)) &&
+		admitted := (!jumps || o.isInformed()) && o.eras.course.Has(era) && (cut == nil || state.Height() <= control.Decidable(cut)) &&
 			(!o.pledged() || state.Height() <= o.limit()) && (era.Serial <= o.era().Serial || jumps && !o.eras.waits && o.courseIsShared()) &&
 			!o.ofOtherHistory(state)
 		if admitted {

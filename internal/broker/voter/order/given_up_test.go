@@ -213,6 +213,8 @@ func TestALaggardGoesOnFromNoGivenUpCheckpoint(t *testing.T) {
 				drop(frame)
 			case shown && seam != nil && frame.GetPing() != nil:
 				seam, frame.Content = nil, &wire.OrderFrame_Seam{Seam: seam}
+			case !shown && frame.GetPing() != nil:
+				frame.GetPing().Known, frame.GetPing().Pledged = nil, 0
 			}
 		}
 		late.Disk.Wipe()

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
@@ -206,6 +207,13 @@ func TestABrokerThatWithholdsItsSealIsNamedAndCanBeLeftOut(t *testing.T) {
 	c.awaitProgress(20*time.Second, c.brokers[:6]...)
 }
 
+func TestAPlanGoesOnThoughALiarWithholdsItsSeal(t *testing.T) {
+	known.Bug(t)
+	c, _ := lockedAtTwo(t)
+	c.apply(c.plan(c.brokers...), c.brokers[:6]...)
+	c.awaitProgress(10*time.Second, c.brokers[:6]...)
+}
+
 // sealOf signs one in a liar's name.
 func (c *cluster) sealOf(plan *recovery.Plan, liar wire.Seat, seal *wire.EraSeal) *wire.Signed {
 	name := &identity.Era{ID: proof.Sum(proof.KindPlan, wire.Encode(plan.Statement))}
@@ -307,6 +315,27 @@ func TestABrokerThatAloneTookAPlanIsFreedByAnotherWhileTheClusterRuns(t *testing
 	c.awaitVoting(5*time.Second, c.brokers...)
 	c.kill(c.brokers[0])
 	c.awaitProgress(20*time.Second, c.brokers[1:]...)
+}
+
+func TestBrokersThatAloneTookAPlanVoteAgainUnaided(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.holdBack(agree.Write)
+	plan, alone := c.plan(c.brokers...), c.brokers[5:]
+	c.apply(plan, alone...)
+	c.edit = func(_, _ wire.Seat, frame *wire.OrderFrame) {
+		if len(frame.GetSitting().GetSeals()) > 0 {
+			t.Error("a seal was shown, and so is final")
+		}
+	}
+	c.RunFor(time.Second)
+	c.awaitVoting(time.Minute, alone...)
+	if refusals := c.offer(plan, alone...); slices.Contains(refusals, nil) {
+		t.Errorf("the plan was taken again: %v", refusals)
+	}
+	c.kill(c.brokers[0], c.brokers[1], alone[0])
+	c.start(alone[0])
+	c.awaitProgress(20*time.Second, c.brokers[2:]...)
 }
 
 // Every copy of a bundle is lost, and agreement has gone on past its block.
@@ -549,4 +578,32 @@ func TestRecoveryProvesALastBlockThatReplacedAKey(t *testing.T) {
 		t.Fatalf("the plan names height %d, not %d", s.Height, last)
 	}
 	c.awaitProgress(5*time.Second, heard...)
+}
+
+// Only a liar sees the change decided. Broker 3 is started with its new key from that proof, and so cannot vote for it again.
+func TestAProofOfNewKeysDecidesTheirBlockWithoutTheOldOnes(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	chain, liar := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}, c.brokers[2]
+	c.withhold(func(_, to wire.Seat, claim agree.Claim) bool {
+		return to != liar.id && claim.Kind == agree.Accept && claim.Height-1 <= uint64(len(c.chain)) && c.stateAt(claim.Height-1).AtBoundary()
+	})
+	c.also(func(from, to wire.Seat, frame *wire.OrderFrame) {
+		if dropDecisions(from, to, frame); frame.GetLink() != nil {
+			drop(frame)
+		}
+	})
+	for _, r := range chain.Change(func(next *wire.Cluster) { next.Members[3].BrokerKey = c.keys.Key("new").Public().(ed25519.PublicKey) }) {
+		c.submit(r, c.brokers...)
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	links, boundary := liar.order.Trust().Chain().Links(), liar.height
+	if c.kill(c.brokers[2:]...); len(links) != 1 || c.brokers[0].height >= boundary {
+		t.Fatal("the liar does not alone have the change")
+	}
+	for _, b := range c.brokers[:2] {
+		c.must(b.order.Trust().Follow(links...))
+		c.await(time.Second, "the change to be in force", func() bool { return b.height == boundary })
+	}
 }

@@ -31,6 +31,7 @@ type rejoin struct {
 	nonce   []byte
 	next    time.Duration // when to ask again
 	lost    bool          // the log may lack votes that were sent
+	voted   bool          // in this run
 	marking bool          // a write of the must-rejoin mark is under way
 
 	traces    uint64 // the highest block that the folder has above a gap
@@ -134,7 +135,7 @@ func (o *Order) isFirstLeader() bool { return o.height() == 1 && o.core.Leader()
 
 func (o *Order) startVoting(why string) {
 	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
-	o.voting = true
+	o.voting, o.rejoin.voted = true, true
 	o.core.StartVoting()
 	o.ping(o.pingFrame())
 	o.publish()
