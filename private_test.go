@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -513,6 +514,27 @@ func TestAnEventThatIsSpoiltForOneReaderOpensForNone(t *testing.T) {
 		r.send("c")
 		r.wantRead(r.cluster.Client(0), "? ? c")
 		r.wantRead(r.cluster.Client(1), "? ? c")
+	})
+}
+
+func TestNoDiskKeepsASendForAReaderThatWasRemovedMeanwhile(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newPrivateRig(t)
+		var first []byte
+		r.sendAltered(r.producer, "secret", func(f *lane.Fields) {
+			first = slices.Clone(f.Value)
+			r.setReaders("bank-0")
+		})
+		must(t, filepath.WalkDir(r.folder(1), func(path string, d fs.DirEntry, err error) error {
+			if err != nil || d.IsDir() || strings.Contains(d.Name(), "ballast") {
+				return nil //nolint:nilerr // a running broker renames files
+			}
+			if content, _ := os.ReadFile(path); bytes.Contains(content, first) {
+				t.Errorf("the former reader has a copy that it can open, in %s", d.Name())
+			}
+			return nil
+		}))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // startWithLostLinks returns a stopped cluster as the fifth release left one that was upgraded, and then admitted
@@ -50,6 +51,28 @@ func TestBrokersRestateAConfigurationWhoseLinksAllHaveLost(t *testing.T) {
 	l.RunFor(3 * time.Second)
 	if file := l.exportFile(); !file.Cluster().Gone(4) || !identity.Restates(file.Changes()[0]) {
 		t.Errorf("the export has %d links, and ends at version %d", len(file.Links()), file.Cluster().Version())
+	}
+}
+
+func TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost(t *testing.T) {
+	known.Bug(t)
+	l := startWithLostLinks(t)
+	for id := range wire.Seat(3) {
+		l.Restart(id)
+	}
+	if l.RunFor(3 * time.Second); l.exportFile().Mended() {
+		t.Error("the export has a link of a kind that it refuses")
+	}
+}
+
+// Brokers 2 and 3 stand for voters that have left since, and destroyed their keys.
+func TestLostLinksAreMendedWithoutAQuorumOfTheVotersOfThen(t *testing.T) {
+	known.Bug(t)
+	l := startWithLostLinks(t)
+	l.Restart(0)
+	l.Restart(1)
+	if l.RunFor(3 * time.Second); !l.exportFile().Cluster().Gone(4) {
+		t.Error("the export lacks the votes")
 	}
 }
 

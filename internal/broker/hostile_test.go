@@ -744,18 +744,28 @@ func lengthenProducerList(t *testing.T, c *brokertest.Cluster, thief *client.Cli
 // ever deeper in debt, and meanwhile its admins' connections are not read either.
 func TestTheThiefOfAProducersKeyCannotKeepOutItsRevocation(t *testing.T) {
 	t.Parallel()
-	wantRevokedDespiteDebt(t, identity.Producer)
+	wantRevokedDespiteDebt(t, identity.Producer, 0)
 }
 
 func TestTheDebtOfAStolenAdminKeyCannotKeepOutItsRevocation(t *testing.T) {
 	t.Parallel()
-	wantRevokedDespiteDebt(t, identity.Producer|identity.Admin)
+	wantRevokedDespiteDebt(t, identity.Producer|identity.Admin, 0)
 }
 
-func wantRevokedDespiteDebt(t *testing.T, stolen identity.Roles) {
+func TestTheDebtOfManyStolenAdminKeysCannotKeepOutANewerOne(t *testing.T) {
+	t.Parallel()
+	wantRevokedDespiteDebt(t, identity.Producer|identity.Admin, 8)
+}
+
+func wantRevokedDespiteDebt(t *testing.T, stolen identity.Roles, moreKeys int64) {
 	for name, listed := range map[string]uint32{"short answers": 2, "long answers": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := brokertest.Start(t, identitytest.New(4, 1).Cheap(), 1)
+			for range moreKeys {
+				idle, _ := c.Client(1, stolen)
+				idle.Connect()
+				c.RunFor(100 * time.Millisecond)
+			}
 			thief, process := c.Client(1, stolen)
 			lengthenProducerList(t, c, thief)
 			for range 2000 {
@@ -766,7 +776,7 @@ func wantRevokedDespiteDebt(t *testing.T, stolen identity.Roles) {
 			process.Kill() // it has sent each request once, and sends nothing more
 			c.RunFor(time.Second)
 
-			admin, _ := c.Client(1, identity.Admin)
+			admin, _ := c.ClientAs(identity.NewChain(c.Keys.Cluster), c.Keys.Issued(1, identity.Admin, moreKeys))
 			serial, began := thief.Credential.Peer.Serial, c.Elapsed()
 			revoke := &wire.Request{Op: &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: [][]byte{serial[:]}}}}
 			var outcome []error

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAnEraTakesNothingThatWasSignedInItsParentOrASibling(t *testing.T) {
@@ -55,5 +56,13 @@ func TestNoOpeningGivesUpAChangeOfKeys(t *testing.T) {
 			t.Errorf("a change that is %s gives way to the plan's older keys", stage)
 		}
 		c.Decide(nil)
+	}
+}
+
+func TestARecoveryLeavesTheFourthRulesInForce(t *testing.T) {
+	known.Bug(t)
+	l := newLife(t, identity.FourthRules)
+	if c, _ := l.recoverFrom(l.State, l.export()); c.Rules() != identity.FourthRules {
+		t.Errorf("the cluster has rules %d, for which it never voted", c.Rules())
 	}
 }

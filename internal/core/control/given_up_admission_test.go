@@ -18,3 +18,12 @@ func TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead(t *testin
 		t.Errorf("member 4 was admitted in history that is given up, and the readers are %v", c.Config.Topics[0].Readers)
 	}
 }
+
+func TestACandidatesBareWordOfItsHistoryDoesNotSeatIt(t *testing.T) {
+	known.Bug(t)
+	l := newLife(t, identity.NewestRules)
+	l.vote(func(c *wire.Cluster) { _ = identity.Admit(c, l.Keys.Member(4)) })
+	if l.step(); l.State.Cluster().Votes(4) {
+		t.Error("it votes, and has shown no event")
+	}
+}

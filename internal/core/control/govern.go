@@ -284,6 +284,8 @@ func (s *State) listProposals(wanted []byte) []*wire.ProposalInfo {
 const (
 	publishPeriod = 10 * time.Minute
 	publishBurst  = 16
+	// History is kept for ever, so a member may add only so many bytes to it between two votes.
+	publishedBytes, bytesPerChange = 3 << 19, 1 << 10
 )
 
 // publish replaces a member's topic keys. It needs no vote. Proposals leave those keys out, so it voids none.
@@ -299,6 +301,8 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 		return wire.Refuse(wire.Refusal_INVALID, "one request cannot both revoke and publish")
 	case p.Version != s.cluster.Version()+1 || s.locked != nil:
 		return wire.Refuse(wire.Refusal_CONFLICT, "the publication is for version %d, which is taken or is not the next", p.Version)
+	case s.cluster.Rules() >= identity.SixthRules && s.publishedSinceVote(member) >= publishedBytes:
+		return wire.Refuse(wire.Refusal_LIMIT, "the member has published all the reading keys that it may between two votes: have the members approve any change, and try again")
 	}
 	// Only the CA gets this far, so the thief of an admin's key cannot spend the rate.
 	room := s.rooms.of(member)

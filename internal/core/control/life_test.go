@@ -16,7 +16,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // life is a cluster whose members go on changing.
@@ -321,11 +320,11 @@ func TestASecondRecoveryKeepsABanThatItsBackupHas(t *testing.T) {
 }
 
 func TestOneMembersPublicationsDoNotGrowTheStateWithoutBound(t *testing.T) {
-	known.Bug(t)
 	l := newLife(t, identity.NewestRules)
 	l.vote(func(c *wire.Cluster) { c.Members[3].ReadingKey = l.readingKey() })
 	keys := make([]identity.TopicKey, identity.MaxTopicKeys)
-	for round := range uint32(144) { // a day's
+	publish := func(round uint32) (accepted bool) {
+		before := l.State.Cluster().Version()
 		for i := range keys {
 			keys[i] = identity.TopicKey{Topic: fmt.Sprintf("%064d", i), Generation: round + 1, Public: l.State.Cluster().Member(3).ReadingKey}
 		}
@@ -334,6 +333,9 @@ func TestOneMembersPublicationsDoNotGrowTheStateWithoutBound(t *testing.T) {
 			t.Fatal(err)
 		}
 		l.Decide(nil, l.Sign(l.Keys.Credential(3, identity.Admin), publication))
+		return l.State.Cluster().Version() > before
+	}
+	for round := uint32(0); publish(round); round++ {
 		for range 600 {
 			l.Advance(time.Second)
 			l.Decide(nil)
@@ -341,5 +343,8 @@ func TestOneMembersPublicationsDoNotGrowTheStateWithoutBound(t *testing.T) {
 		if size := len(wire.Encode(l.State.Snapshot())); size > 2<<20 {
 			t.Fatalf("after %d publications, every checkpoint has %d bytes of them for ever", round+1, size)
 		}
+	}
+	if l.vote(func(c *wire.Cluster) { c.Settings.MaxWorkers-- }); !publish(1000) {
+		t.Error("a vote gave no room")
 	}
 }

@@ -235,7 +235,7 @@ func (s *State) spend(requests []*identity.Request) {
 	for _, r := range requests {
 		taken.count(r)
 		if IsRevocation(r) {
-			s.revokers[r.Peer.Member] = s.revokers[r.Peer.Member].with(r.Peer.Key, s.height)
+			s.revokers[r.Peer.Member] = s.revokers[r.Peer.Member].with(r.Peer, s.height)
 		}
 	}
 	s.sate(&taken, requests)

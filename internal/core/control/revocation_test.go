@@ -11,7 +11,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAStolenKeyCannotHoldOffItsRevocation(t *testing.T) {
@@ -118,8 +117,8 @@ func TestAMembersManyAdminsCannotMakeAnHonestLeaderLate(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newChain()
 		var admins []*identity.Credential
-		for range 6 {
-			admins = append(admins, c.Keys.Credential(0, identity.Admin))
+		for i := range int64(6) {
+			admins = append(admins, c.Keys.Issued(0, identity.Admin, i/2))
 		}
 		some := func() (requests []*identity.Request) {
 			for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(admins)-1), 1, 6).Draw(t, "admins") {
@@ -144,7 +143,6 @@ func TestAMembersManyAdminsCannotMakeAnHonestLeaderLate(t *testing.T) {
 }
 
 func TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation(t *testing.T) {
-	known.Bug(t)
 	c := newChain()
 	pool, junk := poolOf(c.Reports()...), &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: [][]byte{make([]byte, 16)}}}
 	var stolen *identity.Credential
@@ -157,7 +155,17 @@ func TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation(t *testing.T) {
 	for pool.AddRequest(c.State, c.Sign(stolen, &wire.Request{Op: junk})) == nil {
 		continue
 	}
-	if err := pool.AddRequest(c.State, c.Revoke(stolen)); err != nil {
-		t.Error(err)
+	if err := pool.AddRequest(c.State, c.Sign(c.Keys.Issued(0, identity.Admin, 1), c.Revoke(stolen).Body)); err != nil {
+		t.Fatal(err)
+	}
+	due := pool.Due(c.State)
+	if c.Decide(nil, junkRevocation(c, stolen, 1)); due.Met(c.State) {
+		t.Error("a stolen key that had had no turn let the leader off")
+	}
+	for _, report := range c.Reports() {
+		pool.AddReport(report)
+	}
+	if lead(t, c, pool); !c.State.Cluster().Revoked(stolen.Peer) {
+		t.Error("the next block did not revoke it")
 	}
 }

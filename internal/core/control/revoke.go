@@ -165,6 +165,20 @@ func placeOfRevocation(queue []*identity.Request, author identity.PublicKey) int
 	return len(revocationsIn(queue))
 }
 
+// A thief may have any number of admins' keys, but only the member's CA can issue a newer certificate.
+
+// dropOlder makes room among a queue's first revocations, if one has an older certificate than an author. Its client sends it again.
+func (p *Pool) dropOlder(q *queue, author identity.Peer) bool {
+	front := firstRevocations(q.requests)
+	oldest := slices.MinFunc(front, func(a, b *identity.Request) int { return cmp.Compare(a.Peer.NotBefore, b.Peer.NotBefore) })
+	if oldest.Peer.NotBefore >= author.NotBefore || slices.ContainsFunc(front, func(r *identity.Request) bool { return r.Peer.Key == author.Key }) {
+		return false
+	}
+	q.requests, q.bytes = slices.DeleteFunc(q.requests, func(r *identity.Request) bool { return r == oldest }), q.bytes-footprint(oldest)
+	delete(p.queued, oldest.ID)
+	return true
+}
+
 // adminsRoom is how many more used ids an author may have than others of its member. It also lets
 // admins vote for new rules once block time has jumped under the first, after which no id expires.
 func adminsRoom(author identity.Peer) int {
@@ -185,11 +199,12 @@ type revokers []revoker
 
 type revoker struct {
 	key    identity.PublicKey
+	issued int64
 	height uint64
 }
 
-func (list revokers) with(key identity.PublicKey, height uint64) revokers {
-	list = append(slices.DeleteFunc(slices.Clone(list), func(r revoker) bool { return r.key == key }), revoker{key, height})
+func (list revokers) with(admin identity.Peer, height uint64) revokers {
+	list = append(slices.DeleteFunc(slices.Clone(list), func(r revoker) bool { return r.key == admin.Key }), revoker{admin.Key, admin.NotBefore, height})
 	return list[max(0, len(list)-rememberedRevokers):]
 }
 
@@ -201,13 +216,15 @@ func (list revokers) last(key identity.PublicKey) uint64 {
 	return 0
 }
 
-// byTurn returns revocations with those first whose keys have gone longest without a turn.
+// byTurn returns revocations with those first whose keys have gone longest without a turn, and of those the newest.
 func (s *State) byTurn(revocations []*identity.Request) []*identity.Request {
 	last := map[*identity.Request]uint64{}
 	for _, r := range revocations {
 		last[r] = s.revokers[r.Peer.Member].last(r.Peer.Key)
 	}
-	return slices.SortedStableFunc(slices.Values(revocations), func(a, b *identity.Request) int { return cmp.Compare(last[a], last[b]) })
+	return slices.SortedStableFunc(slices.Values(revocations), func(a, b *identity.Request) int {
+		return cmp.Or(cmp.Compare(last[a], last[b]), cmp.Compare(b.Peer.NotBefore, a.Peer.NotBefore))
+	})
 }
 
 // inOrder returns a queue with its first revocations by turn.
@@ -224,6 +241,10 @@ func (s *State) inOrder(queue []*identity.Request) []*identity.Request {
 func (d *Due) excuses(s *State, r *identity.Request) bool {
 	before := d.revokers[r.Peer.Member]
 	return slices.ContainsFunc(s.revokers[r.Peer.Member], func(other revoker) bool {
-		return other.height > d.height && (s.cluster.Rules() < identity.FourthRules || before.last(other.key) <= before.last(r.Peer.Key))
+		turn := cmp.Compare(before.last(other.key), before.last(r.Peer.Key))
+		if s.cluster.Rules() >= identity.SixthRules {
+			turn = cmp.Or(turn, cmp.Compare(r.Peer.NotBefore, other.issued))
+		}
+		return other.height > d.height && (s.cluster.Rules() < identity.FourthRules || turn <= 0)
 	})
 }

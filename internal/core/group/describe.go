@@ -26,6 +26,9 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if denial := env.Cluster.TopicDenial(peer, wire.TopicID(g.Topic)); denial != nil {
 		return nil, denial
 	}
+	if denial := peer.HistoryDenial(g.Name); denial != nil && env.Cluster.Rules() >= identity.SixthRules {
+		return nil, denial
+	}
 	if from := request.GetWorkersFrom(); from > 0 && env.Cluster.Rules() >= identity.FourthRules {
 		info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity}
 		g.listWorkers(info, from, laterPageBytes)

@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func addTopic(c *wire.Cluster) {
@@ -105,7 +104,6 @@ func TestListingProducersShowsCursorsOnlyToTheirMember(t *testing.T) {
 }
 
 func TestACertificateThatIsLimitedToOneGroupDescribesNoOther(t *testing.T) {
-	known.Bug(t)
 	l := newLog()
 	limits := identity.Limits("group:other topic:" + identitytest.Topic)
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}

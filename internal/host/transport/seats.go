@@ -68,7 +68,17 @@ const reservedKeys = 16
 // use up all that the admins share, and another must still get through to revoke it.
 type reserve struct {
 	*account
-	keys map[identity.PublicKey]bool
+	keys map[identity.PublicKey]*tlsConn
+}
+
+// olderThan returns the connection with the oldest certificate, if a caller's is newer. No thief of keys can get a newer one.
+func (r *reserve) olderThan(caller identity.Peer) (oldest *tlsConn) {
+	for _, c := range r.keys {
+		if c.peer.NotBefore < caller.NotBefore {
+			oldest, caller = c, c.peer
+		}
+	}
+	return oldest
 }
 
 // seat gives an admitted caller its account, unless its member has too many connections.
@@ -90,10 +100,12 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	party, key := s.channel.partyOf(c.peer), c.peer.Key
 	allowance := t.config.Trust.Cluster().Allowance(c.peer.Member)
 	party.participant = allowance != nil
-	own := s.reserves.OrNew(c.peer.Member, func() *reserve { return &reserve{newAccount(s.channel.Up), map[identity.PublicKey]bool{}} })
-	if party.Admins && !party.participant && !own.keys[key] && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
+	own := s.reserves.OrNew(c.peer.Member, func() *reserve { return &reserve{newAccount(s.channel.Up), map[identity.PublicKey]*tlsConn{}} })
+	mayReserve := party.Admins && !party.participant && own.keys[key] == nil
+	takeReserve := func() { c.account, own.keys[key], t.seats[c] = own.account, c, func() { delete(own.keys, key) } }
+	if mayReserve && len(own.keys) < min(reservedKeys, cmp.Or(s.channel.Conns, DefaultConns)) {
 		ousted, _ = t.makeRoom(party, 0) // a reserve is small, so it can do without
-		c.account, own.keys[key], t.seats[c] = own.account, true, func() { delete(own.keys, key) }
+		takeReserve()
 		return ousted, nil
 	}
 	if s.accounts[party.Account] == nil {
@@ -118,6 +130,11 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	if err != nil && peers == &others.needed && others.spare.Len() > 0 && (tooMany == nil || others.firstToGo().account == c.account) {
 		ousted, err = others.firstToGo(), nil
 		t.giveUpSeat(ousted)
+	}
+	if older := own.olderThan(c.peer); err != nil && mayReserve && older != nil {
+		t.giveUpSeat(older)
+		takeReserve()
+		return older, nil
 	}
 	if err == nil {
 		entry := peers.PushBack(c)

@@ -38,5 +38,11 @@ func TestAStolenAdminKeyCannotUseUpAnotherAdminsConnections(t *testing.T) {
 		if other := connect(start(keys.Credential(1, identity.Admin), transport.TLSConfig{})); thief != ch.Conns || other != 1 {
 			t.Errorf("the thief has %d connections, and the other admin %d", thief, other)
 		}
+		for range ch.Conns {
+			connect(start(keys.Credential(1, identity.Admin), transport.TLSConfig{}))
+		}
+		if newer := connect(start(keys.Issued(1, identity.Admin, 1), transport.TLSConfig{})); newer != 1 {
+			t.Errorf("beside many stolen keys, a newer certificate has %d connections", newer)
+		}
 	})
 }

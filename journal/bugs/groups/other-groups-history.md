@@ -20,9 +20,9 @@ Brokers refuse it if the certificate names groups, and not that one. `Prove` lea
 
 It needs no vote, but holds only once at most f brokers answer such a query.
 
-## Still open
+## Descriptions
 
-Descriptions of groups are limited by topic alone. This is part of row S8 of the list of known faults, and `TestACertificateThatIsLimitedToOneGroupDescribesNoOther` is marked. The refusal is one line under new rules. But `trace` and the Kafka gateway describe other groups of a topic, and must first learn to go without. That was not tried.
+Descriptions of groups were limited by topic alone. This is part of row S8 of the list of known faults. From version 6 of the rules they are refused as history is. `TestACertificateThatIsLimitedToOneGroupDescribesNoOther` shows it. `trace`, `group list` and the Kafka gateway's list go without such groups. A program that waits for another group needs that one in its certificate.
 
 ## A second try at breaking it
 

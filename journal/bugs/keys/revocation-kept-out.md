@@ -12,14 +12,22 @@
 
 **What was rejected.** Dropping a retired CA's entries. A change of CA renews every certificate in the member's folder, revoked ones included, so dropping the entries would bring a revoked key back. Room is therefore given anew for the first 4,096 old entries only, and `member replace` empties the list.
 
-**What is left.** The thief of eight or more admin keys shares a meter with the next admin.
-
 **A second try** undid the fixes for a stolen admin's debt, queued revocations, connections and reserve, and saw each of those four tests fail. It also found that a hostile leader could order only the revocations of a stolen admin's key, and stay in office, since any revocation of a member let it off the rest. Now a member's last 64 revoking keys take turns. An honest leader orders the one that has waited longest first, and from the fourth rules a leader is let off a revocation only by one whose key's turn came no later. `TestALeaderCannotOrderOnlyTheRevocationsOfAStolenAdminKey` shows it, and `TestAMembersManyAdminsCannotMakeAnHonestLeaderLate` guards the other side. Nothing that is executed or stored changes. A leader that has just restarted has forgotten the turns, so a hostile member with many admins might make it look late for a few blocks, which was not tried.
 
 **A third try** read the turns afresh, and found no way for the thief of one admin key to keep another from its turn. Sixteen stolen keys can fill the front of a broker's queue, where the turns are taken. A leader that has forgotten the turns still takes each broker's evidence first once in as many blocks as there are brokers. None of this was run.
 
 **Found by** the models that reviewed the third release.
 
-**Still open, as row S6 of the list of known faults.** `TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation` is marked. With sixteen keys in front and the queue full, another admin's revocation is turned away. A wider front would only move the number, and no fix was tried. The other members can end it with `member replace`.
+## The thief of many admin keys
 
-That row also says that a send which was turned back stays on disks under a revoked reader's key. The producer encrypted and sent it before it could know of the revocation, and a hostile broker can keep what it was sent. So no deletion would close it. A producer that calls `DescribeCluster` after the revocation sends no such copy.
+This is row S6 of the list of known faults. Each of those places was for the first few keys to come, so eight stolen keys took every meter, and sixteen every reserved connection and the front of the queue. A wider front would only have moved the number.
+
+No thief of keys can get a newer certificate, and the member can. So a newer one now takes the place of the oldest in all three, and goes first among keys that have had no turn. From version 6 of the rules a leader owes that order. `TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation`, `TestTheDebtOfManyStolenAdminKeysCannotKeepOutANewerOne` and `TestAStolenAdminKeyCannotUseUpAnotherAdminsConnections` show it. Where more than seven admins' keys are connected at once, an older one may have to dial again.
+
+The list itself has a limit, so the thief of 64 admin keys can still fill it with its reserve. The member must then change its CA.
+
+## Why no fix can exist for a send that was turned back
+
+That row also says that such a send stays on disks under a revoked reader's key. `TestNoDiskKeepsASendForAReaderThatWasRemovedMeanwhile` is marked.
+
+A send must be stored before it is ordered. Let its bytes reach a hostile broker while the reader's key is in force, and let the revocation be ordered first. Until then the run is the same as one with no revocation, in which the send must go out. So no wait or check by the producer prevents it, and refusing the send afterwards takes back no bytes. To hold the revocation until all such sends have ended would let a silent producer delay it for good. Honest brokers could erase their copies, but the hostile one keeps its own.

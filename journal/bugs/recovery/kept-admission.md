@@ -1,9 +1,17 @@
 # A recovery keeps a member whose admission it gives up
 
-This is part of row R9 of the list of known faults. It is open, and no fix was tried.
+This is row R9 of the list of known faults. It is open.
 
-**How it showed.** After a recovery from a backup that was older than an admission, the newcomer was still a voter and a reader.
+**How it showed.** After a recovery from a backup that was older than an admission, the newcomer was still a voter and a reader. And a candidate becomes a voter on its own word that it has all history.
 
-**Cause.** An opening takes the roster from the newest configuration, on purpose, and the manual says so. The newcomer's right to read open topics comes with it.
+**Cause.** An opening takes the roster from the newest configuration, on purpose, and the manual promises that. The right to read open topics comes with it.
 
-**Test.** `TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead` is marked. It checks the right to read, and not the vote.
+**Tests.** `TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead` and `TestACandidatesBareWordOfItsHistoryDoesNotSeatIt` are marked.
+
+## Why no fix can exist
+
+A quorum voted for the admission, and its proof is in clients' files. Let more than f newcomers take the places of voters that leave, and destroy their keys as they must. A recovery from an older backup that went back to its voters could then never gather a quorum, and to refuse or wait would leave the cluster stopped for good. Even one that dropped only the last newcomer could lack its quorum, or lower f below the number of liars that the members had allowed for. So the newcomer stays a voter. A voter stores every open topic in the clear, so to take it off the readers would hide nothing, unless the recovery made those topics private, for which nobody voted.
+
+A hostile candidate can fetch whatever a check asks for from a peer, or pass the check and then delete all. The others see the same as from an honest one, so they admit both or neither. It is one of the f, and a change of voters waits for a quorum's word, so f+1 honest ones have the history.
+
+**Found by** the model that wrote changes of voters.

@@ -87,6 +87,10 @@ From U to V, B and r have the same disks, keys, clocks and messages in the third
 
 So the rolled-back broker is one of the f faults unless its operator marks it. Version 5 of the rules allows [any size](../../decisions/seats.md), and each member past 3f+1 covers one such disk. `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing` plays the second and third runs within that bound, and `TestOneMoreOldDiskCanForkTheLog` just past it.
 
+## Why no fix can exist for a pod
+
+This is row R3 of the list of known faults. The proof above covers refusing and waiting, since either breaks progress in its second run. A pod whose two volumes are both rolled back in place has the same files, births, claims and settings as one that was only stopped, and a new process in both cases. So it is the broker r of that proof. Only a counter outside both volumes, written before each vote, could tell the two apart. One that is written at each start would miss a snapshot from the last run.
+
 ## Setup run again on a new machine
 
 With only the keys, `setup finish` makes an empty log with no evidence beside it. The first fix looked for the broker's earlier reports in the blocks that it fetched. That missed it beside two liars and two brokers that had no such block, and it marked a sound broker that first started late and took a checkpoint.

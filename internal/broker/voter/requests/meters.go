@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
-// maxAdminMeters is how many of a member's admin keys have a meter each. Any more share the last.
+// maxAdminMeters is how many of a member's admin keys have a meter each. Those with the oldest certificates share the last.
 const maxAdminMeters = 8
 
 const burstsPerSecond = 4
@@ -29,6 +30,7 @@ type meters struct {
 type meter struct {
 	fair.Meter
 	key     identity.PublicKey // of the admin that took it last
+	issued  int64              // its certificate
 	charged time.Time
 	// urgent is the last revocation that it let past a full room.
 	urgent identity.RequestID
@@ -61,12 +63,25 @@ func (ms *meters) pick(peer identity.Peer) *meter {
 	}
 	i := slices.IndexFunc(ms.admins[:], func(m *meter) bool { return m.key == peer.Key })
 	if i < 0 {
-		if i = slices.IndexFunc(ms.admins[:], func(m *meter) bool { return !ms.inUse(m) }); i < 0 {
-			return ms.admins[maxAdminMeters-1]
+		if i = slices.IndexFunc(ms.admins[:maxAdminMeters-1], func(m *meter) bool { return !ms.inUse(m) }); i < 0 {
+			return ms.takeOver(peer)
 		}
-		ms.admins[i].key = peer.Key
+		ms.admins[i].key, ms.admins[i].issued = peer.Key, peer.NotBefore
 	}
 	return ms.admins[i]
+}
+
+// takeOver keeps a meter's debt, so a member gains nothing by issuing certificates.
+func (ms *meters) takeOver(peer identity.Peer) *meter {
+	oldest := slices.MinFunc(ms.admins[:maxAdminMeters-1], func(a, b *meter) int { return cmp.Compare(a.issued, b.issued) })
+	if oldest.issued >= peer.NotBefore {
+		return ms.admins[maxAdminMeters-1]
+	}
+	for _, c := range slices.Clone(oldest.Conns()) {
+		c.Close()
+	}
+	oldest.key, oldest.issued = peer.Key, peer.NotBefore
+	return oldest
 }
 
 // charge also takes a connection that has closed, whose results may come later.

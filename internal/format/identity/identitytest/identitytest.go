@@ -163,6 +163,14 @@ func (k *Keys) Limited(m wire.MemberID, roles identity.Roles, limits identity.Li
 	return must(identity.NewCredential(k.Cluster, m, must(k.Authority(m).Issue(peer)), cr.Signer))
 }
 
+// Issued is like Credential, for a certificate that begins so many seconds later.
+func (k *Keys) Issued(m wire.MemberID, roles identity.Roles, seconds int64) *identity.Credential {
+	cr := k.Credential(m, roles)
+	peer := cr.Peer
+	peer.NotBefore += seconds * 1e9
+	return must(identity.NewCredential(k.Cluster, m, must(k.Authority(m).Issue(peer)), cr.Signer))
+}
+
 func (k *Keys) issue(m wire.MemberID, name string, roles identity.Roles, key crypto.Signer) *identity.Credential {
 	der := must(k.Authority(m).Issue(identity.Peer{Name: name, Roles: roles, Key: must(identity.KeyOf(key)), NotAfter: notAfter}))
 	return must(identity.NewCredential(k.Cluster, m, der, key))
