@@ -18,7 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// Audited has a server log who connected, what they asked to read, and what was changed. The logs must never block.
+// Audited has a server log who connected, what they asked to read, and what was changed. Only the log of reads may block.
 // Lines about callers go to the log of their member, so that a flood of them need cost no other line.
 //
 // Each line's msg is one of these:
@@ -34,7 +34,7 @@ import (
 //   - "changed": a new configuration took force. A restart may repeat this line, and a jump to a peer's checkpoint
 //     skips it.
 //   - "started" or "stopped": the server did.
-func Audited(log *slog.Logger, callers func(wire.MemberID) *slog.Logger) Option {
+func Audited(log *slog.Logger, callers func(wire.MemberID) (connections, reads *slog.Logger)) Option {
 	return func(h *Host) {
 		a := auditor{h.Network, h.Trust, log, callers}
 		h.Network, h.audit = a, a.executed
@@ -45,7 +45,7 @@ type auditor struct {
 	transport.Network
 	trust   *identity.Trust
 	log     *slog.Logger
-	callers func(wire.MemberID) *slog.Logger
+	callers func(wire.MemberID) (connections, reads *slog.Logger)
 }
 
 func about(log *slog.Logger, c *identity.Cluster, p identity.Peer) *slog.Logger {
@@ -54,13 +54,17 @@ func about(log *slog.Logger, c *identity.Cluster, p identity.Peer) *slog.Logger 
 
 func (a auditor) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
 	a.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
-		log := about(a.callers(c.Peer().Member), a.trust.Cluster(), c.Peer())
-		if socket, ok := c.(interface{ Remote() string }); ok {
-			log = log.With("address", socket.Remote())
+		named := func(log *slog.Logger) *slog.Logger {
+			log = about(log, a.trust.Cluster(), c.Peer())
+			if socket, ok := c.(interface{ Remote() string }); ok {
+				log = log.With("address", socket.Remote())
+			}
+			return log
 		}
-		log.Info("connected", "roles", c.Peer().Roles.String(), "channel", ch.Name)
+		connections, reads := a.callers(c.Peer().Member)
+		named(connections).Info("connected", "roles", c.Peer().Roles.String(), "channel", ch.Name)
 		handler := open(c)
-		if note, receive := a.reads(ch, log), handler.Receive; note != nil && receive != nil {
+		if note, receive := a.reads(ch, named(reads)), handler.Receive; note != nil && receive != nil {
 			handler.Receive = func(f transport.Frame) (func(), error) {
 				_, _ = note(f) // the server itself judges a malformed frame
 				return receive(f)

@@ -31,10 +31,10 @@ func runServer[T any](ctx context.Context, a *app, run func(context.Context, T, 
 	audit := newLogger(queue, true)
 	audit.Info("started")
 	defer audit.Info("stopped")
-	var sources sync.Map // a *logSource for each member
-	return run(ctx, cfg, log, server.Audited(audit, func(member wire.MemberID) *slog.Logger {
-		source, _ := sources.LoadOrStore(member, &logSource{queue: queue})
-		return newLogger(source.(*logSource), true)
+	var sources sync.Map // a pacedSource for each member
+	return run(ctx, cfg, log, server.Audited(audit, func(member wire.MemberID) (connections, reads *slog.Logger) {
+		source, _ := sources.LoadOrStore(member, newPacedSource(queue))
+		return newLogger(source.(pacedSource).logSource, true), newLogger(source.(pacedSource), true)
 	}))
 }
 

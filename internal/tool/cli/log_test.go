@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
@@ -51,18 +49,42 @@ func TestFloodsOfLinesCostAnotherSourceNone(t *testing.T) {
 	})
 }
 
-// Nothing slows a caller for its lines, so one that outruns the disk can read unrecorded, or fill that disk.
+type slowDisk struct{ strings.Builder }
+
+func (d *slowDisk) Write(b []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return d.Builder.Write(b)
+}
+
 func TestACallerCannotHideAReadBehindItsOwnFlood(t *testing.T) {
-	known.Bug(t)
-	reader, writer := io.Pipe()
-	q := newLogQueue(writer)
-	caller := &logSource{queue: q}
-	for i := range 3 * maxQueuedLines {
-		fmt.Fprintln(caller, "read", 3*maxQueuedLines-i)
-	}
-	if !strings.Contains(logged(q, reader, writer), "read 1\n") {
-		t.Error("its last read has no line")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		disk := new(slowDisk)
+		q := newLogQueue(disk)
+		caller := newPacedSource(q)
+		for range 3 * maxQueuedLines {
+			fmt.Fprintln(caller, "read")
+		}
+		fmt.Fprintln(caller.logSource, "connected")
+		q.close()
+		<-q.ended
+		if disk.String() != strings.Repeat("read\n", 3*maxQueuedLines)+"connected\n" {
+			t.Errorf("%d of its reads have a line", strings.Count(disk.String(), "read\n"))
+		}
+	})
+}
+
+func TestAStuckAuditLogHoldsACallerUpOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q, began := newLogQueue(writer), time.Now()
+		caller := newPacedSource(q)
+		for range 3 * maxQueuedLines {
+			fmt.Fprintln(caller, "read")
+		}
+		if took := time.Since(began); !strings.Contains(logged(q, reader, writer), "dropped") || took > 2*stuckAfter {
+			t.Errorf("it waited for %v, or the log does not tell of its loss", took)
+		}
+	})
 }
 
 // logged closes a queue that writes to a pipe, and returns all that it wrote.

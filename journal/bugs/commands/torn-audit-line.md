@@ -12,4 +12,6 @@ A start now looks at the file's last byte, and ends a part that an earlier run l
 
 All lines shared one queue, so one caller's flood on a slow disk pushed out admins' lines. Each member's callers are now one source, and the server is another. A source takes no more of the queue than it leaves (`TestFloodsOfLinesCostAnotherSourceNone`). The queue is twice as long, so that one source has as much as before.
 
-**Still open.** A member that outruns the disk loses its own lines, which are counted, and can fill a disk that is not rotated. `TestACallerCannotHideAReadBehindItsOwnFlood` is marked. Holding that member's connections until its lines are written would mend the first. It was not built, since a hung audit disk would then stop every reader, and servers promise never to wait for a log.
+A member that outran the disk lost its own lines, and so could hide a read. Its connections now wait for room, off the server's loops (`TestACallerCannotHideAReadBehindItsOwnFlood`). That slows only a member with 2,048 lines unwritten. A hung disk must stop no reader, so nothing waits once a write has taken a second (`TestAStuckAuditLogHoldsACallerUpOnlyOnce`).
+
+**Still open.** Callers can fill a disk that is not rotated, and lines are lost while it is full or hung. No log can keep every line there and also let reads go on.
