@@ -94,7 +94,10 @@ func (at *eventPlace) read(ctx context.Context, c *tallylog.Client, topic string
 // firstOf returns nil if there is none.
 func firstOf[T any](all iter.Seq2[T, error]) (*T, error) {
 	for first, err := range all {
-		return &first, err
+		if err != nil {
+			return nil, err
+		}
+		return &first, nil
 	}
 	return nil, nil
 }
