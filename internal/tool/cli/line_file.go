@@ -64,6 +64,28 @@ func (f lineFile) takeBack(n int64) error {
 	return f.file.Truncate(start)
 }
 
+// markCut sets the sticky bit for as long as a line may be half written. That bit means nothing else
+// on a pipe or a file, and unlike a lock it outlives a kill, so the next writer can see the cut.
+func markCut(file *os.File, cut bool) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	mode := info.Mode() &^ fs.ModeSticky
+	if cut {
+		mode |= fs.ModeSticky
+	}
+	if mode == info.Mode() {
+		return nil
+	}
+	return file.Chmod(mode)
+}
+
+func markedCut(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&fs.ModeSticky != 0
+}
+
 // checkEndsInWholeLine lets a worker refuse its output before it joins its group.
 func checkEndsInWholeLine(file *os.File) error {
 	if fileSize(file) == 0 {
@@ -72,8 +94,8 @@ func checkEndsInWholeLine(file *os.File) error {
 	return afterWholeLine(file, func() error { return nil })
 }
 
-// afterWholeLine refuses a file in which a kill or a power loss left part of a line, since the next event would be
-// joined to that. Otherwise it calls write, and keeps out other workers until then. It passes any that it may not read.
+// afterWholeLine calls write, and keeps out other workers until then. If the file ends in part of a line, the next event would
+// be joined to that. So it removes a part that a worker left, and refuses any other. It passes a file that it may not read.
 func afterWholeLine(file *os.File, write func() error) error {
 	lock(file, unix.F_WRLCK)
 	defer lock(file, unix.F_UNLCK)
@@ -87,11 +109,42 @@ func afterWholeLine(file *os.File, write func() error) error {
 		// Another kind of program may share the file, and be in the middle of a write.
 		time.Sleep(time.Second)
 		before := size
-		if size = fileSize(file); size == before {
+		if size = fileSize(file); size != before {
+			continue
+		}
+		if !markedCut(file) || removeLastPart(file, readable, size) != nil {
 			return badInput(errPartOfALine)
 		}
+		break
 	}
-	return write()
+	_ = markCut(file, true) // only its owner can, and a part that is not marked is refused
+	err = write()
+	_ = markCut(file, endsInsideLine(readable, fileSize(file)) && atEnd(file))
+	return err
+}
+
+// atEnd reports whether the last bytes of a file were written through this opening of it.
+func atEnd(file *os.File) bool {
+	at, err := file.Seek(0, io.SeekCurrent)
+	return err == nil && at == fileSize(file)
+}
+
+// removeLastPart cuts a file back to its last newline. The part's event was never committed, so it will come again.
+func removeLastPart(file, readable *os.File, size int64) error {
+	end, chunk := size, make([]byte, 64<<10)
+	for newline := -1; newline < 0 && end > 0; {
+		start := max(end-int64(len(chunk)), 0)
+		if _, err := readable.ReadAt(chunk[:end-start], start); err != nil {
+			return err
+		}
+		newline = bytes.LastIndexByte(chunk[:end-start], '\n')
+		end = start + int64(newline) + 1
+	}
+	if _, err := file.Seek(size, io.SeekStart); err != nil {
+		return err
+	}
+	note("removing the last %d bytes of the output, which are part of a line that a worker left", size-end)
+	return lineFile{file}.takeBack(size - end)
 }
 
 func endsInsideLine(readable *os.File, size int64) bool {

@@ -6,13 +6,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile(t *testing.T) {
-	known.Bug(t)
 	file, err := os.OpenFile(filepath.Join(t.TempDir(), "events"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		t.Fatal(err)
@@ -24,5 +22,22 @@ func TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile(t *testing.T) {
 	_, err = io.WriteString(handedOver(file), "pay 5\n")
 	if got, _ := os.ReadFile(file.Name()); err != nil || string(got) != "pay 1\npay 5\n" {
 		t.Errorf("the write gave %v, and the file has %q", err, got)
+	}
+}
+
+// They share one opening of it, as after a shell's >, so the next write goes by its offset.
+func TestALongPartIsRemovedFromAFileThatIsNotAppendedTo(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "events"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = file.Close() }()
+	for _, lines := range []string{"pay 1\n" + strings.Repeat("x", 200_000), "pay 5\n"} {
+		if _, err := io.WriteString(handedOver(file), lines); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, _ := os.ReadFile(file.Name()); string(got) != "pay 1\npay 5\n" || markedCut(file) {
+		t.Errorf("the file has %.40q, and is marked: %t", got, markedCut(file))
 	}
 }

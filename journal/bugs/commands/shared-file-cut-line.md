@@ -4,16 +4,22 @@
 
 **Cause.** A worker [looked at the file's end](cut-lines.md) only as it started.
 
-**Fix.** It looks before each write, under a POSIX lock that it holds through the write, and stops if the file ends inside a line. It does not remove the part, which may be another program's.
+**Fix.** It looks before each write, under a POSIX lock that it holds through the write, and stops if the file ends inside a line.
 
 **Test.** `cut-line-shared-file.txtar` fails without the fix.
 
-**Cost.** A kill inside a write stops all workers of that file until the part is removed. One that is paused in a write holds up the others. Each write takes a few more system calls, which was not measured.
+**Cost.** Each write takes a few more system calls, which was not measured.
 
 **Pipes.** A kill can cut a line that is longer than a pipe holds, and the next worker on that pipe joins its event to the part. A writer cannot see what a pipe has carried, and a lock ends with its process. A newline before each write would turn the part into a line that looks whole, and to refuse long lines would stop their lane for good. A newline at the start of JSON output would break readers that parse every line, and would not help a worker that was already running. But a pipe has an inode, whose mode outlives a kill. So a writer sets the sticky bit while a line that does not fit is half written, and any writer that finds the bit under the lock stops. A worker that cannot set it refuses the line. That costs one `fstat` for each write and each wait. `TestAWorkerDoesNotJoinAnEventToPartOfALineInAPipe` now kills a real writer, where it used to write the part by hand. This half was found by reading.
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
-**Still open.** That a kill or a pause stops the other workers is part of row G4 of the list of known faults. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` is marked for the kill. A file could be marked during each write, as a pipe is, so that a worker knows the part for a worker's and removes it. That was not tried.
+## A kill stopped the other workers
 
-`TestAWorkerThatIsPausedInAWriteStopsNoOtherOfItsFile` is marked for the pause, for which no fix was tried either. It holds the lock by hand, and signals no process.
+This is part of row G4 of the list of known faults. A file now carries the same bit during each write. A worker that finds part of a line with that bit set, under the lock, knows that a worker left it, and removes it. Any other part is refused as before, and so is one in a file of another user, whose mode a worker cannot change. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` and `TestALongPartIsRemovedFromAFileThatIsNotAppendedTo` fail without this.
+
+It costs two changes of mode for each batch. A program such as `tail -f` may have read the part before it goes, just as when an operator removed it. Finishing the line instead would avoid that, but only the dead worker knew its end.
+
+## Why no fix can exist for a pause
+
+A worker that is paused while it holds the lock holds up the others until it goes on or dies. `TestAWorkerThatIsPausedInAWriteStopsNoOtherOfItsFile` is marked for that. The paused worker may be between its look at the file's end and its write, and no system call appends only if the end is unchanged. If another wrote meanwhile and were killed in that write, the first would wake and join its event to the part. That is a false payment, where waiting loses nothing: the lanes go to workers with other outputs. To refuse would stop the same workers, and for good. Only a separate process that did all the writing would avoid the lock, and it could be paused as well.
