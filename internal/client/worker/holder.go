@@ -46,7 +46,7 @@ type Observer struct {
 	// CAUSE_ENDED if the Holder stopped first.
 	Lost func(*Lane, wire.Cause)
 	// Committed reports that the ledger credits [from, to) to this worker. It may follow
-	// Lost, and is missing for a commit whose outcome stayed unknown.
+	// Lost, and is missing for a commit whose outcome stayed unknown, unless a leave that succeeded handed its lane over.
 	Committed func(l *Lane, from, to uint64)
 	// Stopped runs once and last, with nil only if every lane that was held at Leave was handed over.
 	Stopped func(error)
@@ -82,6 +82,7 @@ type Holder struct {
 	seized           error  // errSeized if a lane was taken at the deadline after Leave
 	cancelJoin       func() // set while a join, or a check of the history, is on its way
 	commitsOnTheWay  []*commit
+	handedOver       []*Lane // since Leave
 }
 
 // Hold joins a group.
@@ -128,6 +129,11 @@ func (h *Holder) Stop(err error) {
 	h.links.close()
 	h.outlet.close()
 	h.unwatch()
+	if err == nil {
+		for _, l := range h.handedOver {
+			l.reportRest()
+		}
+	}
 	if h.Observer.Stopped != nil {
 		h.Observer.Stopped(err)
 	}

@@ -27,16 +27,17 @@ type Lane struct {
 	until   *uint64  // likewise
 
 	taken, done, committed uint64
-	reached                uint64      // the most that was taken before a Rewind
-	reported               uint64      // events that the observer has been told are committed
+	reached                uint64 // the most that was taken before a Rewind
+	reported               reported
 	rejections             []Rejection // at or above committed
 	entries                int         // about how many of those a commit would list apart
 	trouble, troubleKnown  string
 	uncommitted            measure.Cohort // the events from committed up to done
 
-	released    bool // by the user
-	releasing   bool // a commit that releases it is on its way, or was accepted
-	releaseSent bool // one has been submitted, so the group may have acted on it
+	released    bool   // by the user
+	releasing   bool   // a commit that releases it is on its way, or was accepted
+	releaseSent bool   // one has been submitted, so the group may have acted on it
+	releasedAt  uint64 // the lowest offset of any such
 
 	pulled pulled
 	laneResults
@@ -234,14 +235,6 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	}
 	if mayBeWaiting {
 		l.session.holder.Client.Loop.Post(l.unclog) // once the whole result is taken in
-	}
-}
-
-// report tells the observer of events that the group has credited to the worker.
-func (l *Lane) report(from, to uint64) {
-	if committed := l.session.holder.Observer.Committed; committed != nil && to > from {
-		l.reported += to - from
-		committed(l, from, to)
 	}
 }
 

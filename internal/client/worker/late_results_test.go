@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 var errImpatient = errors.New("the time to leave is up")
@@ -158,7 +157,6 @@ func TestALeaveThatLostALaneFailsWhenItsTimeIsUp(t *testing.T) {
 }
 
 func TestALeaveThatSucceedsReportsItsLastCommitThoughItsResultIsLate(t *testing.T) {
-	known.Bug(t)
 	l := startLeaver(t)
 	l.leaveInOutage()
 	l.endOutage()

@@ -77,3 +77,19 @@ func TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane(t *testing.T) {
 	known.Bug(t)
 	startSlow(t, 1_000_000).expectOthersGoOn()
 }
+
+func TestLanesThatSlowCallsHoldUpGoToAWorkerWithRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it hashes hundreds of megabytes")
+	}
+	w := startSlow(t, 1_000_000)
+	core, _ := w.Client(2, identity.Worker)
+	worker.Run(worker.Config{Client: core, Group: identitytest.Group}, 500, func(call worker.Call, done func(error)) func(wire.Cause) {
+		if call.Lane >= slowLanes {
+			w.handled += len(call.Events)
+		}
+		done(nil)
+		return nil
+	})
+	w.Await("the other lanes have had their calls", 20*time.Second, func() bool { return w.handled >= otherLanes })
+}

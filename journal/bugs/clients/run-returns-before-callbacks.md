@@ -12,4 +12,4 @@ This is row G8 of the list of known faults, which came from the journal. An inde
 
 **Cost.** If a callback blocks, `Run` can take a second longer than `LeaveTimeout`.
 
-**Still open.** If a leave succeeds but the result of its last commit outlasts `LeaveTimeout`, `Run` returns nil and `OnCommit` never gets that commit. The commit is in the ledger. No fix has been tried. `TestALeaveThatSucceedsReportsItsLastCommitThoughItsResultIsLate` is marked for it.
+**A late result.** If a leave succeeded but the result of its last commit outlasted `LeaveTimeout`, `Run` returned nil and `OnCommit` never got that commit. But a leave succeeds only if its releases were accepted, and each of those credits its epoch with everything below it. So the worker now reports whatever it has not yet reported of those lanes as it stops. That may give several commits as one. `TestALeaveThatSucceedsReportsItsLastCommitThoughItsResultIsLate` fails without this.

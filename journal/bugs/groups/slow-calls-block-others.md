@@ -17,3 +17,7 @@
 **Found by** a tester, a model that did not write the code, on real processes.
 
 **Still open.** This is row G4 of the list of known faults, and `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is marked for it. That test wants 70 calls of a megabyte at once, and `TestSlowCallsHoldAtMost64MiB` forbids them in the same run, so both cannot pass.
+
+## Why no fix can exist
+
+A call is given its events in memory, and Go cannot end a call or take them back. So n hung calls with the largest events hold n megabytes, and one more call needs one more. Any bound on a worker's memory below its lanes times the largest event is therefore reached by some number of hung calls, and the next lane must wait or be refused. With no bound, a writer who can make calls hang can end the process, and every lane with it. Refusing the lane is what happens when another worker has room: `TestLanesThatSlowCallsHoldUpGoToAWorkerWithRoom` shows that it moves there. Only the size of the bound is a choice.
