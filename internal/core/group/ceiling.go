@@ -92,7 +92,28 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 // keepsStep reports whether a small group still uses its last step of easing. Such groups are often
 // lopsided with nobody hostile, and trying without the step would make them late every few minutes.
 func (g *group) keepsStep(env Env, c census) bool {
-	return env.thirdRules() && len(g.Workers) <= fewestWorkers && slices.Max(c.lanes) > ceiling(len(g.open), c.workers, g.spread(env)/2)
+	without := ceiling(len(g.open), c.workers, g.spread(env)/2)
+	return env.thirdRules() && len(g.Workers) <= fewestWorkers && slices.Max(c.lanes) > without && (!env.sixthRules() || !g.othersHaveRoom(c, without))
+}
+
+// othersHaveRoom reports whether most members below a ceiling state speeds that would do for the lanes which it gives them.
+func (g *group) othersHaveRoom(c census, ceiling int) bool {
+	speeds, lanes, workers, load := make([]uint64, len(c.lanes)), len(g.open), 0, uint64(0)
+	for _, w := range g.Workers {
+		if !w.Leaving && !Behind(w.Pace) {
+			speeds[w.Peer.Member] += w.Pace.GetSpeed()
+		}
+	}
+	var takers []int
+	for member, held := range c.lanes {
+		if load += sumRate(c.load[member]); held >= ceiling {
+			lanes -= ceiling
+		} else if c.workers[member] > 0 {
+			takers, workers = append(takers, member), workers+c.workers[member]
+		}
+	}
+	each := load / uint64(max(len(g.open), 1)) * uint64(divideUp(max(lanes, 0), max(workers, 1)))
+	return 2*quorum.Count(takers, func(member int) bool { return speeds[member]*leastFill/whole > each*uint64(c.workers[member]) }) > len(takers)
 }
 
 // strained reports whether a member at the ceiling keeps up while most members cannot. One that

@@ -20,6 +20,7 @@ type actor struct {
 	*client
 	habit   habit
 	leaving bool
+	pace    []byte // that it states
 }
 
 // crowd is a group of modelled workers, under a steady flow of events.
@@ -75,7 +76,7 @@ func (c *crowd) act(a *actor, due bool) {
 	}
 	if len(lanes) > 0 || a.leaving {
 		commit := c.vouched(a.client, lanes...)
-		commit.Leaving = a.leaving
+		commit.Leaving, commit.Pace = a.leaving, a.pace
 		c.commit(a.client, commit)
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (gs *Groups) HeldLane(env Env, topic wire.TopicID, ends []uint64) *uint32 {
 	for number, end := range ends {
 		id := lane.ID{Topic: topic, Number: uint32(number)}
-		if committed, read := gs.Committed(id); read && committed < end && (!env.sixthRules() || gs.need(env, id, env.Lanes.Start(id), end)) {
+		if slices.ContainsFunc(gs.groups, func(g *group) bool { return g.holdsBelow(env, id, end) }) {
 			return new(id.Number)
 		}
 	}
@@ -32,27 +32,23 @@ func (gs *Groups) Replays(env Env, topic wire.TopicID) bool {
 
 // need reports whether a group has yet to commit any of a lane's offsets [from, to).
 func (gs *Groups) need(env Env, id lane.ID, from, to uint64) bool {
-	return slices.ContainsFunc(gs.groups, func(g *group) bool {
-		return g.holds(id) && max(from, g.Lanes[id.Number].Committed) < min(to, g.laneEnd(env, int(id.Number)))
-	})
+	return slices.ContainsFunc(gs.groups, func(g *group) bool { return g.needs(env, id, from, to) })
+}
+
+func (g *group) needs(env Env, id lane.ID, from, to uint64) bool {
+	return g.holds(id) && max(from, g.Lanes[id.Number].Committed) < min(to, g.laneEnd(env, int(id.Number)))
+}
+
+// holdsBelow reports whether a group keeps retention from reaching an offset.
+func (g *group) holdsBelow(env Env, id lane.ID, end uint64) bool {
+	if env.sixthRules() {
+		return g.needs(env, id, env.Lanes.Start(id), end)
+	}
+	return g.holds(id) && g.Lanes[id.Number].Committed < end
 }
 
 func (g *group) holds(id lane.ID) bool {
 	return wire.TopicID(g.Topic) == id.Topic && !g.own() && int(id.Number) < len(g.Lanes) && !finished(g.Lanes[id.Number])
-}
-
-// Committed returns the lowest offset that any group has committed in a lane, and
-// whether any group reads it. Members' own groups do not count.
-func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
-	for _, g := range gs.groups {
-		if !g.holds(id) {
-			continue
-		}
-		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {
-			lowest, read = committed, true
-		}
-	}
-	return lowest, read
 }
 
 // WithinKept returns, for HeldLane alone, those of a topic's groups that need no archive. The fifth rules wait only for those.

@@ -139,3 +139,17 @@ func TestLargeGroupsCommitLessOften(t *testing.T) {
 		}
 	}
 }
+
+// Committed returns the lowest offset that any group has committed in a lane, and
+// whether any group reads it. Members' own groups do not count.
+func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
+	for _, g := range gs.groups {
+		if !g.holds(id) {
+			continue
+		}
+		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {
+			lowest, read = committed, true
+		}
+	}
+	return lowest, read
+}

@@ -18,6 +18,8 @@ type trouble struct {
 	// usualLoad and usualPace are moving sums for a lane of a usual member: of what comes, and what is committed.
 	usualLoad, usualPace uint64
 	working              bool // a usual member has committed since the last review
+	// From the sixth rules, middleLoad is like usualLoad, but fades only as any lane's does when events stop.
+	middleLoad uint64
 
 	slipping []int           // each member's lanes that slip
 	swamped  map[uint64]bool // the owners of flooded lanes, whose other lanes may suffer too
@@ -35,6 +37,9 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 	t := &trouble{census: c, stallAge: g.config(env).StallAge, slipping: make([]int, n), swamped: map[uint64]bool{}}
 	t.usualLoad = g.usualLoad(faulty, c, turnover)
 	t.usualPace, t.working = c.usualPace(faulty, turnover)
+	if env.sixthRules() {
+		t.middleLoad = g.middleLoad()
+	}
 	lateUnflooded := slices.Clone(c.late)
 	for _, l := range g.Lanes {
 		if l.Owner != 0 && t.flooded(l) && !onTime(env, l, t.stallAge) {
@@ -107,6 +112,19 @@ func (g *group) usualLoad(faulty int, c census, turnover []turnover) uint64 {
 	}
 	slices.Sort(loads)
 	return loads[max(0, min(faulty, len(loads)-1-faulty))]
+}
+
+func (g *group) middleLoad() uint64 {
+	loads := make([]uint64, len(g.Lanes))
+	for number, l := range g.Lanes {
+		loads[number] = l.Load
+	}
+	return lowerMedian(loads)
+}
+
+// busier reports whether a lane gets more than most, beyond what chance explains.
+func (t *trouble) busier(l *wire.GroupLaneState) bool {
+	return l.Load > t.middleLoad+4*root(t.middleLoad*sumScale/2)
 }
 
 // usualPace goes by the member that has f others below it, or else the highest, since hostile ones can stop.

@@ -247,7 +247,11 @@ func TestAGroupThatReplaysAnArchiveHoldsEveryKeptEventBeforeItsEnd(t *testing.T)
 			next.Groups = []*wire.Group{group}
 		})...)
 		appendLarge(l, 3)
-		claim(l, newestStep(l), 0, 1, 2)
+		step := newestStep(l)
+		if blamed := idleReporting(l, 0, 10*time.Second, nil).Figures.Groups[0].Holding; blamed != (c.want < 5) {
+			t.Errorf("with %s, that the group holds what the archives lack is %t", name, blamed)
+		}
+		claim(l, step, 0, 1, 2)
 		if wantStart(t, l, "with "+name, c.want); before || !replayed() {
 			t.Errorf("with %s, archivers are told of a replay before it (%t), or not during it", name, before)
 		}

@@ -1,16 +1,11 @@
 # Healthy workers lose lanes or sessions, and hostile ones keep too many
 
-These are rows G5, G6, G7 and T7 of the list of known faults, and the parts of B8 that concern delivery. Each that is open has a marked test, which was seen to fail. No fix was tried for them beyond those of [the collapse after a backlog](collapse-after-a-backlog.md).
+Rows G6 and G7 have [a file of their own](floods-and-pauses.md). These are rows G5 and T7 of the list of known faults, and the parts of B8 that concern delivery. Each that is open has a marked test, which was seen to fail. No fix was tried for them beyond those of [the collapse after a backlog](collapse-after-a-backlog.md).
 
 | Row | What happens | Marked test | What is known |
 |---|---|---|---|
 | G5 | A worker loses lanes that nearly all its sources are late with | `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith` | The group sees only commits. f+1 sources could attest that they have yet to send, but this test's sources believe that they have sent |
 | G5 | A late group on links that cannot carry it delays the others, and can cost lanes | `TestALateGroupThatTheLinksCannotCarryKeepsNoOtherASecondLate` | The first group's p99 is 6.2 s at 22 MiB/s, and was 6.1 s before those fixes. At 30 MiB/s one seed gave 650 ms and three lost lanes, against 523 ms and none |
-| G6 | A flood moves honest owners' lanes, and a wide one has their members held back | `TestALastingFloodTakesNoLaneFromAnHonestWorker`, `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed` | [Three attempts](../private-topics/hostile-writer.md) are described |
-| G6 | A member that floods sessions during a small group's overload keeps 104 lanes of 128 | `TestAFloodOfSessionsKeepsNothingThatItWonInASmallGroupsOverload` | `keepsStep` does that on purpose, and `TestASmallLopsidedGroupIsLateOnlyOnce` needs it. Workers now state their speeds, so the step could go once the others have room |
-| G7 | A pause of 2 s costs a session, if its member's broker pauses too | `TestAWorkerThatPausesWithItsMembersBrokerKeepsItsSession` | Brokers halve the timeout then, so that a lost site's lanes move 1.5 s sooner. Removing that rule would fix this, at that price |
-| G7 | A session ends if none of its commits is executed for about 15 s | `TestAWorkerWhoseCommitsWaitEighteenSecondsKeepsItsSession` | Until then it looks just like one [whose requests vanish](../brokers/requests-vanish.md) for good |
-| G7 | A pause in events gives an owner that stalls one lane up to 16 stall ages | `TestAPauseInEventsGivesAnOwnerThatStallsOneLaneNoMoreTime` | With no usual load, `busy` holds for any lane that advances |
 | B8 | A site's loss delays the other sites' events | `TestASitesLossAndReturnOnNearlyFullLinksKeepNoOtherMemberASecondLate` | The simulator shows only 1.05 s, on links that carry 1.1 times the load, where real machines showed 2 s |
 | T7 | With many clients on two slow cores, the p99 is 1,046 ms against a goal of 250 | `TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss` | The cores are full with no backlog at all |
 

@@ -1,0 +1,42 @@
+# Floods and pauses cost honest workers lanes, and gave hostile ones too much
+
+These are rows G6 and G7 of the list of known faults.
+
+## A pause in events doubled a staller's time
+
+**How it showed.** An owner that dripped in one ordinary lane kept it for 16 stall ages once events stopped, where 8 are promised.
+
+**Cause.** The longer patience is for lanes that are busier than most. It was given to any owner that committed more than a usual lane got, which is true of every owner while nothing comes.
+
+**Fix.** Under the sixth rules, a lane remembers whether it has got more events than the middle lane since it was last on time. Only such a lane has the longer patience. Counting how long an owner had been slow while events came was rejected on paper, since it would miss a single short burst.
+
+**Tests.** `TestAPauseInEventsGivesAnOwnerThatStallsOneLaneNoMoreTime` and `TestAfterABurstOnlyALaneThatGotMoreThanMostHasTheLongerPatience` fail without the fix.
+
+**Cost.** An honest owner that is far slower than the rest with its last ordinary lane of a backlog loses it after 8 stall ages, without blame.
+
+## A flood of sessions kept what it won in a small group's overload
+
+**How it showed.** A member with 26 of a group's 32 workers still had 104 of 128 lanes, eleven minutes after the others' handlers had recovered.
+
+**Cause.** An overload eases the ceiling on a member's lanes. A small group never tried without that easing while the load lasted, since an honest lopsided one would be late every five minutes.
+
+**Fix.** Under the sixth rules, it does try once most of the other members' workers state speeds that would do. It goes back a step in each 60 stall ages, as a large group does. A Kafka consumer that keeps up states no speed, so a group of those still waits for its load to fall.
+
+**Tests.** `TestAFloodOfSessionsKeepsNothingThatItWonInASmallGroupsOverload` fails without the fix. Its workers now state their speeds, as real ones do. `TestASmallGroupKeepsItsStepWhileItsWorkersSayThatTheyNeedIt` guards the honest case, beside two liars.
+
+**Cost.** If most of the smaller members overstate their speeds, the group is late for some seconds every five minutes.
+
+## Why no fix can exist for the rest
+
+Each has a marked test. In each, the cluster sees the very same requests at the same times in a second run, in which a promise requires what the test forbids. To wait is to break that promise, and there is no request to refuse.
+
+| What happens | Marked test | The second run |
+|---|---|---|
+| A lasting flood moves an honest owner's lane | `TestALastingFloodTakesNoLaneFromAnHonestWorker` | The owner could keep up, and holds back on purpose, while others could keep up too. Its lane must move within 16 stall ages. Refusing the flood would let that owner stop an honest writer |
+| A flood of half the lanes has an honest member held back | `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed` | In seed 150, one honest member falls behind beside two hostile ones that keep up. With the roles exchanged, that is `TestAMemberThatFallsBehindWhereMostLanesAreBusyIsHeldBack` |
+| A worker that pauses for 2 s with its member's broker loses its session | `TestAWorkerThatPausesWithItsMembersBrokerKeepsItsSession` | The site is lost, and its lanes must move after half the timeout. Keeping the session without its lanes would be no better than joining again |
+| A worker whose commits alone are lost for 18 s loses its session | `TestAWorkerWhoseCommitsWaitEighteenSecondsKeepsItsSession` | [They are lost for good](../brokers/requests-vanish.md), and its lanes must move. A later limit would only need a longer test, and its events are already three stall ages late |
+
+After [three earlier attempts](../private-topics/hostile-writer.md) on wide floods, I tried sparing an owner that did at least half as much in a late lane as f+1 members did in theirs. That cleared one seed of the three, since in the others too few members were late at once. It would also have let one slow honest lane excuse hostile owners, so it was not kept.
+
+**Found by** the models that reviewed the fifth release.
