@@ -66,3 +66,13 @@ func TestAPlacementThatLeavesASiteShortIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdIsSpreadOverProcessesHoweverFewTheCores(t *testing.T) {
+	crowd, err := scenario.Read("../../../scenarios/faults/crowd-without-quorum.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if few, many, usual := localLoads(crowd, 2), localLoads(crowd, 32), localLoads(fourSites(t), 2); few != 4 || many != 4 || usual != 1 {
+		t.Errorf("a crowd has %d processes on 2 cores and %d on 32, and a usual load has %d on 2", few, many, usual)
+	}
+}
