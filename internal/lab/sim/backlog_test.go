@@ -11,6 +11,9 @@ import (
 // manyQuietLanes has machines so busy that each step from one to another takes 50 ms.
 var manyQuietLanes = site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 256, roundTrip: 100 * time.Millisecond, lateAfter: time.Second}
 
+// slowRounds has steps of 70 ms, so that a backlog that is read a few lanes at a time grows faster than it is read.
+var slowRounds = site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 256, roundTrip: 140 * time.Millisecond, lateAfter: time.Second}
+
 // backlogOnEveryLane has workers come and go just after a loss of power, while the load goes on.
 func backlogOnEveryLane(l *load, rate int) []figure {
 	g := l.groups[0]
@@ -20,6 +23,7 @@ func backlogOnEveryLane(l *load, rate int) []figure {
 	fresh := float64(l.readByWorkers()-read) / (2 * before.events)
 	read, handled := l.readByWorkers(), len(g.handled)
 	poweredAt, _ := l.cutPower(rate)
+	backlog := l.behind()
 	for _, n := range g.workers[:3] {
 		l.phase(rate, time.Second)
 		leave(n, 0)
@@ -28,6 +32,7 @@ func backlogOnEveryLane(l *load, rate int) []figure {
 	return []figure{
 		noted("p99-ms-before", float64(before.p99.Milliseconds())),
 		atMost("bytes-for-a-late-event/fresh", float64(l.readByWorkers()-read)/float64(len(g.handled)-handled)/fresh, 1.5),
+		atMost("share-of-backlog-left", float64(l.behind())/float64(backlog), 0.2),
 		atMost("s-to-normal", normal.Seconds(), afterOutage.Seconds()),
 	}
 }

@@ -73,6 +73,7 @@ var overloads = []overload{
 		},
 	},
 	{name: "BacklogOnEveryLane", script: backlogOnEveryLane, rate: 4000, site: manyQuietLanes},
+	{name: "BacklogThatOutgrowsSlowRounds", script: backlogOnEveryLane, rate: 8000, site: slowRounds},
 	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
 	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true, long: true},
 	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true},
