@@ -72,7 +72,7 @@ func TestACrowdIsSpreadOverProcessesHoweverFewTheCores(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if few, many, usual := localLoads(crowd, 2), localLoads(crowd, 32), localLoads(fourSites(t), 2); few != 4 || many != 4 || usual != 1 {
-		t.Errorf("a crowd has %d processes on 2 cores and %d on 32, and a usual load has %d on 2", few, many, usual)
+	if few, many, usual := localLoads(crowd, 2), localLoads(crowd, 32), localLoads(fourSites(t), 32); few != 8 || many != 8 || usual != 4 {
+		t.Errorf("a crowd has %d processes on 2 cores and %d on 32, where a usual load has %d", few, many, usual)
 	}
 }
