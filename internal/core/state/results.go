@@ -108,7 +108,8 @@ func (s *session) toldOtherwise(acked uint64, told []byte) bool {
 
 // fitWindows keeps a member within MemberWindowBytes, at the cost of the sessions that have
 // been quiet longest. Those that are away lose all before any other loses one, and of the others,
-// each one's last result goes last. It frees a quarter at once, so that the search is rare.
+// each one's last result goes last. From the sixth rules on, each keeps an even share, which only its own results can overfill.
+// It frees a quarter at once, so that the search is rare.
 func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
 	use, limit := p.members.Of(member), max(MemberWindowBytes/env.Cluster.Dilution(member), leastWindowBytes)
 	if use.windowBytes <= limit || env.Cluster.Rules() == identity.FirstRules {
@@ -122,16 +123,31 @@ func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
 	}
 	var own []*session
 	for _, s := range p.sessions {
-		if s.holder.Member == member {
+		if s.holder.Member == member && len(s.results) > 0 {
 			own = append(own, s)
 		}
 	}
 	slices.SortFunc(own, byEnd)
+	share := 0
+	if env.Cluster.Rules() >= identity.SixthRules {
+		share = limit * 3 / 4 / max(len(own), 1)
+	}
 	for _, spared := range []int{1, 0} {
 		for _, s := range own {
-			p.forget(s, min(p.surplus(s, limit*3/4), len(s.results)-spared))
+			p.forget(s, min(p.surplus(s, limit*3/4), len(s.results)-max(spared, s.newestWithin(share))))
 		}
 	}
+}
+
+// newestWithin counts the session's last results that fit in so many bytes.
+func (s *session) newestWithin(room int) (count int) {
+	for _, result := range slices.Backward(s.results) {
+		if room -= len(result) + resultOverhead; room < 0 {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // surplus counts the oldest results that a session must forget for its member to keep at most limit bytes.

@@ -1,10 +1,12 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/known"
 )
@@ -42,10 +44,24 @@ func TestResultsThatProducersHaveHadDoNotDisplaceOnesThatAreAwaited(t *testing.T
 }
 
 func TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff(t *testing.T) {
+	outwaitHoarders(t, 1)
+}
+
+func TestAProducerThatIsCutOffKeepsResultsBeyondItsEvenShare(t *testing.T) {
 	known.Bug(t)
+	outwaitHoarders(t, batch.MaxEvents)
+}
+
+// outwaitHoarders repeats a batch of so many events, after the member's other producers have overfilled its room for results.
+func outwaitHoarders(t *testing.T, events int) {
 	l := newLog()
-	awaited := l.OpenProducer(0, "").Next(event(1, "a"))
+	awaited := l.OpenProducer(0, "").Next(slices.Repeat([]lane.Fields{event(1, "")}, events)...)
 	l.Send(awaited)
-	hoard(l, 50, batch.MaxEvents, func() *statetest.Producer { return l.OpenProducer(0, "") })
+	hoard(l, 50, batch.MaxEvents, func() *statetest.Producer {
+		for range 4 {
+			l.OpenProducer(0, "") // which makes the shares smaller
+		}
+		return l.OpenProducer(0, "")
+	})
 	wantStatuses(t, l.Send(awaited), appended)
 }

@@ -12,6 +12,12 @@ Taking from the largest session first was rejected on paper, since that is often
 
 **Cost.** It needs the vote, and one more request after a large burst. The room is still bounded, since brokers cannot tell a dead producer from one that is cut off. It takes the results of about 2.7 million events to fill it, which must all be in flight, or be the last of producers that died or fell idle within 10 s.
 
-**Still open.** That last case is part of row B7 of the list of known faults. `TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff` is marked for it, and no fix has been tried.
-
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Results that others still await
+
+That last case is part of row B7 of the list of known faults, which a model found by reading this entry. The quietest session gave way first, however little it held, so one result of 50 bytes was lost to make room for others of 200 KB.
+
+Under version 6 of the rules, each session that has results keeps an even share of three quarters of the room. That is 120 KiB among 50 sessions, and 1.2 KiB among 5,000. Only what lies beyond a share gives way, in the same order as before. `TestResultsThatOthersAwaitDoNotDisplaceThoseOfAProducerThatIsCutOff` failed before. It costs nothing but the vote.
+
+**Still open.** A producer that awaits more than its share can still lose results when the room overflows. `TestAProducerThatIsCutOffKeepsResultsBeyondItsEvenShare` is marked. Holding new batches back in place of forgetting was weighed and not built, since producers that died with large results would then stop their member's others for ten minutes.
