@@ -19,7 +19,8 @@
 //
 // Members that send far more than the rest are held at a shorter queue, so that a flood delays others
 // little. A delay can also be the cluster's own, as when its disks slow down, and the window would then
-// close on itself. So a lasting one is probed: if halving the window does not shorten it, it is the new least.
+// close on itself. So one that lasts, or is closing it, is probed: if halving the window does not shorten
+// the delay, that is the new least.
 //
 // Two things are left to others. The leader alone spaces blocks. Only [Silence] shows a fault, since a
 // full window is slow but never silent.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const (
@@ -54,6 +53,11 @@ func (m model) run(length time.Duration) (rates []float64, longest time.Duration
 
 // runSpaced is run, with a gap between blocks. It also returns the longest that any bundle was late, counted from when it was offered.
 func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longest, latest time.Duration) {
+	return m.runChanging(length, blockGap, func(*model, time.Duration) {})
+}
+
+// runChanging is runSpaced for a cluster that may change at each step.
+func (m model) runChanging(length, blockGap time.Duration, change func(m *model, now time.Duration)) (rates []float64, longest, latest time.Duration) {
 	type bundle struct {
 		stream              wire.StreamID
 		number              uint64
@@ -67,6 +71,7 @@ func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longe
 	var linkFree, free time.Duration
 	takes := func(rate float64) time.Duration { return seconds(size / (rate * mib)) }
 	for now := step; now <= length; now += step {
+		change(&m, now)
 		least := m.first
 		if now > 5*time.Second {
 			least = m.then
@@ -198,9 +203,23 @@ func TestAWindowThatClosesOnItselfIsOpenAgainInSeconds(t *testing.T) {
 	}
 }
 
-// Only a probe tells a slower trip from a queue, and the window closes until that has ended.
+func TestACapacityThatFallsSuddenlyIsNotTakenForSlowerTrips(t *testing.T) {
+	t.Parallel()
+	for _, left := range []float64{300, 150, 100, 50} {
+		m := model{[]float64{120, 90, 70, 50, 40, 30, 20}, 2000, 0, 20 * ms, 20 * ms, 0}
+		_, longest, _ := m.runChanging(20*time.Second, 0, func(m *model, now time.Duration) {
+			if now > 5*time.Second {
+				m.capacity = left
+			}
+		})
+		if longest > 350*ms {
+			t.Errorf("with room for %.0f MiB a second, bundles wait up to %v", left, longest)
+		}
+	}
+}
+
+// Only a probe tells a slower trip from a queue, so that must be over before the window has closed.
 func TestAWindowDoesNotCloseAtAllWhenTripsBecomeSlower(t *testing.T) {
-	known.Bug(t)
 	offered := []float64{120, 90, 70, 50, 40, 30, 20}
 	if rates, _ := (model{offered, 2000, 0, 20 * ms, 600 * ms, 0}).run(9 * time.Second); rates[0] < offered[0]/2 {
 		t.Errorf("2 s after trips became slower, members get %.0f of %.0f MiB a second", rates, offered)

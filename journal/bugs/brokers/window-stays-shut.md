@@ -10,7 +10,29 @@
 
 **Cost.** A lone sender that keeps a queue has its window halved for three trips in every 10 s, as several had already.
 
-**Still open.** The window closes until the probe has ended: for about 3 s at trips of 400 ms, and over 7 s at 2 s. `TestAWindowDoesNotCloseAtAllWhenTripsBecomeSlower` is marked. Taking the vote log's sync time as a floor was weighed and not built, since on a saturated disk that time grows with the window.
+## The window closed while it waited for the probe
+
+**How it showed.** A probe began a second after the rate had fallen, and took three trips. Each trip closed the window further, so appends fell to a few percent of their rate.
+
+**Fix.** A delay that is a quarter past what the window allows, while the rate falls, is probed at once. That probe takes a trip and a quarter, since whatever is sent after it begins has only half as much ahead. It goes by the longest delay so far, which keeps a queue that is still growing from passing for distance. It ends as soon as the delay falls, so a stall is not followed by a halved window.
+
+These are the model's rates, in percent of the load, over two seconds that end 2, 3, 4 and more seconds after trips of 20 ms became slower:
+
+| Trips | Before | After |
+|---|---|---|
+| 250 ms | 58, 54, 63, 58, 167 | 89, 118 |
+| 400 ms | 34, 23, 82, 189 | 81, 116 |
+| 600 ms | 22, 17, 9, 133 | 16, 110 |
+| 1 s | 11, 19, 21, 18, 8, 110 | 11, 14, 135 |
+| 2 s | 1, 10, 10, 10, 10, 4, 4, 2, 2, 1, 137 | 1, 10, 10, 4, 4, 72, 286 |
+
+So appends are back after about three of the new trips. Two of those cannot be saved by timing alone: the first shows the delay, and the second shows that it is no queue.
+
+**Tests.** `TestAWindowDoesNotCloseAtAllWhenTripsBecomeSlower` failed before. `TestACapacityThatFallsSuddenlyIsNotTakenForSlowerTrips` guards the other side. It was not tried with slowed syncs on real processes.
+
+**Cost.** Two long stalls in a row can now pass for slower trips, where that took a second of them. Under a lasting overload the queue then stays longer until the overload ends.
+
+**What failed.** My first probe believed the delay whether or not senders had kept to the halved window, and two tests of floods that ignore it rightly failed. It now needs a quarter less in flight. Taking the vote log's sync time as a floor was weighed and not built, since on a saturated disk that time grows with the window.
 
 ## Two tests that had been eased
 
