@@ -2,9 +2,11 @@ package producer
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -22,6 +24,8 @@ const (
 	starvedTurns = 8
 	// A relay's sibling costs one handshake where the voters cost many, so a crowd turns to it so much sooner.
 	siblingSooner = 8
+	// briefSending is how long another member's relay may take over a batch, unless the producer's own link is known to be slow.
+	briefSending = 500 * time.Millisecond
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -49,6 +53,7 @@ type watch struct {
 	began   time.Time
 	taken   uint64
 	sending bool
+	slowAt  map[wire.MemberID]time.Time // when a relay of each member last took over briefSending
 
 	asked   time.Time
 	resumed time.Time // when they last answered after a stall
@@ -61,7 +66,7 @@ type watch struct {
 }
 
 func newWatch(r *route) *watch {
-	w := &watch{p: r.p, route: r, longest: maxPatience}
+	w := &watch{p: r.p, route: r, longest: maxPatience, slowAt: map[wire.MemberID]time.Time{}}
 	w.alarm = loop.NewAlarm(r.p.loop, func() {
 		w.starved = max(r.p.loop.Now().Sub(w.alarm.Due()), w.starved/2)
 		w.check()
@@ -114,14 +119,27 @@ func (w *watch) patience() time.Duration {
 }
 
 // noteSending takes it for an answer that more of the oldest batch has reached the relay. Another
-// member's relay could read ever so slowly, so it gains no more by that than the longest patience.
+// member's relay could read ever so slowly, so it gains little by that unless the link is narrow, and then the longest patience at most.
 func (w *watch) noteSending(now time.Time) {
 	taken, all := w.route.takenOfOldest()
-	bounded := w.route.guest() && min(now.Sub(w.began), now.Sub(w.p.inFlight[0].sentAt)) >= w.longest
-	if taken > w.taken && (!all || w.sending) && !bounded {
-		w.heard = now
+	if taken > w.taken && (!all || w.sending) {
+		took := min(now.Sub(w.began), now.Sub(w.p.inFlight[0].sentAt))
+		if took >= briefSending {
+			w.slowAt[wire.MemberID(w.route.current.Member)] = now
+		}
+		if !w.route.guest() || took < briefSending || took < w.longest && w.narrow(now) {
+			w.heard = now
+		}
 	}
 	w.taken, w.sending = taken, !all
+}
+
+// narrow reports whether an honest relay has lately been slow to take a batch, so that the producer's own link is the likely cause.
+func (w *watch) narrow(now time.Time) bool {
+	c := w.p.cfg.Client
+	maps.DeleteFunc(w.slowAt, func(_ wire.MemberID, at time.Time) bool { return now.Sub(at) > lastPatience })
+	_, atOwn := w.slowAt[c.Credential.Member]
+	return atOwn || len(w.slowAt) >= c.Trust.Cluster().Witnesses()
 }
 
 // allow takes word from the member's own relay, the only one that may ask for time. It speaks
@@ -206,6 +224,9 @@ func (w *watch) check() {
 		w.typical.Mean = w.patience()
 		if w.left++; w.left >= w.p.cfg.Client.Trust.Cluster().Witnesses() && now.Sub(w.began) >= w.longest {
 			w.longest, w.left = min(2*w.longest, lastPatience), 0
+		}
+		if w.sending && w.route.conn != nil {
+			w.route.conn.Abandon() // the rest of the batch would make the next relay look slow
 		}
 		w.route.noteLeaving(silent)
 		w.route.leave()

@@ -193,6 +193,21 @@ func TestCertificateIsUselessWithoutItsKey(t *testing.T) {
 	}
 }
 
+func TestAnAbandonedConnectionSendsNoMoreOfWhatWasQueued(t *testing.T) {
+	s := serve(t, channel)
+	near, far := s.connect(s.worker())
+	far.Hold(true)
+	const frames = 24
+	for range frames {
+		near.Send(nil, make([]byte, limits.Body))
+	}
+	near.Abandon()
+	far.Hold(false)
+	if here, there := <-near.closed, <-far.closed; !errors.Is(here, transport.ErrClosed) || len(far.frames) == frames {
+		t.Errorf("closed with %v and %v, after %d frames", here, there, len(far.frames))
+	}
+}
+
 func TestOpenConnectionsOfRevokedAndBannedPeersAreClosed(t *testing.T) {
 	s := serve(t, channel)
 	revoked := s.worker()

@@ -66,6 +66,8 @@ type Conn interface {
 	// Close runs no further step. What was sent is still written, if the peer
 	// takes it promptly.
 	Close()
+	// Abandon is Close, but drops what has yet to leave, so that it takes no more of the link.
+	Abandon()
 }
 
 // Handler is one end's behaviour on one connection.

@@ -133,6 +133,11 @@ func (c *conn) Close() {
 	}
 }
 
+func (c *conn) Abandon() {
+	c.dropSteps = true
+	c.abort(transport.ErrClosed)
+}
+
 // abort closes this end for a reason, and resets the other.
 func (c *conn) abort(err error) {
 	if c.finish(err) {

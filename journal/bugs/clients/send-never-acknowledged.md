@@ -8,10 +8,26 @@
 
 **Tests.** `TestASendThatTakesLongIsAcknowledgedInTheEnd`, `TestProducersThatShareAnUplinkCatchUpAfterAnOutage`, `TestABatchPassesANarrowLinkOnce`, `TestAnotherMembersRelayCannotKeepAProducerByReadingSlowly` and `TestAFrameWhoseBytesKeepComingIsWaitedForAndShowsStrain`.
 
-**Cost.** A hostile relay can hold a guest's large batch for 5 s, where it had about 100 ms. After a long time with no answer from any relay, as on full disks, a dead one is left later. Speed was not measured.
+**Cost.** A hostile relay can hold a guest's large batch [for longer](#a-relay-that-reads-slowly-on-purpose). After a long time with no answer from any relay, as on full disks, a dead one is left later. Speed was not measured.
 
-**What is left.** That hold of 5 s is part of row B9 of the list of known faults, and `TestAnotherMembersRelayThatReadsSlowlyDelaysASendByUnderASecond` is marked for it. Behind a proxy that buffers, and on macOS, bytes count as taken too early. Only the growing ceiling helps then.
+**What is left.** Behind a proxy that buffers, and on macOS, bytes count as taken too early. Only the growing ceiling helps then.
 
 A second try ran producers on real sockets, through a proxy that hides their progress. Every send was acknowledged, at 1 to 10 Mbit, after at most 3.1 copies. [The figures](large-event-never-delivered.md#on-real-sockets) are with those of consumers.
 
 **Found by** the models that reviewed the third release.
+
+## A relay that reads slowly on purpose
+
+This is part of row B9 of the list of known faults, which a model found by reading this entry.
+
+**How it showed.** Another member's relay read at 200 KiB/s, and so held a guest's batch for 5 s, though the guest's link had no limit.
+
+**Cause.** Any relay's slow reading was taken for a narrow link of the producer's.
+
+**Fix.** It now earns another member's relay only half a second, until the link is known to be narrow. That takes a relay of the producer's own member, or those of f+1 members, being as slow within five minutes. A producer that leaves in the middle of a batch resets the connection.
+
+**Tests.** `TestAnotherMembersRelayThatReadsSlowlyDelaysASendByUnderASecond` failed before. `TestAGuestOnANarrowLinkTriesOnlyAFewRelaysAndOnlyOnce` bounds the cost. `TestAnotherMembersRelayCannotKeepAProducerByReadingSlowly` required that such a relay be kept for 2.5 s, and now requires a tenth of that.
+
+**Cost.** A guest whose link is narrow leaves f honest relays after half a second each, once. A hostile relay can still have 5 s from such a guest, whose batches are slow at any relay.
+
+**What failed.** My first version only closed the connection, which goes on sending what it has. That made each next relay slower still, and a batch of 4 s took 16.
