@@ -41,6 +41,7 @@ type Due struct {
 	revokers map[wire.MemberID]revokers // at that height
 	corrects bool                       // block time, by a step
 	disks    []*Report                  // those that are news of a disk
+	proves   uint64                     // the checkpoint that they would be the first to, or 0
 }
 
 // Due returns what the leader owes this broker now, or nil if nothing.
@@ -101,7 +102,7 @@ func (s *State) due(reports []*Report, proposed Streams, since uint64) (*Due, *d
 	if !ok {
 		return nil, nil
 	}
-	due := &Due{Reports: reports, proposed: proposed, height: since, corrects: s.astray(reports), disks: s.diskNews(reports)}
+	due := &Due{Reports: reports, proposed: proposed, height: since, corrects: s.astray(reports), disks: s.diskNews(reports), proves: s.newlyProven(reports)}
 	due.Bundles = append(s.bundlesIn(reports), s.bundlesAfter(proposed, reports)...)
 	if now.steady-s.steady >= int64(IdleStep) {
 		due.Time = now.steady
@@ -126,7 +127,7 @@ func (d *Due) Met(s *State) bool {
 		rest.Requests, rest.revokers = block.requests, d.revokers
 		return rest.Met(s)
 	}
-	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) || slices.ContainsFunc(d.disks, s.isDiskNews) {
+	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) || slices.ContainsFunc(d.disks, s.isDiskNews) || d.proves > s.proven {
 		return false
 	}
 	unordered := func(ref batch.Ref) bool {

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -150,5 +152,26 @@ func TestBundlesAfterThoseInFlightAreDueThoughReportsLeaveThoseOut(t *testing.T)
 	}
 	if follower.DropProposals(); follower.Unproposed(whole)[0].First != 0 {
 		t.Error("reports still leave out the bundles of dropped blocks")
+	}
+}
+
+func TestALeaderOwesABlockThatProvesACheckpoint(t *testing.T) {
+	c := newChain()
+	var naming []*control.Report
+	for _, r := range c.Reports() {
+		body := proto.CloneOf(r.Body)
+		body.Checkpoint, body.CheckpointHash = 1, make([]byte, proof.Size)
+		naming = append(naming, control.SignReport(c.Keys.Cluster, c.Keys.Notary(r.Broker()), body))
+	}
+	pool := poolOf(naming...)
+	due := pool.Due(c.State)
+	if c.State.Apply(c.Block(append(c.Reports()[2:], naming[:2]...))); due == nil || due.Met(c.State) {
+		t.Fatalf("after a block in which only f brokers name it, due is %v", due)
+	}
+	if lead(t, c, pool); !due.Met(c.State) {
+		t.Error("an honest leader did not meet it")
+	}
+	if restart(t, c); pool.Due(c.State) != nil {
+		t.Error("a broker that has restarted finds it due again")
 	}
 }

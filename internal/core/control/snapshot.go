@@ -18,7 +18,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: make([]int64, s.cluster.Members()), History: slices.Clip(s.history),
 		RevocationRooms: s.rooms, Disks: s.disks.snapshot(), LastBlocks: s.lastBlocks, Parent: s.Instance().Parent.OrNil(),
-		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor, ReadyUntil: slices.Clone(s.ready), Dictionaries: s.dictionaries,
+		Opening: s.cluster.Era().Opening, IdFloor: s.idFloor, ReadyUntil: slices.Clone(s.ready), Dictionaries: s.dictionaries, Proven: s.proven,
 	}
 	for member, paidAt := range s.paidAt.All() {
 		snapshot.ChangesPaidAt[member] = *paidAt
@@ -60,7 +60,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	}
 	s := New(cluster)
 	s.height, s.term, s.recoveries = snapshot.GetHeight(), snapshot.GetTerm(), snapshot.GetRecoveries()
-	s.idFloor, s.ready = snapshot.GetIdFloor(), slices.Clone(snapshot.GetReadyUntil())
+	s.idFloor, s.ready, s.proven = snapshot.GetIdFloor(), slices.Clone(snapshot.GetReadyUntil()), snapshot.GetProven()
 	s.last, _ = proof.ToHash(snapshot.GetParent())
 	s.restoreClock(snapshot)
 	copy(s.reportsFrom, snapshot.GetReportsFrom())

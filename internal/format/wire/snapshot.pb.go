@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -237,6 +238,7 @@ type ControlSnapshot struct {
 	Dictionaries    []*Dictionary          `protobuf:"bytes,100,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	ReadyUntil      []int64                `protobuf:"varint,90,rep,packed,name=ready_until,json=readyUntil,proto3" json:"ready_until,omitempty"`               // by seat, in elapsed time, while the roster is changing
 	RequestsPaidAt  []int64                `protobuf:"varint,91,rep,packed,name=requests_paid_at,json=requestsPaidAt,proto3" json:"requests_paid_at,omitempty"` // two for each member, for a participant's light and heavy ones, up to the last that is set
+	Proven          uint64                 `protobuf:"varint,92,opt,name=proven,proto3" json:"proven,omitempty"`                                                // from the sixth rules, the highest checkpoint that a block's reports have proved
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *ControlSnapshot) GetRequestsPaidAt() []int64 {
 		return x.RequestsPaidAt
 	}
 	return nil
+}
+
+func (x *ControlSnapshot) GetProven() uint64 {
+	if x != nil {
+		return x.Proven
+	}
+	return 0
 }
 
 // DiskReport is what a broker's latest report in any block says of its disk.
@@ -1762,7 +1771,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xba\b\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xd2\b\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1796,7 +1805,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\fdictionaries\x18d \x03(\v2\x14.tallylog.DictionaryR\fdictionaries\x12\x1f\n" +
 	"\vready_until\x18Z \x03(\x03R\n" +
 	"readyUntil\x12(\n" +
-	"\x10requests_paid_at\x18[ \x03(\x03R\x0erequestsPaidAt\"v\n" +
+	"\x10requests_paid_at\x18[ \x03(\x03R\x0erequestsPaidAt\x12\x16\n" +
+	"\x06proven\x18\\ \x01(\x04R\x06proven\"v\n" +
 	"\n" +
 	"DiskReport\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
