@@ -334,7 +334,13 @@ func (a Admin) Revoke(ctx context.Context, serials ...string) error {
 		revoke.Serials = append(revoke.Serials, serial)
 	}
 	_, err := a.client.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}})
-	return err
+	if err != nil {
+		return err
+	}
+	if err := a.client.conn.Profile.NoteRevoked(revoke.Serials); err != nil {
+		a.client.log.WarnContext(ctx, "the revocation is in force but could not be noted, so repeat it after any recovery from a backup", "error", err)
+	}
+	return nil
 }
 
 // newProposal fills in defaults as the brokers will, so that Changes are what takes effect.

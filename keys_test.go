@@ -569,3 +569,36 @@ func TestAnExpiredHoldersReadingKeyOpensNoLaterEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryFromAnOlderBackupKeepsItsSignersRevocations(t *testing.T) {
+	wantRevocationKept(t, true)
+}
+
+func TestARecoveryKeepsARevocationThatNoSignerHasNoted(t *testing.T) {
+	known.Bug(t)
+	wantRevocationKept(t, false)
+}
+
+func wantRevocationKept(t *testing.T, noted bool) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		backup := recoverytest.BackUp(t, cluster)
+		folder, err := member.Open(filepath.Dir(cluster.Profile(1)))
+		must(t, err)
+		stolen, err := folder.BriefAdmin()
+		must(t, err)
+		key := identity.PublicKey(stolen.Signer.Public().(ed25519.PublicKey))
+		must(t, cluster.Client(1).Admin().Revoke(t.Context(), key.Serial().String()))
+		if !noted {
+			must(t, os.Remove(folder.Path("bank-1.revocations")))
+		}
+		backup.Recover()
+		thief, err := tallylog.DialWith(t.Context(), tallylog.Credentials(stolen), madeup.Dialer(t))
+		must(t, err)
+		defer func() { _ = thief.Close() }()
+		if _, err := thief.DescribeCluster(t.Context()); !errors.Is(err, tallylog.ErrDenied) {
+			t.Errorf("the revoked key got %v", err)
+		}
+		backup.Send(tallytest.Topic, "pay 10")
+	})
+}

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -66,7 +67,12 @@ func (s *State) openedBy(b *Block) (*identity.Cluster, error) {
 	if era.Parent.ID != s.cluster.Era().ID || era.Last != s.height {
 		return nil, fmt.Errorf("the opening follows block %d of another era or height", era.Last)
 	}
-	return next.Recovered(era.Terms)
+	members := era.Terms.GetMembers()
+	next, err = next.Recovered(era.Terms)
+	if err != nil || next.Rules() < identity.SixthRules || !slices.ContainsFunc(members, func(m *wire.Member) bool { return len(m.GetRevoked()) > 0 }) {
+		return next, err
+	}
+	return next.Revoking(func(m wire.MemberID) [][]byte { return members[m].GetRevoked() })
 }
 
 // openEra applies an opening. It has no reports, so time stands still. All that was signed before names

@@ -51,8 +51,8 @@ func (c *Cluster) Revoked(p Peer) bool {
 	return c.KeyRevoked(p)
 }
 
-// mostRevoked bounds one member's list.
-func (r Rules) mostRevoked() int {
+// MostRevoked bounds one member's list.
+func (r Rules) MostRevoked() int {
 	if r < FourthRules {
 		return MaxRevoked
 	}

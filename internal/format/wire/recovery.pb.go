@@ -614,6 +614,7 @@ type RecoverySignature struct {
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Certificate   []byte                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"` // an admin's
 	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Revoked       []byte                 `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"` // the member's latest serial numbers, end to end, from the sixth rules. The signature covers them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +666,13 @@ func (x *RecoverySignature) GetCertificate() []byte {
 func (x *RecoverySignature) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *RecoverySignature) GetRevoked() []byte {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -724,10 +732,11 @@ func (x *SignedRecovery) GetSignatures() []*RecoverySignature {
 // EraSeal is a broker's last word on an era. It is signed under the hash of the plan's statement.
 type EraSeal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`         // of its last decision
-	Executable    uint64                 `protobuf:"varint,2,opt,name=executable,proto3" json:"executable,omitempty"` // as in an account; it counts only if the plan gives up blocks
-	Locks         []*Agreement           `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`            // without their blocks
-	Opening       *Agreement             `protobuf:"bytes,4,opt,name=opening,proto3" json:"opening,omitempty"`        // the latest that it has locked under an earlier plan, with the opening for a block
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`          // of its last decision
+	Executable    uint64                 `protobuf:"varint,2,opt,name=executable,proto3" json:"executable,omitempty"`  // as in an account; it counts only if the plan gives up blocks
+	Locks         []*Agreement           `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`             // without their blocks
+	Opening       *Agreement             `protobuf:"bytes,4,opt,name=opening,proto3" json:"opening,omitempty"`         // the latest that it has locked under an earlier plan, with the opening for a block
+	Revocations   []*RecoverySignature   `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"` // those of its copy of the plan that have any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +795,13 @@ func (x *EraSeal) GetLocks() []*Agreement {
 func (x *EraSeal) GetOpening() *Agreement {
 	if x != nil {
 		return x.Opening
+	}
+	return nil
+}
+
+func (x *EraSeal) GetRevocations() []*RecoverySignature {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -921,23 +937,25 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x05 \x01(\x04R\n" +
-	"executable\"k\n" +
+	"executable\"\x85\x01\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"k\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\fR\arevoked\"k\n" +
 	"\x0eSignedRecovery\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12;\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1b.tallylog.RecoverySignatureR\n" +
-	"signatures\"\x9b\x01\n" +
+	"signatures\"\xda\x01\n" +
 	"\aEraSeal\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x02 \x01(\x04R\n" +
 	"executable\x12)\n" +
 	"\x05locks\x18\x03 \x03(\v2\x13.tallylog.AgreementR\x05locks\x12-\n" +
-	"\aopening\x18\x04 \x01(\v2\x13.tallylog.AgreementR\aopening\"\xa4\x01\n" +
+	"\aopening\x18\x04 \x01(\v2\x13.tallylog.AgreementR\aopening\x12=\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x1b.tallylog.RecoverySignatureR\vrevocations\"\xa4\x01\n" +
 	"\x06Pledge\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.tallylog.SignedRecoveryR\x04plan\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\x04H\x00R\x05limit\x88\x01\x01\x12-\n" +
@@ -995,13 +1013,14 @@ var file_recovery_proto_depIdxs = []int32{
 	6,  // 15: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
 	15, // 16: tallylog.EraSeal.locks:type_name -> tallylog.Agreement
 	15, // 17: tallylog.EraSeal.opening:type_name -> tallylog.Agreement
-	7,  // 18: tallylog.Pledge.plan:type_name -> tallylog.SignedRecovery
-	15, // 19: tallylog.Pledge.opening:type_name -> tallylog.Agreement
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 18: tallylog.EraSeal.revocations:type_name -> tallylog.RecoverySignature
+	7,  // 19: tallylog.Pledge.plan:type_name -> tallylog.SignedRecovery
+	15, // 20: tallylog.Pledge.opening:type_name -> tallylog.Agreement
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

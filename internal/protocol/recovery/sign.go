@@ -18,15 +18,24 @@ var ErrOvertaken = errors.New("this admin has signed another plan, which this on
 // Sign adds an admin's signature, in place of any other of its member. The caller gives the last plan that
 // this admin signed, if there was one, and must keep this one in its place before anyone sees the signature.
 func (p *Plan) Sign(admin *identity.Credential, now time.Time, signed ...*wire.SignedRecovery) error {
+	return p.SignKeeping(nil, admin, now, signed...)
+}
+
+// SignKeeping also has the recovery keep the last of the serial numbers that the member has revoked, which are given end to end.
+func (p *Plan) SignKeeping(revoked []byte, admin *identity.Credential, now time.Time, signed ...*wire.SignedRecovery) error {
+	if revoked = revoked[max(len(revoked)-maxRevokedBytes, 0):]; identity.Rules(p.Statement.GetRules()) < identity.SixthRules {
+		revoked = nil
+	}
 	if err := p.checkSerial(now, signed); err != nil {
 		return err
 	}
 	admin, statement := admin.Current(), wire.Encode(p.Statement)
-	signature, err := Eraless(p.Cluster).Sign(admin.Signer, domainStatement, statement)
+	domain, body := toSign(statement, revoked)
+	signature, err := Eraless(p.Cluster).Sign(admin.Signer, domain, body)
 	if err != nil {
 		return err
 	}
-	s := &wire.RecoverySignature{Member: uint32(admin.Member), Certificate: admin.Certificate, Signature: signature}
+	s := &wire.RecoverySignature{Member: uint32(admin.Member), Certificate: admin.Certificate, Signature: signature, Revoked: revoked}
 	if err := checkSignature(p.Cluster, statement, s, now); err != nil {
 		return err
 	}
@@ -66,6 +75,7 @@ func goodSignatures(c *identity.Cluster, r *wire.SignedRecovery, now time.Time) 
 
 func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySignature, now time.Time) error {
 	peer, err := c.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate())
+	domain, body := toSign(statement, s.GetRevoked())
 	switch {
 	case err != nil:
 		return err
@@ -73,7 +83,9 @@ func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySigna
 		return fmt.Errorf("certificate %s lacks the role admin", peer.Name)
 	case !c.Votes(peer.Member):
 		return fmt.Errorf("certificate %s is of a member that has no broker", peer.Name)
-	case !Eraless(c).Verify(peer.Key, domainStatement, statement, s.GetSignature()):
+	case len(s.GetRevoked()) > maxRevokedBytes || len(s.GetRevoked())%serialSize != 0:
+		return errors.New("the list of revocations is malformed")
+	case !Eraless(c).Verify(peer.Key, domain, body, s.GetSignature()):
 		return identity.ErrSignature
 	}
 	// No stopped cluster could lift a ban, or show that it was lifted. A quorum of signers includes f+1 honest ones anyway.

@@ -37,12 +37,13 @@ type Sitting struct {
 	// Parent is the era to end.
 	Parent *identity.Era
 
-	keys   *identity.Cluster // under the plan's hash
-	notary *identity.Notary
-	seals  [][]seal           // by broker. The first counts, and a second shows a liar
-	joined map[wire.Seat]bool // the peers that have taken the plan too
-	votes  [2][]*agree.Vote
-	blocks map[proof.Hash][]byte
+	statement []byte
+	keys      *identity.Cluster // under the plan's hash
+	notary    *identity.Notary
+	seals     [][]seal           // by broker. The first counts, and a second shows a liar
+	joined    map[wire.Seat]bool // the peers that have taken the plan too
+	votes     [2][]*agree.Vote
+	blocks    map[proof.Hash][]byte
 
 	sought  *wire.MissingBundle // nil unless the broker's seal waits to learn that it is lost
 	lacking []bool              // by broker
@@ -67,7 +68,7 @@ const writes, accepts = 0, 1
 
 // NewSitting takes an authorised statement, and the keys that it names.
 func NewSitting(keys *identity.Cluster, notary *identity.Notary, statement []byte) (*Sitting, error) {
-	s := &Sitting{Plan: new(wire.RecoveryStatement), seals: make([][]seal, keys.Seats()), blocks: map[proof.Hash][]byte{}, joined: map[wire.Seat]bool{}}
+	s := &Sitting{Plan: new(wire.RecoveryStatement), statement: statement, seals: make([][]seal, keys.Seats()), blocks: map[proof.Hash][]byte{}, joined: map[wire.Seat]bool{}}
 	s.votes[writes], s.votes[accepts] = make([]*agree.Vote, keys.Seats()), make([]*agree.Vote, keys.Seats())
 	if err := wire.Decode(statement, s.Plan); err != nil {
 		return nil, err
@@ -277,6 +278,9 @@ func (s *Sitting) Cut(state *control.State) (carried []*control.Decided, _ error
 	if identity.Rules(opening.Rules) >= identity.SixthRules {
 		for stream := range streams.All() {
 			opening.Streams = append(opening.Streams, &wire.StreamInfo{Id: uint64(stream.ID), Next: stream.Next})
+		}
+		if err := s.keepRevocations(state.Cluster(), opening); err != nil {
+			return nil, err
 		}
 	}
 	block, err := state.OpenNext(control.OpeningBlock(opening.Last+1, wire.Encode(opening)))

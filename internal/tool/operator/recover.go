@@ -145,8 +145,9 @@ func SignRecovery(profile *config.Profile, plan *recovery.Plan) error {
 	})
 	for _, admin := range signers {
 		signed, err := readRecord(admin)
-		if err == nil {
-			err = plan.Sign(admin.Credential, now, signed...)
+		revoked, unread := admin.Revoked()
+		if err = cmp.Or(err, unread); err == nil {
+			err = plan.SignKeeping(revoked, admin.Credential, now, signed...)
 		}
 		if errors.Is(err, recovery.ErrOvertaken) {
 			return fmt.Errorf("%w: give %s to the plan's author, who must plan again with --after", err, admin.CertificatePath+recordSuffix)

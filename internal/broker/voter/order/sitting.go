@@ -253,6 +253,7 @@ func (o *Order) sealAt(s *sitting, executable uint64) {
 	for _, lock := range o.core.Locks() {
 		own.Locks, blocks = append(own.Locks, &wire.Agreement{Certificate: lock.Wire().GetCertificate()}), append(blocks, lock.Block.Bytes)
 	}
+	own.Revocations = s.Revocations(pledge.GetPlan())
 	limit := min(executable, own.Height)
 	pledge.Limit, o.eras.pledge, s.busy = &limit, pledge, true
 	o.cfg.Bundles.Limit(o.cfg.Loop, limit, func(passed uint64) {

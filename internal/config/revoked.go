@@ -1,0 +1,53 @@
+package config
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+)
+
+// A member's admins note what they revoke beside their certificates, a number to a line, since a recovery may lose its block.
+
+func (id Identity) revokedPath() string {
+	return filepath.Join(filepath.Dir(id.CertificatePath), id.Cluster.Member(id.Credential.Member).GetName()+".revocations")
+}
+
+// NoteRevoked does nothing for an admin whose certificate is in no file.
+func (id Identity) NoteRevoked(serials [][]byte) error {
+	if id.CertificatePath == "" {
+		return nil
+	}
+	if err := Create(id.revokedPath(), nil, Public); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	file, err := os.OpenFile(id.revokedPath(), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	text := []byte("\n") // a full disk may have left part of a line
+	for _, serial := range serials {
+		text = fmt.Appendf(text, "%x\n", serial)
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Revoked returns the noted numbers end to end, oldest first.
+func (id Identity) Revoked() (serials []byte, _ error) {
+	text, err := ReadText(id.revokedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for line := range strings.FieldsSeq(string(text)) {
+		if serial, torn := hex.DecodeString(line); torn == nil && len(serial) == len(identity.Serial{}) {
+			serials = append(serials, serial...)
+		}
+	}
+	return serials, err
+}

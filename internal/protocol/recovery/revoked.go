@@ -1,0 +1,61 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A revocation has no certificate, so if its block is lost, only its own member can be believed about it. Each signer of a plan
+// adds its latest. Brokers may be given different signatures, so they put those in their seals, which all have alike.
+
+const (
+	domainRevoking identity.Domain = "tallylog/recovery-revoking/1"
+
+	serialSize = len(identity.Serial{})
+	// Every later proof holds the opening, so a signature brings few, and a member has room for two signatures.
+	maxRevoked      = 128
+	maxRevokedBytes = maxRevoked * serialSize
+)
+
+func toSign(statement, revoked []byte) (identity.Domain, []byte) {
+	if len(revoked) == 0 {
+		return domainStatement, statement
+	}
+	sum := sha256.Sum256(statement)
+	return domainRevoking, append(sum[:], revoked...)
+}
+
+// Revocations returns those of a plan's signatures that belong in a seal.
+func (s *Sitting) Revocations(plan *wire.SignedRecovery) []*wire.RecoverySignature {
+	return slices.DeleteFunc(goodSignatures(s.keys, plan, time.Unix(0, s.Plan.GetTime())), func(s *wire.RecoverySignature) bool { return len(s.Revoked) == 0 })
+}
+
+// keepRevocations adds those in the seals to an opening, if the configuration of the last kept block lacks them.
+func (s *Sitting) keepRevocations(kept *identity.Cluster, opening *wire.Opening) error {
+	signers, err := kept.Recovered(opening)
+	if err != nil {
+		return err
+	}
+	opening.Members = proto.CloneOf(opening).Members
+	for _, run := range s.Plan.GetRuns() {
+		shown := s.seals[run.GetBroker()][0].GetRevocations()
+		plan := &wire.SignedRecovery{Statement: s.statement, Signatures: shown[:min(len(shown), identity.MaxSeats)]}
+		for _, signature := range goodSignatures(signers, plan, time.Unix(0, s.Plan.GetTime())) {
+			m, listed := opening.Members[signature.Member], signers.Member(wire.MemberID(signature.Member)).Revoked
+			for serial := range slices.Chunk(signature.Revoked, serialSize) {
+				same := func(other []byte) bool { return bytes.Equal(serial, other) }
+				if len(m.Revoked) < min(2*maxRevoked, signers.Rules().MostRevoked()-len(listed)) && !slices.ContainsFunc(listed, same) && !slices.ContainsFunc(m.Revoked, same) {
+					m.Revoked = append(m.Revoked, serial)
+				}
+			}
+		}
+	}
+	return nil
+}
