@@ -30,7 +30,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
 		MissingBlocks: usage.MissingBlocks + unfiled, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
-		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
+		Version: release.Version(), NewestRules: b.newestRules(), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
 		Lacking: b.repair.Lacking(), WholeIn: int64(refill), ScrubbedIn: int64(scrub), Unreached: b.stores.Unreached(),
 	}
@@ -61,6 +61,16 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		status.State = wire.BrokerStatus_VOTING
 	}
 	return status
+}
+
+// newestRules returns the latest that the broker and all its connected stores have, since a vote would stop any that lacked them.
+func (b *Broker) newestRules() uint32 {
+	rules := uint32(b.cfg.Trust.NewestRules)
+	stores, _ := b.intake.Custody()
+	for _, store := range stores {
+		rules = min(rules, cmp.Or(store.NewestRules, rules))
+	}
+	return rules
 }
 
 // unready says what keeps the broker from voting and serving, if anything does.

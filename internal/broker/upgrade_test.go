@@ -515,3 +515,23 @@ func TestDisksThatFilledUnderTheFirstRulesGetRoomAfterTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoteForNewRulesWaitsForStores(t *testing.T) {
+	t.Parallel()
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+		c.Rules, c.Members[3].Stores = uint32(identity.FifthRules), [][]byte{[]byte(identitytest.StoreAddress(3, 0))}
+	})
+	install := func(rules identity.Rules) {
+		l.Nodes[3].Stores[0].Kill()
+		l.RestartStore(3, 0, func(c *broker.Config) { c.Trust.NewestRules = rules })
+		l.RunFor(15 * time.Second)
+	}
+	install(identity.FifthRules)
+	l.Carry(control.Upgraded(l.Keys.Cluster, identity.SixthRules), 0, 1, 2)
+	if l.RunFor(3 * time.Second); l.status(0).Rules != uint32(identity.FifthRules) {
+		t.Fatal("the rules changed")
+	}
+	if install(identity.SixthRules); l.status(0).Rules != uint32(identity.SixthRules) {
+		t.Error("the rules did not change once the store had them")
+	}
+}

@@ -140,6 +140,9 @@ func certifiedBy(rules Rules, ca PublicKey, der []byte) (Peer, error) {
 	if peer.Roles, peer.Limits, err = ParseUnits(c.units); err != nil {
 		return Peer{}, err
 	}
+	if rules < SixthRules && strings.Contains(string(peer.Limits), "/") {
+		return Peer{}, errors.New("a certificate can name a member's own group only from version 6 of the rules, with a cluster file that was exported since")
+	}
 	if len(c.serial) > len(peer.Serial) {
 		return Peer{}, errors.New("a certificate's serial number must fit 16 bytes")
 	}

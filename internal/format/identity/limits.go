@@ -38,6 +38,9 @@ func ParseUnits(units []string) (Roles, Limits, error) {
 			names = append(names, unit)
 			continue
 		}
+		if owner := OwnerOf(pattern); kind == "group" && CheckName("member", owner) == nil {
+			pattern = pattern[len(owner)+1:]
+		}
 		if err := CheckName(kind, strings.TrimSuffix(pattern, "*")); err != nil && pattern != "*" {
 			return 0, "", err
 		}

@@ -892,6 +892,7 @@ type StoreCondition struct {
 	Stalled            bool     `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"`                                                 // a write is overdue
 	Unreached          []uint32 `protobuf:"varint,12,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                                      // as in BrokerStatus
 	CertificateExpires int64    `protobuf:"varint,13,opt,name=certificate_expires,json=certificateExpires,proto3" json:"certificate_expires,omitempty"` // 0 from a store of an earlier release
+	NewestRules        uint32   `protobuf:"varint,20,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`                      // 0 unless it is connected
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1013,6 +1014,13 @@ func (x *StoreCondition) GetUnreached() []uint32 {
 func (x *StoreCondition) GetCertificateExpires() int64 {
 	if x != nil {
 		return x.CertificateExpires
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
 	}
 	return 0
 }
@@ -1241,7 +1249,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\xea\x03\n" +
+	"\x06VOTING\x10\x02\"\x8d\x04\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1257,7 +1265,8 @@ const file_front_proto_rawDesc = "" +
 	" \x01(\bR\x06silent\x12\x18\n" +
 	"\astalled\x18\v \x01(\bR\astalled\x12\x1c\n" +
 	"\tunreached\x18\f \x03(\rR\tunreached\x12/\n" +
-	"\x13certificate_expires\x18\r \x01(\x03R\x12certificateExpires\"G\n" +
+	"\x13certificate_expires\x18\r \x01(\x03R\x12certificateExpires\x12!\n" +
+	"\fnewest_rules\x18\x14 \x01(\rR\vnewestRules\"G\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\b\n" +

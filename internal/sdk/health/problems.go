@@ -266,7 +266,7 @@ func (s *Report) rulesAdvice() string {
 	}
 	var lacking []string
 	for _, b := range s.Brokers {
-		if int(b.NewestRules) < offered {
+		if int(b.NewestRules) < offered && b.Member != "" { // an empty seat has none
 			lacking = append(lacking, b.Member)
 		}
 	}
