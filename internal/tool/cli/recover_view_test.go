@@ -40,7 +40,7 @@ func TestAPlanSaysWhenEventsMayBeOnNoDisk(t *testing.T) {
 func TestAPlanSaysWhomTheMarkedBrokersWaitFor(t *testing.T) {
 	plan := &recovery.Plan{
 		Cluster: identitytest.New(4, 1).Cluster, Statement: &wire.RecoveryStatement{},
-		Accounts: []*wire.RecoveryAccount{{Whole: true}, {Whole: true}, {Awaited: []uint32{1, 99}}, {}},
+		Accounts: []*wire.RecoveryAccount{{Whole: true}, {Whole: true}, {Awaited: []uint32{1, 99}}, {Awaited: []uint32{0, 1, 99}}},
 	}
 	if got := strings.Join(planRisks(plan), "\n"); !strings.Contains(got, "--without bank-1") || strings.Count(got, "--without") != 1 {
 		t.Errorf("got:\n%s", got)

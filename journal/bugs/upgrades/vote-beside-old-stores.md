@@ -6,7 +6,7 @@
 
 **Fix.** A store tells its broker which rules it has, and the broker reports the least of its own and its connected stores'. So the vote waits for that member, and `status` shows its earlier rules.
 
-**Tests.** `TestAVoteForNewRulesWaitsForStores`.
+**Tests.** `TestAVoteForNewRulesWaitsForStores`. The tester's script now waits for the vote until it gives up.
 
 **Cost.** None. A store that is down at the vote is not waited for.
 
