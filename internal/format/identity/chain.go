@@ -78,6 +78,14 @@ func (ch *Chain) Since(s Stage) (links []*wire.Link) {
 	return links
 }
 
+// Through returns the chain without the eras after a serial.
+func (ch *Chain) Through(serial uint64) *Chain {
+	for ch.before != nil && ch.cluster.era.Serial > serial {
+		ch = ch.before
+	}
+	return ch
+}
+
 // Follow checks untrusted links, oldest first, and skips those that the chain is past.
 // With an error, it returns the chain as far as it got.
 func (ch *Chain) Follow(links ...*wire.Link) (*Chain, error) {

@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -141,6 +143,20 @@ func expectTheClusterFileTells(t *testing.T, rules identity.Rules) {
 	if values, doubts := s.export(old[0]); len(values) != 21 || len(doubts) != 1 || !strings.Contains(doubts[0], "gave up") {
 		t.Errorf("one folder gives %d events, and the doubts %q", len(values), doubts)
 	}
+}
+
+// A broker that was left out keeps the certificate which it is shown, before it stops.
+func TestAFolderThatOnlyHeardOfARecoveryExportsWhatThatGaveUp(t *testing.T) {
+	t.Parallel()
+	s, old := forked(t, identity.NewestRules, 14, 7)
+	chain, _, err := disk.ReadChecked(s.disk(1).Mount(), "chain")
+	if err := cmp.Or(err, disk.WriteChecked(old[0].Mount(), "chain", chain, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if values, doubts := s.export(old[0]); len(values) != 21 || len(doubts) != 1 || !strings.Contains(doubts[0], "gave up") {
+		t.Errorf("it gives %d events, and the doubts %q", len(values), doubts)
+	}
+	s.expectTruth("beside another", old[0], old[1])
 }
 
 // The second recovery goes back to the history that the first gave up.

@@ -3,6 +3,7 @@ package salvage
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -17,6 +18,7 @@ import (
 // lineage is what the folders tell of recoveries.
 type lineage struct {
 	course control.Course
+	heard  *identity.Era // the last that any certificate proves
 	claims map[*datadir.View]*claim
 	// floor is the latest term of the first era that anything claims, if there are several folders. Recoveries
 	// of earlier releases left only a jump in terms, which does not show what they kept. So nothing from before one counts.
@@ -42,12 +44,19 @@ func (h *History) chainOf(f *datadir.View) *identity.Chain {
 	return chain
 }
 
-// followChains returns the latest keys, and sets the course by the certificates. One folder alone follows only its own.
+// followChains returns the latest keys, and sets the course by the certificates. One folder alone follows only those of eras that it entered.
 func (h *History) followChains(filed *identity.Chain, checkpoints []*held) *identity.Cluster {
 	var chains []*identity.Chain
+	h.heard = filed.Cluster().Era()
 	for _, f := range h.folders {
-		chains = append(chains, h.chainOf(f))
-		h.claims[f] = &claim{era: chains[len(chains)-1].Cluster().Era()}
+		chain := h.chainOf(f)
+		if chain.Cluster().Era().Serial > h.heard.Serial {
+			h.heard = chain.Cluster().Era()
+		}
+		if len(h.folders) == 1 {
+			chain = enteredBy(f, chain, checkpoints)
+		}
+		chains, h.claims[f] = append(chains, chain), &claim{era: chain.Cluster().Era()}
 	}
 	slices.SortStableFunc(chains, func(a, b *identity.Chain) int { return a.Cluster().Stage().Compare(b.Cluster().Stage()) })
 	trust := identity.TrustChain(filed)
@@ -61,6 +70,22 @@ func (h *History) followChains(filed *identity.Chain, checkpoints []*held) *iden
 		h.course = control.CourseOf(chains[0], chains[0].Cluster().Era())
 	}
 	return trust.Cluster()
+}
+
+// enteredBy cuts a folder's chain before the eras of which it has no block.
+func enteredBy(f *datadir.View, chain *identity.Chain, checkpoints []*held) *identity.Chain {
+	var entered uint64
+	for _, c := range checkpoints {
+		entered = max(entered, c.ordering.Cluster().Era().Serial)
+	}
+	for record := range order.Certified(f.Votes, 1) {
+		if entered >= chain.Cluster().Era().Serial {
+			break
+		}
+		c, _ := agree.Peek(record) // replay tells of damage
+		entered = max(entered, c.Era)
+	}
+	return chain.Through(entered)
 }
 
 // noteCheckpoint finds the recoveries whose certificates or votes a folder has lost.
@@ -122,12 +147,12 @@ func (h *History) doubtRecoveries(f *datadir.View) bool {
 	return true
 }
 
-// doubtFile tells of the recoveries that only the cluster file knows of.
+// doubtFile tells of the recoveries that the export did not follow.
 func (h *History) doubtFile(filed *identity.Era, doubts control.Recoveries) {
 	reached := identity.Position{Era: h.Cluster.Era(), Height: h.Height, Term: h.ordering.Doubts().Term()}
 	missed := reached.Era.Parent == nil && doubts.Listed().Term() > h.ordering.Recoveries().Term()
 	if len(h.folders) == 1 && (missed || filed.Serial > h.course.End().Serial && !leadsTo(filed, reached)) {
-		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, or may have, so the cluster may no longer have all of these events")
+		h.doubt("a recovery gave up this folder's last blocks, or may have, so the cluster may no longer have all of these events")
 	}
 	if reached.Era.Parent == nil && h.ordering.MayBeLostUnlisted(doubts) {
 		h.doubt("the cluster file tells that a recovery under version 2 of the rules may have given up some of these events, and those " +

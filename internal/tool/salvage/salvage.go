@@ -77,7 +77,7 @@ func Open(filed *identity.Chain, doubts control.Recoveries, folders []*datadir.V
 	for _, f := range h.folders {
 		h.doubtFolder(f)
 	}
-	h.doubtFile(filed.Cluster().Era(), doubts)
+	h.doubtFile(h.heard, doubts)
 	return h, nil
 }
 
