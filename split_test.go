@@ -180,6 +180,30 @@ func TestEachKeyKeepsItsOrderAcrossSplitsWithNoClientRestarted(t *testing.T) {
 	}
 }
 
+func TestAReaderThatMissedASplitFollowsItWithoutAQuorum(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		all := []string{"*"}
+		cluster := madeup.Cluster(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: 1, Writers: all, Readers: all}}})
+		client, reader := cluster.Client(1), newKeyCounts(t, "the reader")
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		reading.Go(func() { reader.read(ctx, client, tallylog.Span{}) })
+		time.Sleep(time.Second)
+		reconnect := cluster.Disconnect(client)
+		applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 4))
+		stop := sendCounts(t, cluster.Client(3))
+		time.Sleep(100 * time.Millisecond)
+		sent := stop()
+		time.Sleep(time.Second)
+		must(t, cluster.StopBroker(2))
+		must(t, cluster.StopBroker(3))
+		reconnect()
+		reader.await(countedKeys, sent)
+	})
+}
+
 func TestASplitTakesNoLaneFromItsOwnerAndOpensChildrenWithinAHandoff(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 4})

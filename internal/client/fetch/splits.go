@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -18,6 +19,7 @@ const (
 
 // Lineage is what a reader knows of its topic's splits. With the zero value, it reads all its spans at once, and no more.
 type Lineage struct {
+	Topic  string
 	Splits lane.Splits
 	// Lanes is the topic's count after those. Unless it is 0, a span with no end goes on in the lanes that later splits make of it.
 	Lanes uint32
@@ -103,25 +105,50 @@ func (r *Reader) askForVersion(source wire.Seat, claimed uint64) {
 			d.lasts = loop.Backoff(f.doubts[source].lasts, firstDoubt, lastDoubt)
 			d.until = r.fetcher.loop.Now().Add(d.lasts)
 		}
-		f.doubts[source] = d
-		r.answered(err == nil)
+		if f.doubts[source] = d; err != nil {
+			r.askWithoutQuorum()
+		} else {
+			r.answered(true)
+		}
 	})
 }
 
 func (r *Reader) askForSplits() {
-	f := &r.family
-	f.asking = true
+	r.family.asking = true
 	request := &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: uint32(r.fetcher.cfg.Topic)}}}
-	r.fetcher.cfg.Client.Submit(request, askDeadline, func(result *wire.Result, _ error) {
-		info, seen := result.GetTopic(), &r.fetcher.cfg.History.seen
-		// Births are of one history, so a recovery that gives up this answer must end the read.
-		grown := uint32(len(info.GetEnds())) > f.Lanes && seen.Era.ID == r.fetcher.cfg.Client.Era().ID
-		if grown && !r.fetcher.closed {
-			seen.Height = max(seen.Height, result.Height)
-			r.grow(info.Splits, uint32(len(info.Ends)))
+	r.fetcher.cfg.Client.Submit(request, askDeadline, func(result *wire.Result, err error) {
+		if err != nil {
+			r.askWithoutQuorum()
+		} else {
+			r.takeSplits(result)
 		}
-		r.answered(grown)
 	})
+}
+
+// askWithoutQuorum goes by what f+1 brokers have executed.
+func (r *Reader) askWithoutQuorum() {
+	if r.fetcher.closed {
+		return
+	}
+	queries := query.NewClient(r.fetcher.cfg.Client)
+	queries.Ask(&wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: r.family.Topic}}, askDeadline, func(found *wire.Attested, _ error) {
+		if queries.Close(); wire.TopicID(found.GetAnswer().GetTopic().GetId()) == r.fetcher.cfg.Topic {
+			r.takeSplits(found.Answer.Lanes)
+		} else {
+			r.answered(false)
+		}
+	})
+}
+
+func (r *Reader) takeSplits(result *wire.Result) {
+	info, seen := result.GetTopic(), &r.fetcher.cfg.History.seen
+	// Births are of one history, so a recovery that gives up this answer must end the read.
+	grown := uint32(len(info.GetStarts())) > r.family.Lanes && seen.Era.ID == r.fetcher.cfg.Client.Era().ID
+	if grown && !r.fetcher.closed {
+		seen.Height = max(seen.Height, result.Height)
+		r.grow(info.Splits, uint32(len(info.Starts)))
+	}
+	r.answered(grown)
 }
 
 // answered lets the reader ask again, though not at once after a failure.

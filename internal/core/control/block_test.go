@@ -306,3 +306,16 @@ func FuzzBlock(f *testing.F) {
 		}
 	})
 }
+
+// A broker that restarts opens its log's blocks under the configuration of its checkpoint.
+func TestAFullBlockOfMoreVotersOpensUnderAnEarlierVersion(t *testing.T) {
+	c := newChain()
+	full := wire.Encode(&wire.Block{
+		Height: 9, ClusterVersion: c.State.Cluster().Version() + 1,
+		Reports:  slices.Repeat([]*wire.Signed{c.Report(0).Signed}, 4*identity.MaxVoters),
+		Requests: slices.Repeat([]*wire.SignedRequest{c.Ping(admin(c, 0)).Signed}, 128*(identity.MaxVoters+identity.CrowdShares)),
+	})
+	if _, err := control.OpenBlock(c.State.Cluster(), full, nil); err != nil {
+		t.Error(err)
+	}
+}

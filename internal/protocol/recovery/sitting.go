@@ -387,7 +387,7 @@ func (s *Sitting) Take(from wire.Seat, m *wire.Sitting) *wire.Sitting {
 	}
 	if wanted := s.wanted(); len(wanted) > 0 && len(m.GetBlock()) > 0 {
 		// Only the one encoding of a block has its hash and parses.
-		if block, err := control.ParseBlock(s.keys, m.GetBlock()); err == nil && slices.Contains(wanted, block.Hash) {
+		if block, err := control.ParseBlock(m.GetBlock()); err == nil && slices.Contains(wanted, block.Hash) {
 			s.blocks[block.Hash] = block.Bytes
 		}
 	}

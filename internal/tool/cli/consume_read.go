@@ -36,6 +36,8 @@ type consumption struct {
 	out    *sink
 	// ranges are the topic's lanes as they were at the start.
 	ranges []tallylog.LaneRange
+	// oldest are the lanes' starts before a wait for a cut, if the read is to begin with the oldest kept events.
+	oldest []uint64
 	// handoffDeadline is the group's, if there is one.
 	handoffDeadline time.Duration
 	// groupID is that of the group at the start, if the run is to end.
@@ -69,6 +71,14 @@ func (r *consumption) openUntil(ctx context.Context, name string) error {
 	if r.until.IsZero() {
 		return r.open(ctx, name)
 	}
+	if r.group == "" && r.since.IsZero() && r.offset.text == "" && time.Until(r.until.Time) > 0 {
+		if err := r.open(ctx, name); err != nil {
+			return err
+		}
+		for _, l := range r.ranges {
+			r.oldest = append(r.oldest, l.Start)
+		}
+	}
 	cut, err := r.app.awaitCut(ctx, r.client, name, r.until.Time)
 	if err == nil {
 		err = r.open(ctx, name)
@@ -92,7 +102,7 @@ func (r *consumption) endAt(cut tallylog.Cut) error {
 	for i := range r.ranges {
 		r.ranges[i].End = lane.At(cut.Ends, i)
 	}
-	if r.client != nil && operator.Archived(r.client, cut.Topic) && (r.group != "" || !r.since.IsZero() || r.offset.text != "") {
+	if r.client != nil && operator.Archived(r.client, cut.Topic) && (r.group != "" || !r.since.IsZero() || r.offset.text != "" || r.oldest != nil) {
 		return nil // it may start before the kept events
 	}
 	return r.checkKept()
@@ -165,6 +175,9 @@ func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
 			continue
 		}
 		from, given := r.offset.in(l)
+		if r.oldest != nil {
+			from, given = lane.At(r.oldest, l.Lane), true
+		}
 		if given {
 			span.From[l.Lane] = from
 		}

@@ -33,6 +33,10 @@ type lines struct {
 
 func newLines(r io.Reader) *lines { return &lines{in: bufio.NewReaderSize(r, maxLine)} }
 
+func linesOf(text []byte) *lines {
+	return &lines{in: bufio.NewReaderSize(bytes.NewReader(text), len(text)+1)}
+}
+
 // next returns a copy of the next line, or io.EOF. A line that was read but must not be
 // appended comes together with the reason.
 func (l *lines) next() ([]byte, error) {

@@ -234,7 +234,7 @@ func (o *Order) takeCarried(w *wire.Agreement) {
 	}
 	o.eras.full = control.Full(o.state.Cluster(), cut, w)
 	if claim, _ := agree.Peek(w); claim.Height > cut.Proven && claim.Height <= cut.Last && !cut.Upgrade {
-		block, err := control.ParseBlock(o.state.Cluster(), w.GetBlock())
+		block, err := control.ParseBlock(w.GetBlock())
 		if err == nil && control.Carries(o.eras.full, block.Height, block.Hash) {
 			o.eras.bodies[block.Hash] = block.Bytes
 		}
