@@ -88,7 +88,7 @@ type Card struct {
 // All participants together may have 131,072 requests a second, 32,768 producers, 16,384 workers, 64 groups, and half
 // of a server's connections once those run short. Relays scale their batches and bytes down to what they can spare. A
 // participant may join six times a minute for each worker, and six more, and may have 64 lanes open for each
-// connection.
+// connection. Its workers have room for their groups' lanes even beyond that.
 type Allowance struct {
 	// Requests include commits. A large one counts once for each 4 KiB.
 	Requests uint32 `json:"requests_per_second"`

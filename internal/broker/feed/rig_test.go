@@ -41,7 +41,10 @@ type rig struct {
 }
 
 func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
-	keys := identitytest.New(4, 1, edits...).Cheap()
+	return newRigOf(t, cfg, identitytest.New(4, 1, edits...).Cheap())
+}
+
+func newRigOf(t testing.TB, cfg Config, keys *identitytest.Keys) *rig {
 	r := &rig{World: simhost.New(1), t: t, keys: keys, log: statetest.New(keys), truth: map[uint32][]lane.Entry{}}
 	cfg.Trust, cfg.Notary, cfg.History = identity.NewTrust(keys.Cluster), keys.Notary(0), r
 	p := r.Machine(keys.Cluster.Member(0).Address).Start(cfg.Trust, keys.Credential(0, identity.Broker))
