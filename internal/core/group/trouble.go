@@ -41,9 +41,11 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 		t.middleLoad = g.middleLoad()
 	}
 	lateUnflooded := slices.Clone(c.late)
+	load, flood := map[uint64]uint64{}, map[uint64]uint64{} // by owner
 	for _, l := range g.Lanes {
-		if l.Owner != 0 && t.flooded(l) && !onTime(env, l, t.stallAge) {
+		if load[l.Owner] += l.Load; l.Owner != 0 && t.flooded(l) && !onTime(env, l, t.stallAge) {
 			t.swamped[l.Owner] = true
+			flood[l.Owner] += l.Load - t.usualLoad
 			lateUnflooded[l.Member]--
 		}
 	}
@@ -56,7 +58,8 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 		}
 		if t.slipping[l.Member]++; !t.flooded(l) {
 			slow[l.Member]++
-			unflooded[l.Member] += oneIf(!t.swamped[l.Owner])
+			slight := env.sixthRules() && 2*flood[l.Owner] < load[l.Owner] // as where keys are uneven
+			unflooded[l.Member] += oneIf(!t.swamped[l.Owner] || slight)
 			oldest[l.Member] = max(oldest[l.Member], age(env, l))
 		}
 	}
