@@ -181,6 +181,25 @@ func TestKafkaJSThatSeeksBackUnderAutomaticCommitsGetsTheRecordAgain(t *testing.
 	}
 }
 
+func TestKafkaJSThatCatchesNoErrorGoesOnAfterARefusedCommit(t *testing.T) {
+	for name, lose := range map[string]func(*rig){
+		"its lane is taken":    func(r *rig) { must(r.cluster.TakeLane(r.Context(), group, 0))(r) },
+		"its gateway restarts": func(r *rig) { r.whileDown(func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r.fill(0, make([]tallylog.Event, 3)...)
+			offsets := make(chan int, 100)
+			p := launch(t, r.kafkaJS("commit", group), func(offset int) { offsets <- offset })
+			eventually(t, "a record comes", func() bool { return len(offsets) > 0 })
+			lose(r)
+			must(0, p.input.Close())(t)
+			eventually(t, "all are committed", func() bool { return r.group().Lanes[0].Committed == 3 })
+		})
+	}
+}
+
 func TestKcatReadsBackWhatItWroteUnderEveryCompression(t *testing.T) {
 	r := newRig(t, tallytest.Config{})
 	var want []string

@@ -18,7 +18,7 @@ import (
 func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
 	member, err := c.findInEpoch(q.Group, q.MemberID, q.Generation, nil)
 	if err != nil {
-		return err
+		return c.survivable(q, err)
 	}
 	defer c.attend(member)()
 	commits := map[*kmsg.OffsetCommitResponseTopicPartition]*consumer.Commit{}
@@ -28,7 +28,7 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 		r.Topics = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers})
 		for i, p := range asked.Partitions {
 			commit, err := c.startCommit(member, q.Generation, asked.Topic, p)
-			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, err); err == nil {
+			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofGroups, c.survivable(q, err)); err == nil {
 				commits[&answers[i]] = commit
 				c.noteSeek(q, p, commit.Behind)
 			} else if errors.Is(err, groups.ErrNotOwner) {
@@ -44,7 +44,7 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 	ctx, cancel := context.WithTimeout(ctx, member.Session/2)
 	defer cancel()
 	for a, commit := range commits {
-		a.ErrorCode = c.code(ofGroups, cmp.Or(commit.Wait(ctx), c.catalog.accepted()))
+		a.ErrorCode = c.code(ofGroups, c.survivable(q, cmp.Or(commit.Wait(ctx), c.catalog.accepted())))
 	}
 	return nil
 }

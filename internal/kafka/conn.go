@@ -60,11 +60,12 @@ type conn struct {
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.
-	member     *consumer.Consumer
-	soughtBack map[int32]uint64 // by lane, since it last joined
-	answered   time.Time
-	fetches    *fetches
-	walk       walk
+	member        *consumer.Consumer
+	soughtBack    map[int32]uint64 // by lane, since it last joined
+	mustJoinSince time.Time        // as a commit of KafkaJS's was told
+	answered      time.Time
+	fetches       *fetches
+	walk          walk
 }
 
 // call is one request's context.
@@ -199,10 +200,11 @@ func (c *conn) nextRequest(ctx context.Context, r io.Reader) (turn, error) {
 
 func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size int64) (turn, error) {
 	if size > maxRequestBytes {
-		if err := c.requestMemory.Acquire(ctx, size); err != nil {
+		held := c.requestMemory.ask(size, c.Gateway)
+		defer held.repay()
+		if err := held.await(ctx); err != nil {
 			return turn{}, err
 		}
-		defer c.requestMemory.Release(size)
 	}
 	frame := make([]byte, size)
 	if key == kmsg.Produce {

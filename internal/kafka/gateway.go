@@ -106,8 +106,9 @@ type shared struct {
 	accepted   atomic.Uint64 // connections
 	voted      sync.Map      // for the catalogs
 
-	connections, requestMemory, heldMemory, producing, decoding *semaphore.Weighted
-	warnings                                                    *rate.Limiter
+	requestMemory, heldMemory        *budget
+	connections, producing, decoding *semaphore.Weighted
+	warnings                         *rate.Limiter
 }
 
 func (s *shared) add(user string, config Config) *Gateway {
@@ -124,7 +125,7 @@ func (s *shared) add(user string, config Config) *Gateway {
 func New(config Config) (*Gateway, error) {
 	s := &shared{
 		asUser: map[string]*Gateway{}, lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
-		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory), heldMemory: semaphore.NewWeighted(maxRequestMemory),
+		connections: semaphore.NewWeighted(maxConnections), requestMemory: newBudget(maxRequestMemory), heldMemory: newBudget(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}

@@ -12,14 +12,12 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 // One user's client is cut off from the brokers, so that its appends wait as those to a full topic do.
 func TestOneUsersWaitingRecordsWithoutAcknowledgementStopNoOtherUser(t *testing.T) {
-	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		var stuck *tallylog.Client
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, withUsers, func(r *rig) {

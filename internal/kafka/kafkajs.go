@@ -1,6 +1,14 @@
 package kafka
 
-import "github.com/twmb/franz-go/pkg/kmsg"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
 
 // mayBeKafkaJS goes by its newest versions, since it gives no name. Every client that gives one retries a batch as it was,
 // and shows its program a commit's refusal.
@@ -35,4 +43,19 @@ func (c call) followSeeks(offsets map[int32]uint64) {
 			delete(c.soughtBack, lane)
 		}
 	}
+}
+
+// retriesLast is longer than ten of KafkaJS's take. A program that has it retry for ever must still get the error.
+const retriesLast = 3 * time.Minute
+
+// survivable changes the refusal of a commit whose client must join again. KafkaJS's commitOffsets hides the kind of any error,
+// and its consumer then stops for good, unless that was one to retry. This is the only such error that also has it join again.
+func (c call) survivable(q *kmsg.OffsetCommitRequest, err error) error {
+	if !c.mayBeKafkaJS(q) || !errors.Is(err, kerr.RebalanceInProgress) && !errors.Is(err, kerr.UnknownMemberID) {
+		return err
+	}
+	if c.mustJoinSince = cmp.Or(c.mustJoinSince, time.Now()); time.Since(c.mustJoinSince) > retriesLast {
+		return err
+	}
+	return fmt.Errorf("%w: %w", kerr.NotCoordinator, err)
 }

@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
@@ -84,47 +86,87 @@ func (c call) discard(err error) {
 
 // startAppends returns a run for each partition of each topic, and a channel for the time at which all have their answers.
 func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int) ([][]*appender.Run, <-chan time.Time) {
-	decoder, refusal := records.Decoder{Budget: maxDecoded}, checkProduce(q)
+	var discard func(error)
 	if q.Acks == 0 {
-		decoder.Skip = c.discard
+		discard = c.discard
 	}
-	if refusal == nil {
-		if refusal = c.producing.Acquire(ctx, 1); refusal == nil {
-			defer c.producing.Release(1)
+	topics, names := c.runsOf(ctx, q)
+	held := c.holdEvents(ctx, q, topics, discard, func(decoded int) *loan { return c.heldMemory.ask(int64(size+decoded), c.Gateway, names...) })
+	var appending sync.WaitGroup
+	for i, runs := range topics {
+		for _, r := range runs {
+			if c.metrics.received.Add(float64(len(r.Events))); r.Err != nil && discard != nil {
+				discard(r.Err)
+			}
 		}
+		wait := c.appends.Append(ctx, runs, discard)
+		appending.Go(func() {
+			if wait(); held != nil {
+				held.spare(i)
+			}
+		})
 	}
-	topics := make([][]*appender.Run, len(q.Topics))
-	for i, t := range q.Topics {
+	done := make(chan time.Time, 1)
+	go func() {
+		if appending.Wait(); held != nil {
+			held.repay()
+		}
+		done <- time.Now()
+	}()
+	return topics, done
+}
+
+// runsOf returns a request's runs, still with no events, and their topics' names.
+func (c call) runsOf(ctx context.Context, q *kmsg.ProduceRequest) (topics [][]*appender.Run, names []string) {
+	refusal := checkProduce(q)
+	for _, t := range q.Topics {
+		var runs []*appender.Run
 		for _, p := range t.Partitions {
 			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayBeKafkaJS(q), Err: refusal}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
 			}
-			if refusal == nil {
-				r.Err = c.decodeRun(ctx, q, &decoder, r, p.Records)
-			}
-			if topics[i] = append(topics[i], r); r.Err != nil && q.Acks == 0 {
-				c.discard(r.Err)
+			if runs = append(runs, r); refusal == nil {
+				_, r.Err = c.catalog.lane(ctx, r.Topic, r.Partition)
 			}
 		}
+		topics, names = append(topics, runs), append(names, t.Topic)
 	}
-	held := int64(size + maxDecoded - decoder.Budget)
-	if c.heldMemory.Acquire(ctx, held) != nil {
-		held = 0 // and the appender refuses the runs, since ctx has ended
-	}
-	var waits []func()
-	for _, runs := range topics {
-		waits = append(waits, c.appends.Append(ctx, runs, decoder.Skip))
-	}
-	done := make(chan time.Time, 1)
-	go func() {
-		for _, wait := range waits {
-			wait()
+	return topics, names
+}
+
+// holdEvents gives runs their events, and returns the loan for those. That is nil if ctx ends first.
+func (c call) holdEvents(ctx context.Context, q *kmsg.ProduceRequest, topics [][]*appender.Run, skip func(error), ask func(decoded int) *loan) (held *loan) {
+	for c.producing.Acquire(ctx, 1) == nil {
+		decoder := records.Decoder{Budget: maxDecoded, Skip: skip}
+		for i, runs := range topics {
+			for j, r := range runs {
+				if r.Err == nil {
+					r.Err = c.decodeRun(q, &decoder, r, q.Topics[i].Partitions[j].Records)
+				}
+			}
 		}
-		c.heldMemory.Release(held)
-		done <- time.Now()
-	}()
-	return topics, done
+		if c.producing.Release(1); held == nil {
+			held = ask(maxDecoded - decoder.Budget)
+		}
+		if held.isGranted() {
+			return held
+		}
+		// It waits with neither its events nor a turn at decoding, which others need.
+		for _, r := range slices.Concat(topics...) {
+			r.Events = nil
+		}
+		if _ = held.await(ctx); skip != nil {
+			skip = func(error) {} // it has been told
+		}
+	}
+	for _, r := range slices.Concat(topics...) {
+		r.Err = cmp.Or(r.Err, ctx.Err())
+	}
+	if held != nil {
+		held.repay()
+	}
+	return nil
 }
 
 func checkProduce(q *kmsg.ProduceRequest) error {
@@ -137,15 +179,14 @@ func checkProduce(q *kmsg.ProduceRequest) error {
 	return checkOffered(q)
 }
 
-func (c call) decodeRun(ctx context.Context, q *kmsg.ProduceRequest, decoder *records.Decoder, r *appender.Run, raw []byte) error {
-	t, err := c.catalog.lane(ctx, r.Topic, r.Partition)
-	if err != nil {
-		return err
+func (c call) decodeRun(q *kmsg.ProduceRequest, decoder *records.Decoder, r *appender.Run, raw []byte) (err error) {
+	t := c.catalog.known(r.Topic)
+	if t == nil { // it has just been deleted
+		return kerr.UnknownTopicOrPartition
 	}
 	if r.Events, err = decoder.Decode(raw); err != nil {
 		return err
 	}
-	c.metrics.received.Add(float64(len(r.Events)))
 	var misplaced error
 	if !c.AnyLane {
 		misplaced = followKeys(r, *t.counts.Load())
@@ -199,6 +240,9 @@ func (c call) conclude(ctx context.Context, q *kmsg.ProduceRequest, topics [][]*
 			a.Default()
 			if a.Partition, a.BaseOffset, a.LogStartOffset = r.Partition, r.BaseOffset(), 0; err == nil {
 				err = follow()
+			}
+			if errors.Is(err, errUnaccepted) || errors.Is(err, tallylog.ErrHistoryLost) { // it may be a stored batch, or its retry
+				err = fmt.Errorf("%w: %w", kerr.UnknownServerError, err)
 			}
 			if err != nil {
 				a.BaseOffset, a.ErrorCode, a.ErrorMessage = -1, c.code(ofAppends, err), new(err.Error())

@@ -69,8 +69,8 @@ func (r *rig) wantAllRefused() {
 	r.Helper()
 	w := r.dial("c")
 	wantCode(r, w.verdict(0), kerr.TopicAuthorizationFailed)
-	wantCode(r, w.settle("refused").ErrorCode, kerr.TopicAuthorizationFailed)
-	wantCode(r, w.insist(produceRequest(7, 0, 0, "refused")).ErrorCode, kerr.TopicAuthorizationFailed)
+	wantCode(r, w.settle("refused").ErrorCode, kerr.UnknownServerError)
+	wantCode(r, w.insist(produceRequest(7, 0, 0, "refused")).ErrorCode, kerr.UnknownServerError)
 	ends := ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{
 		{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: -1}}},
 	}})
@@ -108,7 +108,7 @@ func TestRunningClientsAreRefusedAfterARecoveryUntilTheOperatorAcceptsIt(t *test
 		if !pollFor(t, consumer, "new-2") || !pollFor(t, reader, "new-2") {
 			t.Error("a client goes on at offsets that it has had, with no error")
 		}
-		wantCode(t, producer.insist(produceRequest(7, 0, 1, "old-1")).ErrorCode, kerr.TopicAuthorizationFailed)
+		wantCode(t, producer.insist(produceRequest(7, 0, 1, "old-1")).ErrorCode, kerr.UnknownServerError)
 		r.wantAllRefused()
 		r.wantStored("new-0", "new-1", "new-2")
 
@@ -161,7 +161,7 @@ func TestIdleGatewayAcknowledgesNoRetryFromAHistoryThatWasGivenUp(t *testing.T) 
 		backup, w := r.backUp(), r.dial("p")
 		wantOffset(t, w.insist(produceRequest(7, 0, 0, "lost")), 0)
 		backup.Recover()
-		wantCode(t, w.insist(produceRequest(7, 0, 0, "lost")).ErrorCode, kerr.TopicAuthorizationFailed)
+		wantCode(t, w.insist(produceRequest(7, 0, 0, "lost")).ErrorCode, kerr.UnknownServerError)
 	})
 }
 

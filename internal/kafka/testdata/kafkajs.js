@@ -1,5 +1,5 @@
 // A KafkaJS client for the tests, with JSON lines in and out.
-// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES [undated]] | consume GROUP NAME | lag GROUP | set GROUP | seek GROUP)
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES [undated]] | consume GROUP NAME | lag GROUP | set GROUP | seek GROUP | commit GROUP)
 const readline = require('node:readline')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -91,4 +91,20 @@ async function seek() {
   })
 }
 
-({ produce, report, consume, lag, set, seek })[mode]()
+// It commits each record once it gets a line, and catches no error.
+async function commit() {
+  const consumer = kafka.consumer({ groupId, heartbeatInterval: 200, maxWaitTimeInMs: 200, retry: { retries: 5 } })
+  const lines = readline.createInterface({ input: process.stdin })[Symbol.asyncIterator]()
+  await consumer.connect()
+  await consumer.subscribe({ topic })
+  await consumer.run({
+    autoCommit: false,
+    eachMessage: async ({ partition, message: { offset } }) => {
+      print(Number(offset))
+      await lines.next()
+      await consumer.commitOffsets([{ topic, partition, offset: String(Number(offset) + 1) }])
+    },
+  })
+}
+
+({ produce, report, consume, lag, set, seek, commit })[mode]()

@@ -166,7 +166,7 @@ func (e *errand) changeUnderKafka(ctx context.Context) (err error) {
 		return err
 	}
 	err = send()
-	e.expect(errors.Is(err, kerr.TopicAuthorizationFailed), "the gateway refuses records after a recovery", err)
+	e.expect(errors.Is(err, kerr.UnknownServerError), "the gateway refuses records after a recovery", err)
 	return nil
 }
 
