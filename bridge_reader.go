@@ -3,23 +3,33 @@ package tallylog
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
+// likelyLanes is what a reader counts for until it opens one, or the first of a crowd would each take all the memory.
+const likelyLanes = 32
+
 // Reader streams a changing set of one topic's lanes, outside any group. For a fixed
-// set, [Client.Read] is simpler. It is safe for concurrent use.
+// set, [Client.Read] is simpler. A client's readers share the memory for reading ahead. It is safe for concurrent use.
 type Reader struct {
-	client *Client
-	topic  *wire.Topic
-	room   *room
+	client   *Client
+	topic    *wire.Topic
+	room     *room
+	buffered atomic.Int64
+	begun    func() // stops counting likelyLanes for it
 
 	// These belong to the client's loop.
-	fetcher *fetch.Fetcher // nil once closed
-	streams map[uint32]*Stream
-	unwatch func()
+	fetcher  *fetch.Fetcher // nil once closed
+	streams  map[uint32]*Stream
+	unwatch  func()
+	weighing bool
 }
 
 // OpenReader returns a reader with no lane open. It calls onEvents whenever a stream may
@@ -31,15 +41,21 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 	if err := c.mayRead(); err != nil {
 		return nil, err
 	}
+	c.conn.ReaderLanes.Add(likelyLanes)
+	begun := sync.OnceFunc(func() { c.conn.ReaderLanes.Add(-likelyLanes) })
 	// The client may have slept through a recovery that gave the topic's id to another.
 	o, err := c.conn.AnyOutline(ctx, topicName)
 	if err != nil {
+		begun()
 		return nil, err
 	}
-	r := &Reader{client: c, topic: o.Topic, streams: map[uint32]*Stream{}}
+	r := &Reader{client: c, topic: o.Topic, begun: begun, streams: map[uint32]*Stream{}}
 	r.room = newRoom(c.conn.Loop, new(callbacks).signal(onEvents), func() bool { return false })
 	c.conn.Loop.Post(func() {
-		r.fetcher = fetch.New(fetch.Config{Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready, Failed: r.end})
+		r.fetcher = fetch.New(fetch.Config{
+			Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready, Failed: r.end,
+			Receiving: r.weighSoon, AllLanes: c.conn.ReaderLanes.Load,
+		})
 		r.unwatch = c.conn.Core.WatchWelcome(func(err error) { r.endAll(blocking.Refused(err)) })
 	})
 	return r, nil
@@ -61,6 +77,8 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 		}
 		r.end(s.lane, ErrClosed)
 		r.streams[s.lane] = s
+		r.client.conn.ReaderLanes.Add(1)
+		r.begun()
 		r.fetcher.Open(s.lane, 0, from)
 		s.fill()
 	})
@@ -75,7 +93,10 @@ type readerLane struct {
 
 func (l readerLane) Ready() (cost, share uint64) { return l.reader.fetcher.Ready(l.stream.lane) }
 
-func (l readerLane) Take() (uint64, []fetch.Event) { return l.reader.fetcher.Take(l.stream.lane) }
+func (l readerLane) Take() (uint64, []fetch.Event) {
+	l.reader.weighSoon()
+	return l.reader.fetcher.Take(l.stream.lane)
+}
 
 func (l readerLane) Rewind() bool {
 	l.reader.fetcher.Open(l.stream.lane, 0, l.Next())
@@ -86,13 +107,43 @@ func (l readerLane) Next() uint64 { return l.stream.start }
 
 func (readerLane) Owes() bool { return false }
 
+// Buffered returns about how many bytes of events the reader holds. It calls onEvents when that has changed.
+func (r *Reader) Buffered() int64 { return r.buffered.Load() }
+
+func (r *Reader) weighSoon() {
+	if r.weighing {
+		return
+	}
+	r.weighing = true
+	r.client.conn.Loop.Post(func() {
+		var total int64
+		for lane, s := range r.streams {
+			ready, _ := r.fetcher.Ready(lane)
+			s.mu.Lock()
+			total += int64(ready) + int64(s.bytes)
+			s.mu.Unlock()
+		}
+		total -= total % streamBytes
+		if r.weighing = false; r.buffered.Swap(total) != total {
+			r.room.notify()
+		}
+	})
+}
+
 // Drop ends a lane's stream with ErrClosed.
 func (r *Reader) Drop(lane int) { r.client.conn.Loop.Post(func() { r.end(uint32(lane), ErrClosed) }) }
 
-// Close ends every stream, and the reader's connections.
+// Close ends every stream and the reader's connections, and lets go of their events.
 func (r *Reader) Close() {
+	r.begun()
 	r.client.conn.Loop.Post(func() {
+		streams := slices.Collect(maps.Values(r.streams))
 		r.endAll(ErrClosed)
+		for _, s := range streams {
+			s.mu.Lock()
+			s.drop()
+			s.mu.Unlock()
+		}
 		if r.fetcher != nil {
 			r.unwatch()
 			r.fetcher.Close()
@@ -116,6 +167,7 @@ func (r *Reader) endAll(err error) {
 func (r *Reader) end(lane uint32, err error) {
 	if s := r.streams[lane]; s != nil {
 		delete(r.streams, lane)
+		r.client.conn.ReaderLanes.Add(-1)
 		r.fetcher.Drop(lane)
 		s.fail(err)
 	}

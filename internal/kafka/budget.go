@@ -71,14 +71,7 @@ func (b *budget) change(f func()) {
 	})
 }
 
-func (l *loan) isGranted() bool {
-	select {
-	case <-l.granted:
-		return true
-	default:
-		return false
-	}
-}
+func (l *loan) isGranted() bool { return isClosed(l.granted) }
 
 func (l *loan) await(ctx context.Context) error {
 	select {

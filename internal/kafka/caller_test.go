@@ -118,3 +118,36 @@ func TestAReaderOfItsCallerThatIsAheadCostsAConsumerOneCommitAtMost(t *testing.T
 		wantCode(t, c.commit(3), nil)
 	})
 }
+
+func TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c, reader := r.join("same", group), r.dial("same")
+		eventually(t, "the reader gets all", func() bool {
+			records, _ := reader.fetch(0, 1<<20, fetchWait)
+			return len(records) == 3
+		})
+		c.one(2)
+		wantCode(t, c.skipTo(3), kerr.PolicyViolation)
+		r.wantCommitted(0)
+	})
+}
+
+func TestReadersAmidWhatAConsumerHasFetchedCostItOneCommitInAll(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("same", group)
+		handle := func() int16 {
+			for offset := range int64(3) {
+				c.one(offset)
+			}
+			r.dial("same").one(1)
+			return c.commit(3)
+		}
+		wantCode(t, handle(), kerr.RebalanceInProgress)
+		c.startAgain()
+		wantCode(t, handle(), nil)
+	})
+}

@@ -145,17 +145,6 @@ func TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t
 	})
 }
 
-func TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
-		r.dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
-		r.wantLane("later")
-	})
-}
-
 func TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored(t *testing.T) {
 	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {

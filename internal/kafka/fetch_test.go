@@ -487,7 +487,7 @@ func TestAReaderGetsStoredEventsInAnOutage(t *testing.T) {
 
 // It measures the whole process, so no other test may run beside it.
 func TestReadersThatKeptUpAndThenStopHoldBoundedMemory(t *testing.T) {
-	known.Race(t)
+	skipIfShort(t)
 	r := withBacklog(t, 0, 0)
 	request := &kmsg.FetchRequest{Version: 12, MaxBytes: 1, MaxWaitMillis: 500, Topics: []kmsg.FetchRequestTopic{{Topic: topic}}}
 	for lane := range int32(32) {

@@ -118,11 +118,11 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest, size int
 
 // runsOf returns a request's runs, still with no events, and their topics' names.
 func (c call) runsOf(ctx context.Context, q *kmsg.ProduceRequest) (topics [][]*appender.Run, names []string) {
-	refusal := checkProduce(q)
+	refusal, sender := checkProduce(q), appender.SenderOf(c.origin, c.clientID)
 	for _, t := range q.Topics {
 		var runs []*appender.Run
 		for _, p := range t.Partitions {
-			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayBeKafkaJS(q), Err: refusal}
+			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Sender: sender, Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayBeKafkaJS(q), Err: refusal}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
 			}

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -31,14 +32,35 @@ type fetches struct {
 
 // reader serves the lanes that no consumer's worker does. Its opening outlasts any one fetch.
 type reader struct {
-	close    func()
+	open     context.Context
+	close    func() // may be called from any goroutine
 	streams  map[int]*stream
 	lastUsed time.Time
+	// hasRoom says that the last fetch read a backlog, which it did at lastBehind.
+	hasRoom    atomic.Bool
+	lastBehind time.Time
 
 	opened chan struct{}
 	// These are set once that is closed.
 	source *tallylog.Reader
 	err    error
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// loose returns the bytes that it holds with no room. It may be called from any goroutine.
+func (r *reader) loose() int64 {
+	if !isClosed(r.opened) || r.err != nil || r.open.Err() != nil || r.hasRoom.Load() {
+		return 0
+	}
+	return r.source.Buffered()
 }
 
 type stream struct {
@@ -113,9 +135,14 @@ func (f *fetches) hasRoom(w wanted) bool {
 
 func (f *fetches) openReader(t *topic) *reader {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &reader{close: cancel, streams: map[int]*stream{}, opened: make(chan struct{})}
+	r := &reader{open: ctx, close: cancel, streams: map[int]*stream{}, opened: make(chan struct{})}
+	changed := func() {
+		f.room.weigh(r)
+		f.wake()
+	}
+	context.AfterFunc(ctx, changed)
 	go func() {
-		if r.source, r.err = f.clients.Next().OpenReader(ctx, t.name, f.wake); r.err == nil {
+		if r.source, r.err = f.clients.Next().OpenReader(ctx, t.name, changed); r.err == nil {
 			context.AfterFunc(ctx, r.source.Close)
 		}
 		close(r.opened)
@@ -126,14 +153,15 @@ func (f *fetches) openReader(t *topic) *reader {
 
 // read returns a lane's events at hand, and starts to fetch them if need be. It does not wait.
 func (f *fetches) read(w wanted) ([]tallylog.Record, error) {
-	if f.readers[w.topic] == nil {
+	if r := f.readers[w.topic]; r == nil || r.open.Err() != nil {
 		f.readers[w.topic] = f.openReader(w.topic)
 	}
 	r := f.readers[w.topic]
-	r.lastUsed = time.Now()
-	select {
-	case <-r.opened:
-	default:
+	if r.lastUsed = time.Now(); w.offset < w.end {
+		r.lastBehind = r.lastUsed
+		r.hasRoom.Store(true)
+	}
+	if !isClosed(r.opened) {
 		return nil, nil
 	}
 	if r.err != nil {
@@ -173,7 +201,8 @@ func (f *fetches) tidy(began time.Time) {
 				delete(r.streams, lane)
 			}
 		}
-		if r.lastUsed.Before(oldest) {
+		r.hasRoom.Store(!r.lastBehind.Before(began))
+		if f.room.weigh(r); r.lastUsed.Before(oldest) {
 			f.closeReader(t)
 		}
 	}

@@ -253,3 +253,25 @@ func TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored(t *testing.T
 		wantCode(t, w.append(dated(5, inEpoch(2, 0, 0, key+"c"))).ErrorCode, kerr.InvalidRecord)
 	})
 }
+
+func TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
+		r.dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
+		r.wantLane("later")
+	})
+}
+
+func TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.propose(tallylog.SplitTopic(topic, 2))
+		knows, other := r.dial("p"), r.dial("p")
+		wantOffset(t, knows.insist(dated(10, produceRequest(-1, 1, -1, keyIn(1, 4)+"first"))), 0)
+		wantOffset(t, knows.append(dated(12, produceRequest(-1, 1, -1, keyIn(1, 4)+"second"))), 1)
+		wantOffset(t, other.append(dated(9, produceRequest(-1, 0, -1, keyIn(3, 4)+"another key"))), -1)
+		wantOffset(t, other.append(dated(11, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
+	})
+}

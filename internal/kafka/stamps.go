@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -51,10 +52,18 @@ func (s *stamps) keep(ranges []tallylog.LaneRange) {
 	}
 }
 
+// latestStamp lets no search pass a lost event, which may have had any.
+func latestStamp(r *tallylog.Record) int64 {
+	if errors.Is(r.Err, tallylog.ErrLost) {
+		return math.MaxInt64
+	}
+	return r.Timestamp.UnixMilli()
+}
+
 func (s *stamps) see(r *tallylog.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all, this := s.lanes[r.Lane], stretch{r.Offset, r.Offset + 1, r.Timestamp.UnixMilli()}
+	all, this := s.lanes[r.Lane], stretch{r.Offset, r.Offset + 1, latestStamp(r)}
 	switch n := len(all) - 1; {
 	case n >= 0 && all[n].to != r.Offset:
 	case n >= 0 && all[n].to-all[n].from < stretchEvents:
@@ -130,8 +139,8 @@ func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []ta
 			}
 			t.stamps.see(&record)
 			next[record.Lane] = record.Offset + 1
-			if _, ok := found[record.Lane]; !ok && record.Timestamp.UnixMilli() >= millis {
-				found[record.Lane] = stamped{int64(record.Offset), record.Timestamp.UnixMilli()}
+			if _, ok := found[record.Lane]; !ok && latestStamp(&record) >= millis {
+				found[record.Lane] = stamped{int64(record.Offset), max(record.Timestamp.UnixMilli(), millis)}
 			}
 		}
 	}

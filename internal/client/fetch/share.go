@@ -3,6 +3,7 @@ package fetch
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
@@ -32,7 +33,11 @@ func (f *Fetcher) base() uint64 {
 	if f.narrow(f.loop.Now()) {
 		most = narrowBase
 	}
-	return uint64(min(evenPart/max(len(f.cursors), 1), most))
+	lanes := max(len(f.cursors), 1)
+	if all := f.cfg.AllLanes; all != nil {
+		lanes = max(lanes, min(int(all()), identity.MaxLanes))
+	}
+	return uint64(min(evenPart/lanes, most))
 }
 
 func (f *Fetcher) pool() uint64 { return budget - f.base()*uint64(len(f.cursors)) }

@@ -103,10 +103,14 @@ type Conn struct {
 	sightings sightings // of that writer
 	cursors   []*cursor // likewise, once they are known
 	moves     *moves
+	// direct has the lanes that splits made, and that unnumbered runs with keys have named.
+	direct map[lane.ID]bool
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
-func (a *Appender) NewConn() *Conn { return &Conn{appender: a, moves: newMoves()} }
+func (a *Appender) NewConn() *Conn {
+	return &Conn{appender: a, moves: newMoves(), direct: map[lane.ID]bool{}}
+}
 
 // Close frees the connection's session once all its runs have their answers.
 func (c *Conn) Close() {
@@ -221,7 +225,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
 			r.Err = c.moves.admit(r, config, time.Now())
 		} else if r.Err == nil && discard == nil {
-			r.Err = c.moves.admitUnnumbered(r, config)
+			r.Err = c.admitUnnumbered(r, config)
 		}
 		r.pack(p)
 	}

@@ -35,11 +35,13 @@ const (
 type memory struct {
 	forgotten *lru.Cache[partition, struct{}]  // by the cluster
 	begun     *lru.Cache[partition, time.Time] // with sequence 0
+	debuts    *lru.Cache[senderLane, *debut]
 }
 
 func newMemory() (m memory) {
 	m.forgotten, _ = lru.New[partition, struct{}](maxRecalled) // they fail only for no size
 	m.begun, _ = lru.New[partition, time.Time](maxRecalled)
+	m.debuts, _ = lru.New[senderLane, *debut](maxRecalled)
 	return m
 }
 

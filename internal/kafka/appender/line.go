@@ -28,6 +28,7 @@ const (
 // Run is one Kafka batch.
 type Run struct {
 	records.Numbering
+	Sender    Sender
 	Topic     string
 	Partition int32
 	Events    []lane.Fields

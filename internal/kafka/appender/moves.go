@@ -2,7 +2,6 @@ package appender
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -37,8 +36,6 @@ type moves struct {
 	// unmoved has, for each partition, the last run in which no record moved.
 	unmoved map[lane.ID]uint64
 	runs    uint64 // admitted so far
-	// direct has the lanes that splits made, and that unnumbered runs with keys have named.
-	direct map[lane.ID]bool
 }
 
 // move is the last run that had a record moved to some lane.
@@ -51,7 +48,7 @@ type move struct {
 }
 
 func newMoves() *moves {
-	return &moves{to: map[lane.ID]*move{}, unmoved: map[lane.ID]uint64{}, direct: map[lane.ID]bool{}}
+	return &moves{to: map[lane.ID]*move{}, unmoved: map[lane.ID]uint64{}}
 }
 
 // admit notes a numbered run's moves, unless the run must be put off.
@@ -87,28 +84,6 @@ func (m *moves) admit(r *Run, topic *wire.Topic, now time.Time) error {
 	}
 	if len(moved) == 0 {
 		m.unmoved[own] = m.runs
-	}
-	return nil
-}
-
-// admitUnnumbered refuses an overtaken run, which the cluster cannot tell if it has no numbers. Nothing is put off,
-// since such runs can change places as they are retried.
-func (m *moves) admitUnnumbered(r *Run, topic *wire.Topic) error {
-	if lane.CountOf(topic) == 0 {
-		return nil
-	}
-	own, counts, keyed := r.Events[0].Lane, lane.Counts(topic), false
-	for _, e := range r.Events {
-		passed := func(count uint32) bool {
-			later := lane.ID{Topic: own.Topic, Number: e.Choice.Among(count)}
-			return later.Number > own.Number && m.direct[later]
-		}
-		if keyed = keyed || e.Choice != 0; slices.ContainsFunc(counts, passed) {
-			return errOvertaken
-		}
-	}
-	if keyed && own.Number >= topic.FirstLanes {
-		m.direct[own] = true
 	}
 	return nil
 }

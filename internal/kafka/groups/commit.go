@@ -39,8 +39,11 @@ const (
 // trail is what a consumer's caller has had of a lane. It lasts for the consumer's life, since
 // some clients go on from an answer that they had kept while the lane was another's.
 type trail struct {
-	sent    spans  // all that is committed counts as sent
-	leaps   []leap // since the grant, and those that were judged
+	sent   spans  // all that is committed counts as sent
+	leaps  []leap // since the grant, and those that were judged
+	places []place
+	// doubted says that a leap has cost a commit. Readers amid what was sent then cost no more, or they could stall the lane.
+	doubted bool
 	fetched bool
 	reached uint64 // the highest offset at which the caller is known to have been
 	// A commit has been refused for passing refusedAt, which the group has yet to, if that is not nil.

@@ -30,6 +30,7 @@ func Dial(dial func() (*tallylog.Client, error)) (*Pool, error) {
 			return nil, err
 		}
 		p.clients = append(p.clients, client)
+		blocking.Of(client).ReaderLanes = blocking.Of(p.Any()).ReaderLanes
 	}
 	return p, nil
 }

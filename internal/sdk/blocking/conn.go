@@ -5,6 +5,7 @@ package blocking
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/query"
@@ -22,6 +23,8 @@ type Conn struct {
 	Network *transport.TLS
 	// Core belongs to Loop, but for its Trust and Credential.
 	Core *client.Client
+	// ReaderLanes counts the open lanes of its tallylog.Readers. Clients that have yet to open any may be given one count.
+	ReaderLanes *atomic.Int32
 
 	queries *query.Client
 	shelf   shelf
@@ -33,7 +36,7 @@ var Of func(client any) *Conn
 
 // Dial connects in the background. Both dial and lied may be nil. For forgetful, see client.Config.
 func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.Seat), forgetful bool) *Conn {
-	c := &Conn{Profile: profile, Loop: on, done: make(chan struct{})}
+	c := &Conn{ReaderLanes: new(atomic.Int32), Profile: profile, Loop: on, done: make(chan struct{})}
 	trust := identity.TrustChain(profile.Chain)
 	trust.Set(profile.Cluster)
 	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})
