@@ -39,7 +39,8 @@ func (c *Client) believes(k *call, proven *identity.Era) bool {
 
 // onlyReads reports whether a request may be made again, whatever became of the first.
 func onlyReads(r *wire.Request) bool {
-	return r.GetPing() != nil || r.GetDescribeCluster() != nil || r.GetDescribeTopic() != nil || r.GetListProducers() != nil || r.GetGroup().GetDescribe() != nil
+	return r.GetPing() != nil || r.GetDescribeCluster() != nil || r.GetDescribeTopic() != nil || r.GetListProducers() != nil || r.GetGroup().GetDescribe() != nil ||
+		r.GetWriter() != nil
 }
 
 // SubmitToRetry is Submit for a caller that asks anew after ErrUnknown, though it would do harm if both were executed.

@@ -68,9 +68,39 @@ func TestAConsumerThatHasYetToHearOfARestartStopsWhereItsGroupDoes(t *testing.T)
 func TestOnlyAReaderThatLookedItsStartUpPassesAGroupsEndAtOnce(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := endedRig(t)
+		r.join("other", group)
+		r.whileDown(func() {})
 		r.dial("reader").listOffset(0, -2)
 		for id, want := range map[string]int{"reader": 6, "other": 3} {
 			if records, _ := r.dial(id).fetch(0, 1<<20, fetchWait); len(records) != want {
+				t.Errorf("%s got %d records", id, len(records))
+			}
+		}
+	})
+}
+
+func TestAReaderFromAGivenOffsetDoesNotWaitBesideAPausedGroup(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		r.propose(tallylog.PauseGroup(group))
+		w := r.dial("reader")
+		records, _ := w.fetch(1, 1, 5*time.Second)
+		w.only(1, records)
+	})
+}
+
+func TestOnlyAConsumersClientIDWaitsBesideAPausedGroupAtAnotherGateway(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		other := r.beside()
+		r.fill(0, make([]tallylog.Event, 2)...)
+		r.join("c", group).one(0)
+		r.stop()
+		r.propose(tallylog.PauseGroup(group))
+		time.Sleep(30 * time.Second)
+		for id, want := range map[string]int{"c": 0, "reader": 1} {
+			if records, _ := other.dial(id).fetch(1, 1, 5*time.Second); len(records) != want {
 				t.Errorf("%s got %d records", id, len(records))
 			}
 		}

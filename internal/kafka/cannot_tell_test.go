@@ -4,12 +4,10 @@ package kafka_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
@@ -45,16 +43,6 @@ func TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection(t *te
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 		wantOffset(t, r.dial("p").append(inEpoch(0, 0, 0, "pay 10")), 0)
 		wantOffset(t, r.dial("p").append(inEpoch(1, 0, 0, "pay 10")), 1)
-	})
-}
-
-// KafkaJS gives a failed send's sequences to its next records.
-func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "pay 1")))), 0)
-		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "pay 2")))), 1)
 	})
 }
 
@@ -104,17 +92,6 @@ func TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch(t *testing.T) 
 		}
 		r.dial("p").append(inEpoch(1, 0, 0, "a"))
 		r.wantLane(values...)
-	})
-}
-
-// Another producer's equal record stands for a first try that the cluster has forgotten.
-func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r, yesterday := newRig(t, tallytest.Config{Lanes: 1}, quietly), time.Now().Add(-25*time.Hour).Truncate(time.Millisecond)
-		r.fill(0, tallylog.Event{Timestamp: yesterday, Value: []byte("pay 10")})
-		r.sendAs(appender.NewProducerID(7), 0, 0, 0, yesterday, "pay 10")
-		r.wantLane("pay 10")
 	})
 }
 
@@ -180,14 +157,12 @@ func TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID(t *testing.T) {
 	})
 }
 
-func TestAReaderFromAGivenOffsetDoesNotWaitBesideAPausedGroup(t *testing.T) {
+// KafkaJS gives a failed send's sequences to its next records. With no keys, those may be the same send, dealt otherwise.
+func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
 	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.fill(0, make([]tallylog.Event, 2)...)
-		r.propose(tallylog.PauseGroup(group))
-		w := r.dial("reader")
-		records, _ := w.fetch(1, 1, 5*time.Second)
-		w.only(1, records)
+		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "pay 1")))), 0)
+		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "pay 2")))), 1)
 	})
 }

@@ -212,7 +212,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 func (c call) permitted(w wanted, claim consumer.Claim, events []tallylog.Record) ([]tallylog.Record, error) {
 	left, grouped := claim.Left, true
 	if claim.Standing == groups.Outside {
-		left, grouped = c.fetches.leftToStray(w)
+		left, grouped = c.leftToStray(w)
 	}
 	events = events[:min(uint64(len(events)), left)]
 	// A group leaves those to a member that can open them.

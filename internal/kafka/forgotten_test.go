@@ -56,3 +56,27 @@ func TestARetryOfWhatTheFourthReleasesGatewayStoredIsNotStoredAgain(t *testing.T
 		r.wantStored("a", "b", "c", "d")
 	})
 }
+
+// Another producer's equal record stands for a first try that the cluster has forgotten.
+func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, yesterday := newRig(t, tallytest.Config{Lanes: 1}, quietly), time.Now().Add(-25*time.Hour).Truncate(time.Millisecond)
+		r.fill(0, tallylog.Event{Timestamp: yesterday, Value: []byte("pay 10")})
+		r.sendAs(appender.NewEnrolledID(7), 0, 0, 0, yesterday, "pay 10")
+		r.wantLane("pay 10")
+	})
+}
+
+func TestOnlyAProducerThatWasNeverForgottenBeginsAPartitionWithOldRecords(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, yesterday := newRig(t, tallytest.Config{Lanes: 2}, quietly), time.Now().Add(-25*time.Hour)
+		kept := ask[*kmsg.InitProducerIDResponse](r.dial("p"), &kmsg.InitProducerIDRequest{Version: 4}).ProducerID
+		forgotten := kept ^ 1
+		r.crash()
+		wantCode(t, r.sendAs(kept, 0, 0, 0, yesterday, "backdated"), nil)
+		wantCode(t, r.sendAs(forgotten, 0, 0, 0, yesterday, "retried"), kerr.UnknownServerError)
+		wantCode(t, r.sendAs(forgotten, 0, 1, 0, time.Now(), "new"), nil)
+		wantCode(t, r.sendAs(forgotten, 0, 0, 0, yesterday, "retried"), kerr.UnknownServerError)
+		r.wantStored("backdated", "new")
+	})
+}

@@ -100,6 +100,7 @@ type Gateway struct {
 type shared struct {
 	asUser     map[string]*Gateway // the one from New has no name
 	advertised address
+	started    time.Time
 	metrics    metrics
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
@@ -124,7 +125,7 @@ func (s *shared) add(user string, config Config) *Gateway {
 // New checks a configuration. It does not need the cluster to be up.
 func New(config Config) (*Gateway, error) {
 	s := &shared{
-		asUser: map[string]*Gateway{}, lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
+		asUser: map[string]*Gateway{}, lobby: transport.NewLobby(), backlogs: newBacklogRoom(), started: time.Now(),
 		connections: semaphore.NewWeighted(maxConnections), requestMemory: newBudget(maxRequestMemory), heldMemory: newBudget(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),

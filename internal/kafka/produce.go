@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 	minProduceWait = time.Second
 )
 
-func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
+func (c call) initProducerID(ctx context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
 	if q.TransactionalID != nil {
 		return errTransactions
 	}
@@ -41,8 +41,10 @@ func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r
 		r.ProducerID, r.ProducerEpoch = q.ProducerID, q.ProducerEpoch+1
 		return nil
 	}
-	r.ProducerID, r.ProducerEpoch = appender.NewProducerID(rand.Uint64()), 0
-	return nil
+	_ = c.catalog.follow(ctx) // so that its client knows the rules. The first batch gets any refusal
+	id, err := appender.Enrol(ctx, blocking.Of(c.catalog.client))
+	r.ProducerID, r.ProducerEpoch = id, 0
+	return err
 }
 
 // produce starts a request's appends, and returns the function that waits for them.

@@ -24,6 +24,7 @@ type fetches struct {
 	stopIdle func()
 	ends     map[*topic]*ends
 	outside  map[topicLane]time.Time // since when each has been fetched for no known consumer
+	traces   map[*topic]*cached[bool]
 	readers  map[*topic]*reader
 	tickets  map[*topic]*ticket
 	behind   map[*topic]int64 // how many lanes of the present fetch are
@@ -73,7 +74,7 @@ func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
 	f := &fetches{
 		clients: clients, room: room, woken: make(chan struct{}, 1), idle: context.Background(), stopIdle: func() {},
 		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
-		outside: map[topicLane]time.Time{},
+		outside: map[topicLane]time.Time{}, traces: map[*topic]*cached[bool]{},
 	}
 	f.again = time.AfterFunc(0, f.wake)
 	return f

@@ -18,7 +18,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -600,8 +599,31 @@ func TestAGatewayThatIsTurnedAwayCallsNoStoredBatchRefused(t *testing.T) {
 }
 
 func TestAGatewayThatLosesATopicCallsNoStoredBatchRefused(t *testing.T) {
-	known.Bug(t)
 	retryOnceDenied(t, tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.Writers = []string{"bank-0"} }))
+}
+
+func TestOnlyABatchThatIsNotStoredIsDenied(t *testing.T) {
+	for name, deny := range map[string]func(*rig){
+		"its member": func(r *rig) {
+			r.propose(tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.Writers = []string{"bank-1"} }))
+		},
+		"its certificate": func(r *rig) { r.whileDown(func() { r.roles = identity.Reader }) },
+	} {
+		madeup.Run(t, name, func(t *testing.T) {
+			r := newRig(t, tallytest.Config{Lanes: 2}, quietly)
+			r.dial("p").append(inEpoch(0, 0, 0, "a"))
+			r.dial("p").append(inEpoch(0, 0, 1, "b"))
+			deny(r)
+			w := r.dial("p")
+			wantOffset(t, w.insist(inEpoch(0, 0, 1, "b")), 1)
+			for _, unstored := range []*kmsg.ProduceRequest{inEpoch(0, 0, 2, "c"), inEpoch(0, 1, 0, "c"), dated(5, inEpoch(1, 0, 0, "c"))} {
+				wantCode(t, w.insist(unstored).ErrorCode, kerr.TopicAuthorizationFailed)
+			}
+			for _, doubtful := range []*kmsg.ProduceRequest{inEpoch(1, 0, 0, "b"), likeKafkaJS(inEpoch(0, 1, 0, "b"))} {
+				wantCode(t, w.insist(doubtful).ErrorCode, kerr.UnknownServerError)
+			}
+		})
+	}
 }
 
 func TestANumberedRecordIsProvedLikeAnyOther(t *testing.T) {

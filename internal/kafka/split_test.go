@@ -275,3 +275,16 @@ func TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas(t
 		wantOffset(t, other.append(dated(11, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
 	})
 }
+
+func TestAnEqualSendAfterASplitIsStoredIfItsSequenceShowsThatItIsNew(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u, stays, moves := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated), keyIn(0, 2)+"fee", keyIn(1, 2)+"fee"
+		wantOffset(t, r.dial("p").append(u.request(0, 0, stays, moves)), 0)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		w := r.beside().dial("p")
+		for sequence := range int32(3) {
+			wantOffset(t, w.append(together(u.request(1, sequence, moves), u.request(0, 2+sequence, stays))), int64(sequence))
+		}
+		r.wantStored(slices.Repeat([]string{"fee"}, 8)...)
+	})
+}

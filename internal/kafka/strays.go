@@ -19,6 +19,7 @@ import (
 
 // A stray is a consumer that the gateway does not know, after a restart or an expiry. Until its next heartbeat it
 // fetches just as a reader does. So whoever may be one must wait that long wherever a group of the member's would stop.
+// Only a client id that has left a trace can be one's, but the trace may have lapsed while the gateway was down.
 
 const (
 	// redialWait is the longest that stock clients take to dial their coordinator again.
@@ -39,6 +40,9 @@ type fence struct {
 // left returns how many events lie between an offset and the fence.
 func (f fence) left(number int, offset uint64) uint64 {
 	stop := uint64(math.MaxUint64)
+	if number < len(f.lanes) && f.lanes[number].Epoch == 0 { // nobody has ever had it
+		return stop
+	}
 	ahead := func(at uint64) {
 		if at >= offset {
 			stop = min(stop, at)
@@ -115,21 +119,33 @@ func (c call) watchForStray(w wanted, standing groups.Standing, came time.Time) 
 	default:
 		since[id] = came
 		w.topic.fences.latest(came)
+		c.traceOf(w.topic).latest(came)
 	}
 }
 
+// traceOf returns whether the connection's client id may be that of a consumer of a topic.
+func (c call) traceOf(t *topic) *cached[bool] {
+	if c.fetches.traces[t] == nil {
+		c.fetches.traces[t] = &cached[bool]{timeout: c.Timeout, ask: func(ctx context.Context) (bool, error) {
+			return consumer.MayHaveConsumed(ctx, c.catalog.client, t.name, c.clientID)
+		}}
+	}
+	return c.fetches.traces[t]
+}
+
 // leftToStray returns how many events a fetch that is no known consumer's may have now, and whether it may be a stray's.
-func (f *fetches) leftToStray(w wanted) (left uint64, maybe bool) {
-	since, known := f.outside[topicLane{w.topic, w.lane}]
+func (c call) leftToStray(w wanted) (left uint64, maybe bool) {
+	since, known := c.fetches.outside[topicLane{w.topic, w.lane}]
 	if left = math.MaxUint64; known && since.IsZero() {
 		return left, false
 	}
 	fences, asking := w.topic.fences.latest(since)
-	if asking != nil || !known { // in which case its consumer ended as it waited
+	traced, tracing := c.traceOf(w.topic).latest(since)
+	if asking != nil || tracing != nil || !known { // in which case its consumer ended as it waited
 		return 0, true
 	}
 	for _, one := range fences {
-		if time.Since(since) < one.lasts {
+		if time.Since(since) < one.lasts && (traced || since.Sub(c.started) < one.lasts) {
 			left, maybe = min(left, one.left(w.lane, w.offset)), true
 		}
 	}

@@ -66,3 +66,6 @@ func (t Ticket) Overtaken(n int) bool {
 
 // NoRoom reports whether the batch was turned back only because its member has too many entries.
 func (t Ticket) NoRoom() bool { return t.Batch.result.GetNoRoom() }
+
+// Enrolled reports whether the writer has never been forgotten, as far as the cluster can tell.
+func (t Ticket) Enrolled() bool { return t.Batch.result.GetEnrolled() }

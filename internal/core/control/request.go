@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -53,6 +54,10 @@ func rolesFor(rules identity.Rules, request *wire.Request) identity.Roles {
 	case *wire.Request_Claim:
 		if rules >= identity.FifthRules {
 			return identity.Archivers
+		}
+	case *wire.Request_Writer:
+		if rules >= identity.SixthRules {
+			return identity.Anyone
 		}
 	case *wire.Request_Ping, *wire.Request_ListProducers, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
 		// The group core knows which of its operations need which role.
@@ -116,6 +121,8 @@ func (s *State) weight(r *identity.Request) int {
 		return requestSize(r) + proto.Size(s.cluster.Config)
 	case *wire.Request_ListProducers:
 		return shareWeight
+	case *wire.Request_Writer:
+		return min(requestSize(r)+len(op.Writer.GetLanes())*batch.MaxEntryBytes, shareWeight)
 	case *wire.Request_DescribeTopic, *wire.Request_Propose, *wire.Request_Revoke:
 		return requestSize(r) + heavyWeight
 	case *wire.Request_Group:

@@ -54,6 +54,9 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 	case *wire.Request_ListProducers:
 		list, refusal := m.producers.list(env, r.Peer, op.ListProducers)
 		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
+	case *wire.Request_Writer:
+		info, refusal := m.writers.describe(env, r.Peer, op.Writer)
+		return &wire.Result{Value: &wire.Result_Writer{Writer: info}, Refusal: refusal}
 	case *wire.Request_Claim:
 		return &wire.Result{Refusal: m.retention.claim(env, m.groups, r.Peer, op.Claim)}
 	case *wire.Request_DescribeTopic:

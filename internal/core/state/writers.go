@@ -50,6 +50,22 @@ type writer struct {
 	active  minute
 	entries map[lane.ID]batch.Entry
 	made    uint64 // after so many snapshots
+	// enrolled says that it was made with no entry, as a new writer is, and a forgotten one that comes back is not.
+	enrolled bool
+}
+
+// weightOf is how many an entry counts for, which only rivals can make more than one.
+func weightOf(e batch.Entry) int {
+	const most = batch.KeptRuns * batch.MaxRunBytes
+	return (len(e) + most - 1) / most
+}
+
+// weight is how many entries a writer counts for.
+func (w *writer) weight() (sum int) {
+	for e := range maps.Values(w.entries) {
+		sum += weightOf(e)
+	}
+	return max(sum, 1)
 }
 
 func (w *writers) of(member wire.MemberID) *memberWriters {
@@ -63,13 +79,43 @@ func (w *writers) of(member wire.MemberID) *memberWriters {
 func (w *writers) touch(env group.Env, m *memberWriters, id batch.WriterID) *writer {
 	place, known := m.places[id]
 	if !known {
-		return &writer{id, minuteOf(env), map[lane.ID]batch.Entry{}, w.snapshots}
+		return &writer{id: id, active: minuteOf(env), entries: map[lane.ID]batch.Entry{}, made: w.snapshots}
 	}
 	if shared := m.all[place]; shared.made != w.snapshots {
-		m.all[place] = &writer{id: id, entries: maps.Clone(shared.entries), made: w.snapshots}
+		m.all[place] = &writer{id: id, entries: maps.Clone(shared.entries), made: w.snapshots, enrolled: shared.enrolled}
 	}
 	m.all[place].active = minuteOf(env)
 	return m.all[place]
+}
+
+// describe answers a request about one of the asker's member's writers.
+func (w *writers) describe(env group.Env, asker identity.Peer, op *wire.WriterRequest) (*wire.WriterInfo, *wire.Refusal) {
+	m, id := w.of(asker.Member), batch.WriterID(op.GetId())
+	place, known := m.places[id]
+	own := new(writer)
+	switch {
+	case len(op.GetLanes()) > batch.MaxAskedEntries:
+		return nil, wire.Refuse(wire.Refusal_INVALID, "a request may ask for %d entries", batch.MaxAskedEntries)
+	case !op.GetEnrol():
+		if known {
+			own = m.all[place]
+		}
+	case !asker.Roles.Has(identity.Producer | identity.Worker):
+		return nil, wire.Refuse(wire.Refusal_DENIED, "only a producer or a worker may enrol a writer")
+	case known:
+		own = w.touch(env, m, id)
+	case m.makeRoom(env, asker.Member, 1):
+		own = w.touch(env, m, id)
+		own.enrolled = true
+		m.add(own)
+	default:
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member has no room for another Kafka client until one has been idle for %v", WriterGrace)
+	}
+	info := &wire.WriterInfo{Enrolled: own.enrolled, Wrote: len(own.entries) > 0}
+	for _, number := range op.GetLanes() {
+		info.Entries = append(info.Entries, own.entries[lane.ID{Topic: wire.TopicID(op.GetTopic()), Number: number}])
+	}
+	return info, nil
 }
 
 // admit returns the writer of a batch whose runs may be appended, or else the result that turns it back.
@@ -79,17 +125,22 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 	if w.staged == nil {
 		w.staged = map[lane.ID]batch.Stamp{}
 	}
-	inOrder, fresh := true, 0
+	inOrder, fresh, rivals := true, 0, env.Cluster.Rules() >= identity.SixthRules
 	for i := range t.Runs {
 		r := &t.Runs[i]
 		stamp, again := w.staged[r.Lane]
 		if !again {
 			stamp = own.entries[r.Lane].Stamp()
 		}
-		if stamp == batch.NoEntry {
+		rival := rivals && !again && r.Replaces != 0 && r.Replaces == own.entries[r.Lane].RivalStamp()
+		// Any run that leaves its epoch's order may make rivals.
+		if stamp == batch.NoEntry || rivals && stamp.Epoch() == t.Epoch && stamp != batch.StampOf(t.Epoch, r.First) {
 			fresh++
 		}
-		inOrder = inOrder && (r.InOrder(t.Epoch, stamp) || stamp == batch.NoEntry && own.namesForebears(env, r))
+		if rivals && own.entries[r.Lane].MayRepeatRival(r.Note) {
+			inOrder = false
+		}
+		inOrder = inOrder && (rival || r.InOrder(t.Epoch, stamp) || stamp == batch.NoEntry && own.namesForebears(env, r))
 		w.staged[r.Lane] = batch.StampOf(t.Epoch, batch.Next(r.First, r.Events))
 	}
 	for i := range t.Runs { // clear would take as long as the largest batch ever did
@@ -100,7 +151,7 @@ func (w *writers) admit(env group.Env, member wire.MemberID, b *batch.Batch) (*w
 		return own, nil
 	}
 	result := &wire.BatchResult{Batch: b.Hash[:], Status: wire.BatchResult_REFUSED, Refusal: &wire.Refusal{Code: wire.Refusal_RUNS_TURNED_BACK}, NoRoom: inOrder}
-	result.Overtaken = overtaken
+	result.Overtaken, result.Enrolled = overtaken, own.enrolled
 	for i := range t.Runs {
 		result.Entries = append(result.Entries, own.entries[t.Runs[i].Lane])
 	}
@@ -143,26 +194,32 @@ func (w *writer) overtaken(env group.Env, b *batch.Batch) (runs []uint32) {
 }
 
 // keep notes the runs of a batch that was admitted, given its events' offsets.
-func (w *writers) keep(member wire.MemberID, own *writer, b *batch.Batch, offsets []uint64) {
-	m, before, events := w.of(member), len(own.entries), b.Events
+func (w *writers) keep(env group.Env, member wire.MemberID, own *writer, b *batch.Batch, offsets []uint64) {
+	m, events, with := w.of(member), b.Events, batch.Entry.With
+	if env.Cluster.Rules() >= identity.SixthRules {
+		with = batch.Entry.WithRivals
+	}
+	if _, known := m.places[own.id]; !known {
+		m.add(own)
+	}
+	if len(own.entries) == 0 {
+		m.entries-- // which it counted for
+	}
 	for _, r := range b.Trailer.Runs {
 		kept := batch.KeptRun{Epoch: b.Trailer.Epoch, First: r.First, Events: r.Events, Note: r.Note, Offset: offsets[0]}
 		if events[0].Count != 0 && slices.ContainsFunc(events[:r.Events], func(item batch.Item) bool { return item.Lane != r.Lane }) {
 			kept.Offset = batch.Scattered
 		}
-		own.entries[r.Lane] = own.entries[r.Lane].With(kept)
+		before := own.entries[r.Lane]
+		after := with(before, kept)
+		own.entries[r.Lane], m.entries = after, m.entries+weightOf(after)-weightOf(before)
 		offsets, events = offsets[r.Events:], events[r.Events:]
-	}
-	if before == 0 {
-		m.add(own)
-	} else {
-		m.entries += len(own.entries) - before
 	}
 }
 
 func (m *memberWriters) add(w *writer) {
 	m.places[w.id] = len(m.all)
-	m.all, m.entries = append(m.all, w), m.entries+len(w.entries)
+	m.all, m.entries = append(m.all, w), m.entries+w.weight()
 }
 
 // makeRoom reports whether the member may have so many more entries, once the writers that have been idle longest are gone.
@@ -189,7 +246,7 @@ func (m *memberWriters) dropOldest(env group.Env, idle time.Duration) bool {
 		}
 		last := len(m.all) - 1
 		m.places[m.all[last].id], m.all[place] = place, m.all[last]
-		m.all, m.entries = slices.Delete(m.all, last, last+1), m.entries-len(w.entries)
+		m.all, m.entries = slices.Delete(m.all, last, last+1), m.entries-w.weight()
 		delete(m.places, w.id)
 	}
 	return true
@@ -216,7 +273,7 @@ func (w *writers) snapshot() (s writersSnapshot) {
 func (s writersSnapshot) encode() (saved []*wire.WriterSnapshot) {
 	for member, all := range s {
 		for _, w := range slices.SortedFunc(slices.Values(all), func(a, b *writer) int { return cmp.Compare(a.id, b.id) }) {
-			one := &wire.WriterSnapshot{Member: uint32(member), Id: uint64(w.id), Active: int64(w.active)}
+			one := &wire.WriterSnapshot{Member: uint32(member), Id: uint64(w.id), Active: int64(w.active), Enrolled: w.enrolled}
 			for _, id := range slices.SortedFunc(maps.Keys(w.entries), lane.ID.Compare) {
 				one.Topics, one.Lanes = append(one.Topics, uint32(id.Topic)), append(one.Lanes, id.Number)
 				one.Entries = append(one.Entries, w.entries[id])
@@ -230,10 +287,10 @@ func (s writersSnapshot) encode() (saved []*wire.WriterSnapshot) {
 func (w *writers) restore(c *identity.Cluster, saved []*wire.WriterSnapshot) error {
 	for _, one := range saved {
 		member, count := wire.MemberID(one.Member), len(one.Entries)
-		if c.Member(member) == nil || count == 0 || len(one.Topics) != count || len(one.Lanes) != count {
+		if c.Member(member) == nil || count == 0 && !one.Enrolled || len(one.Topics) != count || len(one.Lanes) != count {
 			return errMalformed
 		}
-		own := &writer{id: batch.WriterID(one.Id), active: minute(one.Active), entries: make(map[lane.ID]batch.Entry, count)}
+		own := &writer{id: batch.WriterID(one.Id), active: minute(one.Active), entries: make(map[lane.ID]batch.Entry, count), enrolled: one.Enrolled}
 		for i, entry := range one.Entries {
 			own.entries[lane.ID{Topic: wire.TopicID(one.Topics[i]), Number: one.Lanes[i]}] = entry
 		}

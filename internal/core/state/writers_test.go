@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -40,7 +41,7 @@ func (tb *table) send(member wire.MemberID, id batch.WriterID, first uint32, lan
 	b := &batch.Batch{Terms: batch.Terms{Trailer: t}, Events: make([]batch.Item, lanes)}
 	own, result := tb.admit(tb.env, member, b)
 	if result == nil {
-		tb.keep(member, own, b, tb.offsets[:])
+		tb.keep(tb.env, member, own, b, tb.offsets[:])
 	}
 	return result
 }
@@ -155,4 +156,23 @@ func BenchmarkWriters(b *testing.B) {
 			b.ReportMetric(float64(len(encoded(tb.snapshot())))/MaxEntries, "bytes/entry")
 		}
 	})
+}
+
+func TestAWriterIsEnrolledOnlyUntilItIsForgotten(t *testing.T) {
+	tb := newTable()
+	enrolled := func(enrol bool) bool {
+		info, _ := tb.describe(tb.env, identity.Peer{Roles: identity.Producer}, &wire.WriterRequest{Id: 1, Enrol: enrol})
+		return info.GetEnrolled()
+	}
+	if enrolled(false) || tb.knows(1) || !enrolled(true) {
+		t.Fatal("only enrolling should make a writer")
+	}
+	saved := tb.snapshot().encode()
+	if tb = newTable(); tb.restore(tableCluster, saved) != nil || tb.send(0, 1, 0, 2) != nil || !enrolled(false) || tb.of(0).entries != 2 {
+		t.Fatal("the writer did not outlast a checkpoint and a batch")
+	}
+	tb.pass(2 * WriterLife)
+	if tb.of(0).entries != 0 || tb.send(0, 1, 0, 1) != nil || enrolled(true) {
+		t.Error("a forgotten writer still takes room, or has come back as enrolled")
+	}
 }

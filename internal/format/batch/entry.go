@@ -17,6 +17,9 @@ const NoEntry Stamp = 1
 // StampOf returns the stamp of an entry whose last run is of that epoch, and ends just below next.
 func StampOf(epoch uint16, next uint32) Stamp { return 1<<48 | Stamp(epoch)<<32 | Stamp(next) }
 
+// Epoch returns what StampOf was given.
+func (s Stamp) Epoch() uint16 { return uint16(s >> 32) }
+
 // Beside joins the stamp of a forebear's entry to NoEntry, or to what Beside has returned. From the sixth rules on, a first run
 // that replaces the result for all of lane.Forebears is appended only if the writer has appended nothing to those since.
 func (s Stamp) Beside(forebear Stamp) Stamp {
@@ -41,8 +44,16 @@ func (r *Run) MayHave(item *Item) bool {
 // Scattered is the offset of a run that has events in other lanes than its own.
 const Scattered = math.MaxUint64
 
-// KeptRuns is how many an entry has at most. A Kafka producer has as many unanswered.
-const KeptRuns = 5
+const (
+	// KeptRuns is how many of the last an entry has. A Kafka producer has as many unanswered.
+	KeptRuns = 5
+	// MaxRunBytes bounds what each takes of it.
+	MaxRunBytes = 32
+	// MaxEntryBytes bounds an entry with rivals.
+	MaxEntryBytes = (KeptRuns + MaxRivals) * MaxRunBytes
+	// MaxAskedEntries bounds those of one request.
+	MaxAskedEntries = 64
+)
 
 // KeptRun is a run that was appended.
 type KeptRun struct {
@@ -91,8 +102,12 @@ func (e Entry) Stamp() Stamp {
 // With returns the entry after one more run.
 func (e Entry) With(run KeptRun) Entry {
 	runs := append(e.Runs(make([]KeptRun, 0, KeptRuns+1)), run)
+	return entryOf(runs[max(len(runs)-KeptRuns, 0):])
+}
+
+func entryOf(runs []KeptRun) Entry {
 	b, before := make([]byte, 0, 256), KeptRun{}
-	for _, r := range runs[max(len(runs)-KeptRuns, 0):] {
+	for _, r := range runs {
 		b = binary.AppendUvarint(append(b, r.Note[:]...), uint64(r.Events))
 		b = binary.AppendUvarint(b, uint64(r.Epoch-before.Epoch))
 		b = binary.AppendUvarint(b, uint64((r.First-before.First-before.Events)%Sequences))

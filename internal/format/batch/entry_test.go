@@ -30,6 +30,23 @@ func TestAnEntryHoldsTheLastRunsWhateverTheirNumbers(t *testing.T) {
 	})
 }
 
+func TestAnEntryKeepsEveryRivalWithinItsBound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var entry batch.Entry
+		var all []batch.KeptRun
+		var first uint32
+		for n := range uint64(40) {
+			first += min(rapid.Uint32Max(3).Draw(t, "step"), 1)
+			all = append(all, batch.KeptRun{First: first, Events: 1, Offset: n})
+			entry = entry.WithRivals(all[n])
+			got, want := batch.Rivals(entry.Runs(nil)), batch.Rivals(all)
+			if len(want) <= batch.MaxRivals && !slices.Equal(got, want) || len(entry.Runs(nil)) > batch.KeptRuns+batch.MaxRivals {
+				t.Fatalf("got %v of %v", got, want)
+			}
+		}
+	})
+}
+
 func FuzzEntry(f *testing.F) {
 	run := batch.KeptRun{Epoch: 1, First: 7, Events: 2, Offset: 300}
 	f.Add([]byte(batch.Entry{}.With(run).With(run)))

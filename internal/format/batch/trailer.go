@@ -44,7 +44,7 @@ type Run struct {
 	Replaces Stamp
 }
 
-// Note is kept with a run for whoever judges a repeat. It means nothing to the cluster.
+// Note is kept with a run for whoever judges a repeat. The cluster compares only its Contents, with those of rivals.
 type Note [8]byte
 
 // Size is the length of the trailer's bytes. A nil trailer has none.

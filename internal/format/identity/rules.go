@@ -70,7 +70,9 @@ var fifthRulesFields = map[protoreflect.FullName]bool{
 }
 
 // sixthRulesFields are those that requests gained with the sixth rules.
-var sixthRulesFields = map[protoreflect.FullName]bool{}
+var sixthRulesFields = map[protoreflect.FullName]bool{
+	"tallylog.Request.writer": true,
+}
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
 func rulesNeeded(s *wire.SignedRequest) Rules {

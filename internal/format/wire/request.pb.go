@@ -91,7 +91,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19, 0}
+	return file_request_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type BatchResult_Status int32
@@ -143,7 +143,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28, 0}
+	return file_request_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -237,6 +237,7 @@ type Request struct {
 	//	*Request_Withdraw
 	//	*Request_Revoke
 	//	*Request_Claim
+	//	*Request_Writer
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -435,6 +436,15 @@ func (x *Request) GetClaim() []byte {
 	return nil
 }
 
+func (x *Request) GetWriter() *WriterRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Writer); ok {
+			return x.Writer
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -499,6 +509,10 @@ type Request_Claim struct {
 	Claim []byte `protobuf:"bytes,17,opt,name=claim,proto3,oneof"` // from the fifth rules: an encoded ArchiveClaim
 }
 
+type Request_Writer struct {
+	Writer *WriterRequest `protobuf:"bytes,40,opt,name=writer,proto3,oneof"` // from the sixth rules
+}
+
 func (*Request_OpenStream) isRequest_Op() {}
 
 func (*Request_Rejoin) isRequest_Op() {}
@@ -528,6 +542,8 @@ func (*Request_Withdraw) isRequest_Op() {}
 func (*Request_Revoke) isRequest_Op() {}
 
 func (*Request_Claim) isRequest_Op() {}
+
+func (*Request_Writer) isRequest_Op() {}
 
 // OpenStream also closes the member's stream at the same address.
 type OpenStream struct {
@@ -872,6 +888,135 @@ func (x *CloseProducer) GetTold() []byte {
 	return nil
 }
 
+// WriterRequest asks about one of its member's writers.
+type WriterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Enrol         bool                   `protobuf:"varint,2,opt,name=enrol,proto3" json:"enrol,omitempty"` // keep the writer as if it had just sent a batch
+	Topic         uint32                 `protobuf:"varint,3,opt,name=topic,proto3" json:"topic,omitempty"`
+	Lanes         []uint32               `protobuf:"varint,4,rep,packed,name=lanes,proto3" json:"lanes,omitempty"` // whose entries are wanted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterRequest) Reset() {
+	*x = WriterRequest{}
+	mi := &file_request_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterRequest) ProtoMessage() {}
+
+func (x *WriterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterRequest.ProtoReflect.Descriptor instead.
+func (*WriterRequest) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WriterRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WriterRequest) GetEnrol() bool {
+	if x != nil {
+		return x.Enrol
+	}
+	return false
+}
+
+func (x *WriterRequest) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *WriterRequest) GetLanes() []uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+type WriterInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enrolled      bool                   `protobuf:"varint,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"` // it has been kept ever since it was enrolled, with no entry
+	Entries       [][]byte               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`    // a batch.Entry for each lane
+	Wrote         bool                   `protobuf:"varint,3,opt,name=wrote,proto3" json:"wrote,omitempty"`       // it has an entry in some lane of some topic
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterInfo) Reset() {
+	*x = WriterInfo{}
+	mi := &file_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterInfo) ProtoMessage() {}
+
+func (x *WriterInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterInfo.ProtoReflect.Descriptor instead.
+func (*WriterInfo) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WriterInfo) GetEnrolled() bool {
+	if x != nil {
+		return x.Enrolled
+	}
+	return false
+}
+
+func (x *WriterInfo) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *WriterInfo) GetWrote() bool {
+	if x != nil {
+		return x.Wrote
+	}
+	return false
+}
+
 // ListProducers asks for a page of one member's producers.
 type ListProducers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -883,7 +1028,7 @@ type ListProducers struct {
 
 func (x *ListProducers) Reset() {
 	*x = ListProducers{}
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1040,7 @@ func (x *ListProducers) String() string {
 func (*ListProducers) ProtoMessage() {}
 
 func (x *ListProducers) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1053,7 @@ func (x *ListProducers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProducers.ProtoReflect.Descriptor instead.
 func (*ListProducers) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{8}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListProducers) GetMember() uint32 {
@@ -939,7 +1084,7 @@ type Propose struct {
 
 func (x *Propose) Reset() {
 	*x = Propose{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1096,7 @@ func (x *Propose) String() string {
 func (*Propose) ProtoMessage() {}
 
 func (x *Propose) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1109,7 @@ func (x *Propose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Propose.ProtoReflect.Descriptor instead.
 func (*Propose) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Propose) GetNext() *Cluster {
@@ -1004,7 +1149,7 @@ type Approve struct {
 
 func (x *Approve) Reset() {
 	*x = Approve{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1161,7 @@ func (x *Approve) String() string {
 func (*Approve) ProtoMessage() {}
 
 func (x *Approve) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1174,7 @@ func (x *Approve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approve.ProtoReflect.Descriptor instead.
 func (*Approve) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Approve) GetProposal() []byte {
@@ -1049,7 +1194,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1206,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1219,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Withdraw) GetProposal() []byte {
@@ -1097,7 +1242,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1254,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1267,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revoke) GetSerials() [][]byte {
@@ -1159,7 +1304,7 @@ type Publication struct {
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1316,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1329,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Publication) GetMember() uint32 {
@@ -1232,7 +1377,7 @@ type MembersChange struct {
 
 func (x *MembersChange) Reset() {
 	*x = MembersChange{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1389,7 @@ func (x *MembersChange) String() string {
 func (*MembersChange) ProtoMessage() {}
 
 func (x *MembersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1402,7 @@ func (x *MembersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersChange.ProtoReflect.Descriptor instead.
 func (*MembersChange) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MembersChange) GetVersion() uint64 {
@@ -1318,7 +1463,7 @@ type DescribeCluster struct {
 
 func (x *DescribeCluster) Reset() {
 	*x = DescribeCluster{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1475,7 @@ func (x *DescribeCluster) String() string {
 func (*DescribeCluster) ProtoMessage() {}
 
 func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1488,7 @@ func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCluster.ProtoReflect.Descriptor instead.
 func (*DescribeCluster) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeCluster) GetProposals() bool {
@@ -1404,7 +1549,7 @@ type Readership struct {
 
 func (x *Readership) Reset() {
 	*x = Readership{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1561,7 @@ func (x *Readership) String() string {
 func (*Readership) ProtoMessage() {}
 
 func (x *Readership) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1574,7 @@ func (x *Readership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readership.ProtoReflect.Descriptor instead.
 func (*Readership) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Readership) GetKeys() [][]byte {
@@ -1477,7 +1622,7 @@ type DescribeTopic struct {
 
 func (x *DescribeTopic) Reset() {
 	*x = DescribeTopic{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1634,7 @@ func (x *DescribeTopic) String() string {
 func (*DescribeTopic) ProtoMessage() {}
 
 func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1647,7 @@ func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTopic.ProtoReflect.Descriptor instead.
 func (*DescribeTopic) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescribeTopic) GetTopic() uint32 {
@@ -1535,6 +1680,7 @@ type Result struct {
 	//	*Result_Topic
 	//	*Result_Proposal
 	//	*Result_Producers
+	//	*Result_Writer
 	Value         isResult_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1542,7 +1688,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1700,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1713,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetRequest() []byte {
@@ -1668,6 +1814,15 @@ func (x *Result) GetProducers() *ProducerList {
 	return nil
 }
 
+func (x *Result) GetWriter() *WriterInfo {
+	if x != nil {
+		if x, ok := x.Value.(*Result_Writer); ok {
+			return x.Writer
+		}
+	}
+	return nil
+}
+
 type isResult_Value interface {
 	isResult_Value()
 }
@@ -1700,6 +1855,10 @@ type Result_Producers struct {
 	Producers *ProducerList `protobuf:"bytes,13,opt,name=producers,proto3,oneof"`
 }
 
+type Result_Writer struct {
+	Writer *WriterInfo `protobuf:"bytes,40,opt,name=writer,proto3,oneof"`
+}
+
 func (*Result_Stream) isResult_Value() {}
 
 func (*Result_Producer) isResult_Value() {}
@@ -1714,6 +1873,8 @@ func (*Result_Proposal) isResult_Value() {}
 
 func (*Result_Producers) isResult_Value() {}
 
+func (*Result_Writer) isResult_Value() {}
+
 // Refusal says why a request or batch changed nothing.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1725,7 +1886,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1898,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1911,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1780,7 +1941,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1953,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1966,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamInfo) GetId() uint64 {
@@ -1854,7 +2015,7 @@ type OpenedProducer struct {
 
 func (x *OpenedProducer) Reset() {
 	*x = OpenedProducer{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2027,7 @@ func (x *OpenedProducer) String() string {
 func (*OpenedProducer) ProtoMessage() {}
 
 func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2040,7 @@ func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedProducer.ProtoReflect.Descriptor instead.
 func (*OpenedProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenedProducer) GetSession() uint64 {
@@ -1922,7 +2083,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2095,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2108,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterInfo) GetCluster() *Cluster {
@@ -2038,7 +2199,7 @@ type AppliedChange struct {
 
 func (x *AppliedChange) Reset() {
 	*x = AppliedChange{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2211,7 @@ func (x *AppliedChange) String() string {
 func (*AppliedChange) ProtoMessage() {}
 
 func (x *AppliedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2224,7 @@ func (x *AppliedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedChange.ProtoReflect.Descriptor instead.
 func (*AppliedChange) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AppliedChange) GetHeight() uint64 {
@@ -2131,7 +2292,7 @@ type ProposalInfo struct {
 
 func (x *ProposalInfo) Reset() {
 	*x = ProposalInfo{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2304,7 @@ func (x *ProposalInfo) String() string {
 func (*ProposalInfo) ProtoMessage() {}
 
 func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2317,7 @@ func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalInfo.ProtoReflect.Descriptor instead.
 func (*ProposalInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProposalInfo) GetId() []byte {
@@ -2225,7 +2386,7 @@ type ProducerList struct {
 
 func (x *ProducerList) Reset() {
 	*x = ProducerList{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2398,7 @@ func (x *ProducerList) String() string {
 func (*ProducerList) ProtoMessage() {}
 
 func (x *ProducerList) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2411,7 @@ func (x *ProducerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerList.ProtoReflect.Descriptor instead.
 func (*ProducerList) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProducerList) GetProducers() []*ProducerInfo {
@@ -2284,7 +2445,7 @@ type ProducerInfo struct {
 
 func (x *ProducerInfo) Reset() {
 	*x = ProducerInfo{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2457,7 @@ func (x *ProducerInfo) String() string {
 func (*ProducerInfo) ProtoMessage() {}
 
 func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2470,7 @@ func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerInfo.ProtoReflect.Descriptor instead.
 func (*ProducerInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProducerInfo) GetSession() uint64 {
@@ -2381,7 +2542,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2554,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2567,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -2457,6 +2618,7 @@ type BatchResult struct {
 	Entries       [][]byte     `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`              // with RUNS_TURNED_BACK: for each run, the writer's batch.Entry in its lane
 	NoRoom        bool         `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // with the same: all were in order, and the member has too many entries
 	Overtaken     []uint32     `protobuf:"varint,12,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"` // with the same: the runs that have an event for a later lane in which the writer has an entry
+	Enrolled      bool         `protobuf:"varint,40,opt,name=enrolled,proto3" json:"enrolled,omitempty"`          // with the same: as in WriterInfo
 	Commit        *GroupResult `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`                // if the batch has one. It has lanes only if some of them turned the batch back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2464,7 +2626,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2638,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2651,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28}
+	return file_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -2548,6 +2710,13 @@ func (x *BatchResult) GetOvertaken() []uint32 {
 	return nil
 }
 
+func (x *BatchResult) GetEnrolled() bool {
+	if x != nil {
+		return x.Enrolled
+	}
+	return false
+}
+
 func (x *BatchResult) GetCommit() *GroupResult {
 	if x != nil {
 		return x.Commit
@@ -2564,7 +2733,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xf9\x06\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xac\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x1a\n" +
@@ -2585,7 +2754,8 @@ const file_request_proto_rawDesc = "" +
 	"\aapprove\x18\x0e \x01(\v2\x11.tallylog.ApproveH\x00R\aapprove\x120\n" +
 	"\bwithdraw\x18\x0f \x01(\v2\x12.tallylog.WithdrawH\x00R\bwithdraw\x12*\n" +
 	"\x06revoke\x18\x10 \x01(\v2\x10.tallylog.RevokeH\x00R\x06revoke\x12\x16\n" +
-	"\x05claim\x18\x11 \x01(\fH\x00R\x05claimB\x04\n" +
+	"\x05claim\x18\x11 \x01(\fH\x00R\x05claim\x121\n" +
+	"\x06writer\x18( \x01(\v2\x17.tallylog.WriterRequestH\x00R\x06writerB\x04\n" +
 	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
@@ -2613,7 +2783,17 @@ const file_request_proto_rawDesc = "" +
 	"forgetName\x12\x19\n" +
 	"\x05acked\x18\x03 \x01(\x04H\x00R\x05acked\x88\x01\x01\x12\x12\n" +
 	"\x04told\x18\x04 \x01(\fR\x04toldB\b\n" +
-	"\x06_acked\"=\n" +
+	"\x06_acked\"a\n" +
+	"\rWriterRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05enrol\x18\x02 \x01(\bR\x05enrol\x12\x14\n" +
+	"\x05topic\x18\x03 \x01(\rR\x05topic\x12\x14\n" +
+	"\x05lanes\x18\x04 \x03(\rR\x05lanes\"X\n" +
+	"\n" +
+	"WriterInfo\x12\x1a\n" +
+	"\benrolled\x18\x01 \x01(\bR\benrolled\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x12\x14\n" +
+	"\x05wrote\x18\x03 \x01(\bR\x05wrote\"=\n" +
 	"\rListProducers\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"\x82\x01\n" +
@@ -2661,7 +2841,7 @@ const file_request_proto_rawDesc = "" +
 	"\vgenerations\x18\x05 \x03(\rR\vgenerations\";\n" +
 	"\rDescribeTopic\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\"\xeb\x03\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"\x9b\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x16\n" +
@@ -2673,7 +2853,8 @@ const file_request_proto_rawDesc = "" +
 	"\acluster\x18\x06 \x01(\v2\x15.tallylog.ClusterInfoH\x00R\acluster\x12+\n" +
 	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topic\x124\n" +
 	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
-	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducersB\a\n" +
+	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducers\x12.\n" +
+	"\x06writer\x18( \x01(\v2\x14.tallylog.WriterInfoH\x00R\x06writerB\a\n" +
 	"\x05value\"\x85\x02\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
@@ -2754,7 +2935,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
 	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
 	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\x12'\n" +
-	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\xfd\x02\n" +
+	"\x06splits\x18\b \x03(\v2\x0f.tallylog.SplitR\x06splits\"\x99\x03\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
@@ -2763,7 +2944,8 @@ const file_request_proto_rawDesc = "" +
 	"\bprevious\x18\x05 \x01(\fR\bprevious\x12\x18\n" +
 	"\aentries\x18\x06 \x03(\fR\aentries\x12\x17\n" +
 	"\ano_room\x18\a \x01(\bR\x06noRoom\x12\x1c\n" +
-	"\tovertaken\x18\f \x03(\rR\tovertaken\x12-\n" +
+	"\tovertaken\x18\f \x03(\rR\tovertaken\x12\x1a\n" +
+	"\benrolled\x18( \x01(\bR\benrolled\x12-\n" +
 	"\x06commit\x18\b \x01(\v2\x15.tallylog.GroupResultR\x06commit\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aSKIPPED\x10\x00\x12\f\n" +
@@ -2784,7 +2966,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -2796,86 +2978,90 @@ var file_request_proto_goTypes = []any{
 	(*OpenProducer)(nil),    // 7: tallylog.OpenProducer
 	(*RenewProducer)(nil),   // 8: tallylog.RenewProducer
 	(*CloseProducer)(nil),   // 9: tallylog.CloseProducer
-	(*ListProducers)(nil),   // 10: tallylog.ListProducers
-	(*Propose)(nil),         // 11: tallylog.Propose
-	(*Approve)(nil),         // 12: tallylog.Approve
-	(*Withdraw)(nil),        // 13: tallylog.Withdraw
-	(*Revoke)(nil),          // 14: tallylog.Revoke
-	(*Publication)(nil),     // 15: tallylog.Publication
-	(*MembersChange)(nil),   // 16: tallylog.MembersChange
-	(*DescribeCluster)(nil), // 17: tallylog.DescribeCluster
-	(*Readership)(nil),      // 18: tallylog.Readership
-	(*DescribeTopic)(nil),   // 19: tallylog.DescribeTopic
-	(*Result)(nil),          // 20: tallylog.Result
-	(*Refusal)(nil),         // 21: tallylog.Refusal
-	(*StreamInfo)(nil),      // 22: tallylog.StreamInfo
-	(*OpenedProducer)(nil),  // 23: tallylog.OpenedProducer
-	(*ClusterInfo)(nil),     // 24: tallylog.ClusterInfo
-	(*AppliedChange)(nil),   // 25: tallylog.AppliedChange
-	(*ProposalInfo)(nil),    // 26: tallylog.ProposalInfo
-	(*ProducerList)(nil),    // 27: tallylog.ProducerList
-	(*ProducerInfo)(nil),    // 28: tallylog.ProducerInfo
-	(*TopicInfo)(nil),       // 29: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 30: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 31: tallylog.GroupRequest
-	(*Cluster)(nil),         // 32: tallylog.Cluster
-	(*Signed)(nil),          // 33: tallylog.Signed
-	(*GroupResult)(nil),     // 34: tallylog.GroupResult
-	(*Recovery)(nil),        // 35: tallylog.Recovery
-	(*TopicRetention)(nil),  // 36: tallylog.TopicRetention
-	(*Split)(nil),           // 37: tallylog.Split
+	(*WriterRequest)(nil),   // 10: tallylog.WriterRequest
+	(*WriterInfo)(nil),      // 11: tallylog.WriterInfo
+	(*ListProducers)(nil),   // 12: tallylog.ListProducers
+	(*Propose)(nil),         // 13: tallylog.Propose
+	(*Approve)(nil),         // 14: tallylog.Approve
+	(*Withdraw)(nil),        // 15: tallylog.Withdraw
+	(*Revoke)(nil),          // 16: tallylog.Revoke
+	(*Publication)(nil),     // 17: tallylog.Publication
+	(*MembersChange)(nil),   // 18: tallylog.MembersChange
+	(*DescribeCluster)(nil), // 19: tallylog.DescribeCluster
+	(*Readership)(nil),      // 20: tallylog.Readership
+	(*DescribeTopic)(nil),   // 21: tallylog.DescribeTopic
+	(*Result)(nil),          // 22: tallylog.Result
+	(*Refusal)(nil),         // 23: tallylog.Refusal
+	(*StreamInfo)(nil),      // 24: tallylog.StreamInfo
+	(*OpenedProducer)(nil),  // 25: tallylog.OpenedProducer
+	(*ClusterInfo)(nil),     // 26: tallylog.ClusterInfo
+	(*AppliedChange)(nil),   // 27: tallylog.AppliedChange
+	(*ProposalInfo)(nil),    // 28: tallylog.ProposalInfo
+	(*ProducerList)(nil),    // 29: tallylog.ProducerList
+	(*ProducerInfo)(nil),    // 30: tallylog.ProducerInfo
+	(*TopicInfo)(nil),       // 31: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 32: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 33: tallylog.GroupRequest
+	(*Cluster)(nil),         // 34: tallylog.Cluster
+	(*Signed)(nil),          // 35: tallylog.Signed
+	(*GroupResult)(nil),     // 36: tallylog.GroupResult
+	(*Recovery)(nil),        // 37: tallylog.Recovery
+	(*TopicRetention)(nil),  // 38: tallylog.TopicRetention
+	(*Split)(nil),           // 39: tallylog.Split
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
 	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	31, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
-	17, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
-	19, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
+	33, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	19, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
+	21, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
 	8,  // 8: tallylog.Request.renew_producer:type_name -> tallylog.RenewProducer
-	10, // 9: tallylog.Request.list_producers:type_name -> tallylog.ListProducers
-	11, // 10: tallylog.Request.propose:type_name -> tallylog.Propose
-	12, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
-	13, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
-	14, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
-	32, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
-	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
-	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	33, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
-	32, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
-	21, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	22, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	23, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	34, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
-	24, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	29, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	26, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	27, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
-	0,  // 27: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	32, // 28: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	22, // 29: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	26, // 30: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
-	16, // 31: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	25, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
-	18, // 33: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
-	35, // 34: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
-	26, // 35: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	32, // 36: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	32, // 37: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	32, // 38: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	28, // 39: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	36, // 40: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	37, // 41: tallylog.TopicInfo.splits:type_name -> tallylog.Split
-	1,  // 42: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	21, // 43: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	34, // 44: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	12, // 9: tallylog.Request.list_producers:type_name -> tallylog.ListProducers
+	13, // 10: tallylog.Request.propose:type_name -> tallylog.Propose
+	14, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
+	15, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
+	16, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
+	10, // 14: tallylog.Request.writer:type_name -> tallylog.WriterRequest
+	34, // 15: tallylog.Propose.next:type_name -> tallylog.Cluster
+	2,  // 16: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
+	2,  // 17: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
+	35, // 18: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	34, // 19: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
+	23, // 20: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	24, // 21: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	25, // 22: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	36, // 23: tallylog.Result.group:type_name -> tallylog.GroupResult
+	26, // 24: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	31, // 25: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	28, // 26: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	29, // 27: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	11, // 28: tallylog.Result.writer:type_name -> tallylog.WriterInfo
+	0,  // 29: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	34, // 30: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	24, // 31: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	28, // 32: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	18, // 33: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
+	27, // 34: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
+	20, // 35: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
+	37, // 36: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
+	28, // 37: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	34, // 38: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	34, // 39: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	34, // 40: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	30, // 41: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	38, // 42: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	39, // 43: tallylog.TopicInfo.splits:type_name -> tallylog.Split
+	1,  // 44: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	23, // 45: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	36, // 46: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2903,11 +3089,12 @@ func file_request_proto_init() {
 		(*Request_Withdraw)(nil),
 		(*Request_Revoke)(nil),
 		(*Request_Claim)(nil),
+		(*Request_Writer)(nil),
 	}
 	file_request_proto_msgTypes[6].OneofWrappers = []any{}
 	file_request_proto_msgTypes[7].OneofWrappers = []any{}
-	file_request_proto_msgTypes[15].OneofWrappers = []any{}
-	file_request_proto_msgTypes[18].OneofWrappers = []any{
+	file_request_proto_msgTypes[17].OneofWrappers = []any{}
+	file_request_proto_msgTypes[20].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),
 		(*Result_Group)(nil),
@@ -2915,6 +3102,7 @@ func file_request_proto_init() {
 		(*Result_Topic)(nil),
 		(*Result_Proposal)(nil),
 		(*Result_Producers)(nil),
+		(*Result_Writer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2922,7 +3110,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -133,6 +132,7 @@ type WriterSnapshot struct {
 	Topics        []uint32               `protobuf:"varint,4,rep,packed,name=topics,proto3" json:"topics,omitempty"`
 	Lanes         []uint32               `protobuf:"varint,5,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	Entries       [][]byte               `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"` // each a batch.Entry
+	Enrolled      bool                   `protobuf:"varint,7,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +207,13 @@ func (x *WriterSnapshot) GetEntries() [][]byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *WriterSnapshot) GetEnrolled() bool {
+	if x != nil {
+		return x.Enrolled
+	}
+	return false
 }
 
 type ControlSnapshot struct {
@@ -1764,14 +1771,15 @@ const file_snapshot_proto_rawDesc = "" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
 	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\x122\n" +
-	"\awriters\x18\f \x03(\v2\x18.tallylog.WriterSnapshotR\awriters\"\x98\x01\n" +
+	"\awriters\x18\f \x03(\v2\x18.tallylog.WriterSnapshotR\awriters\"\xb4\x01\n" +
 	"\x0eWriterSnapshot\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06active\x18\x03 \x01(\x03R\x06active\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\rR\x06topics\x12\x14\n" +
 	"\x05lanes\x18\x05 \x03(\rR\x05lanes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xd2\b\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\x12\x1a\n" +
+	"\benrolled\x18\a \x01(\bR\benrolled\"\xd2\b\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

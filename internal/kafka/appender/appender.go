@@ -125,11 +125,12 @@ func (c *Conn) Close() {
 // If nobody is to be answered, discard is set, and is told of all that is not stored. Runs are then cut to fit.
 func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wait func()) {
 	var numbered, others []*Run
+	var events [][]lane.Fields // of the numbered, which lose them with their answers
 	// A key's older records are in the lower partition, if the client has just learnt of a split.
 	for _, r := range slices.SortedStableFunc(slices.Values(runs), func(a, b *Run) int { return cmp.Compare(a.Partition, b.Partition) }) {
 		if r.Numbered() {
 			c.appender.see(r)
-			numbered = append(numbered, r)
+			numbered, events = append(numbered, r), append(events, r.Events)
 		} else if r.Err == nil {
 			others = append(others, r)
 		}
@@ -151,10 +152,22 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 		for _, wait := range waits {
 			wait()
 		}
-		for _, r := range numbered {
+		var denied []*Run
+		for i, r := range numbered {
+			if r.denied() && len(events[i]) == 0 {
+				r.Err = doubted(r.Err)
+			} else if r.denied() {
+				r.Events, denied = events[i], append(denied, r)
+			}
 			if errors.Is(r.Err, errForgotten) && !isEarlier(r.ProducerID) {
 				c.appender.forgotten.Add(r.partition(), struct{}{})
 			}
+		}
+		for some := range slices.Chunk(denied, batch.MaxAskedEntries) {
+			c.appender.reviewDenials(ctx, c.port, some)
+		}
+		for _, r := range denied {
+			r.Events = nil
 		}
 		for _, r := range others {
 			if r.Err != nil && discard != nil {

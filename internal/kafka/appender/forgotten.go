@@ -57,13 +57,16 @@ func (m memory) mayBeForgotten(r *Run) bool {
 	if time.Since(time.UnixMilli(records.Millis(&r.Events[0]))).Abs() < lately {
 		return false
 	}
+	if r.ProducerID&randomBit == 0 {
+		return true // it was enrolled, so the cluster will say
+	}
 	// A client that is refused sends its other unanswered records again from sequence 0.
 	began, _ := m.begun.Peek(r.partition())
 	return time.Since(began) > lately || m.forgotten.Contains(r.partition())
 }
 
 // isEarlier reports whether a producer's id is a time in nanoseconds, as gateways gave out before the fifth rules.
-func isEarlier(producer int64) bool { return producer&randomBit == 0 && producer > 1<<59 }
+func isEarlier(producer int64) bool { return !isRandom(producer) && producer > 1<<59 }
 
 // cursor is what those kept of a producer's stripe of a topic's lanes. It is big-endian, and version 1 lacks the second line:
 //
@@ -138,7 +141,7 @@ func (p *port) cursorsOf(ctx context.Context, producer int64) ([]*cursor, error)
 // doubt sets whether a claimed run needs an entry.
 func (c *Conn) doubt(ctx context.Context, r *Run) (err error) {
 	if !isEarlier(r.ProducerID) {
-		r.needsEntry = r.ProducerID&randomBit != 0 && c.appender.mayBeForgotten(r)
+		r.needsEntry = isRandom(r.ProducerID) && c.appender.mayBeForgotten(r)
 		return nil
 	}
 	if c.cursors == nil {

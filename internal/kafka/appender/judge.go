@@ -32,6 +32,7 @@ type verdict struct {
 	again    bool
 	replaces batch.Stamp
 	suspects []batch.KeptRun // must first be found to have none of its records
+	rival    *batch.KeptRun  // the last, if it has the same sequence
 }
 
 // numbers returns the run as its batch's trailer has it.
@@ -49,18 +50,25 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 	switch {
 	case len(kept) == 0 && at.NoRoom:
 		return verdict{err: errNoRoom}
+	case at.Entry.MayRepeatRival(r.note):
+		return verdict{err: errRival}
 	case own.InOrder(epoch, at.Entry.Stamp()):
 		return verdict{again: true}
 	case behind:
 		return verdict{err: errBehindRetry}
-	case len(kept) == 0 && r.needsEntry:
+	case len(kept) == 0 && r.needsEntry && !at.Enrolled:
 		return verdict{err: errForgotten}
+	case len(kept) == 0 && r.needsEntry && r.forebears != 0:
+		r.needsEntry = false
+		return verdict{again: true, replaces: r.forebears}
 	case len(kept) == 0 && r.forebears != 0:
 		return verdict{err: errForebearsChanged}
 	case len(kept) == 0:
 		// A producer that is not known goes on from wherever it is.
 	case epoch < kept[len(kept)-1].Epoch:
 		return verdict{err: errOldEpoch}
+	case r.mayRival && epoch == kept[len(kept)-1].Epoch:
+		return r.judgeRival(at, kept)
 	case slices.ContainsFunc(kept, r.mayBeRedated):
 		// Told of a wrong sequence, a client could send it again in a new epoch.
 		return verdict{err: errRedated}
@@ -75,7 +83,7 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 
 // mayRepeat is false if a kept run's note shows that it has none of this one's records.
 func (r *Run) mayRepeat(k batch.KeptRun) bool {
-	half := secondHalf(k.Note)
+	half := k.Note.Contents()
 	return r.Rebuilds || k.Note == batch.Note{} || slices.ContainsFunc(r.Events, func(e lane.Fields) bool {
 		return dates(half).has(records.Millis(&e)) || r.writer.mark(&e) == half
 	})

@@ -48,6 +48,9 @@ type Run struct {
 	forebears batch.Stamp
 	// needsEntry says that it may have been stored before, even if its writer has no entry.
 	needsEntry bool
+	// mayRival says that it may be appended under the sequence of its partition's last run.
+	mayRival bool
+	keyed    uint32 // the sum of its keyed records, if it Rebuilds
 	// While it has suspects, to be in flight is to be compared with them.
 	suspects []batch.KeptRun
 	// entry is the answer of a probe.
@@ -74,14 +77,15 @@ type Request struct {
 	Done func()
 
 	unanswered int
+	failure    error // the answer to all that have yet to be sent, if it is set
 }
 
 // Landing is what the cluster made of a run.
 type Landing struct {
 	Offset uint64
 	// TurnedBack says that it was not appended, which may be for another run's sake. Entry is then what its writer had in the lane.
-	TurnedBack, NoRoom, Overtaken bool
-	Entry                         batch.Entry
+	TurnedBack, NoRoom, Overtaken, Enrolled bool
+	Entry                                   batch.Entry
 	// Err is set if its session ended first.
 	Err error
 }
@@ -103,13 +107,15 @@ type Line struct {
 	// queues has the numbered runs that are waiting or in flight.
 	queues map[partition][]*Run
 	// owed has those that the client has been told to retry.
-	owed *simplelru.LRU[partition, []records.Numbering]
+	owed   *simplelru.LRU[partition, []records.Numbering]
+	warned *simplelru.LRU[partition, warning]
 }
 
 // NewLine returns an empty line.
 func NewLine() *Line {
 	owed, _ := simplelru.NewLRU[partition, []records.Numbering](maxOwedPartitions, nil) // it fails only for no size
-	return &Line{queues: map[partition][]*Run{}, owed: owed}
+	warned, _ := simplelru.NewLRU[partition, warning](maxOwedPartitions, nil)
+	return &Line{queues: map[partition][]*Run{}, owed: owed, warned: warned}
 }
 
 // Idle reports whether every run has its answer.
@@ -141,6 +147,9 @@ func (l *Line) Take(q *Request) {
 // Flow offers each run that may go now, in order, until one is not taken. Each that is taken must land, in the same order.
 func (l *Line) Flow(send func(*Run) (taken bool)) {
 	for _, r := range l.waiting {
+		if !r.answered && r.request.failure != nil {
+			l.answer(r, 0, r.request.failure)
+		}
 		if !r.answered && l.mayGo(r) {
 			// This spares a new producer the round trip that would show it to have no entry.
 			if r.Numbered() && (r.Sequence == 0 || r.forebears != 0) && r.replaces == 0 && !r.needsEntry && l.heads(r) && !l.behindOwed(r) {
@@ -192,7 +201,7 @@ func (l *Line) Land(r *Run, at Landing) {
 	}
 	// Behind another that is to go again, the entry is not the one that it will meet.
 	if r.replaces = 0; l.heads(r) {
-		v := r.judge(at, l.behindOwed(r))
+		v := l.checkRival(r, r.judge(at, l.behindOwed(r)))
 		if at.Overtaken && len(v.suspects) > 0 {
 			v = verdict{err: errOvertakenTwin}
 		} else if v.again && at.Overtaken {

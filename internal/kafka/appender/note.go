@@ -1,10 +1,12 @@
 package appender
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
@@ -14,20 +16,27 @@ import (
 //	most clients        a digest without timestamps   its dates
 //	one that Rebuilds   a digest with timestamps      the sum of its keyed records' digests, without timestamps
 //	earlier gateways    a digest without timestamps   the mark of its last record
+//
+// If the writer may have rivals, that sum is doubled, and a run with no key has the sum of all its records and this bit.
+const keyless = 1
 
 func noteOf(first, second uint32) (note batch.Note) {
 	le.AppendUint32(le.AppendUint32(note[:0], first), second)
 	return note
 }
 
-func secondHalf(note batch.Note) uint32 { return le.Uint32(note[4:]) }
-
 // Claim readies one of the writer's runs for a line.
 func (w *Writer) Claim(r *Run, private bool) {
 	switch r.writer = w; {
-	case private && w.producer&randomBit == 0:
+	case private && !isRandom(w.producer):
 	case r.Rebuilds:
-		r.note = noteOf(w.digest(r, true), w.keyedSum(r.Events))
+		r.keyed = w.sumOf(r.Events, true)
+		contents := r.keyed
+		if w.mayHaveRivals() {
+			r.keyed, r.mayRival = r.keyed<<1, w.rules >= identity.SixthRules
+			contents = cmp.Or(r.keyed, w.sumOf(r.Events, false)|keyless)
+		}
+		r.note = noteOf(w.digest(r, true), contents)
 	default:
 		r.note = noteOf(w.digest(r, false), uint32(datesOf(r.Events)))
 	}
@@ -61,10 +70,10 @@ func (w *Writer) digest(r *Run, dated bool) uint32 {
 	return w.sum(m)
 }
 
-// keyedSum is the same however the records are dealt among runs.
-func (w *Writer) keyedSum(events []lane.Fields) (sum uint32) {
+// sumOf is the same however the records are dealt among runs. It takes those with a key, or those with none.
+func (w *Writer) sumOf(events []lane.Fields, keyed bool) (sum uint32) {
 	for i := range events {
-		if e := &events[i]; e.Key != nil {
+		if e := &events[i]; (e.Key != nil) == keyed {
 			m := w.macs.Get().(*mac)
 			m.add(e.AppendContents(append(m.scratch, 'k')))
 			sum += w.sum(m)

@@ -17,8 +17,8 @@ import (
 )
 
 // A client that rebuilds its retries deals their records anew among the partitions that a split has made, where the
-// sequences show no retry. All of them come in one request, and it can never go on in the partition that had the first
-// try. So its keyed records are compared with its last runs in the lanes from which theirs were split.
+// sequences show no retry. All of them come in one request, and the first try stays its partition's last run, or
+// becomes a rival. So its keyed records are compared with those in the lanes from which theirs were split.
 
 var (
 	errRedealt = fmt.Errorf("the producer's last batch from before it learnt of a split had these keyed records, and is stored. "+
@@ -72,21 +72,26 @@ func (c *Conn) checkRedealt(ctx context.Context, runs []*Run, topic *wire.Topic)
 	return nil
 }
 
-// redealt reports whether a run is part of its writer's last in some forebear, and the request's other runs have the rest.
+// redealt reports whether a run is part of one in some forebear whose answer its client may lack, and the request's other runs have the rest.
 func redealt(r *Run, all []*Run, topic *wire.Topic, entries map[uint32]batch.Entry) bool {
 	number := uint32(r.Partition)
-	return secondHalf(r.note) != 0 && slices.ContainsFunc(lane.Counts(topic), func(count uint32) bool {
-		kept := entries[number%count].Runs(nil)
+	return r.keyed != 0 && slices.ContainsFunc(lane.Counts(topic), func(count uint32) bool {
+		entry := entries[number%count]
+		kept := entry.Runs(nil)
 		if number < count || len(kept) == 0 {
 			return false
 		}
 		var sum uint32
+		doubtful := append(batch.Rivals(kept), kept[len(kept)-1])
 		for _, other := range all {
 			if uint32(other.Partition)%count == number%count {
-				sum += secondHalf(other.note)
+				sum += other.keyed
+			}
+			if uint32(other.Partition) == number%count && entry.Stamp() == batch.StampOf(uint16(other.ProducerEpoch), uint32(other.Sequence)) {
+				doubtful = batch.Rivals(kept) // only the last one's answer can have given it that sequence
 			}
 		}
-		return sum == secondHalf(kept[len(kept)-1].Note)
+		return slices.ContainsFunc(doubtful, func(k batch.KeptRun) bool { return k.Note.Contents() == sum })
 	})
 }
 

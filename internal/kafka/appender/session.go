@@ -167,7 +167,7 @@ func (s *Session) resolved(b *producer.Batch) {
 		case err == nil:
 			s.line.Land(run, Landing{Offset: offsets[0]})
 		case errors.Is(err, producer.ErrTurnedBack):
-			s.line.Land(run, Landing{TurnedBack: true, NoRoom: ticket.NoRoom(), Overtaken: ticket.Overtaken(0), Entry: ticket.Entry(0)})
+			s.line.Land(run, Landing{TurnedBack: true, NoRoom: ticket.NoRoom(), Overtaken: ticket.Overtaken(0), Enrolled: ticket.Enrolled(), Entry: ticket.Entry(0)})
 		default:
 			// The refusal may be another topic's. The retry will get its own.
 			if failure = err; s.topic == mixed || !errors.Is(err, client.ErrDenied) {

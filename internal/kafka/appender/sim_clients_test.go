@@ -92,7 +92,11 @@ func (s *sim) newClient(n int) *kafkaClient {
 
 // restart takes an id that the cluster does not know. One that an earlier release gave out may be at any sequence.
 func (c *kafkaClient) restart() {
-	c.id, c.epoch, c.madeBefore, c.life = appender.NewProducerID(c.Rand().Uint64()), 0, c.made, 1+c.Rand().IntN(100)
+	newID := appender.NewProducerID
+	if c.plant.enrolled {
+		newID = appender.NewEnrolledID
+	}
+	c.id, c.epoch, c.madeBefore, c.life = newID(c.Rand().Uint64()), 0, c.made, 1+c.Rand().IntN(100)
 	for i := range c.partitions {
 		c.partitions[i].sequence = int32(c.Rand().IntN(2)) * (batch.Sequences - 10)
 	}

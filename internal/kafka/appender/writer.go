@@ -16,6 +16,8 @@ import (
 const (
 	// randomBit is set in each id that NewProducerID makes. Earlier releases took theirs from the clock, and none has it.
 	randomBit = 1 << 62
+	// enrolledBit is the highest of each that NewEnrolledID makes. No earlier release can have served such a producer.
+	enrolledBit = 1 << 61
 	// stretching makes each guess at an id cost about a millisecond.
 	stretching = 4096
 )
@@ -25,22 +27,31 @@ var le = binary.LittleEndian
 // NewProducerID makes an id of random bits.
 func NewProducerID(random uint64) int64 { return int64(randomBit | random%randomBit) }
 
+// NewEnrolledID makes one that must be enrolled before a client gets it, so that the cluster can tell if it has since forgotten it.
+func NewEnrolledID(random uint64) int64 { return int64(enrolledBit | random%enrolledBit) }
+
+func isRandom(producer int64) bool { return producer >= enrolledBit }
+
 // Writer is a Kafka producer as the cluster knows it. Brokers see its runs' notes, against which they could try guesses
 // at a private event. So the notes have a key, which comes from the producer's id, and brokers see only a slow hash of that.
 type Writer struct {
 	producer int64
 	id       batch.WriterID
-	macs     sync.Pool // under its key, since most runs are shorter than the making of one
+	rules    identity.Rules // when it was made
+	macs     sync.Pool      // under its key, since most runs are shorter than the making of one
 }
 
 // NewWriter gives the same in every gateway and every release, or retries would be stored again.
 func NewWriter(c *identity.Cluster, producer int64) *Writer {
 	salt := append([]byte("tallylog/writer/1"), c.ID[:]...)
 	secret, _ := pbkdf2.Key(sha256.New, strconv.FormatInt(producer, 10), salt, stretching, sha256.Size) // it fails only for odd sizes
-	w := &Writer{producer: producer, id: batch.WriterID(le.Uint64(secret))}
+	w := &Writer{producer: producer, id: batch.WriterID(le.Uint64(secret)), rules: c.Rules()}
 	w.macs.New = func() any { return &mac{Hash: hmac.New(sha256.New, secret[8:])} }
 	return w
 }
+
+// mayHaveRivals is false if an earlier release may have made the producer's notes, in which no repeat would be known.
+func (w *Writer) mayHaveRivals() bool { return w.producer&randomBit == 0 && !isEarlier(w.producer) }
 
 type mac struct {
 	hash.Hash

@@ -60,8 +60,10 @@ func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 }
 
 func (c *Consumer) hold(ctx context.Context, client *tallylog.Client) (*tallylog.Holder, error) {
+	var tracing sync.WaitGroup
+	tracing.Go(func() { c.leaveTrace(ctx, client) })
 	info, err := client.DescribeGroup(ctx, c.GroupName)
-	if err == nil {
+	if tracing.Wait(); err == nil {
 		err = c.registry.admit(c.Key, info.ID)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -65,6 +66,9 @@ func (a *Author) Requests() map[string]func() *wire.Request {
 		},
 		"list_producers": func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(a.Peer.Member)}}}
+		},
+		"writer": func() *wire.Request {
+			return &wire.Request{Op: &wire.Request_Writer{Writer: &wire.WriterRequest{Id: a.Rand.Uint64(), Enrol: true, Lanes: make([]uint32, batch.MaxAskedEntries)}}}
 		},
 		"describe_cluster": func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{Proposals: true, MembersChanges: true}}}

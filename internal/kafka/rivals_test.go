@@ -1,0 +1,110 @@
+package kafka_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// undated makes KafkaJS's requests for a program that gives no timestamps.
+type undated struct{ millis int64 }
+
+func (u *undated) request(lane, sequence int32, values ...string) *kmsg.ProduceRequest {
+	u.millis++
+	return likeKafkaJS(dated(u.millis, inEpoch(0, lane, sequence, values...)))
+}
+
+// KafkaJS gives a failed send's sequences to its next records.
+func TestKeyedPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(10, inEpoch(0, 0, 0, "k:pay 1")))), 0)
+		wantOffset(t, r.dial("p").insist(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "k:pay 2")))), 1)
+	})
+}
+
+func TestOnlyTheSendWhoseAnswerWasLostFails(t *testing.T) {
+	for _, key := range []string{"", "k:"} {
+		madeup.Run(t, key, func(t *testing.T) {
+			r, u := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated)
+			r.dial("p").append(u.request(0, 0, key+"a"))
+			r.crash()
+			w := r.dial("p")
+			wantCode(t, w.append(u.request(0, 0, key+"a")).ErrorCode, kerr.UnknownServerError)
+			wantOffset(t, w.append(u.request(0, 0, key+"b", key+"c")), 1)
+			wantOffset(t, w.append(u.request(0, 2, key+"d")), 3)
+			r.wantLane("a", "b", "c", "d")
+		})
+	}
+}
+
+func TestARetryThatItsProgramsOtherSendsHaveOvertakenIsNotStoredAgain(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u, key := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated), keyIn(1, 2)
+		r.dial("p").append(u.request(0, 0, key+"a"))
+		for sequence := range int32(2 * batch.KeptRuns) {
+			wantOffset(t, r.dial("p").insist(u.request(0, sequence, key+fmt.Sprint(sequence))), 1+int64(sequence))
+		}
+		r.crash()
+		wantCode(t, r.dial("p").insist(u.request(0, 2*batch.KeptRuns, key+"a")).ErrorCode, kerr.UnknownServerError)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		wantCode(t, r.dial("p").insist(u.request(1, 0, key+"a")).ErrorCode, kerr.UnknownServerError)
+	})
+}
+
+func TestALateRequestOfAConnectionThatWasLeftLandsBehindNoLaterRecord(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated)
+		left, tries := r.dial("p"), []*kmsg.ProduceRequest{u.request(0, 0, "k:failed"), u.request(0, 0, "k:failed")}
+		wantOffset(t, r.dial("p").append(u.request(0, 0, "k:later")), 0)
+		for _, try := range tries {
+			left.send(try)
+		}
+		for range tries {
+			must(left.frame())(t)
+		}
+		r.wantLane("later")
+	})
+}
+
+func TestAProducerGoesOnFromWhicheverRivalItLearntOf(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated)
+		first := u.request(0, 0, "k:a")
+		r.dial("p").append(first)
+		r.dial("p").insist(u.request(0, 0, "k:b", "k:c"))
+		w := r.dial("p")
+		wantOffset(t, w.append(first), 0)
+		wantCode(t, w.append(u.request(0, 1, "k:b", "k:c")).ErrorCode, kerr.UnknownServerError)
+		wantOffset(t, w.append(u.request(0, 1, "k:d")), 3)
+		r.wantLane("a", "b", "c", "d")
+	})
+}
+
+func TestKeylessRecordsThatARetryDealsOtherwiseBecomeNoRivals(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u := newRig(t, tallytest.Config{Lanes: 3}, quietly), new(undated)
+		r.dial("p").append(together(u.request(0, 0, "a"), u.request(1, 0, "b")))
+		wantCode(t, r.dial("p").insist(together(u.request(2, 0, "a"), u.request(0, 0, "b"))).ErrorCode, kerr.UnknownServerError)
+		r.wantStored("a", "b")
+	})
+}
+
+func TestAProducerIsRefusedBeforeAnyRivalIsForgotten(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated)
+		for sequence := range int32(batch.MaxRivals/2 + 1) {
+			wantCode(t, r.dial("p").append(u.request(0, sequence, fmt.Sprint("k:lost ", sequence))).ErrorCode, nil)
+			if code := r.dial("p").insist(u.request(0, sequence, fmt.Sprint("k:", sequence))).ErrorCode; (code == 0) != (sequence < batch.MaxRivals/2) {
+				t.Errorf("rival %d got %v", sequence, kerr.ErrorForCode(code))
+			}
+		}
+	})
+}
