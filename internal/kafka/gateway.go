@@ -9,7 +9,8 @@
 // An idempotent producer's batch that is not its next gets one of these:
 //
 //   - The offset of one of the last five, if it has that one's sequences, keys, values, headers and timestamps.
-//   - NOT_ENOUGH_REPLICAS, which clients retry, if it follows one that must be retried.
+//   - NOT_ENOUGH_REPLICAS, which clients retry, if it follows one that must be retried, or is KafkaJS's
+//     first with a stored one's sequence and other records.
 //   - OUT_OF_ORDER_SEQUENCE_NUMBER, if it has used sequences otherwise, or leaves a gap.
 //   - INVALID_PRODUCER_EPOCH, if it is of an earlier epoch.
 //   - UNKNOWN_SERVER_ERROR, if it may repeat a stored record in one of the ways that docs/kafka.md lists. Any other
