@@ -166,3 +166,14 @@ func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
 		wantOffset(t, r.dial("p").append(likeKafkaJS(dated(11, inEpoch(0, 0, 0, "pay 2")))), 1)
 	})
 }
+
+func TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
+		r.beside().dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
+		r.wantLane("later")
+	})
+}

@@ -122,7 +122,9 @@ func (s *State) weight(r *identity.Request) int {
 	case *wire.Request_ListProducers:
 		return shareWeight
 	case *wire.Request_Writer:
-		return min(requestSize(r)+len(op.Writer.GetLanes())*batch.MaxEntryBytes, shareWeight)
+		var asked wire.WriterRequest
+		_ = wire.Decode(op.Writer, &asked) // execution refuses one that is malformed
+		return requestSize(r) + min(len(asked.Lanes), batch.MaxAskedEntries)*batch.MaxEntryBytes
 	case *wire.Request_DescribeTopic, *wire.Request_Propose, *wire.Request_Revoke:
 		return requestSize(r) + heavyWeight
 	case *wire.Request_Group:

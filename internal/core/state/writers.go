@@ -89,13 +89,15 @@ func (w *writers) touch(env group.Env, m *memberWriters, id batch.WriterID) *wri
 }
 
 // describe answers a request about one of the asker's member's writers.
-func (w *writers) describe(env group.Env, asker identity.Peer, op *wire.WriterRequest) (*wire.WriterInfo, *wire.Refusal) {
+func (w *writers) describe(env group.Env, asker identity.Peer, encoded []byte) (*wire.WriterInfo, *wire.Refusal) {
+	var op wire.WriterRequest
+	if wire.Decode(encoded, &op) != nil || len(op.Lanes) > batch.MaxAskedEntries {
+		return nil, wire.Refuse(wire.Refusal_INVALID, "the request is malformed, or asks for over %d entries", batch.MaxAskedEntries)
+	}
 	m, id := w.of(asker.Member), batch.WriterID(op.GetId())
 	place, known := m.places[id]
 	own := new(writer)
 	switch {
-	case len(op.GetLanes()) > batch.MaxAskedEntries:
-		return nil, wire.Refuse(wire.Refusal_INVALID, "a request may ask for %d entries", batch.MaxAskedEntries)
 	case !op.GetEnrol():
 		if known {
 			own = m.all[place]

@@ -161,7 +161,7 @@ func BenchmarkWriters(b *testing.B) {
 func TestAWriterIsEnrolledOnlyUntilItIsForgotten(t *testing.T) {
 	tb := newTable()
 	enrolled := func(enrol bool) bool {
-		info, _ := tb.describe(tb.env, identity.Peer{Roles: identity.Producer}, &wire.WriterRequest{Id: 1, Enrol: enrol})
+		info, _ := tb.describe(tb.env, identity.Peer{Roles: identity.Producer}, wire.Encode(&wire.WriterRequest{Id: 1, Enrol: enrol}))
 		return info.GetEnrolled()
 	}
 	if enrolled(false) || tb.knows(1) || !enrolled(true) {

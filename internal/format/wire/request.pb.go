@@ -436,7 +436,7 @@ func (x *Request) GetClaim() []byte {
 	return nil
 }
 
-func (x *Request) GetWriter() *WriterRequest {
+func (x *Request) GetWriter() []byte {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Writer); ok {
 			return x.Writer
@@ -510,7 +510,7 @@ type Request_Claim struct {
 }
 
 type Request_Writer struct {
-	Writer *WriterRequest `protobuf:"bytes,40,opt,name=writer,proto3,oneof"` // from the sixth rules
+	Writer []byte `protobuf:"bytes,40,opt,name=writer,proto3,oneof"` // from the sixth rules: an encoded WriterRequest
 }
 
 func (*Request_OpenStream) isRequest_Op() {}
@@ -2733,7 +2733,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xac\a\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x93\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x1a\n" +
@@ -2754,8 +2754,8 @@ const file_request_proto_rawDesc = "" +
 	"\aapprove\x18\x0e \x01(\v2\x11.tallylog.ApproveH\x00R\aapprove\x120\n" +
 	"\bwithdraw\x18\x0f \x01(\v2\x12.tallylog.WithdrawH\x00R\bwithdraw\x12*\n" +
 	"\x06revoke\x18\x10 \x01(\v2\x10.tallylog.RevokeH\x00R\x06revoke\x12\x16\n" +
-	"\x05claim\x18\x11 \x01(\fH\x00R\x05claim\x121\n" +
-	"\x06writer\x18( \x01(\v2\x17.tallylog.WriterRequestH\x00R\x06writerB\x04\n" +
+	"\x05claim\x18\x11 \x01(\fH\x00R\x05claim\x12\x18\n" +
+	"\x06writer\x18( \x01(\fH\x00R\x06writerB\x04\n" +
 	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
@@ -3024,44 +3024,43 @@ var file_request_proto_depIdxs = []int32{
 	14, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
 	15, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
 	16, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
-	10, // 14: tallylog.Request.writer:type_name -> tallylog.WriterRequest
-	34, // 15: tallylog.Propose.next:type_name -> tallylog.Cluster
-	2,  // 16: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
-	2,  // 17: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	35, // 18: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
-	34, // 19: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
-	23, // 20: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	24, // 21: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	25, // 22: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	36, // 23: tallylog.Result.group:type_name -> tallylog.GroupResult
-	26, // 24: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	31, // 25: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	28, // 26: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	29, // 27: tallylog.Result.producers:type_name -> tallylog.ProducerList
-	11, // 28: tallylog.Result.writer:type_name -> tallylog.WriterInfo
-	0,  // 29: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	34, // 30: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	24, // 31: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	28, // 32: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
-	18, // 33: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	27, // 34: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
-	20, // 35: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
-	37, // 36: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
-	28, // 37: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	34, // 38: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	34, // 39: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	34, // 40: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	30, // 41: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	38, // 42: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	39, // 43: tallylog.TopicInfo.splits:type_name -> tallylog.Split
-	1,  // 44: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	23, // 45: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	36, // 46: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
+	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
+	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
+	35, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	34, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
+	23, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	24, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	25, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	36, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
+	26, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	31, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	28, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	29, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	11, // 27: tallylog.Result.writer:type_name -> tallylog.WriterInfo
+	0,  // 28: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	34, // 29: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	24, // 30: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	28, // 31: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	18, // 32: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
+	27, // 33: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
+	20, // 34: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
+	37, // 35: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
+	28, // 36: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	34, // 37: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	34, // 38: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	34, // 39: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	30, // 40: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	38, // 41: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	39, // 42: tallylog.TopicInfo.splits:type_name -> tallylog.Split
+	1,  // 43: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	23, // 44: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	36, // 45: tallylog.BatchResult.commit:type_name -> tallylog.GroupResult
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

@@ -68,7 +68,8 @@ func (a *Author) Requests() map[string]func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(a.Peer.Member)}}}
 		},
 		"writer": func() *wire.Request {
-			return &wire.Request{Op: &wire.Request_Writer{Writer: &wire.WriterRequest{Id: a.Rand.Uint64(), Enrol: true, Lanes: make([]uint32, batch.MaxAskedEntries)}}}
+			asked := &wire.WriterRequest{Id: a.Rand.Uint64(), Enrol: true, Lanes: make([]uint32, batch.MaxAskedEntries)}
+			return &wire.Request{Op: &wire.Request_Writer{Writer: wire.Encode(asked)}}
 		},
 		"describe_cluster": func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{Proposals: true, MembersChanges: true}}}

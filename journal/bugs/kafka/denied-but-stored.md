@@ -12,4 +12,6 @@ An independent tester of clients (a model) found it. It has no row in the list o
 
 **Cost.** A producer with an expired certificate gets a vaguer error, and the cause is only in the gateway's log.
 
-**Still open.** If a member loses the right to write a topic between a batch and its retry, that retry is called refused. So is one after a recovery. No fix has been tried, and `TestAGatewayThatLosesATopicCallsNoStoredBatchRefused` is marked for it.
+**After losing the right to write,** a retry was still called refused, since only a batch could ask for a writer's entry. The sixth rules have a request for that. A denied batch now gets its offset if it is stored, the denial if it cannot be, and otherwise `UNKNOWN_SERVER_ERROR`. `TestAGatewayThatLosesATopicCallsNoStoredBatchRefused` and `TestOnlyABatchThatIsNotStoredIsDenied` failed before. A denial costs a block. Under the fifth rules every idempotent producer gets the vaguer error, as KafkaJS does once it has stored anything.
+
+**After a recovery,** every batch now gets `UNKNOWN_SERVER_ERROR`, since the recovery may have kept it. The tests of `recovery_test.go` had required the denial.

@@ -12,4 +12,12 @@ This is row K4 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** A producer that backdates its records must be replaced after an idle day.
 
-**What is open.** A partition's very first batch looks like a new producer's, for which `TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce` is marked. A retry that is dated in the present passes too. `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` is marked for [a new id](renumbered-records.md), and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` for a client that leaves more than Kafka's five batches unanswered.
+**A partition's first batch** looked like a new producer's, and was still stored again. Under the sixth rules a gateway enrols each id in the cluster before it gives it out. A writer that is forgotten and comes back is not enrolled, so old records begin a partition only if their producer has been known all along. `TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce` and `TestOnlyAProducerThatWasNeverForgottenBeginsAPartitionWithOldRecords` failed before. A new producer waits one block for its id, which has one random bit less. A list of forgotten ids lost on paper, since it too must forget.
+
+**What is open.** A retry that is dated in the present still passes, as does the first batch of an id from before the sixth rules. `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` is marked for [a new id](renumbered-records.md), and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` for a client that leaves more than Kafka's five batches unanswered.
+
+## Why no fix can exist
+
+**A new id.** A request for one names no forerunner. So a program that sends a record again through a new producer sends just what a second producer does with an equal payment of the same timestamp. Storing doubles the first, acknowledging loses the second, and waiting brings nothing new. Refusing fails the second with no fault and no way forward. It would also need every stored record to be compared, which a gateway that may not read cannot do.
+
+**Over five batches back.** Kafka's protocol lets an idempotent producer leave five batches unanswered in a partition, so a sixth says that the first has had its answer. An equal record after that is a second payment from every client that keeps the protocol, and a retry only from one that breaks it. The same four answers remain, and each but storing fails the sound client.

@@ -1,11 +1,15 @@
-# One user's records for a full topic stop every user of a gateway
+# One user's records for a full topic stopped every user of a gateway
 
-This bug is open, and no fix was tried.
+An independent tester of clients (a model) found it on real processes. It has no row in the list of known faults.
 
-**How it showed.** One user sent records with `acks=0` to a topic that was full. Another user's sends to another topic then timed out, even after the first had gone, while `produce` still worked without the gateway.
+**How it showed.** One user sent records with `acks=0` to a topic that was full. Another user's sends to another topic then timed out, even after the first had gone.
 
-**Cause.** The gateway holds such records until they are stored, and all users and topics share one `heldMemory` of 512 MiB.
+**The cause.** The gateway holds such records until they are stored, and all users and topics shared one bound on memory. Requests that waited for it also kept the 16 turns at decoding.
 
-**Test.** `TestOneUsersWaitingRecordsWithoutAcknowledgementStopNoOtherUser` is marked. It fills no disk, and makes one user's appends wait by cutting that user's client off from the brokers.
+**The fix.** A user's topic may hold only as much as stays free, and a user four times that. A request that must wait gives up its turn and its events, and is decoded again. Large requests that are being read are shared among users likewise.
 
-**Found by** an independent tester of clients (a model), on real processes.
+**An option that lost, on paper.** Dropping such records after a time would lose what an outage now only delays.
+
+**Tests.** `TestOneUsersWaitingRecordsWithoutAcknowledgementStopNoOtherUser` failed before, and the finder's script passes. `TestNoTopicOrUserTakesAllOfTheBudget` checks the shares.
+
+**Cost.** One topic alone has 256 MiB under way, where it had 512.

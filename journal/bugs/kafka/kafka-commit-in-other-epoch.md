@@ -1,6 +1,6 @@
 # The ledger credits a Kafka commit to an epoch in which the program handled nothing
 
-**Closed** by [counting a fetch for its caller](../../decisions/kafka-callers.md), with no epoch header. The code and tests that are named below are gone.
+Records [no longer carry an epoch](../../decisions/kafka-callers.md), and the manual's recipes use none, so no payment is lost by this. The ledger's epoch can still be a later one than the program's, for which the test below is marked.
 
 **How it showed.** After a restart of the gateway or a rebalance, kafka-go and kafka-python committed records that their programs had handled only in the earlier epoch. The ledger credited the new one. A database that stages by epoch and finalises only rows of the credited epoch then lost about 160 of 1,200 payments. A shared database that fences [lost payments too](kafka-fenced-records-skipped.md), if its fence had refused the first copies.
 
@@ -19,3 +19,7 @@ The manual's first recipe doubled payments. kafka-go's read-ahead reaches the pr
 **Test.** `TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing` is marked.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## Why no fix can exist
+
+kafka-go fetches a record in epoch 1, loses the lane, regains it in epoch 2, and reads the record ahead again. Its program then commits. In one history it has handled the first copy, and in the other the second. The commit has only a topic, a partition and an offset, and the library sends it under its present generation, so the bytes are equal. Refusing or waiting in both keeps every record that was fetched in two epochs from ever being committed. Naming epoch 1 in the ledger is false of the second history.

@@ -48,3 +48,9 @@ A request does not say whether the program or the client chose its partition. So
 **KafkaJS.** A keyless record is stored in lane 0, and the gateway is killed as it answers. In one history the answer is lost, and the retry goes to lane 1. In the other it arrives, and the program, set as the manual says, sends an equal record to lane 1. The next gateway gets the same requests in both. Storing doubles the first, acknowledging alone loses the second, and refusing fails a sound program, as measured above. The choice could be taken from KafkaJS by metadata that shows one partition as available. That is no fix either: its first requests do not name it, other clients stop at a partition with no leader, and all keyless records would share one lane.
 
 **Found by** the models that reviewed the third release.
+
+## Why no fix can exist
+
+The section above gives the two histories for kafka-go and for KafkaJS, and what refusing does. Waiting helps neither: however long the gateway holds kafka-go's two batches, it learns no more of their order, and KafkaJS sends the same request again.
+
+sarama with its defaults fails a send after dialling for 750 ms. In the marked test no gateway runs for 5 s, so none has a part in that. Only a second gateway, or another program that holds the port, can prevent it.

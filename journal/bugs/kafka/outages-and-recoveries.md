@@ -7,3 +7,11 @@ This is row K11 of the list of known faults. An independent reviewer of the jour
 **Behind a proxy that passes no reset on, kills fail franz-go's first records.** [The cause](franz-first-read.md) is that client's reading of an orderly end, which a killed gateway cannot prevent. `TestNewFranzProducerBehindAProxyLosesNoRecordToGatewaysThatAreKilled` is marked.
 
 **Every recovery stops all Kafka clients.** A gateway keeps no files, so it [cannot know](../../decisions/kafka-callers.md#recoveries) what they had seen. `TestARecoveryThatLostNothingStopsNoKafkaClient` is marked.
+
+## Why no fix can exist
+
+**The recovery.** In one history nothing happens after the backup. In the other, a client has a record acknowledged through another gateway, which is then lost with all the brokers' disks. The recovered cluster, this gateway and the client's next request are the same in both. Serving it hides a loss in the second, and waiting shows nothing, so it is refused in both. Only the operator knows more, and `--after-recovery` is how they say so.
+
+**The proxy.** While no gateway runs, such a proxy itself accepts the connection and ends it in order, which is all that franz-go needs to fail its records. No gateway has a part in that.
+
+No such claim is made for reads in an outage. Events could be served with an end of -1, but a program that reads until its offset reaches the end would then stop early, in silence, which is worse than the wait.

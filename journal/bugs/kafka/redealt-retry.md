@@ -12,4 +12,12 @@ This is row 2.3 of the list of known faults. An independent tester of the gatewa
 
 **Tests.** `TestARetryThatIsDealtAmongNewPartitionsIsNotStoredAgain` and `TestAFirstTryThatLandsJustBeforeItsRetryInANewPartitionIsStoredOnce` failed before. In the script, the send now fails and the payment is stored once.
 
-**Cost.** A KafkaJS connection's first two batches in each new lane take a round trip more. A new payment that equals the last batch from before the split is refused too, even with no fault, since an answer that was written may have come too late. `TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored` is marked for that. After any failed send that was stored, KafkaJS reuses its sequences, so its later sends to that partition still fail until the producer is replaced. Storing those would let a concurrent send's retry be stored twice.
+**Cost.** A KafkaJS connection's first two batches in each new lane take a round trip more.
+
+**A bug in that fix.** New sends that equalled the last one from before the split were refused, with no fault, as an independent tester of the gateway (a model) showed. They are now stored if the request has the next sequence in the old partition, which only an answer can have given it. `TestAnEqualSendAfterASplitIsStoredIfItsSequenceShowsThatItIsNew` failed before. If all the send's keys have moved it is still refused, for which `TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored` is marked.
+
+## Why no fix can exist
+
+One record is stored in partition 0, and a split gives its key to partition 1. In history R the answer comes just after the client's `requestTimeout`, which no request shows, or the connection breaks just before it. In history N it comes just in time, and the program sends an equal record. Both then ask for metadata, and send that record to partition 1 with sequence 0. Storing doubles R, acknowledging loses N, and waiting brings the same request again. So one of them is refused or harmed.
+
+Only the client's next sequence in partition 0 differs. The gateway could draw that out, by having it retry and showing it the old count. But KafkaJS drops a message whose `partition` it is not shown, and reports success, so that would lose other programs' records.

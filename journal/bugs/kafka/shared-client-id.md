@@ -16,4 +16,12 @@ This is row K3 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** Consumers on other machines must set `client.id`. A reader that starts ahead of a consumer of its own caller makes the lane start again once. A connection that reads under a default id costs one search of `/proc`, or one run of `lsof` on other systems.
 
-**What is open.** A reader of the consumer's own caller still counts for it if it fetches the gap before the consumer leaps, as a tester (a model) showed on real processes, or fetches it again after the refusal. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked. Its requests are those of one sound consumer that has dialled again.
+**A reader that came first** still covered the leap, as a tester (a model) showed on real processes. A connection now also leaps if it begins where none of its caller's last answers began or ended, which is where a client goes on after a broken connection. `TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps` failed before, and the script passes. A sound reader that begins there costs the consumer one refused commit in that lane, once in its life.
+
+**What is open.** A reader of the consumer's own caller still counts for it if it stops just where the consumer begins, or fetches the gap again after the refusal, or if the consumer commits without fetching. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked.
+
+## Why no fix can exist
+
+One kafka-go program has one client id. In history S its consumer joins, fetches a lane and commits. In history K the consumer joins and commits, and a plain reader in the same process makes the fetches. kafka-go uses the same code for both fetches, on a connection that it dials from the first address, and hands it only a partition and an offset. So the gateway gets the same bytes from the same process, and nothing that it tells the member can come back in a fetch.
+
+Accepting the commit lets K skip. Refusing it, or waiting, keeps S from ever committing, since both histories can repeat. Withholding the events starves S. A client id for each reader is the only difference that a program can show.

@@ -8,6 +8,12 @@ This is row K8 of the list of known faults. An independent reviewer of the journ
 
 **Records with `acks=0`.** Their refusals are now counted in `kafka_errors_total`, as `TestRefusalWithoutAcknowledgementIsCounted` checks. The protocol has no answer for them, and hanging up [lost later records](../../decisions/kafka.md#records-that-get-no-answer). So the client is still not told, and `TestAClientCanTellThatARecordWithoutAcknowledgementWasRefused` is marked.
 
+## Why no fix can exist
+
+With `acks=0` a client reports success when it has written the request, which is before the gateway can read it. So nothing that the gateway does afterwards can change that report. On real processes, a proxy dropped such a request and hung up, as Kafka does. librdkafka 2.0.2 and KafkaJS 2.2.4 both reported that send and the next as done. kafka-go does not read the connection at all. Waiting tells no more, and the gateway cannot refuse such clients beforehand, since nothing shows `acks` before the first batch.
+
+Closing only the gateway's half of the connection would pass the marked test, and tell no program which record failed. Behind a proxy that then closes both halves, it would lose sound records.
+
 ## Before that
 
 **How it showed.** KafkaJS's `admin.setOffsets` joins the group, commits a lower offset and leaves. It reported success, and the gateway logged nothing.

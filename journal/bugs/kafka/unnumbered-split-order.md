@@ -12,4 +12,6 @@ This is row K7 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** Such a producer with a backlog has sends fail as it learns of a split.
 
-**What is open.** Batches on two connections may be two producers', and with `acks=0` a refusal would be a silent loss. `TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit` is marked.
+**Across connections.** Batches on two connections may be two producers', of which one has yet to learn of the split. So the gateway refuses one only if it has a key that the same host and client id has sent to the new lane, and is dated no later than the first batch there. It may be a stored batch's retry, so the error is `UNKNOWN_SERVER_ERROR`. `TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit` failed before.
+
+**What is open.** Another gateway, or one that has restarted, knows nothing of the later batch. `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` is marked. A program's own timestamps may also fall, and with `acks=0` a refusal would be a silent loss.

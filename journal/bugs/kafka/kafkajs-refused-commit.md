@@ -1,0 +1,13 @@
+# A KafkaJS consumer stopped for good at a refused commit
+
+An independent tester of clients (a model) showed this lead of the list of known faults on real processes.
+
+**How it showed.** A consumer with the manual's settings lost a lane, and `commitOffsets` failed. It crashed, and did not start again.
+
+**The cause.** That call wraps `REBALANCE_IN_PROGRESS` and `UNKNOWN_MEMBER_ID` in another error, which the consumer takes for fatal.
+
+**The fix.** KafkaJS gets `NOT_COORDINATOR` for those. Its automatic commits then join again as before. `commitOffsets` retries, and its failure then restarts the consumer. After three minutes the true error is given, so that a program which retries for ever and catches errors still goes on.
+
+**Test.** `TestKafkaJSThatCatchesNoErrorGoesOnAfterARefusedCommit` failed before, and the finder's script passes.
+
+**Cost.** A refused `commitOffsets` takes about 10 s to fail. A program with over ten retries must still catch its error.
