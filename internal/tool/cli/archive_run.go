@@ -20,10 +20,12 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/archive"
 	"github.com/tallyway/tallylog/internal/archive/bucket"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/tool/steps"
 )
 
@@ -39,6 +41,7 @@ type archiveRunFlags struct {
 	index                   []string
 	untilEnd, backup        bool
 	backupEvery             time.Duration
+	inCache                 bool // backupDir is the default
 }
 
 func (a *app) archiveRun() *cobra.Command {
@@ -112,6 +115,7 @@ func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, erro
 	case bucket.IsFolder(f.url):
 		f.backupDir = filepath.Join(f.url, archive.BackupFolder)
 	case f.backup && f.backupDir == "":
+		f.inCache = true
 		cache, err := os.UserCacheDir()
 		if f.backupDir = filepath.Join(cache, "tallylog", "backup-"+conn.Cluster().ID.String()); err != nil {
 			return nil, fmt.Errorf("give --backup-dir: %w", err)
@@ -121,19 +125,32 @@ func (f *archiveRunFlags) archiver(conn *blocking.Conn) (*archive.Archiver, erro
 	return a, err
 }
 
-func (f *archiveRunFlags) run(ctx context.Context, a *app, conn *blocking.Conn, archiver *archive.Archiver) error {
-	backUp := func() error {
-		err := disk.MakeDir(filepath.Dir(f.backupDir), 0o750)
-		if err == nil {
-			_, err = server.Backup(ctx, conn.Profile.Identity, f.backupDir, a.timeout, nil)
-		}
-		if err != nil {
-			return backupError(ctx, f.backupDir, err)
-		} else if bucket.IsFolder(f.url) {
-			return nil
-		}
-		return archiver.PutBackup(ctx, f.backupDir)
+// backUp goes by the present keys and addresses, since the process may be far older than those.
+func (f *archiveRunFlags) backUp(ctx context.Context, id config.Identity, archiver *archive.Archiver, timeout time.Duration) (err error) {
+	if id.Chain, err = archiver.Source.Chain(ctx); err != nil {
+		return err
 	}
+	id.Cluster = id.Chain.Cluster()
+	if err = disk.MakeDir(filepath.Dir(f.backupDir), 0o750); err == nil {
+		_, err = server.Backup(ctx, id, f.backupDir, timeout, nil)
+	}
+	if errors.Is(err, datadir.ErrBackup) && f.inCache { // where no operator would look
+		aside := f.backupDir + time.Now().UTC().Format("-until-20060102T150405Z")
+		slog.WarnContext(ctx, "the backup in the cache cannot be freshened, so it is set aside: delete it once you do not need it", "folder", aside, "because", err)
+		if err = os.Rename(f.backupDir, aside); err == nil {
+			_, err = server.Backup(ctx, id, f.backupDir, timeout, nil)
+		}
+	}
+	if err != nil {
+		return backupError(ctx, f.backupDir, err)
+	} else if bucket.IsFolder(f.url) {
+		return nil
+	}
+	return archiver.PutBackup(ctx, f.backupDir)
+}
+
+func (f *archiveRunFlags) run(ctx context.Context, a *app, conn *blocking.Conn, archiver *archive.Archiver) error {
+	backUp := func() error { return f.backUp(ctx, conn.Profile.Identity, archiver, a.timeout) }
 	shown := &archiveProgress{topics: map[string]archive.Progress{}, noted: map[string]archive.Progress{}}
 	if archiver.Progress = shown.take; f.untilEnd {
 		archiver.Patience = a.timeout
