@@ -110,6 +110,9 @@ func (l *Log) Expect(size int64) {
 
 // advance goes on to a segment with room for some bytes. The caller holds placing.
 func (l *Log) advance(length int64) error {
+	if l.active.Size-l.end > l.active.Size/endShare && l.onSmallDisk() {
+		l.active, _ = l.series.Shorten(l.active, l.end) // if it fails, only room is lost
+	}
 	next, err := l.series.Advance(length)
 	if err == nil {
 		l.moveTo(next)

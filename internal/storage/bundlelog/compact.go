@@ -10,6 +10,15 @@ import (
 // So each byte that compaction frees costs at most deadShare bytes of copying.
 const deadShare, minDead = 8, 4 * MinSegment
 
+// A segment on a small disk gives back an unused end of more than this share.
+const endShare = 2 * deadShare
+
+// onSmallDisk reports whether even the largest segments can have such an end.
+func (l *Log) onSmallDisk() bool {
+	_, total, err := l.fs.Space()
+	return err == nil && total < fewestSegments*endShare*maxWrite
+}
+
 // Filed is what the bundles of some chapters take of one segment.
 type Filed struct {
 	Bytes   int64 // with each bundle padded, as retention counts it
@@ -21,7 +30,7 @@ func (f Filed) Add(p Place) Filed { return Filed{f.Bytes + p.padded(), max(f.Lar
 
 // Deadest returns the segment that is most worth emptying, or 0 while all together waste little.
 func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
-	all := l.series.All()
+	all, cutsEnds := l.series.All(), low && l.onSmallDisk()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var allDead, allLive int64
@@ -30,8 +39,11 @@ func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
 		u, f := l.uses[seg.Number], filed[seg.Number]
 		live := min(f.Bytes+u.loosePages, seg.Size)
 		allLive += live
-		// An end that was too short for the next bundle would be as short after a copy.
+		// An end that was too short for the next bundle would be as short after a copy, unless it is cut off.
 		dead := max(seg.Size-live-f.Largest, 0)
+		if cutsEnds {
+			dead = seg.Size - live
+		}
 		switch settled := l.settled(); {
 		case low && seg.Number == settled.Segment && live <= maxWrite: // no append will fill it
 			dead = max(int64(settled.Offset)-live, 0)

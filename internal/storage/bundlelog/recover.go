@@ -50,6 +50,9 @@ func Open(cfg Config) (*Log, error) {
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)
+	if l.onSmallDisk() {
+		l.series.Measure()
+	}
 	l.restore(cfg.Manifest)
 	for _, p := range l.loose {
 		// A chapter may have taken it in since, and the scan may replace it by a copy that no chapter names.

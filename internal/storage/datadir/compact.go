@@ -182,7 +182,9 @@ func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err 
 		}
 		copied += bundlelog.Padded(int(p.Size))
 	}
+	s.compacting.Store(true)
 	places, err := s.log.Copy(bundles, k.height)
+	s.compacting.Store(false)
 	if err != nil {
 		return 0, err
 	}
@@ -194,4 +196,13 @@ func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err 
 		s.census.doubt(k, places)
 	}
 	return copied, err
+}
+
+// fits reports whether a new segment may take some bytes. Compaction may borrow a quarter of the reserve, since it
+// gives back more, and a burst of bundles that are now dead may have taken all other room.
+func (s *Store) fits(size int64) bool {
+	if s.compacting.Load() && s.IsLow() {
+		size -= s.reserve.lastSeen().reserved() / 4
+	}
+	return s.reserve.spares(size)
 }

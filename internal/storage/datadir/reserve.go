@@ -34,6 +34,7 @@ type reserve struct {
 	votes    *ballast
 	voting   bool // a store's folder has no votes
 	seen     atomic.Pointer[space]
+	voteLog  atomic.Int64 // its bytes at the last tend
 	left     atomic.Int64 // what all but votes can still take, and at least 1; 0 before the first tend
 	byInodes atomic.Bool  // whether left falls with each file
 	// Only tend uses these. votesHad is the most that the vote log and its ballast have
@@ -55,6 +56,7 @@ func (r *reserve) resume(names []string) error {
 // space is the free and total bytes of the disk, and those of the ballast files.
 type space struct {
 	free, total, held int64
+	votes             int64 // of the vote log, which lies in the reserve
 	// countsInodes is set if there are only so many, and fewInodes once they are down to their reserve.
 	countsInodes, fewInodes bool
 }
@@ -72,7 +74,9 @@ func (s space) reserved() int64 { return min(s.total/4, maxReserve) }
 func (s space) forVotes() int64 { return min(s.reserved()/2, maxVoteReserve) }
 
 // room is the free bytes beyond the reserve.
-func (s space) room() int64 { return s.usable() + min(s.held-s.reserved(), 0) }
+func (s space) room() int64 {
+	return s.usable() + min(s.held+min(s.votes, s.forVotes())-s.reserved(), 0)
+}
 
 // forNew is the room that new bundles may take. The rest is for mending gaps, which may be
 // all that keeps a group from committing, and so retention from freeing anything.
@@ -85,7 +89,7 @@ func (r *reserve) measure() (s space, err error) {
 	free, total, err := r.Inodes()
 	if err == nil {
 		s.countsInodes, s.fewInodes = total > 0, free < min(total/8, maxInodeReserve)
-		s.held = r.size.Load() + r.votes.size.Load()
+		s.held, s.votes = r.size.Load()+r.votes.size.Load(), r.voteLog.Load()
 		r.seen.Store(&s)
 	}
 	return s, err
@@ -102,6 +106,7 @@ func (r *reserve) spares(size int64) bool {
 
 // tend sizes the ballast files, given the bytes of the vote log and of bundles.
 func (r *reserve) tend(votes, bundles int64) error {
+	r.voteLog.Store(votes)
 	s, err := r.measure()
 	if err != nil {
 		return err

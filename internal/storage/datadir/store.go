@@ -25,15 +25,16 @@ const restartName = "restart"
 // offered, and deletes nothing of its own accord. Trim, Tend and Scrub are for a store's folder
 // alone, since Dir does those for its own.
 type Store struct {
-	log     *bundlelog.Log
-	reserve *reserve
-	places  *placeFiles
-	floor   atomic.Uint64 // of the last Trim
-	scrub   progress
-	written atomic.Int64
-	ahead   ahead
-	census  census
-	fresh   fresh
+	log        *bundlelog.Log
+	reserve    *reserve
+	places     *placeFiles
+	floor      atomic.Uint64 // of the last Trim
+	scrub      progress
+	written    atomic.Int64
+	compacting atomic.Bool
+	ahead      ahead
+	census     census
+	fresh      fresh
 
 	unwritten *Label // until there is room for it
 
@@ -135,7 +136,7 @@ func readRestart(folder disk.FS) (*wire.StoredRestart, error) {
 // openLog is given the height of the highest chapter that the caller knows of.
 func (s *Store) openLog(names []string, manifest *wire.BundleManifest, top uint64) (err error) {
 	top = max(top, s.places.known.top())
-	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.reserve.FS, Names: names, Manifest: manifest, Height: top, Fits: s.reserve.spares})
+	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.reserve.FS, Names: names, Manifest: manifest, Height: top, Fits: s.fits})
 	return err
 }
 

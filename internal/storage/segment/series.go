@@ -20,12 +20,15 @@ const nameFormat = "-%012d-%d-%016x"
 type Segment struct {
 	Number uint64 // from 1
 	Size   int64
+	cut    int64 // bytes that Shorten has taken off, which the name still counts
 	kind   string
 	tag    uint64
 }
 
 // Name returns the file's name.
-func (s Segment) Name() string { return s.kind + fmt.Sprintf(nameFormat, s.Number, s.Size, s.tag) }
+func (s Segment) Name() string {
+	return s.kind + fmt.Sprintf(nameFormat, s.Number, s.Size+s.cut, s.tag)
+}
 
 // Config describes a series.
 type Config struct {
@@ -180,4 +183,36 @@ func (s *Series) Release(number uint64) {
 		s.released, s.used = append(s.released, s.files[i]), s.used-s.files[i].Size
 		s.files = slices.Delete(s.files, i, i+1)
 	}
+}
+
+// Shorten gives back the unused end of the active file, and returns what is left. It must not overlap with Advance.
+func (s *Series) Shorten(seg Segment, size int64) (Segment, error) {
+	if err := disk.With(s.cfg.FS, seg.Name(), disk.Direct, func(f disk.File) error { return f.Truncate(size) }); err != nil {
+		return seg, err
+	}
+	return s.shortened(seg, size), nil
+}
+
+// Measure finds the files that an earlier run has shortened. It changes none.
+func (s *Series) Measure() {
+	for _, seg := range s.All() {
+		_ = disk.With(s.cfg.FS, seg.Name(), disk.Cached, func(f disk.File) error { // a read of it reports any trouble
+			size, err := f.Size()
+			if err == nil {
+				s.shortened(seg, min(disk.RoundUp(size), seg.Size))
+			}
+			return err
+		})
+	}
+}
+
+func (s *Series) shortened(seg Segment, size int64) Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	by := seg.Size - size
+	seg.Size, seg.cut = size, seg.cut+by
+	if i, ok := s.search(seg.Number); ok {
+		s.files[i], s.used = seg, s.used-by
+	}
+	return seg
 }
