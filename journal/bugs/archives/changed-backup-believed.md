@@ -8,10 +8,20 @@ This is row A2 of the list of known faults.
 
 **Fix.** Before that, f+1 reports under the chain's keys must name the checkpoint, each later block must have its votes, and every chapter, extract and bundle must lead to those by hashes. Rot still becomes a gap. If it cuts older files off from the signatures, the broker refuses, and `mark-restored` takes them on trust.
 
-**What remains.** Whoever can change a backup can also label it as one member's own folder, which a broker believes. Such a folder's newest checkpoints have no proof yet, so the same check would refuse sound ones. `TestABrokerRefusesAChangedBackupThatIsLabelledAsItsOwnFolder` is marked.
-
 **Tests.** `TestABrokerRefusesABackupThatHasBeenChanged`.
 
 **Cost.** The first start on a backup reads and hashes all of it on one core. A backup with a damaged checkpoint is refused.
 
 **Found by** a model that read the journal for admitted faults.
+
+## A backup that is labelled as a broker's own folder
+
+**How it showed.** Whoever could change a backup could relabel it too, and a broker believed that.
+
+**Fix.** A broker now checks any folder whose births do not show it to be the original. Such a folder's newest checkpoint may have no reports yet, so brokers sign each checkpoint that they store. A copy needs that signature or f+1 reports, and votes for its later blocks. Without them it is refused, until `mark-restored` takes it on trust. History that does not lead to the checkpoint is no ground for a refusal, since a copy may have been made in the middle of a refill. It becomes a gap, and each start checks again until none is left.
+
+**Tests.** `TestABrokerBelievesNoChangedBackupThatIsLabelledAsItsOwnFolder`, which replaces the marked `TestABrokerRefusesAChangedBackupThatIsLabelledAsItsOwnFolder`, and `TestABrokerKnowsItsOwnCheckpointInACopyThatHasNoVotes`.
+
+**Cost.** One signature for each checkpoint. A moved folder is read once on one core before its broker starts. A snapshot is not, unless its file system tells no births. A copy of an earlier release's folder needs `mark-restored` if its broker stopped before its last checkpoint was reported.
+
+**What it does not cover.** Whoever can write the very folder that a broker then runs on can forge its births' record, and has that broker. So restore from a copy of a backup, as the manual says. Checking lazily, as history is read, would spare the wait, but could not keep a forged configuration out.

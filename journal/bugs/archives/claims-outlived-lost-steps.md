@@ -31,4 +31,19 @@ This is row A1 of the list of known faults, which a model took from this file. D
 
 **Cost.** Every step is downloaded and checked once more, which by the figures for `verify` about doubles an archiver's work. That was not measured. The slow round reads up to 23 GB a day for each topic and part.
 
-**What remains.** A claim stands while no archiver runs, and a vote can release steps at once. Retention would have to wait for a second claim, made once a step is due, and a stopped archiver would then hold what it had stored. That was not tried. The script `archive-unwatched-claim` is marked.
+## A claim stood while nobody watched
+
+**How it showed.** A step that the bucket lost while no archiver ran, or just before a vote shortened retention, was removed from the brokers.
+
+**Cause.** The archiver had to guess when a step would go, and nothing waited for it.
+
+**Fix.** From the sixth rules, the state says up to which height a topic's history is due, being past a limit and free of groups. Archivers read those steps back and say so, and only that lets them go. A check counts only for what was due when it came. It is void once the step is no longer due, or the list of archives changes. Parts each check their shares of the steps, and take over those of one that has stopped. The guess remains only under the fifth rules.
+
+| Not chosen | Why |
+|---|---|
+| A check that counts for some minutes | Archivers that run on schedules would never all be fresh at once |
+| Checking a little ahead of the expiry | It leaves the same fault for that span |
+
+**Tests.** The script `archive-unwatched-claim`, `TestAStepWaitsForACheckThatFollowsItsExpiry`, `TestNoCheckCountsWhileAGroupHoldsTheStep` and `TestDueStepsAreWholeAgainBeforeTheyAreLetGo`. Tests that waited for steps to go with no archiver running now run one.
+
+**Cost.** A stopped archiver holds retention at once, where it used to hold only later steps. Steps stay for as long as it takes to read them back, and history goes in portions of up to 4%. `status` names an archive whose check has gained nothing for a minute. A step that is lost between its check and the next checkpoint is lost as one is just after its removal.

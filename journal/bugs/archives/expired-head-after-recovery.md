@@ -1,7 +1,11 @@
-# An expired archive's head is not renewed after a recovery
+# An expired archive got no head after a recovery
 
-This bug is open. No fix was tried, its cause is not traced, and it has no test.
+**How it showed.** All of an idle topic's archived steps passed their age and were removed. The cluster was then recovered from a backup that was older than the last step. The archiver said that the archive had no step and that brokers no longer kept any, until a new event came.
 
-**How it showed.** All of an idle topic's archived steps passed their age and were removed. The cluster was then recovered from a backup that was older than the last step. The archiver did not renew the archive's head. This was seen once. A test of the same steps in made-up time passed, and was not kept. It did not check that the steps had gone.
+**Cause.** A head with no step left keeps the last one's front, to show that this has expired. The recovery had given that step up, and nothing dated the one before.
+
+**Fix.** From the sixth rules, brokers attest the time of a topic's last step with its hash. A head with no step holds if that time is past the age.
+
+**Tests.** `TestAnExpiredArchiveGetsAHeadAfterARecoveryHasGivenUpItsLastStep`.
 
 **Found by** an independent tester of the archives' fixes (a model), on real processes.

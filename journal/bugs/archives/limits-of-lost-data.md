@@ -1,16 +1,54 @@
-# Damage that is everywhere costs more than it must
+# Damage that is everywhere cost more than it must
 
-These are row A5, and the clauses of rows A6 and A7 on lost data, of the list of known faults. **They are open, and only the last has had part of a fix.** [The decision](../../decisions/lost-data.md) has their causes.
+These are row A5, and the clauses of rows A6 and A7 on lost data, of the list of known faults. [The decision](../../decisions/lost-data.md) has the design. **The last two sections are open.**
 
-| What happens | Marked test | What a fix would take |
-|---|---|---|
-| If a chapter's index is damaged everywhere, its sound events can be neither read nor voted lost | `TestEventsOutliveEveryCopyOfTheirChaptersIndex` | Executing its blocks again, from a checkpoint that may be gone |
-| Another flipped bit in each copy loses a whole bundle | `TestABundleOutlivesAnotherFlippedBitInEachCopy` | Serving damaged bytes, and voting on each until the hash fits |
-| At most 6,000 ranges can be voted lost | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration |
-| A vote covers only damage that has been found, so a second may be needed | `TestOneVoteCoversAllDamage` | A whole scrub before the proposal |
-| After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | Its hash in the vote |
-| A hollow extract counts as present until repair looks at it, and `inspect` passes a topic's oldest. It now finds the others, as `TestInspectFindsHollowExtracts` shows | `TestAHollowExtractNeverCountsAsPresent` | Checking starts when a folder is opened |
+**Found by** a model that read the journal for admitted faults.
+
+## Other damage in each copy
+
+**How it showed.** With another bit flipped in each broker's copy of a bundle, chapter or extract, all of it was lost, though every byte survived somewhere.
+
+**Cause.** Brokers gave each other only what was sound, and forgot where a damaged bundle lay.
+
+**Fix.** When no peer has a sound copy, a broker asks all for their damaged ones. It tries each byte's commonest value, and then mixtures of two copies in up to eight stretches, until the hash fits. So liars' copies can waste its work, which is bounded, and nothing else. Places files now keep where a damaged bundle lay. A summary's checksum also locates one flipped bit, so that is mended from a single copy.
+
+**Tests.** `TestCopiesThatAreEachDamagedElsewhereAreSpliced`, `TestABundleOutlivesAnotherFlippedBitInEachCopy` and `TestEventsOutliveEveryCopyOfTheirChaptersIndex`. The last flips the same bit everywhere, and passes by the checksum.
+
+**Cost.** Each fetch that fails takes one more ask of each peer.
+
+**What it does not cover.** A bundle that is in no chapter yet, and a copy whose segment has since been compacted. Two copies alone, with more than eight alternating faults, are not mixed either.
+
+## A chapter that is lost everywhere
+
+**How it showed.** Its events could be neither read nor voted lost, so groups, backups and retention stopped there.
+
+**Fix.** From the sixth rules, the list of losses can name a run of chapters, with the hash of the one before. The summaries on either side give its offsets and each topic's steps, which are voted lost with it. Repair, reads, backups and `inspect` go on past it. A summary that survives its body also leads repair to the older chapters, so those spread from a single backup.
+
+The events' bytes may still be on the disks, and are lost all the same. Only the chapter says which batches were appended, in what order and at what time. Its blocks could say so again, but they and the checkpoint before them are gone within minutes.
+
+**Tests.** `TestAChapterThatIsLostEverywhereCanBeVotedLost`, `TestRetentionGoesOnPastALostChapter` and `TestTheChaptersBeforeADamagedOneSpreadFromTheOnlyBackup`.
+
+## Hollow extracts
+
+`inspect` passed a topic's oldest extract though a liar had emptied it, since only the state says where that must start. It now takes the starts from the checkpoint. `TestAHollowExtractNeverCountsAsPresent` shows it.
 
 By reading, `LackedExtracts` could also return `ErrLost`, and so stop a broker, if the floor rose during the call. It now passes over that as it does an absent neighbour. That race was not reproduced, and has no test.
 
-**Found by** a model that read the journal for admitted faults.
+## Still open
+
+No fix of either was built.
+
+| What happens | Marked test | What a fix would take |
+|---|---|---|
+| At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
+| After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
+
+## Why no fix can exist: one vote for all damage
+
+`TestOneVoteCoversAllDamage` is marked. It wants an event that is damaged everywhere, and that nobody has read since, to count as lost by a vote on another.
+
+Take two runs that are the same until each broker has last read some event before the vote. In one the event stays sound, and in the other every copy then rots. No process can tell them apart until after the vote, so both have the same vote. If that names the event, the first run loses a sound, acknowledged event. If it does not, the second needs another vote.
+
+- **Waiting** for a whole scrub only moves the last read. The scrub takes hours or days, during which more can rot and the known loss stops its readers.
+- **Refusing** the vote until nothing more can be damaged refuses it for ever.
+- **A vote on whatever is found later** leaves it to the brokers to call an event lost. They cannot know of a backup that has it, or of a peer's disk that is only unplugged, and no broker serves a lost offset again. That would give up events which members could have restored.

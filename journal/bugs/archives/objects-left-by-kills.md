@@ -6,8 +6,10 @@ This is a clause of row A7 of the list of known faults.
 
 **Cause.** Each is stored before the head or list that names it.
 
-**Fixed in part.** A backup's run now lists its pieces, and deletes those from earlier turns that it does not need. Notes and indexes stay, since another part may be about to name one.
+**Fix.** A backup's run lists its pieces, and deletes those from earlier turns that it does not need. An archiver lists a topic's notes and indexes at its start. Another part may be about to name one, so it waits until its head has indexed and merged every step. It then deletes those that the head does not name, which would lose to the head's own in any case.
 
-**Tests.** `TestNoWriteLosesTheOldCopyOfABackup` counts the pieces. `TestAKilledArchiverLeavesNoObjectForEver` is marked.
+**Tests.** `TestNoWriteLosesTheOldCopyOfABackup` counts the pieces, and `TestAKilledArchiverLeavesNoObjectForEver` the indexes.
+
+**Cost.** Two listings for each topic at a start. The indexes of steps that a recovery gave up go too, though those steps stay.
 
 **Found by** a model that read the journal for admitted faults.

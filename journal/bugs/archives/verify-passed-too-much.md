@@ -10,7 +10,7 @@ This is row A3 of the list of known faults.
 
 **A wrong guess.** We took an idle cluster's checkpoints to stand still, and had brokers attest that a topic was quiet. Its test passed without it, so it went again.
 
-**What remains.** A revoked archiver's signature still counts, since cluster files have no revocations. It vouches only for what `verify` checks anyway, but a search trusts it. The script `archive-revoked-signer` is marked.
+**A revoked archiver's signature** still counted, since cluster files had no revocations. Exports now have them under the sixth rules, and reads, proofs and `verify` call such a head out of date. The script `archive-revoked-signer` shows it.
 
 **Tests.** `TestAMemberThatWasListedLaterCannotSignAwayAnothersFirstSteps` and `TestVerifyPassesAnOldArchiveOnlyIfToldHowFarItMustReach`.
 

@@ -8,6 +8,6 @@
 
 **Tests.** `TestABrokerStartsOnAFullDiskThatCopiesOnWrite`, `TestAResyncWithNoRoomVouchesOnlyForWhatTheDeviceHas` and `TestABrokerThatStartsWithNoRoomToNoteItsVotesSendsNoneUntilThereIs`. On real processes and Btrfs, with one state folder on it too, both brokers started in each of three rounds, and went on by themselves once space was freed.
 
-**Cost.** None while there is room. Such a broker still cannot vote until space is freed. It still exits, and names the full disk, if the device lacks the bytes, if it has to mark itself and cannot, or where no read can pass the cache, as on macOS.
+**Cost.** None while there is room. Such a broker still cannot vote until space is freed. It still exits, and names the full disk, if it has to mark itself and cannot, or where no read can pass the cache, as on macOS.
 
 **Found by** a tester, a model that did not write the code, on real processes.

@@ -57,3 +57,13 @@ Each checkpoint is read once more and gains a few blocks, with no sync. About on
 `internal/tool/salvage/live_backup_test.go` copies folders file by file on the simulated host, and recovers and exports them. `TestSomeCheckpointOutlastsACopyOfAnyLength` checks which checkpoints stay. `TestARecoveryKeepsTheBlocksWhoseBundlesOnlyOtherMembersStoresHave` and `TestARecoveryKeepsTheBlocksWhoseBundlesALateBrokerHas` fail with the attempt that was undone.
 
 **Found by** a tester, a model that did not write the code, on real processes.
+
+## The three tests that stayed marked
+
+`TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes` was refuted by a run. A plan gives up a lock whose bundle nobody has, but only after a search, which the first request for a plan starts. The test asked once. It now asks again, as the command tells operators to, and passes at every moment.
+
+`TestABackupWhoseNewestCheckpointHasNoProofIsRecovered` is open. Its copy has no votes at all, so nothing but one broker's word proves any checkpoint. A fix would bring back the proofs that were appended to older checkpoints, and was not tried.
+
+### Why no fix can exist: a copy that retention overtakes
+
+`TestABackupThatOutlastsOneTopicsRetentionHasTheOtherTopicsEvents` lists a folder, and reads its chapters after one topic's retention has passed them. A broker cannot see that a copy is being made, so it can neither **wait** for one nor **refuse** it. It would have to keep every name that a listing may have seen for as long as any topic keeps an event under it. It could do that only by keeping the whole chapter, which breaks the other topic's retention, or by writing the kept part under the old name. The copy then has files from two moments, and may read the checkpoints last, when all that it listed are gone. With a fixed name for those too, it may read the checkpoint later than the bundles, and lack the chapters between, which were not on its list and which alone link the two. So no layout with a chain of files makes every such copy provable. `tallylog backup` exists for that reason.

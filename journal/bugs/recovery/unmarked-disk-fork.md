@@ -58,6 +58,18 @@ An earlier release keeps no outer file. If only it cast the lost votes, or its b
 
 In each, the broker's disks are the same in both runs, so the proof below applies with the harmless event as its second run. So this is a limit, like a snapshot of the whole machine, and it concerns only the first three releases. A member can now go back only to the fourth, which keeps the outer file (`TestThisReleasesBackupOverwritingTheLastReleasesVotesIsMarked`).
 
+### Why no fix can exist: the three marked tests of the vote log
+
+Each needs a release that keeps no anchor to have written last. Each has a twin run that leaves the same files, with the same births and times, and that needs the opposite answer.
+
+| Marked test | Its twin |
+|---|---|
+| `TestAFolderThatHasVotedSinceItsRestoreIsNotMarkedAtAnUpgrade` | That later state is itself a backup. The broker votes on, and `cp -R` puts it back slowly, with the label first |
+| `TestAFolderWithAHardLinkedBackupIsNotMarkedAtAnUpgrade` | The broker votes on, `cp -a` puts the backup back in place, and then the links are made |
+| `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` | Nothing is restored, and the files are given their owner again |
+
+In the first two twins the broker has forgotten votes, so not to mark it can fork the log. The dates in its blocks would differ from its files' times only if clocks agreed, and safety may not rest on that. In the third, to mark it would make each restart of all containers a recovery. A mark is itself the way of **waiting,** for a rejoin. **Refusing** to start until an operator says which run it was would stop the same sound clusters, and `mark-restored` already lets one say so.
+
 ## What cannot be closed
 
 A snapshot of the whole machine, block by block, takes all local evidence back with it. So does a copy of both folders on a file system that tells no births, if it deletes the other files. No protocol is safe against that and also keeps the promise that all brokers can restart together beside f liars.
