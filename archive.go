@@ -23,6 +23,7 @@ import (
 type Archive struct {
 	bucket  bucket.Bucket
 	chain   *identity.Chain
+	barring archive.Barring
 	profile *config.Profile // may be nil
 	member  string
 	inS3    bool
@@ -56,7 +57,9 @@ func OpenArchive(url, clusterFile string, options ...ArchiveOption) (_ *Archive,
 	for _, option := range options {
 		option(&o)
 	}
-	if a.chain, a.profile, err = config.LoadOffline(clusterFile, o.profile); err == nil {
+	var known config.Known
+	if known, a.profile, err = config.LoadOffline(clusterFile, o.profile); err == nil {
+		a.chain, a.barring = known.Chain, known.Filed().ClusterFile.Barring
 		a.bucket, err = bucket.Open(url, bucket.Access(o.s3))
 	}
 	if a.member = o.member; err != nil {
@@ -82,7 +85,7 @@ func (a *Archive) topic(ctx context.Context, name string) (*archive.Topic, error
 	} else if err != nil {
 		return nil, err
 	}
-	return t, a.checkSigner(name, t.Cluster.Member(t.Member).GetName())
+	return t, errors.Join(t.CheckRevoked(a.barring), a.checkSigner(name, t.Cluster.Member(t.Member).GetName()))
 }
 
 func (a *Archive) checkSigner(topic, signer string) error {
@@ -241,7 +244,7 @@ type ArchivedTopic struct {
 // its archive_age, and must reach through, unless that is zero. The error joins one for each object that is missing, changed
 // or out of date. Unless [ArchivedBy] or the profile names its signer, an archive must start as early as any listed member's. Progress, which may be nil, counts steps.
 func (a *Archive) Verify(ctx context.Context, through time.Time, progress func(done, total uint64)) (topics []ArchivedTopic, _ error) {
-	check := archive.Check{Through: wire.Time(through), Owner: a.member, Backup: a.inS3, Keys: a.keys(), Progress: progress}
+	check := archive.Check{Through: wire.Time(through), Owner: a.member, Barring: a.barring, Backup: a.inS3, Keys: a.keys(), Progress: progress}
 	if a.member == "" && a.profile != nil {
 		check.Owner = a.chain.Cluster().Member(a.profile.Credential.Member).GetName()
 	}

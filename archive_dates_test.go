@@ -130,6 +130,26 @@ func TestAnUnlistedArchiveKeepsWhatAGroupHasYetToReplay(t *testing.T) {
 	})
 }
 
+func TestNoGroupIsMadeAtAStartThatTheArchiveHasJustLetGo(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = 25 * time.Second
+		r := archiveRig{T: t, dir: t.TempDir()}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
+		c := cluster.Client(0)
+		applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+		r.addSteps(c, 1)
+		r.catchUpFor(c, 15*time.Second)
+		replay := tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{0})
+		p, err := c.Admin().Propose(t.Context(), "", replay)
+		must(t, err)
+		r.addSteps(c, 1)
+		r.catchUpFor(c, 20*time.Second)
+		if _, err := cluster.Client(1).Admin().Approve(t.Context(), p.ID); !errors.Is(err, tallylog.ErrTrimmed) {
+			t.Errorf("an approval gives %v", err)
+		}
+	})
+}
+
 func TestAnExpiredArchiveGetsAHeadAfterARecoveryHasGivenUpItsLastStep(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		const age = 15 * time.Second

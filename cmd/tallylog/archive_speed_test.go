@@ -60,7 +60,8 @@ func BenchmarkArchive(b *testing.B) {
 	b.Run("verify", func(b *testing.B) { together(b, bytes, "exec tallylog archive verify "+dir) })
 	b.Run("consume", func(b *testing.B) { together(b, bytes, "exec tallylog consume payments --archive "+dir) })
 	b.Run("prove", func(b *testing.B) {
-		chain, _, err := config.LoadOffline("", cluster.Profile())
+		file, _, err := config.LoadOffline("", cluster.Profile())
+		chain := file.Chain
 		succeed(b, err)
 		far := &farBucket{}
 		far.Bucket, err = bucket.Open(dir, bucket.Access{})

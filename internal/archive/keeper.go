@@ -16,7 +16,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -41,6 +40,7 @@ type keeper struct {
 	target    *uint64
 	spare     []byte // what it last stored as spareHead
 	progress  Progress
+	leftovers []string             // the notes and indexes that were there at the start
 	stoodIn   map[uint64]time.Time // when it last took up a step of each other part
 
 	// fetching has one place for each core. Steps that were all fetched together would then all be compressed together, while the servers idled.
@@ -68,6 +68,7 @@ func (k *keeper) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer k.merging.Wait()
 	defer cancel()
+	k.listLeftovers(ctx)
 	return k.persist(ctx, "topic "+k.name, func() (outcome, error) {
 		o, err := k.round(ctx)
 		if errors.Is(err, errOvertaken) {
@@ -105,7 +106,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		return waiting, err
 	}
 	t := k.draft
-	t.Config, t.lost = config, lost.Union(t.lost, lostIn(config))
+	t.Config, t.voted = config, lostIn(config)
 	// Each stage does what it can, so that a step which cannot be had holds up neither those before it nor the head's renewal.
 	before, listed := t.indexed(), listing(now, t.Member)
 	// The bucket has lost the head that was claimed, unless this is an archive that ended before the member was listed again.
@@ -117,7 +118,11 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		age = 0
 	}
 	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx), k.expire(ctx, age), k.auditDraft(ctx, floor, now),
-		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, floor, now), k.sweep(ctx))
+		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, floor, now))
+	if err == nil {
+		k.spendLeftovers(idBefore(now.GetNext()))
+	}
+	err = cmp.Or(err, k.sweep(ctx))
 	checking, unchecked := k.checkDue(ctx, floor, now)
 	err = cmp.Or(err, unchecked)
 	switch indexed := t.indexed(); {

@@ -19,7 +19,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -61,16 +60,15 @@ func (k *keeper) listSteps(ctx context.Context, later *wire.ExtractSeal, floor u
 	var broken error
 	for later.GetAfter() > tip.height {
 		j, err := &job{id: idBefore(later), height: later.After}, client.ErrTrimmed
-		voted := slices.IndexFunc(k.draft.lost.Steps, func(s lost.Steps) bool { return s.After < j.height && j.height <= s.Height })
-		if j.height > floor && voted < 0 {
+		gone, voted := k.draft.lostAt(j.height).StepsAround(wire.TopicID(k.draft.Config.Id), j.height)
+		if j.height > floor && !voted {
 			j.seal, err = k.Source.Seal(ctx, wire.TopicID(k.draft.Config.Id), j.height)
 		}
 		seal := j.seal
 		if errors.Is(err, client.ErrTrimmed) {
 			var s *Step
-			if s, err = k.draft.openStep(ctx, j.id); isFault(err) && voted >= 0 && j.height > floor {
+			if s, err = k.draft.openStep(ctx, j.id); isFault(err) && voted && j.height > floor {
 				// No later seal proves the steps before those, so this archive takes them and ends there.
-				gone := k.draft.lost.Steps[voted]
 				found, later, broken = nil, &wire.ExtractSeal{After: gone.After, Previous: gone.Previous.OrNil()}, fmt.Errorf(
 					"the steps from block %d to %d are voted lost, so this archive ends before them: fetch them from another with tallylog archive copy, "+
 						"or vote the member off the topic's list and on again, and start an archive at a new URL", gone.After, gone.Height)

@@ -150,7 +150,7 @@ func (s Selection) terms(t *Topic) terms {
 			return nil
 		}
 		terms := []entry{term(nil, s.Field, s.Value)}
-		if t.lost.Len() > 0 {
+		if len(t.losses) > 0 {
 			terms = append(terms, lostTerm)
 		}
 		if !t.Config.Private && !slices.ContainsFunc(t.head.Aids, func(aid *wire.Attested) bool { return aidOf(aid.Query).version > 0 }) {

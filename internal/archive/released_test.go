@@ -21,7 +21,8 @@ func fifthRelease(t *testing.T) (bucket.Bucket, *identity.Chain) {
 	packed, err := zip.OpenReader("testdata/fifth-release.zip")
 	must(t, err)
 	must(t, errors.Join(os.CopyFS(dir, packed), packed.Close()))
-	chain, _, err := config.LoadOffline(filepath.Join(dir, "cluster.toml"), "")
+	file, _, err := config.LoadOffline(filepath.Join(dir, "cluster.toml"), "")
+	chain := file.Chain
 	must(t, err)
 	b, err := bucket.Open(filepath.Join(dir, "log"), bucket.Access{})
 	must(t, err)

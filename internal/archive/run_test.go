@@ -416,7 +416,6 @@ func TestAnEmptiedArchiveOfAnIdleTopicSaysWhatItLacks(t *testing.T) {
 
 // The next run indexes the step with other fields, so nothing comes to name the killed one's index.
 func TestAKilledArchiverLeavesNoObjectForEver(t *testing.T) {
-	known.Bug(t)
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(1)
 		cutAtEachRequest(newMemory(), func(w *tripwire) {

@@ -56,10 +56,14 @@ type Step struct {
 }
 
 func (t *Topic) openStep(ctx context.Context, id stepID) (*Step, error) {
-	s := &Step{lost: t.lost, changed: t.changed(id.object()), read: func(ctx context.Context, offset, length int64) ([]byte, error) {
+	s := &Step{changed: t.changed(id.object()), read: func(ctx context.Context, offset, length int64) ([]byte, error) {
 		return t.get(ctx, id.object(), offset, length)
 	}}
-	return s, s.open(ctx, t.Config, id.hash)
+	err := s.open(ctx, t.Config, id.hash)
+	if err == nil {
+		s.lost = t.lostAt(s.Height)
+	}
+	return s, err
 }
 
 func (s *Step) open(ctx context.Context, topic *wire.Topic, hash proof.Hash) error {

@@ -53,7 +53,8 @@ type Topic struct {
 	chain  *identity.Chain
 	head   *wire.ArchiveHead
 	stored []byte
-	lost   lost.Set
+	losses []loss
+	voted  lost.Set // what brokers list now, if this is an archiver's draft
 	tiles  *tileCache
 }
 
@@ -103,10 +104,29 @@ func parseHead(ctx context.Context, f folder, chain *identity.Chain, stored []by
 func (t *Topic) describe() {
 	h, answer := t.head, t.head.Attested.GetAttested().GetAnswer()
 	t.First, t.End, t.Config, t.Splits, t.Time = h.First, h.End, answer.GetTopic(), answer.GetLanes().GetTopic().GetSplits(), answer.GetTime()
-	t.lost, t.dates = lostIn(t.Config), t.readDates()
-	for _, earlier := range h.Losses {
-		t.lost = lost.Union(t.lost, lostIn(earlier.Attested.Answer.Topic))
+	t.losses, t.dates = nil, t.readDates()
+	for _, word := range append([]*wire.AttestedSeal{h.Attested}, h.Losses...) {
+		if listed := lostIn(word.GetAttested().GetAnswer().GetTopic()); listed.Len() > 0 {
+			t.losses = append(t.losses, loss{listed, word})
+		}
 	}
+}
+
+// loss is what brokers once attested to be voted lost.
+type loss struct {
+	lost.Set
+	word *wire.AttestedSeal
+}
+
+// lostAt returns the votes that bear on the step at a height. A recovery uses again the offsets of the blocks that it gives up.
+func (t *Topic) lostAt(height uint64) lost.Set {
+	sets := []lost.Set{t.voted}
+	for _, l := range t.losses {
+		if t.keptOf(l.word, height) {
+			sets = append(sets, l.Set)
+		}
+	}
+	return lost.Union(sets...)
 }
 
 // lostIn takes a topic that has been in force, and whose list is therefore sound.
@@ -145,13 +165,31 @@ func (t *Topic) current(signed *wire.ArchiveSigned) error {
 	return fmt.Errorf("%s/%s: %s, so %w", t.name, headObject, why, ErrOutOfDate)
 }
 
+// Barring adds to a cluster the revocations that a reader knows of, which no chain has.
+type Barring func(*identity.Cluster) (*identity.Cluster, error)
+
+// CheckRevoked fails if the certificate that signed the head is. It takes nil for no revocations.
+func (t *Topic) CheckRevoked(barring Barring) error {
+	if barring == nil {
+		return nil
+	}
+	c, err := barring(t.Cluster)
+	if signed := new(wire.ArchiveSigned); err == nil && (wire.Decode(t.stored, signed) != nil || !vouched(c, domainHead, signed)) {
+		return fmt.Errorf("%s/%s: its archiver's certificate is revoked, so %w", t.name, headObject, ErrOutOfDate)
+	}
+	return err
+}
+
 // kept reports whether the cluster's era has a block of the head's.
-func (t *Topic) kept(height uint64) bool {
-	made, err := t.Cluster.Opened(t.head.Attested.GetOpening())
+func (t *Topic) kept(height uint64) bool { return t.keptOf(t.head.Attested, height) }
+
+// keptOf is kept for the history in which anything was attested.
+func (t *Topic) keptOf(word *wire.AttestedSeal, height uint64) bool {
+	made, err := t.Cluster.Opened(word.GetOpening())
 	if err != nil {
 		return false
 	}
-	at := identity.Position{Era: made.Era(), Height: height, Term: t.head.Attested.GetAttested().GetAnswer().GetRecovery()}
+	at := identity.Position{Era: made.Era(), Height: height, Term: word.GetAttested().GetAnswer().GetRecovery()}
 	return at.Era.Serial > t.Cluster.Era().Serial || t.Cluster.Era().Judge(at) == identity.Kept
 }
 

@@ -140,8 +140,9 @@ type Check struct {
 	// Through, unless it is 0, is a time that every topic's head must reach.
 	Through int64
 	// Owner, unless it is empty, is the member whose archive this is known to be.
-	Owner string
-	Keys  Keys
+	Owner   string
+	Keys    Keys
+	Barring Barring
 	// Backup has any backup in pieces read too. A folder keeps its own as plain files, which only their owner may read.
 	Backup bool
 	// Progress gets the steps that are done, and their total.
@@ -160,6 +161,7 @@ func Verify(ctx context.Context, b bucket.Bucket, chain *identity.Chain, check C
 	for _, t := range topics {
 		r := Report{Topic: t.name, Member: t.Cluster.Member(t.Member).GetName(), Since: utc(t.Time), Through: utc(t.Time), Steps: t.End - t.First}
 		r.GivenUp = t.keptNothing()
+		v.note(t.CheckRevoked(check.Barring))
 		v.note(cmp.Or(t.checkStart(ctx), v.checkSigner(ctx, t)))
 		opener := t.Opener(check.Keys)
 		for _, s := range t.stretches(t.First, t.End) {

@@ -187,15 +187,15 @@ func parseCluster(path string, text []byte) (Known, error) {
 }
 
 // LoadOffline returns the newest keys that a cluster file leads to, or with no path those of a profile. With no path of its own, the profile is nil.
-func LoadOffline(clusterPath, profilePath string) (_ *identity.Chain, p *Profile, err error) {
+func LoadOffline(clusterPath, profilePath string) (_ Known, p *Profile, err error) {
 	if profilePath != "" {
 		if p, err = LoadProfile(profilePath); err != nil {
-			return nil, nil, err
+			return Known{}, nil, err
 		} else if clusterPath == "" {
-			return p.Chain, p, nil
+			return p.Known, p, nil
 		}
 	} else if clusterPath == "" {
-		return nil, nil, errors.New("no cluster file: pass --cluster FILE, or a profile")
+		return Known{}, nil, errors.New("no cluster file: pass --cluster FILE, or a profile")
 	}
 	known, err := LoadCluster(clusterPath)
 	if err == nil {
@@ -206,5 +206,5 @@ func LoadOffline(clusterPath, profilePath string) (_ *identity.Chain, p *Profile
 	} else if err != nil {
 		err = fmt.Errorf("cluster file: %w", err)
 	}
-	return known.Chain, p, err
+	return known, p, err
 }

@@ -27,7 +27,26 @@ var errBehind = errors.New("the archive has not yet come so far")
 type topic struct {
 	opening sync.Mutex
 	head    *head
-	lost    atomic.Pointer[lost.Set]
+	lost    atomic.Pointer[holes]
+}
+
+// holes are the lost events of the steps that have been read since a recovery.
+type holes struct {
+	lost.Set
+	since proof.Hash
+}
+
+func (h *holes) in(c *identity.Cluster) lost.Set {
+	if h == nil || h.since != c.Era().LastRecovery().ID {
+		return lost.Set{}
+	}
+	return h.Set
+}
+
+func (t *topic) noteLost(c *identity.Cluster, more lost.Set) {
+	for old := t.lost.Load(); more.Beyond(old.in(c)).Len() > 0; old = t.lost.Load() {
+		t.lost.CompareAndSwap(old, &holes{lost.Union(old.in(c), more), c.Era().LastRecovery().ID})
+	}
 }
 
 // head is one try at opening a topic.
@@ -55,9 +74,7 @@ func (a *Archive) head(ctx context.Context, b *blocks, id wire.TopicID) (*head, 
 	if h.Topic, h.err = archive.Open(ctx, b, a.cfg.Trust.Chain(), c.Topic(id).GetName()); h.err == nil {
 		h.err = h.HoldsUnder(c) // a store's chain stands still
 	}
-	if h.opened, t.head = time.Now(), h; h.err == nil {
-		t.lost.Store(new(lost.Union(a.Lost(id), h.Lost())))
-	}
+	h.opened, t.head = time.Now(), h
 	return h, h.err
 }
 

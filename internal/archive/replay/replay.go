@@ -182,19 +182,19 @@ func (a *Archive) errand(member wire.MemberID, id wire.TopicID, read func(contex
 }
 
 // Lost implements datadir.Archive.
-func (a *Archive) Lost(id wire.TopicID) (voted lost.Set) {
-	if known := a.topics[id].lost.Load(); known != nil {
-		voted = *known
-	}
-	return voted
+func (a *Archive) Lost(id wire.TopicID) lost.Set {
+	return a.topics[id].lost.Load().in(a.cfg.Trust.Cluster())
 }
 
 // Find implements datadir.Archive.
 func (a *Archive) Find(member wire.MemberID, id lane.ID, met datadir.Goal, visit func(datadir.ArchivedStep) error) error {
+	asked := time.Now()
 	return a.errand(member, id.Topic, func(ctx context.Context, h *head) error {
-		_, s, err := h.find(ctx, id, met)
+		n, s, err := h.find(ctx, id, met)
 		if err != nil {
 			return err
+		} else if n == h.First && h.Config.ArchiveAge > 0 && asked.Sub(h.opened) > reopenAfter { // a group may be made to start there
+			return errBehind
 		}
 		return visit(datadir.ArchivedStep{
 			Extent: s.Extent(id.Number), Cut: s.Cut,
@@ -221,6 +221,7 @@ func (a *Archive) ReadLane(member wire.MemberID, id lane.ID, from uint64, maxByt
 		h.readAhead(ctx, id.Number, n+1, min(n+1+uint64(ahead), h.End))
 		run, err := a.run(ctx, s, id.Number)
 		if err == nil {
+			a.topics[id.Topic].noteLost(h.under, s.Lost(id))
 			part = cut(run, from, maxBytes, s.bytesOf(id.Number) > pinnedBytes)
 		}
 		return err

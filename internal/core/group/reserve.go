@@ -3,7 +3,8 @@ package group
 import "github.com/tallyway/tallylog/internal/format/wire"
 
 // Full disks keep every record in their reserve, and get none of it back until history goes. So that commits can
-// let it go, no member may take more than is left for the others. So that a vote can, the last of it is for nobody.
+// let it go, each member must leave the others three times what it is charged, or as much before the sixth rules. The ends of its
+// sessions cost more, but it takes under a third in all. So that a vote can let history go, the last of it is for nobody.
 
 // Reserve is what full disks have left for history.
 type Reserve struct {
@@ -65,7 +66,11 @@ func (g *group) chargeReserve(env Env, member wire.MemberID, bytes int) *wire.Re
 	}
 	gs := g.all
 	cost := uint64(bytes) + gs.chapterCost(env)
-	if env.Reserve != nil && gs.taken(member)*uint64(env.Cluster.Dilution(member))+2*cost > gs.spare(env.Reserve) {
+	leaves := uint64(1) // times what it takes
+	if env.sixthRules() {
+		leaves = 3
+	}
+	if env.Reserve != nil && leaves*(gs.taken(member)*uint64(env.Cluster.Dilution(member))+cost)+cost > gs.spare(env.Reserve) {
 		return wire.Refuse(wire.Refusal_LIMIT,
 			"the brokers' disks are full, and what is left of their reserve is not for member %d: free some by a vote, or give them more", member)
 	}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const reserveAtFirst, chapterBytes = 1 << 20, 16 << 10
@@ -29,7 +28,6 @@ func newFullFixture(t *testing.T) *fixture {
 }
 
 func TestOneMemberTakesNoMoreThanAThirdOfTheReserve(t *testing.T) {
-	known.Bug(t)
 	f := newFullFixture(t)
 	for c, refusal := f.tryJoin(f.peer(0)); refusal == nil; c, refusal = f.tryJoin(f.peer(0)) {
 		f.fullBlock()

@@ -47,7 +47,7 @@ type File interface {
 	Truncate(size int64) error
 	// Prefetch hints that a range will soon be read.
 	Prefetch(offset, length int64)
-	// Evict hints that a range will not be read again.
+	// Evict hints that a range will not be read again. With no length, it goes to the end.
 	Evict(offset, length int64)
 	Sync() error
 }

@@ -92,7 +92,8 @@ func WriteFile(folder FS, name string, parts ...[]byte) error {
 // Resync writes part of a file again, and syncs it. Recovery needs this for bytes that
 // it can read and that may not be durable: after a failed sync, the kernel keeps the
 // pages in its cache and never writes them again. A full file system that copies on write
-// refuses that, and it is then enough if the device is seen to have the bytes.
+// refuses that, and it is then enough if the device is seen to have the bytes. If it lacks them, the cache
+// is emptied, so that the file reads as after a power loss.
 func Resync(folder FS, name string, mode Mode, from, to int64) error {
 	from -= from % Align
 	return With(folder, name, mode, func(f File) error {
@@ -104,6 +105,7 @@ func Resync(folder FS, name string, mode Mode, from, to int64) error {
 			return err
 		}
 		if !isStored(folder, name, f, from, to) {
+			f.Evict(0, 0)
 			return refusal
 		}
 		return nil

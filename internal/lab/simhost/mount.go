@@ -233,7 +233,12 @@ func (f *file) resize(d *Disk, size int64) error {
 
 func (*file) Prefetch(_, _ int64) {}
 
-func (*file) Evict(_, _ int64) {}
+// Evict of a whole file with no unsynced write drops what a failed sync has left in the cache.
+func (f *file) Evict(offset, length int64) {
+	if offset == 0 && length == 0 && len(f.inode.edits) == 0 {
+		f.inode.live = f.inode.durable.clone()
+	}
+}
 
 func (f *file) Sync() error {
 	return f.mount.change("sync", f.name, f.open(func(d *Disk) error {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -51,7 +50,6 @@ func TestABrokerStartsOnAFullDiskThatCopiesOnWrite(t *testing.T) {
 
 // The cache has bytes that the device lacks, and there is no room to write them again.
 func TestABrokerStartsOnSuchADiskAfterAFailedSyncToo(t *testing.T) {
-	known.Bug(t)
 	d := simhost.NewDisk(1)
 	d.SetCapacity(256 << 20)
 	dir := create(t, d.Mount())

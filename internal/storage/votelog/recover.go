@@ -33,6 +33,14 @@ func newLog(folder disk.FS, names []string) (*Log, error) {
 // must-rejoin mark if there is no log, or any sign that synced frames were lost
 // since the latest decision.
 func Open(folder disk.FS, names []string) (*Log, error) {
+	l, err := openOnce(folder, names)
+	if disk.IsFull(err) { // a frame that only the cache had is gone by now
+		return openOnce(folder, names)
+	}
+	return l, err
+}
+
+func openOnce(folder disk.FS, names []string) (*Log, error) {
 	l, err := newLog(folder, names)
 	if err != nil {
 		return nil, err

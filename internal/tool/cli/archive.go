@@ -153,14 +153,14 @@ If the target has its own head and keeps it, its archiver then takes the new ste
 		Args:    arguments(2),
 		RunE: a.run(func(ctx context.Context, args []string) error {
 			target.s3 = cmp.Or(target.s3, source.s3)
-			chain, _, err := config.LoadOffline(source.cluster, a.profilePath())
+			known, _, err := config.LoadOffline(source.cluster, a.profilePath())
 			from, fromErr := source.bucket(args[0])
 			to, toErr := target.bucket(args[1])
 			if err = cmp.Or(err, fromErr, toErr); err != nil {
 				return badInput(err)
 			}
 			show, stop := counting("copying", "steps")
-			copied, faults := archive.Copy(ctx, from, to, chain, show)
+			copied, faults := archive.Copy(ctx, from, to, known.Chain, show)
 			if stop(); ctx.Err() != nil {
 				return errors.New("interrupted: the next run sends only the rest")
 			}
@@ -189,7 +189,7 @@ func (a *app) archiveRestore() *cobra.Command {
 		Example: "  tallylog archive restore s3://bank-0/log /backups/tally --cluster cluster.toml --archived-by bank-0",
 		Args:    arguments(2),
 		RunE: a.run(func(ctx context.Context, args []string) error {
-			chain, _, err := config.LoadOffline(flags.cluster, a.profilePath())
+			known, _, err := config.LoadOffline(flags.cluster, a.profilePath())
 			from, fromErr := flags.bucket(args[0])
 			if err = cmp.Or(err, fromErr); err != nil {
 				return badInput(err)
@@ -198,13 +198,13 @@ func (a *app) archiveRestore() *cobra.Command {
 			} else if _, err := os.Lstat(args[1]); err == nil {
 				return badInputf("%s exists already", args[1])
 			}
-			member, err := blocking.MemberNamed(chain.Cluster(), flags.member)
+			member, err := blocking.MemberNamed(known.Chain.Cluster(), flags.member)
 			if err != nil {
 				return err
 			}
 			show, stop := counting("fetching", "pieces")
 			defer stop()
-			return archive.Restore(ctx, from, chain, member, filepath.Clean(args[1]), show)
+			return archive.Restore(ctx, from, known.Chain, member, filepath.Clean(args[1]), show)
 		}),
 	}
 	flags.addWithMember(cmd)

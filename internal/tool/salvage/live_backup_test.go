@@ -413,7 +413,6 @@ func TestBackupsWhoseVotesAreLaterThanTheirBundlesAreRecovered(t *testing.T) {
 
 // The lock is of a block that the folder had not seen decided, and that a recovery would decide.
 func TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	for writes, acknowledged := 1, false; !acknowledged; writes++ {
 		s := start(t, newest)
@@ -435,6 +434,8 @@ func TestEveryMomentOfABlockMayFallBetweenABackupsBundlesAndItsVotes(t *testing.
 		acknowledged = len(torn.left) > 0
 		s.stop()
 		s.restore(nil, nil, nil, torn)
+		s.plan() // which starts the search for a locked block's bundles
+		s.RunFor(3 * time.Second)
 		s.expectRecovery(1)
 	}
 }

@@ -1,0 +1,67 @@
+package tallylog_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// lose damages a value on every broker, and has the members vote it lost.
+func lose(t *testing.T, cluster *tallytest.Cluster, value string) {
+	files, _ := filepath.Glob(filepath.Dir(cluster.AdminProfile()) + "/*/data/bundles-*")
+	for member := range 4 {
+		must(t, cluster.StopBroker(member))
+	}
+	for _, file := range files {
+		if data, _ := os.ReadFile(file); bytes.Contains(data, []byte(value)) {
+			must(t, os.WriteFile(file, bytes.ReplaceAll(data, []byte(value), make([]byte, len(value))), 0o600))
+		}
+	}
+	for member := range 4 {
+		cluster.StartBroker(member)
+	}
+	time.Sleep(30 * time.Second)
+	p, err := cluster.Client(0).Admin().DeclareLost(t.Context(), "")
+	for member := 1; member < 3 && err == nil; member++ {
+		_, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
+	}
+	must(t, err)
+}
+
+func TestAVoteOfLossThatARecoveryGaveUpHidesNoNewEvent(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := archiveRig{T: t, dir: t.TempDir()}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
+		applyChanges(t, cluster, archiveFor(0, "bank-0"), briefRetention)
+		r.addSteps(cluster.Client(0), 1)
+		drain(t, cluster.Client(0), tallytest.Group, 40)
+		r.catchUpFor(cluster.Client(0), 15*time.Second)
+		backup := recoverytest.BackUp(t, cluster)
+		backup.Send(tallytest.Topic, "a doomed event")
+		time.Sleep(5 * time.Second)
+		lose(t, cluster, "a doomed event")
+		r.catchUp(cluster.Client(0))
+		backup.Recover()
+		backup.Send(tallytest.Topic, "a new event")
+
+		c := cluster.Client(0)
+		for _, where := range []string{"on the brokers", "in the archive"} {
+			r.catchUpFor(c, 15*time.Second)
+			got, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, From: map[int]uint64{0: 0}, UntilEnd: true}))
+			if err != nil || len(got) != 41 || slices.ContainsFunc(got, func(r tallylog.Record) bool { return r.Err != nil }) {
+				t.Fatalf("%s, a read ends with %+v: %v", where, got[max(len(got)-1, 0):], err)
+			}
+			if where == "on the brokers" {
+				drain(t, c, tallytest.Group, 1)
+			}
+		}
+	})
+}
