@@ -25,7 +25,10 @@ const (
 	maxSpent = 1 << 15
 )
 
-var errOvertaken = errors.New("another archiver has stored a head")
+var (
+	errOvertaken = errors.New("another archiver has stored a head")
+	errMissed    = errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
+)
 
 // advance adds the next steps to the draft, or with an error none of them.
 func (k *keeper) advance(ctx context.Context, notes []*wire.ArchiveNote) error {
@@ -142,14 +145,17 @@ func (k *keeper) publish(ctx context.Context, floor uint64, now *wire.TopicReten
 		return nil
 	}
 	attested, err := k.Source.Attest(ctx, wire.TopicID(t.Config.Id), height)
-	if errors.Is(err, client.ErrTrimmed) && !missed {
+	switch trimmed := errors.Is(err, client.ErrTrimmed); {
+	case trimmed && missed:
+		return errMissed
+	case trimmed:
 		return k.renew(ctx)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	if bare := (&Topic{Cluster: t.Cluster, Member: t.Member, head: &wire.ArchiveHead{Attested: attested}}); missed {
 		if bare.describe(); bare.checkStart(ctx) != nil { // else they are all past their age
-			return errors.New("the archive has no step, and brokers no longer keep those that it lacks: fetch them from another with tallylog archive copy, or vote it off the topic's list and on again")
+			return errMissed
 		}
 	}
 	if err := k.putAttested(ctx, attested); err != nil || h.End == 0 || h.Lacking > 0 {
