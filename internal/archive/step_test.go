@@ -68,7 +68,7 @@ func newHoled(t testing.TB) *holed {
 }
 
 func (h *holed) stepOf(t testing.TB, object []byte) (*Step, error) {
-	in, id := &Topic{folder: folder{newMemory(), topic}, Config: h.config, lost: h.voted}, idOf(h.Seals[0])
+	in, id := &Topic{folder: folder{newMemory(), topic}, Config: h.config, voted: h.voted}, idOf(h.Seals[0])
 	must(t, in.put(t.Context(), id.object(), object))
 	return in.openStep(t.Context(), id)
 }
