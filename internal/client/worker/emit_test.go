@@ -171,6 +171,32 @@ func TestAnEmittingGroupDrainsAHeldTopicThoughOneLaneIsLate(t *testing.T) {
 	}
 }
 
+// Each payment has a result of a third of its size, and a result has none.
+func TestAGroupThatEmitsToItsOwnTopicDrainsItOnceItIsHeldBack(t *testing.T) {
+	const size, all = 15_000, 700
+	c := start(t, 4, time.Hour, addResultsTopic, func(c *wire.Cluster) {
+		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 24 << 20, CheckpointBytes: 3 << 20}
+	})
+	var events []lane.Fields
+	for number := range uint32(lanes) {
+		events = append(events, lane.Fields{Lane: lane.ID{Topic: identitytest.TopicID, Number: number}, Timestamp: -1, Value: make([]byte, size)})
+	}
+	c.fillDisks(96<<20, events, 1, all)
+	c.emitter(0, 0).handle = func(call worker.Call) (time.Duration, error) {
+		h := worker.Handled{Events: len(call.Events)}
+		for _, e := range call.Events {
+			if e.Event.Timestamp() < 0 {
+				h.Results.Events = append(h.Results.Events, lane.Fields{Lane: e.Event.Lane(), Value: make([]byte, size/3)})
+				h.Results.Bytes += lane.EventOverhead + size/3
+			}
+		}
+		return 0, h
+	}
+	if c.RunFor(20 * time.Second); c.describe().Lanes[0].Committed != 2*all {
+		t.Errorf("the group stands at %v of %d", c.describe().Lanes, 2*all)
+	}
+}
+
 // fillDisks sends a batch, which has so many events of the first lane, again and again. It returns once that is held back.
 func (c *cluster) fillDisks(capacity int64, events []lane.Fields, each, all int) {
 	for id, n := range c.Nodes {

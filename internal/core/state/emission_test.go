@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,13 +157,41 @@ func TestACommitIsJudgedByTheKeysInForceWhenItIsExecuted(t *testing.T) {
 	wantBoth(t, e.Execute(bundles), 0)
 }
 
-func TestAGroupCanDrainAHeldTopicThatItEmitsTo(t *testing.T) {
-	known.Bug(t)
+// heldEmitter's topic is far past its size.
+func heldEmitter() *emitter {
 	e := newEmitter()
 	e.Execute(nil, e.Change(func(c *wire.Cluster) { threeTopics(c); retain(time.Hour, megabyte, 1000)(c) })...)
 	appendLarge(e.Log, 60)
+	return e
+}
+
+func (e *emitter) emitOnShortDisks(from, to uint64, result string) *state.Outcome {
 	short := func(r *wire.Report) { r.BundleBytes = megabyte }
-	e.Trailer = &batch.Trailer{Commit: wire.Encode(e.Sign(e.Credential, e.commit(0, 3)).Signed)}
-	bundles := e.Bundles([]*batch.Batch{e.Next(event(9, "out"))})
-	wantBoth(t, e.Machine.Execute(decideReporting(e.Log, 5, short, []batch.Ref{bundles[0].Ref}), bundles), 0)
+	e.Trailer = &batch.Trailer{Commit: wire.Encode(e.Sign(e.Credential, e.commit(from, to)).Signed)}
+	bundles := e.Bundles([]*batch.Batch{e.Next(event(9, result))})
+	return e.Machine.Execute(decideReporting(e.Log, 5, short, []batch.Ref{bundles[0].Ref}), bundles)
+}
+
+func TestAGroupCanDrainAHeldTopicThatItEmitsTo(t *testing.T) {
+	wantBoth(t, heldEmitter().emitOnShortDisks(0, 3, "out"), 0)
+}
+
+func commitsAfterAHugeResult(t *testing.T) int {
+	e, huge := heldEmitter(), strings.Repeat("x", 500_000)
+	wantBoth(t, e.emitOnShortDisks(0, 1, huge), 0)
+	restart(t, e.Log)
+	return commitsIn(e.emitOnShortDisks(1, 2, huge))
+}
+
+func TestResultsAddOnlySoMuchToAHeldTopic(t *testing.T) {
+	if commitsAfterAHugeResult(t) > 0 {
+		t.Error("a second huge result went in")
+	}
+}
+
+func TestAGroupGoesOnThoughItsResultsOutgrowTheRoomForThem(t *testing.T) {
+	known.Bug(t)
+	if commitsAfterAHugeResult(t) == 0 {
+		t.Error("it waits")
+	}
 }

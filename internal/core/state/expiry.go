@@ -31,6 +31,8 @@ type topicHistory struct {
 	arrivals  []*wire.RetentionMark // oldest first
 
 	ledgers       ledgers
+	heldAt        uint64 // what it kept when it was held back, while it is
+	letIn         uint64 // all the same, in the block in hand
 	mostUnmatched uint64 // for the block in hand
 }
 
@@ -64,7 +66,7 @@ func (t *topicHistory) snapshot() *wire.TopicHistory {
 		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
 		Inner: slices.Clone(t.inner), Records: t.records, Archives: t.archives, OwnPaidAt: t.ownPaidAt,
 		Ledgers: t.ledgers.added, Matched: t.ledgers.matched, Events: t.ledgers.events, Debts: slices.Clone(t.ledgers.debts),
-		Churn: t.ledgers.churn.added, MatchedChurn: t.ledgers.churn.matched, Arrivals: slices.Clone(t.arrivals),
+		Churn: t.ledgers.churn.added, MatchedChurn: t.ledgers.churn.matched, HeldAt: t.heldAt, Arrivals: slices.Clone(t.arrivals),
 	}
 }
 

@@ -65,9 +65,48 @@ func slack(c *identity.Cluster) uint64 {
 
 // stops reports whether a batch that passed CheckLanes must wait.
 func (held heldBack) stops(b *batch.Batch) bool {
-	return len(held) > 0 && slices.ContainsFunc(b.Events, func(item batch.Item) bool {
-		return int(item.Lane.Topic) <= len(held) && held[item.Lane.Topic-1]
-	})
+	return len(held) > 0 && slices.ContainsFunc(b.Events, func(item batch.Item) bool { return held.has(item.Lane.Topic) })
+}
+
+func (held heldBack) has(id wire.TopicID) bool { return id > 0 && int(id) <= len(held) && held[id-1] }
+
+func (r *retention) noteHeld(c *identity.Cluster, held heldBack) {
+	for i := range r.topics {
+		t := &r.topics[i]
+		if t.letIn = 0; !held.has(topicID(i)) || c.Rules() < identity.SixthRules {
+			t.heldAt = 0
+		} else if t.heldAt == 0 {
+			t.heldAt = t.kept()
+		}
+	}
+}
+
+// letsDrain reports whether a batch goes in all the same, since it has the results without which a held topic's group cannot commit.
+// A hostile worker can make those huge, so they may add to a held topic only what the disks have to spare for it.
+func (m *Machine) letsDrain(c *identity.Cluster, b *batch.Batch, commit *identity.Request) bool {
+	if c.Rules() < identity.SixthRules || commit == nil {
+		return false
+	}
+	e := commit.Body.GetGroup().GetCommit().OpenEmission()
+	if !m.heldBack.has(wire.TopicID(e.GetTopic())) || identity.OwnerOf(e.GetGroup()) != "" {
+		return false
+	}
+	r := &m.retention
+	limits, share := r.sizeLimits(c), c.Config.GetSettings().GetRetentionBytes()/uint64(len(r.topics))
+	full := slices.Clone(m.heldBack)
+	for i := range full {
+		t := &r.topics[i]
+		full[i] = full[i] && t.kept()+t.letIn >= t.heldAt+max(limits[i], share)/farShare
+	}
+	if full.stops(b) {
+		return false
+	}
+	for _, item := range b.Events {
+		if m.heldBack.has(item.Lane.Topic) {
+			r.topics[item.Lane.Topic-1].letIn += uint64(item.Size) + rowDisk
+		}
+	}
+	return true
 }
 
 // heldBackResult leaves the batch's sequence unused, so its producer sends it again.

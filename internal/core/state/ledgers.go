@@ -22,7 +22,7 @@ func (t tally) unmatched(marked uint64) uint64 { return t.added - max(t.matched,
 // match needs no bytes for what has gone.
 func (t *tally) match(gone, bytes uint64) { t.matched = min(max(t.matched, gone)+bytes, t.added) }
 
-// ledgers is the account of a topic's group records, and of its steps that have nothing else.
+// ledgers is the account of a topic's group records, of its steps that have nothing else, and of the lists of lanes in its small steps.
 type ledgers struct {
 	tally
 	churn  tally

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // churner is a member's only worker in a group. It commits nothing, so all that it adds to history is moves.
@@ -321,5 +322,37 @@ func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {
 	idleWithRoom(l, megabyte/2, 10*time.Second)
 	if _, bytes := keptOf(l, 2); bytes > 5*megabyte/4 {
 		t.Errorf("on disks that are short, it keeps %d bytes", bytes)
+	}
+}
+
+// besideABusyTopic gives topic 2 an event in each of its 512 lanes, and then one in each step that topic 1 causes.
+func besideABusyTopic() *statetest.Log {
+	l := newLog(noGroups, threeTopics, retain(time.Hour, 4*megabyte, 100_000), func(c *wire.Cluster) {
+		c.Topics[1].RetentionBytes, c.Topics[1].Lanes = megabyte, 512
+	})
+	var first []lane.Fields
+	for number := range uint32(512) {
+		first = append(first, lane.Fields{Lane: lane.ID{Topic: 2, Number: number}})
+	}
+	l.Append(first...)
+	for range 30 {
+		l.Append(first[0])
+		appendLarge(l, 3)
+	}
+	return l
+}
+
+func TestAWideQuietTopicLosesNothingToABusyOnesCheckpoints(t *testing.T) {
+	if start, _ := keptOf(besideABusyTopic(), 2); start > 0 {
+		t.Errorf("its first lane lost %d events", start)
+	}
+}
+
+func TestAQuietTopicLosesNothingToABusyOneThoughDisksAreShort(t *testing.T) {
+	known.Bug(t)
+	l := besideABusyTopic()
+	idleWithRoom(l, megabyte/2, 2*time.Minute)
+	if start, _ := keptOf(l, 2); start > 0 {
+		t.Errorf("its first lane lost %d events", start)
 	}
 }

@@ -102,6 +102,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	}
 	m.retention.limitUnmatched(cluster, d.Disks.RoomBytes(cluster))
 	m.heldBack = m.retention.holdBack(env, m.groups, d.Disks.RoomBytes(cluster))
+	m.retention.noteHeld(cluster, m.heldBack)
 	resultRoots := m.executeBundles(spread, env, out)
 	env.Reserve = m.reserve(env, d.Disks.ReserveBytes(cluster))
 	out.Answers = m.executeRequests(env, d)

@@ -1554,13 +1554,14 @@ type TopicHistory struct {
 	Archives  []*ArchiveStanding     `protobuf:"bytes,9,rep,name=archives,proto3" json:"archives,omitempty"`                        // from the fifth rules
 	OwnPaidAt uint64                 `protobuf:"varint,10,opt,name=own_paid_at,json=ownPaidAt,proto3" json:"own_paid_at,omitempty"` // the value of disk at which other history has matched all records of members' own groups
 	// The sixth rules have these instead.
-	Ledgers       uint64           `protobuf:"varint,11,opt,name=ledgers,proto3" json:"ledgers,omitempty"`    // the part of disk that is group records, and steps with nothing else
+	Ledgers       uint64           `protobuf:"varint,11,opt,name=ledgers,proto3" json:"ledgers,omitempty"`    // the part of disk that is group records, steps with nothing else, and small steps' lists of lanes
 	Matched       uint64           `protobuf:"varint,12,opt,name=matched,proto3" json:"matched,omitempty"`    // the part of that which later events have matched
 	Events        uint64           `protobuf:"varint,13,opt,name=events,proto3" json:"events,omitempty"`      // the rest of disk, when they were last matched
 	Debts         []uint64         `protobuf:"varint,14,rep,packed,name=debts,proto3" json:"debts,omitempty"` // for each member, the unmatched bytes that it chose to add
 	Churn         uint64           `protobuf:"varint,15,opt,name=churn,proto3" json:"churn,omitempty"`        // the part of ledgers that no commit of a voted group needs
 	MatchedChurn  uint64           `protobuf:"varint,16,opt,name=matched_churn,json=matchedChurn,proto3" json:"matched_churn,omitempty"`
-	Arrivals      []*RetentionMark `protobuf:"bytes,17,rep,name=arrivals,proto3" json:"arrivals,omitempty"` // each with only a height, a block time and ends
+	Arrivals      []*RetentionMark `protobuf:"bytes,17,rep,name=arrivals,proto3" json:"arrivals,omitempty"`            // each with only a height, a block time and ends
+	HeldAt        uint64           `protobuf:"varint,30,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"` // what it kept when it was held back, while it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1713,13 @@ func (x *TopicHistory) GetArrivals() []*RetentionMark {
 		return x.Arrivals
 	}
 	return nil
+}
+
+func (x *TopicHistory) GetHeldAt() uint64 {
+	if x != nil {
+		return x.HeldAt
+	}
+	return 0
 }
 
 type TopicEnds struct {
@@ -1912,7 +1920,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
 	"\x06inside\x18\f \x01(\x04R\x06inside\x12\x18\n" +
 	"\aledgers\x18\r \x01(\x04R\aledgers\x12\x14\n" +
-	"\x05churn\x18\x0e \x01(\x04R\x05churn\"\xee\x04\n" +
+	"\x05churn\x18\x0e \x01(\x04R\x05churn\"\x87\x05\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1932,7 +1940,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05debts\x18\x0e \x03(\x04R\x05debts\x12\x14\n" +
 	"\x05churn\x18\x0f \x01(\x04R\x05churn\x12#\n" +
 	"\rmatched_churn\x18\x10 \x01(\x04R\fmatchedChurn\x123\n" +
-	"\barrivals\x18\x11 \x03(\v2\x17.tallylog.RetentionMarkR\barrivals\"\x1f\n" +
+	"\barrivals\x18\x11 \x03(\v2\x17.tallylog.RetentionMarkR\barrivals\x12\x17\n" +
+	"\aheld_at\x18\x1e \x01(\x04R\x06heldAt\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 

@@ -22,4 +22,12 @@ The first two took the 9 to 2, and the third to none.
 
 **Cost.** Where topics share the retention, a stuck one is held back sooner, though never before it is past its size.
 
-**What no rule can give.** Results need room. If another program has filled more than f disks, or they never had room for the results' share beside the stuck topic's size and a lane is stuck too, it takes a vote or more disk. A group that emits to its own held topic needs a vote for a larger size. Those are the second part of row G3 of the list of known faults, and are open. The marked `TestAGroupCanDrainAHeldTopicThatItEmitsTo` shows the last. Letting such results through was rejected on paper, since one hostile worker could then fill every disk with 3.5 MiB for each event.
+## A group that emitted to its own held topic
+
+This is the second part of row G3 of the list of known faults. The topic took no results until the group had committed, and the group could not commit without them. Letting all such results through was rejected on paper, since one hostile worker could then fill every disk with 3.5 MiB for each event.
+
+Under the sixth rules, the results of a held topic's voted groups go in until a held topic has grown by an eighth of its size since it was held. Whatever they free makes room for more. That also serves two groups that emit to each other's topics. `TestAGroupCanDrainAHeldTopicThatItEmitsTo` and `TestAGroupThatEmitsToItsOwnTopicDrainsItOnceItIsHeldBack` fail without it, and `TestResultsAddOnlySoMuchToAHeldTopic` shows the bound. It costs that eighth, and one batch, of the disks' spare room.
+
+## Why no fix can exist for the rest
+
+A group still waits for a vote or more disk if its results need more room than there is before they free any. `TestAGroupGoesOnThoughItsResultsOutgrowTheRoomForThem` is marked for that. A commit counts only if its results are stored, and no input may go until it is committed. So for any disk there are results, or a lane that is late enough, for which the group can go on only by dropping results, removing events early, or taking other topics' room. To wait loses nothing, and to refuse would only end the workers as well.
