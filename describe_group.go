@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -122,6 +124,7 @@ func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error)
 			g.Lanes[number].WaitsFor = &Position{int(b.Parent), b.Offset}
 		}
 	}
+	g.Overtaken = g.Overtaken || len(info.GetWorkers()) == 0 && c.outlivedArchives(ctx, name, g.Lanes)
 	workers, err := c.allWorkers(ctx, name, info)
 	if err != nil {
 		return nil, err
@@ -186,4 +189,30 @@ func (c *Client) expectedTopic(ctx context.Context, name string) (wire.TopicID, 
 	}
 	topic, err := c.conn.Topic(ctx, name)
 	return wire.TopicID(topic.GetId()), err
+}
+
+// archivesPatience keeps a description from waiting long for archives that cannot be read.
+const archivesPatience = 2 * time.Second
+
+// outlivedArchives reports whether an own group is known to need events that have expired from the archives.
+// The cluster cannot tell if the group began among them, since it has none of their dates.
+func (c *Client) outlivedArchives(ctx context.Context, name string, lanes []GroupLane) bool {
+	if identity.OwnerOf(name) != "" && c.conn.Cluster().Group(name) == nil {
+		_, _ = c.conn.Describe(ctx)
+	}
+	cluster := c.conn.Cluster()
+	topic := cluster.Topic(wire.TopicID(cluster.Group(name).GetTopic()))
+	if identity.OwnerOf(name) == "" || topic.GetArchiveAge() == 0 || len(cluster.Group(name).GetStart()) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, archivesPatience)
+	defer cancel()
+	needed := make([]uint64, len(lanes))
+	for number, l := range lanes {
+		needed[number] = l.Committed
+	}
+	o, err := c.conn.CurrentOutline(ctx, topic.Name)
+	return err == nil && c.lowerStarts(ctx, o, needed) == nil && slices.ContainsFunc(lanes, func(l GroupLane) bool {
+		return l.Committed < min(l.End, lane.At(o.Lanes.GetTopic().GetStarts(), l.Lane))
+	})
 }
