@@ -21,7 +21,7 @@ const commitPoll = 100 * time.Millisecond
 // Cut divides all of a topic's lanes between the same two blocks. Every member gets the same one for a time.
 type Cut struct {
 	Topic string    `json:"topic"`
-	At    time.Time `json:"at"`
+	At    time.Time `json:"at,omitzero"`
 	// Ends has each lane's first offset from that time on. Later splits only add zeros.
 	Ends []uint64 `json:"ends"`
 }

@@ -95,8 +95,12 @@ func (r *consumption) awaitCommitted(ctx context.Context) error {
 		if err == nil && (group.ID != r.groupID || len(group.Lanes)%len(r.ranges) != 0) {
 			err = fmt.Errorf("%w: group %q %w: it was deleted and made again", tallylog.ErrRefused, r.group, tallylog.ErrNotFound)
 		}
-		return err == nil && !slices.ContainsFunc(group.Lanes[:len(r.ranges)], func(l tallylog.GroupLane) bool {
+		done := err == nil && !slices.ContainsFunc(group.Lanes[:len(r.ranges)], func(l tallylog.GroupLane) bool {
 			return l.Committed < min(l.End, r.ranges[l.Lane].End)
-		}), err
+		})
+		if done && !r.until.IsZero() && slices.ContainsFunc(group.Lanes[:len(r.ranges)], func(l tallylog.GroupLane) bool { return l.End < r.ranges[l.Lane].End }) {
+			return false, badInputf("group %s has reached its end, which is before --until", r.group)
+		}
+		return done, err
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -79,7 +80,7 @@ func (a *app) groupWait() *cobra.Command {
 			return unwritten(err)
 		}
 		return a.print(cut, func(t *table) {
-			t.row(fmt.Sprintf("Group %s has committed every event from before %s.", args[0], cut.At.Format(time.RFC3339)))
+			t.row(fmt.Sprintf("Group %s has committed every event from before %s.", args[0], cmp.Or(when(cut.At.IsZero(), "its end"), cut.At.Format(time.RFC3339))))
 		})
 	})
 	cmd.Flags().Var(&until, "until", "the "+timeUsage)
@@ -87,6 +88,7 @@ func (a *app) groupWait() *cobra.Command {
 }
 
 // cutFor returns a cut of a group's topic. With no time it is the lanes' ends, which no clock can get wrong.
+// If the group ends before those, it is the group's end, and has no time.
 func (a *app) cutFor(ctx context.Context, c *tallylog.Client, name string, at time.Time) (tallylog.Cut, error) {
 	asking, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
@@ -97,12 +99,18 @@ func (a *app) cutFor(ctx context.Context, c *tallylog.Client, name string, at ti
 		return a.awaitCut(ctx, c, group.Topic, at)
 	}
 	cut := tallylog.Cut{Topic: group.Topic, At: time.Now()}
+	lanes, err := c.DescribeTopic(asking, group.Topic)
+	if err != nil {
+		return cut, err
+	}
 	info, err := c.DescribeGroup(asking, name)
 	if err != nil {
 		return cut, err
 	}
 	for _, l := range info.Lanes {
-		cut.Ends = append(cut.Ends, l.End)
+		if cut.Ends = append(cut.Ends, l.End); l.Lane < len(lanes) && l.End < lanes[l.Lane].End {
+			cut.At = time.Time{}
+		}
 	}
 	return cut, nil
 }
