@@ -212,6 +212,10 @@ func asFirstRelease(c *tallylog.Client) *tallylog.Client {
 }
 
 func runFounded(t *testing.T, rules identity.Rules, options ...server.Option) devnet.Dir {
+	return runWithArchive(t, rules, "", options...)
+}
+
+func runWithArchive(t *testing.T, rules identity.Rules, archive string, options ...server.Option) devnet.Dir {
 	port, ports, err := devnet.ClaimPorts()
 	must(t, err)
 	dir := devnet.Dir(t.TempDir())
@@ -224,6 +228,7 @@ func runFounded(t *testing.T, rules identity.Rules, options ...server.Option) de
 	for member := range 4 {
 		settings, err := config.LoadBroker(dir.Broker(member))
 		must(t, err)
+		settings.Archive = archive
 		must(t, server.CreateData(settings))
 		brokers.Go(func() {
 			if err := madeup.Machine(t).RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), options...); err != nil {

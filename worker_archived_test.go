@@ -7,56 +7,38 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
-// archivedPayment has one, which has left the brokers.
-func archivedPayment(t *testing.T, age time.Duration) *tallytest.Cluster {
-	r := archiveRig{T: t, dir: t.TempDir()}
-	cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
-	c := cluster.Client(0)
-	applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group), tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) {
-		c.Archives, c.ArchiveAge.Duration, c.RetentionAge.Duration = []string{"bank-0"}, age, 2*time.Second
-	}))
-	r.keepRunning(c)
-	appendPayments(t, c, 1, 0, 1)
-	awaitStart(t, c, 1)
-	return cluster
+// archivePayment appends one, and waits until it has left the brokers.
+func (r archiveRig) archivePayment(c *tallylog.Client, offset int) {
+	appendPayments(r.T, c, 1, offset, offset+1)
+	awaitStart(r.T, c, uint64(offset+1))
 }
 
+var keepBriefly = tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 2 * time.Second })
+
+// The fifth rules know no dates of removed events. Later ones remember those of the last few minutes.
 func TestAnOwnGroupThatBeganInAnArchiveStopsOnceItsEventsExpire(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		const name = "bank-0/replay"
-		const age, later = time.Hour, 30
-		expires, cluster := time.Now().Add(age), archivedPayment(t, age)
-		restartAfter := func(outage time.Duration) {
-			for member := range 4 {
-				must(t, cluster.StopBroker(member))
-			}
-			time.Sleep(outage)
-			for member := range 4 {
-				cluster.StartBroker(member)
-			}
-		}
-		restartAfter(age - 2*time.Minute)
-		c := cluster.Client(0)
-		for i := range later { // so that the cluster forgets the first one's date
-			appendPayments(t, c, 1, i, i+1)
-			time.Sleep(time.Second)
-		}
-		awaitStart(t, c, 1+later)
-		must(t, c.Admin().ApplyOwn(t.Context(), tallylog.CreateGroup(tallylog.GroupConfig{Name: name, Topic: tallytest.Topic, Members: []string{"bank-0"}}, []uint64{0})))
+		const name, age = "bank-0/replay", 30 * time.Second
+		r := archiveRig{T: t, dir: t.TempDir()}
+		c := dialAll(t, runWithArchive(t, identity.FifthRules, r.dir))
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", tallylog.DeleteGroup(tallytest.Group), keepBriefly, archiveFor(age, "bank-0"))))
+		r.keepRunning(c)
+		r.archivePayment(c, 0)
+		must(t, c.Admin().ApplyOwn(t.Context(), tallylog.CreateGroup(tallylog.GroupConfig{Name: name, Topic: tallytest.Topic, Members: []string{"bank-0"}}, []uint64{0, 0})))
 		wantOvertaken := func(want bool) {
-			if info, err := cluster.Client(0).DescribeGroup(t.Context(), name); err != nil || info.Overtaken != want {
+			if info, err := c.DescribeGroup(t.Context(), name); err != nil || info.Overtaken != want {
 				t.Errorf("the group is %+v: %v", info, err)
 			}
 		}
 		wantOvertaken(false)
-		time.Sleep(time.Until(expires) + 10*time.Second)
-		appendPayments(t, c, 1, 0, 1)
-		awaitStart(t, c, 2+later)
-		restartAfter(0) // or they would serve what they have read lately
+		time.Sleep(age)
+		r.archivePayment(c, 1)
+		time.Sleep(time.Minute) // for which brokers go by what they last read
 
 		w, err := c.NewWorker(tallylog.WorkerConfig{Group: name}, func(context.Context, tallylog.Batch) error { return nil })
 		must(t, err)
@@ -72,8 +54,12 @@ func TestAnOwnGroupThatBeganInAnArchiveStopsOnceItsEventsExpire(t *testing.T) {
 
 func TestAReplayGoesOnOnceItsArchiveIsListedAgain(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		cluster := archivedPayment(t, 0)
+		r := archiveRig{T: t, dir: t.TempDir()}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
 		c := cluster.Client(0)
+		applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group), keepBriefly, archiveFor(0, "bank-0"))
+		r.keepRunning(c)
+		r.archivePayment(c, 0)
 		list := func(archives ...string) {
 			applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Archives = archives }))
 		}
@@ -84,6 +70,6 @@ func TestAReplayGoesOnOnceItsArchiveIsListedAgain(t *testing.T) {
 		list("bank-0")
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		must(t, c.AwaitCommitted(ctx, tallytest.Group, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{2}}))
+		must(t, c.AwaitCommitted(ctx, tallytest.Group, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{1}}))
 	})
 }
