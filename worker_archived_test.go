@@ -20,15 +20,18 @@ func (r archiveRig) archivePayment(c *tallylog.Client, offset int) {
 
 var keepBriefly = tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.RetentionAge.Duration = 2 * time.Second })
 
-// The fifth rules know no dates of removed events. Later ones remember those of the last few minutes.
+// The cluster remembers the dates of the last few minutes' events, but not from before the sixth rules.
 func TestAnOwnGroupThatBeganInAnArchiveStopsOnceItsEventsExpire(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
-		const name, age = "bank-0/replay", 30 * time.Second
+		const name, age = "bank-0/replay", 90 * time.Second
 		r := archiveRig{T: t, dir: t.TempDir()}
 		c := dialAll(t, runWithArchive(t, identity.FifthRules, r.dir))
-		must(t, errorOf(c.Admin().Propose(t.Context(), "", tallylog.DeleteGroup(tallytest.Group), keepBriefly, archiveFor(age, "bank-0"))))
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", tallylog.DeleteGroup(tallytest.Group), keepBriefly, archiveFor(0, "bank-0"))))
 		r.keepRunning(c)
 		r.archivePayment(c, 0)
+		time.Sleep(age)
+		r.archivePayment(c, 1)
+		upgrade(t, c)
 		must(t, c.Admin().ApplyOwn(t.Context(), tallylog.CreateGroup(tallylog.GroupConfig{Name: name, Topic: tallytest.Topic, Members: []string{"bank-0"}}, []uint64{0, 0})))
 		wantOvertaken := func(want bool) {
 			if info, err := c.DescribeGroup(t.Context(), name); err != nil || info.Overtaken != want {
@@ -36,9 +39,9 @@ func TestAnOwnGroupThatBeganInAnArchiveStopsOnceItsEventsExpire(t *testing.T) {
 			}
 		}
 		wantOvertaken(false)
-		time.Sleep(age)
-		r.archivePayment(c, 1)
-		time.Sleep(time.Minute) // for which brokers go by what they last read
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", archiveFor(age, "bank-0"))))
+		r.archivePayment(c, 2)
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", archiveFor(age+time.Second, "bank-0")))) // so that brokers read the head anew
 
 		w, err := c.NewWorker(tallylog.WorkerConfig{Group: name}, func(context.Context, tallylog.Batch) error { return nil })
 		must(t, err)
