@@ -50,7 +50,11 @@ type Change struct {
 func (c Change) link() (*wire.Link, error) {
 	if len(c.Link) > 0 {
 		link := &wire.Link{}
-		return link, wire.Decode(c.Link, link)
+		err := wire.Decode(c.Link, link)
+		if link.Filed != nil {
+			link = identity.Links(link.Filed)[0]
+		}
+		return link, err
 	}
 	change := &wire.MembersChange{}
 	return identity.Links(change)[0], wire.Decode(c.Proof, change)
@@ -117,10 +121,13 @@ func (f *ClusterFile) Sealed() (*identity.Cluster, error) {
 func (f ClusterFile) With(chain *identity.Chain) ClusterFile {
 	f.Changes = nil
 	for _, link := range chain.Links() {
-		if change := link.GetChange(); change != nil {
-			f.Changes = append(f.Changes, Change{Proof: wire.Encode(change)})
-		} else {
+		switch change := link.GetChange(); {
+		case change == nil:
 			f.Changes = append(f.Changes, Change{Link: wire.Encode(link)})
+		case identity.RulesOf(change.Rebased) >= identity.SixthRules:
+			f.Changes = append(f.Changes, Change{Link: wire.Encode(&wire.Link{Filed: change})})
+		default:
+			f.Changes = append(f.Changes, Change{Proof: wire.Encode(change)})
 		}
 	}
 	return f

@@ -106,6 +106,17 @@ func (s *State) historyFrom(version uint64) []*wire.AppliedChange {
 	return s.history[first:end:end]
 }
 
+// MadeAt returns the height of the block that made a topic, or 0 if the history does not have that.
+func (s *State) MadeAt(topic wire.TopicID) uint64 {
+	is := func(t *wire.Topic) bool { return wire.TopicID(t.Id) == topic }
+	for _, change := range s.history {
+		if slices.ContainsFunc(change.GetAfter().GetTopics(), is) && !slices.ContainsFunc(change.GetBefore().GetTopics(), is) {
+			return change.Height
+		}
+	}
+	return 0
+}
+
 // Approvers returns those of the last change that made something true of the parts that it changed.
 func (s *State) Approvers(holds func(*wire.Cluster) bool) []uint32 {
 	for _, change := range slices.Backward(s.history) {

@@ -28,7 +28,8 @@ type Link struct {
 	//
 	//	*Link_Change
 	//	*Link_Era
-	Kind          isLink_Kind `protobuf_oneof:"kind"`
+	Kind          isLink_Kind    `protobuf_oneof:"kind"`
+	Filed         *MembersChange `protobuf:"bytes,3,opt,name=filed,proto3" json:"filed,omitempty"` // a change under the sixth rules or later, in a cluster file, so that earlier releases ask for an upgrade
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +85,13 @@ func (x *Link) GetEra() *EraCertificate {
 		if x, ok := x.Kind.(*Link_Era); ok {
 			return x.Era
 		}
+	}
+	return nil
+}
+
+func (x *Link) GetFiled() *MembersChange {
+	if x != nil {
+		return x.Filed
 	}
 	return nil
 }
@@ -485,10 +493,11 @@ var File_chain_proto protoreflect.FileDescriptor
 
 const file_chain_proto_rawDesc = "" +
 	"\n" +
-	"\vchain.proto\x12\btallylog\x1a\rcluster.proto\x1a\rrequest.proto\x1a\fsigned.proto\"o\n" +
+	"\vchain.proto\x12\btallylog\x1a\rcluster.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\x9e\x01\n" +
 	"\x04Link\x121\n" +
 	"\x06change\x18\x01 \x01(\v2\x17.tallylog.MembersChangeH\x00R\x06change\x12,\n" +
-	"\x03era\x18\x02 \x01(\v2\x18.tallylog.EraCertificateH\x00R\x03eraB\x06\n" +
+	"\x03era\x18\x02 \x01(\v2\x18.tallylog.EraCertificateH\x00R\x03era\x12-\n" +
+	"\x05filed\x18\x03 \x01(\v2\x17.tallylog.MembersChangeR\x05filedB\x06\n" +
 	"\x04kind\"V\n" +
 	"\x0eEraCertificate\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x12*\n" +
@@ -550,16 +559,17 @@ var file_chain_proto_goTypes = []any{
 var file_chain_proto_depIdxs = []int32{
 	6, // 0: tallylog.Link.change:type_name -> tallylog.MembersChange
 	1, // 1: tallylog.Link.era:type_name -> tallylog.EraCertificate
-	7, // 2: tallylog.EraCertificate.accepts:type_name -> tallylog.Signed
-	8, // 3: tallylog.Opening.members:type_name -> tallylog.Member
-	3, // 4: tallylog.Opening.ancestors:type_name -> tallylog.EraRecord
-	9, // 5: tallylog.Opening.streams:type_name -> tallylog.StreamInfo
-	0, // 6: tallylog.Links.links:type_name -> tallylog.Link
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 2: tallylog.Link.filed:type_name -> tallylog.MembersChange
+	7, // 3: tallylog.EraCertificate.accepts:type_name -> tallylog.Signed
+	8, // 4: tallylog.Opening.members:type_name -> tallylog.Member
+	3, // 5: tallylog.Opening.ancestors:type_name -> tallylog.EraRecord
+	9, // 6: tallylog.Opening.streams:type_name -> tallylog.StreamInfo
+	0, // 7: tallylog.Links.links:type_name -> tallylog.Link
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -139,7 +141,7 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 	}
 	note("Exported %s, as of block %d. Other brokers' folders may hold later blocks.", english.Plural(events, "event", ""), history.Height)
 	if unopened > 0 {
-		note("%d of them could not be opened. A private topic takes the --profile of one of its readers.", unopened)
+		note("%d of them could not be opened. A private topic takes the --profile of one of its readers, and nothing opens what was encrypted or compressed under a vote that was given up.", unopened)
 	}
 	return failIfAny(len(doubts) + unopened)
 }
@@ -153,15 +155,16 @@ type givenUpLine struct {
 }
 
 func exportGivenUp(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
-	topic, out, events, unopened := history.Cluster.TopicNamed(name), newSink(ctx), 0, 0
-	if topic == nil {
-		return badInputf("topic %q not found as of block %d, the last that the folders prove", name, history.Height)
-	}
+	nameless, out, events, unopened := map[string]int{}, newSink(ctx), 0, 0
 	before := len(history.Doubts())
 	err := history.GivenUp(func(b *batch.Batch) error {
 		var text bytes.Buffer
+		nameOf := history.TopicsOf(b)
 		for _, item := range b.Events {
-			if item.Lane.Topic != wire.TopicID(topic.GetId()) {
+			if topic := nameOf(item.Lane.Topic); topic != name {
+				if history.Cluster.TopicNamed(topic) == nil {
+					nameless[topic]++
+				}
 				continue
 			}
 			record := &tallylog.Record{Lane: int(item.Lane.Number), Timestamp: time.Unix(0, item.Event.Timestamp())}
@@ -186,6 +189,12 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 		return err
 	}
 	doubts := history.Doubts()[before:]
+	for _, topic := range slices.Sorted(maps.Keys(nameless)) {
+		doubts = append(doubts, fmt.Sprintf("%s of a topic whose name is lost or deleted: export it as %s", english.Plural(nameless[topic], "event", ""), topic))
+	}
+	if history.Cluster.TopicNamed(name) == nil && events+len(nameless) == 0 {
+		return badInputf("topic %q not found as of block %d, the last that the folders prove", name, history.Height)
+	}
 	for _, doubt := range doubts {
 		note("Left out: %s", doubt)
 	}

@@ -207,6 +207,25 @@ func (h *History) GivenUp(each func(*batch.Batch) error) error {
 	return nil
 }
 
+// TopicsOf returns what names the topics of such a batch. A recovery may have given an id to
+// another topic, so one that it did not keep is named by its id and the last height that was kept.
+func (h *History) TopicsOf(b *batch.Batch) func(wire.TopicID) string {
+	kept, later := uint64(0), h.Height
+	for then := range h.Cluster.Eras() {
+		if b.Signed(then, b.Hash, b.Signature()) {
+			kept = later
+			break
+		}
+		later = then.Era().Last
+	}
+	return func(id wire.TopicID) string {
+		if topic := h.Cluster.Topic(id); topic != nil && h.ordering.MadeAt(id) <= kept {
+			return topic.Name
+		}
+		return fmt.Sprintf("%d@%d", id, kept)
+	}
+}
+
 // doubtLostVotes tells of blocks that may have been decided, though no vote log shows them any more.
 func (h *History) doubtLostVotes() {
 	whole := slices.DeleteFunc(slices.Clone(h.folders), func(f *datadir.View) bool { return f.Votes.MustRejoin() && f.Manifest == nil })

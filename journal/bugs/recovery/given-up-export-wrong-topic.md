@@ -1,0 +1,15 @@
+# Given-up events were exported as another topic's
+
+**How it showed.** A recovery gave up the vote for a topic, and another topic then took its id. `recover export --given-up` printed the first one's events as the second's. Private events that were sent after any lost vote could not be opened.
+
+**Cause.** The export read old batches under the new era's configuration.
+
+**Fix.** It finds each batch's era by its signature, and names a topic only if the next era kept the block that made it. Any other is named by its id and that height, and each export tells of those.
+
+**Tests.** The script `recover-lost-topic`. The tester's own script still fails at its last step, which asks for the events by the name that was lost.
+
+**Cost.** One check of a signature for each batch and era.
+
+**Still open.** An envelope is bound to a hash of the blocks up to its version, and a packed value needs its dictionary. If the vote's block is lost, so are those. A writer that named the oldest version with the same readers would narrow this to lost changes of readers, which was not tried. `TestAnEventOpensThoughAnUnrelatedVoteBeforeItIsLost` is marked.
+
+**Found by** an independent tester of upgrades (a model), on real processes.
