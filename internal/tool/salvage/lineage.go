@@ -78,12 +78,13 @@ func enteredBy(f *datadir.View, chain *identity.Chain, checkpoints []*held) *ide
 	for _, c := range checkpoints {
 		entered = max(entered, c.ordering.Cluster().Era().Serial)
 	}
-	for record := range order.Certified(f.Votes, 1) {
+	for record, err := range order.Certified(f.Votes, 1) {
 		if entered >= chain.Cluster().Era().Serial {
 			break
 		}
-		c, _ := agree.Peek(record) // replay tells of damage
-		entered = max(entered, c.Era)
+		if c, malformed := agree.Peek(record); err == nil && malformed == nil { // replay tells of damage
+			entered = max(entered, c.Era)
+		}
 	}
 	return chain.Through(entered)
 }
