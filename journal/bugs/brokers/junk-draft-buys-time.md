@@ -6,7 +6,7 @@
 
 **Fix.** Only a valid draft counts. That costs an honest leader nothing.
 
-**What is left.** Hostile members can still fill their own shares of valid blocks, under any leader. A hostile one may take about three times as long over those as an honest one would.
+**What is left.** Hostile members can still fill their own shares of valid blocks, under any leader. A hostile one may take about three times as long over those as an honest one would. On those links the tester still had every append wait 0.45 s, where 10 to 20 ms is usual. That is open, and has no marked test.
 
 **Test.** `TestAnInvalidDraftBuysALeaderNoTime` fails without the fix.
 
