@@ -173,6 +173,30 @@ func TestAnExpiredArchiveGetsAHeadAfterARecoveryHasGivenUpItsLastStep(t *testing
 	})
 }
 
+func TestAnArchiveKeepsALongerAgeThatARecoveryGaveUpUntilTheNextVoteOnIt(t *testing.T) {
+	for name, members := range map[string][]string{"listed": {"bank-0"}, "unlisted": {}} {
+		madeup.Run(t, name, func(t *testing.T) {
+			const age = 20 * time.Second
+			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+			r := newArchiveRig(t, cluster.Client(0))
+			applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+			r.addSteps(cluster.Client(0), 1)
+			applyChanges(t, cluster, archiveFor(age+time.Second, members...))
+			backup := recoverytest.BackUp(t, cluster)
+			applyChanges(t, cluster, archiveFor(time.Hour, members...))
+			r.catchUpFor(cluster.Client(0), age)
+			backup.Recover()
+			if r.catchUpFor(cluster.Client(0), 2*age); r.verify().Events != 40 {
+				t.Fatalf("after the recovery, it has %+v", r.verify())
+			}
+			applyChanges(t, cluster, archiveFor(age, members...))
+			if r.catchUpFor(cluster.Client(0), age); r.verify().Events > 0 {
+				t.Errorf("after another vote, it has %+v", r.verify())
+			}
+		})
+	}
+}
+
 func TestACopyOfAnArchiveIsFreshenedAfterClocksWereSetBack(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		ahead := new(atomic.Int64)

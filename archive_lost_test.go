@@ -65,3 +65,23 @@ func TestAVoteOfLossThatARecoveryGaveUpHidesNoNewEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeadIsMadeAgainThoughALaterVoteOfLossHasFollowedAnArchivedOne(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		r, sender := newArchiveRig(t, cluster.Client(0)), recoverytest.BackUp(t, cluster)
+		applyChanges(t, cluster, archiveFor(0, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+		for _, value := range []string{"the first doomed event", "the second doomed event"} {
+			sender.Send(tallytest.Topic, value)
+			time.Sleep(5 * time.Second)
+			lose(t, cluster, value)
+			r.catchUpFor(cluster.Client(0), 10*time.Second)
+		}
+		r.addSteps(cluster.Client(0), 1)
+		must(t, os.Remove(filepath.Join(r.dir, tallytest.Topic, "head")))
+		must(t, os.RemoveAll(filepath.Join(r.dir, tallytest.Topic, "head-spare")))
+		if r.catchUp(cluster.Client(0)); r.verify().Events != 42 {
+			t.Errorf("it has %+v", r.verify())
+		}
+	})
+}

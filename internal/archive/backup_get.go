@@ -109,7 +109,7 @@ func (b backups) restore(ctx context.Context, member wire.MemberID, dir disk.FS,
 		if list.signer != member {
 			return fmt.Errorf("the backup was stored by %s: give that as --archived-by if you trust it", b.chain.Cluster().Member(list.signer).GetName())
 		} else if !list.current {
-			return errors.New("the certificate that signed the backup no longer counts: tallylog archive run --backup signs it anew")
+			return errors.New("the certificate that signed the backup no longer counts: tallylog archive run --backup signs it anew or, if that leaves it as it is, give a cluster file from its time")
 		} else if err := r.layOut(list.Files); err != nil {
 			return err
 		}

@@ -113,7 +113,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if last := t.head.Last.GetHeight(); last < listed.Claim.GetHeight() && (last == 0 || last > listed.From) {
 		err = k.withdraw(ctx, listed)
 	}
-	age := config.ArchiveAge
+	age := k.votedAge(ctx, config.ArchiveAge)
 	if now.GetReplayed() {
 		age = 0
 	}

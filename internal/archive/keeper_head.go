@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -102,6 +103,20 @@ func (t *Topic) keptEnd(ctx context.Context) (uint64, error) {
 // setAside keeps a copy of a head that has given-up steps.
 func (t *Topic) setAside(ctx context.Context) error {
 	return t.put(ctx, fmt.Sprintf("%s-given-up-%x", headObject, idOf(t.head.Last).hash.OrNil()[:16]), t.stored)
+}
+
+// votedAge returns the archive_age to go by, given the topic's. If a recovery has given up a vote for a longer one, members
+// could not repeat that before the steps were gone. So it stands until they have voted on the age again.
+func (k *keeper) votedAge(ctx context.Context, age int64) int64 {
+	h := k.draft.head
+	next := &wire.ArchiveAge{Age: age, Recovery: k.draft.Cluster.Era().LastRecovery().Serial}
+	if seen := h.Age; seen != nil && seen.Recovery != next.Recovery && age > 0 && (seen.Age == 0 || seen.Age > age) && cmp.Or(seen.Reverted, age) == age {
+		if next = (&wire.ArchiveAge{Age: seen.Age, Recovery: seen.Recovery, Reverted: age}); seen.Reverted == 0 {
+			k.Log.WarnContext(ctx, "archive_age is shorter since a recovery, so the longer one holds until a vote changes it", "topic", k.name)
+		}
+	}
+	h.Age, k.dirty = next, k.dirty || !proto.Equal(h.Age, next)
+	return next.Age
 }
 
 // expire lets go of the steps that are past an age, both by the time that brokers attest to have passed and by this machine's clock.
@@ -245,7 +260,7 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 		return err
 	}
 	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil {
-		err = k.keepSpare(ctx, stored, irreplaceable)
+		err = k.keepSpare(ctx, stored, irreplaceable || len(h.Losses) > 0)
 	}
 	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
 	return err

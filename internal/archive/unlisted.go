@@ -21,7 +21,8 @@ import (
 // lagAtEnd is how far a head may be behind its unlisting. No archiver gets the step that is open then, nor any that it has yet to fetch.
 const lagAtEnd = 5 * time.Minute
 
-// spareHead is a copy of a head that is only renewed, or whose steps have all expired. Brokers attest no step that retention has removed, so it could not be made again.
+// spareHead is a copy of a head that is only renewed, whose steps have all expired, or that alone lists a loss.
+// Brokers attest no step that retention has removed, so it could not be made again.
 const spareHead = headObject + "-spare"
 
 var errGivenUp = errors.New("a recovery has given up all its steps")
@@ -100,11 +101,11 @@ func (k *keeper) checkNeverHeaded(ctx context.Context) error {
 
 func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 	t, h := k.draft, k.draft.head
-	unasked := k.askListing(ctx)
+	age, unasked := k.votedAge(ctx, c.Topic(wire.TopicID(t.Config.GetId())).GetArchiveAge()), k.askListing(ctx)
 	switch {
 	case h.Attested != nil && t.kept(h.Attested.Attested.Query.Height):
 		// The head proves only the age that the topic had then, and a later vote may have raised it.
-		if age := c.Topic(wire.TopicID(t.Config.Id)).GetArchiveAge(); age > 0 && t.Config.ArchiveAge > 0 {
+		if age > 0 && t.Config.ArchiveAge > 0 {
 			unasked = cmp.Or(unasked, k.expireUnlessReplayed(ctx, max(age, t.Config.ArchiveAge)))
 		}
 		return cmp.Or(k.renew(ctx), k.sweep(ctx), unasked)

@@ -114,6 +114,7 @@ type ArchiveHead struct {
 	Lacking       uint64                 `protobuf:"varint,19,opt,name=lacking,proto3" json:"lacking,omitempty"`                     // unless it is 0, the bucket has lost the step before this, and nothing may be claimed
 	Unlisted      *AttestedSeal          `protobuf:"bytes,20,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                    // the answer to a ListingQuery, once the topic no longer lists the member
 	LastFront     *ArchiveFront          `protobuf:"bytes,21,opt,name=last_front,json=lastFront,proto3" json:"last_front,omitempty"` // of the last step, if that has expired too
+	Age           *ArchiveAge            `protobuf:"bytes,30,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,74 @@ func (x *ArchiveHead) GetLastFront() *ArchiveFront {
 	return nil
 }
 
+func (x *ArchiveHead) GetAge() *ArchiveAge {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+// ArchiveAge is the archive_age that an archiver last saw voted.
+type ArchiveAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Age           int64                  `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
+	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"` // the serial of the last one by then
+	Reverted      int64                  `protobuf:"varint,3,opt,name=reverted,proto3" json:"reverted,omitempty"` // the shorter age that a later recovery has brought back, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveAge) Reset() {
+	*x = ArchiveAge{}
+	mi := &file_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveAge) ProtoMessage() {}
+
+func (x *ArchiveAge) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveAge.ProtoReflect.Descriptor instead.
+func (*ArchiveAge) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveAge) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *ArchiveAge) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
+}
+
+func (x *ArchiveAge) GetReverted() int64 {
+	if x != nil {
+		return x.Reverted
+	}
+	return 0
+}
+
 // ArchiveIndex is of the steps [first, end).
 type ArchiveIndex struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +379,7 @@ type ArchiveIndex struct {
 
 func (x *ArchiveIndex) Reset() {
 	*x = ArchiveIndex{}
-	mi := &file_archive_proto_msgTypes[2]
+	mi := &file_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +391,7 @@ func (x *ArchiveIndex) String() string {
 func (*ArchiveIndex) ProtoMessage() {}
 
 func (x *ArchiveIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[2]
+	mi := &file_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +404,7 @@ func (x *ArchiveIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveIndex.ProtoReflect.Descriptor instead.
 func (*ArchiveIndex) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{2}
+	return file_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveIndex) GetFirst() uint64 {
@@ -393,7 +462,7 @@ type ArchiveScheme struct {
 
 func (x *ArchiveScheme) Reset() {
 	*x = ArchiveScheme{}
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +474,7 @@ func (x *ArchiveScheme) String() string {
 func (*ArchiveScheme) ProtoMessage() {}
 
 func (x *ArchiveScheme) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +487,7 @@ func (x *ArchiveScheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveScheme.ProtoReflect.Descriptor instead.
 func (*ArchiveScheme) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{3}
+	return file_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveScheme) GetFields() [][]byte {
@@ -456,7 +525,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +537,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +550,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4}
+	return file_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchivePage) GetLeast() uint64 {
@@ -529,7 +598,7 @@ type ArchivePages struct {
 
 func (x *ArchivePages) Reset() {
 	*x = ArchivePages{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +610,7 @@ func (x *ArchivePages) String() string {
 func (*ArchivePages) ProtoMessage() {}
 
 func (x *ArchivePages) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +623,7 @@ func (x *ArchivePages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePages.ProtoReflect.Descriptor instead.
 func (*ArchivePages) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5}
+	return file_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchivePages) GetPages() []*ArchivePage {
@@ -577,7 +646,7 @@ type ArchiveNote struct {
 
 func (x *ArchiveNote) Reset() {
 	*x = ArchiveNote{}
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +658,7 @@ func (x *ArchiveNote) String() string {
 func (*ArchiveNote) ProtoMessage() {}
 
 func (x *ArchiveNote) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +671,7 @@ func (x *ArchiveNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNote.ProtoReflect.Descriptor instead.
 func (*ArchiveNote) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{6}
+	return file_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArchiveNote) GetSeal() *ExtractSeal {
@@ -647,7 +716,7 @@ type ArchiveFront struct {
 
 func (x *ArchiveFront) Reset() {
 	*x = ArchiveFront{}
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +728,7 @@ func (x *ArchiveFront) String() string {
 func (*ArchiveFront) ProtoMessage() {}
 
 func (x *ArchiveFront) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +741,7 @@ func (x *ArchiveFront) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFront.ProtoReflect.Descriptor instead.
 func (*ArchiveFront) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{7}
+	return file_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArchiveFront) GetSummary() []byte {
@@ -718,7 +787,7 @@ type ArchiveBackup struct {
 
 func (x *ArchiveBackup) Reset() {
 	*x = ArchiveBackup{}
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +799,7 @@ func (x *ArchiveBackup) String() string {
 func (*ArchiveBackup) ProtoMessage() {}
 
 func (x *ArchiveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +812,7 @@ func (x *ArchiveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveBackup.ProtoReflect.Descriptor instead.
 func (*ArchiveBackup) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{8}
+	return file_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveBackup) GetChain() []*Link {
@@ -796,7 +865,7 @@ type BackupReach struct {
 
 func (x *BackupReach) Reset() {
 	*x = BackupReach{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +877,7 @@ func (x *BackupReach) String() string {
 func (*BackupReach) ProtoMessage() {}
 
 func (x *BackupReach) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +890,7 @@ func (x *BackupReach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReach.ProtoReflect.Descriptor instead.
 func (*BackupReach) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupReach) GetOpening() []byte {
@@ -877,7 +946,7 @@ type ArchiveFile struct {
 
 func (x *ArchiveFile) Reset() {
 	*x = ArchiveFile{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +958,7 @@ func (x *ArchiveFile) String() string {
 func (*ArchiveFile) ProtoMessage() {}
 
 func (x *ArchiveFile) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +971,7 @@ func (x *ArchiveFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFile.ProtoReflect.Descriptor instead.
 func (*ArchiveFile) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveFile) GetName() string {
@@ -935,7 +1004,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xdd\x05\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x85\x06\n" +
 	"\vArchiveHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12$\n" +
 	"\x05chain\x18\x02 \x03(\v2\x0e.tallylog.LinkR\x05chain\x122\n" +
@@ -959,7 +1028,13 @@ const file_archive_proto_rawDesc = "" +
 	"\alacking\x18\x13 \x01(\x04R\alacking\x122\n" +
 	"\bunlisted\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\bunlisted\x125\n" +
 	"\n" +
-	"last_front\x18\x15 \x01(\v2\x16.tallylog.ArchiveFrontR\tlastFront\"\xb8\x01\n" +
+	"last_front\x18\x15 \x01(\v2\x16.tallylog.ArchiveFrontR\tlastFront\x12&\n" +
+	"\x03age\x18\x1e \x01(\v2\x14.tallylog.ArchiveAgeR\x03age\"V\n" +
+	"\n" +
+	"ArchiveAge\x12\x10\n" +
+	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x1a\n" +
+	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x1a\n" +
+	"\breverted\x18\x03 \x01(\x03R\breverted\"\xb8\x01\n" +
 	"\fArchiveIndex\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12/\n" +
@@ -1022,51 +1097,53 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_archive_proto_goTypes = []any{
 	(*ArchiveSigned)(nil), // 0: tallylog.ArchiveSigned
 	(*ArchiveHead)(nil),   // 1: tallylog.ArchiveHead
-	(*ArchiveIndex)(nil),  // 2: tallylog.ArchiveIndex
-	(*ArchiveScheme)(nil), // 3: tallylog.ArchiveScheme
-	(*ArchivePage)(nil),   // 4: tallylog.ArchivePage
-	(*ArchivePages)(nil),  // 5: tallylog.ArchivePages
-	(*ArchiveNote)(nil),   // 6: tallylog.ArchiveNote
-	(*ArchiveFront)(nil),  // 7: tallylog.ArchiveFront
-	(*ArchiveBackup)(nil), // 8: tallylog.ArchiveBackup
-	(*BackupReach)(nil),   // 9: tallylog.BackupReach
-	(*ArchiveFile)(nil),   // 10: tallylog.ArchiveFile
-	(*Link)(nil),          // 11: tallylog.Link
-	(*AttestedSeal)(nil),  // 12: tallylog.AttestedSeal
-	(*Attested)(nil),      // 13: tallylog.Attested
-	(*ExtractSeal)(nil),   // 14: tallylog.ExtractSeal
-	(*Query)(nil),         // 15: tallylog.Query
+	(*ArchiveAge)(nil),    // 2: tallylog.ArchiveAge
+	(*ArchiveIndex)(nil),  // 3: tallylog.ArchiveIndex
+	(*ArchiveScheme)(nil), // 4: tallylog.ArchiveScheme
+	(*ArchivePage)(nil),   // 5: tallylog.ArchivePage
+	(*ArchivePages)(nil),  // 6: tallylog.ArchivePages
+	(*ArchiveNote)(nil),   // 7: tallylog.ArchiveNote
+	(*ArchiveFront)(nil),  // 8: tallylog.ArchiveFront
+	(*ArchiveBackup)(nil), // 9: tallylog.ArchiveBackup
+	(*BackupReach)(nil),   // 10: tallylog.BackupReach
+	(*ArchiveFile)(nil),   // 11: tallylog.ArchiveFile
+	(*Link)(nil),          // 12: tallylog.Link
+	(*AttestedSeal)(nil),  // 13: tallylog.AttestedSeal
+	(*Attested)(nil),      // 14: tallylog.Attested
+	(*ExtractSeal)(nil),   // 15: tallylog.ExtractSeal
+	(*Query)(nil),         // 16: tallylog.Query
 }
 var file_archive_proto_depIdxs = []int32{
-	11, // 0: tallylog.ArchiveHead.chain:type_name -> tallylog.Link
-	12, // 1: tallylog.ArchiveHead.attested:type_name -> tallylog.AttestedSeal
-	13, // 2: tallylog.ArchiveHead.aids:type_name -> tallylog.Attested
-	14, // 3: tallylog.ArchiveHead.last:type_name -> tallylog.ExtractSeal
-	14, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
-	14, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
-	2,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
-	12, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
-	12, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
-	7,  // 9: tallylog.ArchiveHead.last_front:type_name -> tallylog.ArchiveFront
-	3,  // 10: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
-	4,  // 11: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
-	4,  // 12: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
-	14, // 13: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
-	2,  // 14: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
-	15, // 15: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
-	14, // 16: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
-	11, // 17: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
-	10, // 18: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
-	9,  // 19: tallylog.ArchiveBackup.reach:type_name -> tallylog.BackupReach
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 0: tallylog.ArchiveHead.chain:type_name -> tallylog.Link
+	13, // 1: tallylog.ArchiveHead.attested:type_name -> tallylog.AttestedSeal
+	14, // 2: tallylog.ArchiveHead.aids:type_name -> tallylog.Attested
+	15, // 3: tallylog.ArchiveHead.last:type_name -> tallylog.ExtractSeal
+	15, // 4: tallylog.ArchiveHead.origin:type_name -> tallylog.ExtractSeal
+	15, // 5: tallylog.ArchiveHead.base:type_name -> tallylog.ExtractSeal
+	3,  // 6: tallylog.ArchiveHead.indexes:type_name -> tallylog.ArchiveIndex
+	13, // 7: tallylog.ArchiveHead.losses:type_name -> tallylog.AttestedSeal
+	13, // 8: tallylog.ArchiveHead.unlisted:type_name -> tallylog.AttestedSeal
+	8,  // 9: tallylog.ArchiveHead.last_front:type_name -> tallylog.ArchiveFront
+	2,  // 10: tallylog.ArchiveHead.age:type_name -> tallylog.ArchiveAge
+	4,  // 11: tallylog.ArchiveIndex.scheme:type_name -> tallylog.ArchiveScheme
+	5,  // 12: tallylog.ArchiveIndex.root:type_name -> tallylog.ArchivePage
+	5,  // 13: tallylog.ArchivePages.pages:type_name -> tallylog.ArchivePage
+	15, // 14: tallylog.ArchiveNote.seal:type_name -> tallylog.ExtractSeal
+	3,  // 15: tallylog.ArchiveNote.index:type_name -> tallylog.ArchiveIndex
+	16, // 16: tallylog.ArchiveNote.aids:type_name -> tallylog.Query
+	15, // 17: tallylog.ArchiveFront.previous:type_name -> tallylog.ExtractSeal
+	12, // 18: tallylog.ArchiveBackup.chain:type_name -> tallylog.Link
+	11, // 19: tallylog.ArchiveBackup.files:type_name -> tallylog.ArchiveFile
+	10, // 20: tallylog.ArchiveBackup.reach:type_name -> tallylog.BackupReach
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1084,7 +1161,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

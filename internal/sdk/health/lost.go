@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // lacking returns what each broker says it lacks, but for those of some members. A broker that lacks
@@ -52,7 +53,7 @@ func (s *Report) lostAdvice(cluster *identity.Cluster) string {
 	return strings.Join(advice, ". Also, ")
 }
 
-// Lost returns the list to vote for: what all brokers lack but for those of some members, and what is voted already and has not expired.
+// Lost returns the list to vote for: what all brokers lack but for those of some members, and what is voted already and is still kept or archived.
 func (s *Report) Lost(cluster *identity.Cluster, without []string) (lost.Set, error) {
 	sets, _ := s.lacking(without...)
 	switch {
@@ -63,12 +64,26 @@ func (s *Report) Lost(cluster *identity.Cluster, without []string) (lost.Set, er
 	}
 	gone := lost.Common(sets, len(sets), s.witnesses)
 	if gone.Beyond(cluster.Lost()).Len() > 0 {
-		return lost.Union(listedBy(1, cluster.Lost(), sets), gone), nil
+		kept := lost.Union(listedBy(1, cluster.Lost(), sets), gone)
+		return lost.Union(archived(cluster, kept), kept), nil
 	}
 	if advice := s.lostAdvice(cluster); advice != "" {
 		return lost.Set{}, errors.New(advice)
 	}
 	return lost.Set{}, errors.New("there is no event that every broker says it lacks, other than those voted lost already")
+}
+
+// archived returns the losses of topics with archives, which need them long after they expire, if those fit beside some others.
+func archived(cluster *identity.Cluster, beside lost.Set) (all lost.Set) {
+	for _, t := range cluster.Config.GetTopics() {
+		if id := wire.TopicID(t.Id); cluster.Archived(id) {
+			all = lost.Union(all, cluster.Lost().Of(id))
+		}
+	}
+	if lost.Union(all, beside).Len() > lost.MaxEntries {
+		return lost.Set{}
+	}
+	return all
 }
 
 // listedBy returns the entries of a set that so many brokers list.
@@ -83,7 +98,7 @@ func listedBy(least int, s lost.Set, sets []lost.Set) lost.Set {
 }
 
 // BearsOut returns nil if a quorum of brokers lack all that a proposal adds to the lost events, f+1 give its hashes, and
-// it drops only what has expired.
+// it drops only what is no longer needed.
 func (s *Report) BearsOut(cluster *identity.Cluster, next lost.Set) error {
 	const again = "so have it withdrawn, and run tallylog status"
 	sets, _ := s.lacking()
@@ -94,7 +109,11 @@ func (s *Report) BearsOut(cluster *identity.Cluster, next lost.Set) error {
 	if unfounded := next.Beyond(lost.Union(voted, lost.Common(sets, s.Quorum, s.witnesses))); unfounded.Len() > 0 {
 		return fmt.Errorf("fewer than %d brokers say that they lack %s, %s", s.Quorum, config.DescribeLost(cluster.Config, unfounded), again)
 	}
-	if dropped := listedBy(s.witnesses, voted, sets).Beyond(next); dropped.Len() > 0 {
+	needed := listedBy(s.witnesses, voted, sets)
+	if cluster.Rules() >= identity.SixthRules { // the fifth release drops all that has expired
+		needed = lost.Union(needed, archived(cluster, next))
+	}
+	if dropped := needed.Beyond(next); dropped.Len() > 0 {
 		return fmt.Errorf("the proposal no longer lists %s as lost, %s", config.DescribeLost(cluster.Config, dropped), again)
 	}
 	if !next.Witnessed(voted, sets, s.witnesses) {
