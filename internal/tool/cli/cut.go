@@ -80,7 +80,7 @@ func (a *app) groupWait() *cobra.Command {
 			return unwritten(err)
 		}
 		return a.print(cut, func(t *table) {
-			t.row(fmt.Sprintf("Group %s has committed every event from before %s.", args[0], cmp.Or(when(cut.At.IsZero(), "its end"), cut.At.Format(time.RFC3339))))
+			t.row(fmt.Sprintf("Group %s has committed every event %s.", args[0], cmp.Or(when(cut.At.IsZero(), "up to its end"), "from before "+cut.At.Format(time.RFC3339))))
 		})
 	})
 	cmd.Flags().Var(&until, "until", "the "+timeUsage)

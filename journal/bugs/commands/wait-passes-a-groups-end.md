@@ -4,7 +4,7 @@
 
 **Cause.** Both went by the lanes' ends as the group sees them, which stop at its own.
 
-**Fix.** `group wait` then says "before its end", and its JSON has no time. `consume` handles what the group has, and then exits with 2 if events from before its time lie past that.
+**Fix.** `group wait` then says "up to its end", and its JSON has no time. `consume` handles what the group has, and then exits with 2 if events from before its time lie past that.
 
 **Test.** `end-of-day.txtar` fails without the fix.
 
