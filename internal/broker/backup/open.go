@@ -35,6 +35,9 @@ type Opening struct {
 
 // Open leaves it to the caller to anchor the votes, after which the folder no longer counts as a copy.
 func (o Opening) Open(folder disk.FS) (*datadir.Dir, error) {
+	if err := datadir.MendBackupLabel(folder, o.Genesis.ID); err != nil {
+		return nil, err
+	}
 	wasBackup := datadir.IsBackup(folder)
 	if err := o.unlessTrusted(Check(folder, o.Genesis, o.Known, o.Log)); err != nil {
 		return nil, err

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/lost"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -19,6 +21,20 @@ import (
 func IsBackup(folder disk.FS) bool {
 	label, _ := labelOf(folder)
 	return label.IsBackup()
+}
+
+// MendBackupLabel gives one to a folder whose label cannot be read, if it has a backup's manifest and no votes.
+func MendBackupLabel(folder disk.FS, cluster proof.Hash) error {
+	if _, readable := labelOf(folder); readable {
+		return nil
+	}
+	names, err := folder.List()
+	if !slices.Contains(names, manifestName) || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "votes-") }) {
+		return err
+	} else if m, _ := readManifest(folder, names); m == nil {
+		return nil
+	}
+	return cmp.Or(disk.Discard(folder, labelName+disk.TempSuffix), disk.WriteFile(folder, labelName, Label{Format: BackupFormat, Cluster: cluster}.file()))
 }
 
 // Changed is the error for a part of a backup whose checksums hold, and that is not the cluster's.

@@ -153,3 +153,19 @@ func TestABrokerKnowsItsOwnCheckpointInACopyThatHasNoVotes(t *testing.T) {
 	s.Restart(0, asCopy)
 	s.Await("it votes", time.Minute, s.AllVoting)
 }
+
+// A power loss can leave a fresh copy so.
+func TestABackupWithAnEmptyLabelIsStillRestoredAsOne(t *testing.T) {
+	t.Parallel()
+	s := start(t, newest)
+	repeat(12, s.produce("a", firstLane), 40_000)
+	to := s.Machine("backup")
+	s.Backup(to)
+	s.Nodes[0].Kill()
+	s.disk(0).Restore(to.Disk.Snapshot())
+	if err := disk.WriteFile(s.disk(0).Mount(), "label"); err != nil {
+		t.Fatal(err)
+	}
+	s.Restart(0, asCopy)
+	s.Await("it votes", time.Minute, s.AllVoting)
+}

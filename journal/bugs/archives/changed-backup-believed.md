@@ -25,3 +25,5 @@ This is row A2 of the list of known faults.
 **Cost.** One signature for each checkpoint. A moved folder is read once on one core before its broker starts. A snapshot is not, unless its file system tells no births. A copy of an earlier release's folder needs `mark-restored` if its broker stopped before its last checkpoint was reported.
 
 **What it does not cover.** Whoever can write the very folder that a broker then runs on can forge its births' record, and has that broker. So restore from a copy of a backup, as the manual says. Checking lazily, as history is read, would spare the wait, but could not keep a forged configuration out.
+
+**A bug that this caused.** An independent tester of the record (a model) once saw a broker refuse a fresh copy of a backup after a power loss. We take it that the copy had lost its label, which gives the same refusal, since it then counted as an own folder with no votes. A folder with a manifest, no votes and no readable label is now a backup. `TestABackupWithAnEmptyLabelIsStillRestoredAsOne` shows it.
