@@ -14,7 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// One seed in upgradeEvery starts under the last release's rules, and upgrades during its storm.
+// One seed in upgradeEvery starts under the rules of one of the last two releases, and upgrades during its storm.
 const upgradeEvery = 8
 
 // upgrade is the members' way from earlier rules to the newest.
@@ -32,7 +32,7 @@ func (r *run) planUpgrade() {
 	p := &r.plan
 	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0}
 	if !r.upgrade.done {
-		p.rules, r.upgrade.switched = identity.NewestRules-1, math.MaxUint64
+		p.rules, r.upgrade.switched = identity.NewestRules-1-identity.Rules(r.result.Seed/upgradeEvery%2), math.MaxUint64
 		if n := len(p.characters); n%3 != 1 { // which those rules do not allow
 			p.dropSoundBrokers((n - 1) % 3)
 		}

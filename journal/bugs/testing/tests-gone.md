@@ -82,6 +82,16 @@ They held one gateway up inside the old appender, which is gone, so they cannot 
 | `RetryOfAProducerThatAnotherProcessHasForgottenIsRefused` | `AForgottenProducerGoesOnOnlyWithRecordsThatAreTooNewToBeRetries`, but not for a partition's first batch, which the old test had. That is now stored again, and `APartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce` is marked |
 | `ProducerThatStartsAtAnotherGatewayCostsANewOneNoRetry` | **None.** It was of the old appender's list of names |
 
+## Tests that were renamed with a fix
+
+| Test | Its successor |
+|---|---|
+| `AGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave` | `UnderTheFifthRulesAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave`. It required a bug that the sixth rules fix |
+| `ALateGroupIsNamedWhateverItsStallAgeAndThoughItIsNotWatched` | `ALateGroupIsNamedFromItsStallAgeOnThoughItIsNotWatched`, since the console now judges as `status` does |
+| `PastItsSizeAStepWaitsForAllButFArchivesAndAtLeastOne` | `PastItsSizeAStepWaitsForAllButFArchivesAndForAnHonestOne`, which is stricter |
+| `OnlyDistanceOrALyingLeaderExcusesAnEarlyDate` | `OnlyALyingLeaderOrDistanceUnderEarlierRulesExcusesAnEarlyDate`, which is stricter |
+| `LedgersGiveWayBeforeTheDisksFill` | `MovesOfLanesStopBeforeTheDisksFillUnlessEventsWait`. The old one could pass only if moves pushed out events |
+
 ## What the simulator's changes hide
 
 All of these still stand. They were judged by reading, and their seeds were not run again.
