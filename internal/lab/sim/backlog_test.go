@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -47,4 +49,15 @@ func (l *load) readByWorkers() (bytes int) {
 		}
 	}
 	return bytes
+}
+
+func TestWorkersKeepTheirLanesThroughABacklogOnCoresThatWereAlreadyFull(t *testing.T) {
+	known.Race(t) // about half of all seeds show it
+	t.Parallel()
+	full := site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 1 << 10, roundTrip: 4 * time.Millisecond, lateAfter: time.Second, slower: 30, sharedCores: 4}
+	for _, f := range (overload{script: backlogOnEveryLane, rate: 4000, site: full}).measure(t, 1) {
+		if f.unit == "lanes-lost" && !f.met() {
+			t.Error(f)
+		}
+	}
 }
