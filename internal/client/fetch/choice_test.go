@@ -72,6 +72,27 @@ func TestAForgerIsConvictedWithEvidenceThatHolds(t *testing.T) {
 	})
 }
 
+// The four sources that are left are all honest, so no other worker could do better.
+func TestAConsumerThatHasCaughtTheLiarsIsNotStrandedByOneSourceLess(t *testing.T) {
+	for _, caught := range []bool{true, false} {
+		r := newRig(t, setup{lies: map[wire.Seat]string{1: "forge", 2: "forge"}})
+		r.lying = caught
+		c := r.consume(1, 0)
+		r.flow(500*ms, 0)
+		for _, id := range []int{1, 2, 3} {
+			r.brokers[id].process.Kill()
+		}
+		r.flow(500*ms, 0)
+		for _, id := range []int{4, 5} {
+			r.brokers[id].lateUntil = r.world.Now().Add(3 * time.Second)
+		}
+		r.append(1, 100, 0)
+		if r.idle(1500 * ms); c.caughtUp() || c.Stranded() == caught {
+			t.Errorf("with the liars caught: %v, it has caught up: %v, and is stranded: %v", caught, c.caughtUp(), c.Stranded())
+		}
+	}
+}
+
 func TestAnEventThatOnlyALiarClaimsCostsItItsPlace(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)

@@ -138,9 +138,14 @@ func historyLost(how string) error {
 
 // doubtHistory is for a rollback of all brokers, which no certificate tells of. No more than f brokers lie.
 func (f *Fetcher) doubtHistory() {
-	if caught := quorum.Count(f.sources, func(s *source) bool { return f.cfg.Client.Caught(s.id) }); caught >= f.witnesses() {
+	if caught := f.caught(); caught >= f.witnesses() {
 		f.loseHistory(fmt.Sprintf("%d brokers now contradict events that it had verified", caught))
 	}
+}
+
+// caught counts the sources that are proven liars.
+func (f *Fetcher) caught() int {
+	return quorum.Count(f.sources, func(s *source) bool { return f.cfg.Client.Caught(s.id) })
 }
 
 func (f *Fetcher) loseHistory(how string) {

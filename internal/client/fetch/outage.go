@@ -46,15 +46,15 @@ func (s *source) sendingUntil() time.Time { return later(s.strainedUntil(), s.bu
 // After muteSurveys without a frame, a connection counts as down, though a proxy may keep it open.
 const muteSurveys = 4
 
-// Stranded reports whether events cannot come for want of sources. Of n-f, enough are honest.
-// Fewer do only as long as they deliver.
+// Stranded reports whether events cannot come for want of sources. Of n-f, enough are honest, and each liar
+// that is caught counts as one of those. Fewer do only as long as they deliver.
 func (f *Fetcher) Stranded() bool {
 	now := f.loop.Now()
 	usable := f.reachable(now)
 	if usable < f.witnesses() {
 		return true
 	}
-	if usable >= f.cluster().Quorum() || f.linkFull(now) {
+	if usable+f.caught() >= f.cluster().Quorum() || f.linkFull(now) {
 		return false
 	}
 	return slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.holdup(now).stuck }) ||

@@ -52,11 +52,11 @@ func (l *load) readByWorkers() (bytes int) {
 }
 
 func TestWorkersKeepTheirLanesThroughABacklogOnCoresThatWereAlreadyFull(t *testing.T) {
-	known.Race(t) // about half of all seeds show it
+	known.Race(t) // six seeds of seven show it
 	t.Parallel()
 	full := site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 1 << 10, roundTrip: 4 * time.Millisecond, lateAfter: time.Second, slower: 30, sharedCores: 4}
-	for _, f := range (overload{script: backlogOnEveryLane, rate: 4000, site: full}).measure(t, 1) {
-		if f.unit == "lanes-lost" && !f.met() {
+	for _, f := range (overload{script: backlogOnEveryLane, rate: 4000, site: full}).measure(t, 3) {
+		if f.unit != "s-to-normal" && !f.met() { // events were late from the start
 			t.Error(f)
 		}
 	}
