@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -76,23 +77,22 @@ func (r *consumption) emitLines(b tallylog.Batch, out printed) error {
 	if len(out) > maxPrinted { // it is cut short, so it must fail whatever its lines are
 		return failed(b.Emit(tallylog.Event{Topic: r.emit, Value: out}))
 	}
-	as, in := produceFlags{keySep: r.keySep, format: r.emitFormat}, linesOf(out)
-	for {
-		line, err := in.next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil && as.skips(line) {
+	if _, err := linesOf(out).next(); errors.Is(err, errWide) {
+		return failed(badInput(err))
+	}
+	as, number := produceFlags{keySep: r.keySep, format: r.emitFormat}, 0
+	for line := range bytes.Lines(bytes.TrimPrefix(out, []byte(byteOrderMark))) {
+		number++
+		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); as.skips(line) {
 			continue
 		}
 		event := tallylog.Event{Topic: r.emit}
-		if err == nil {
-			err = as.parseLine(line, &event)
-		}
-		if err != nil {
-			return failed(badInputf("line %d: %w", in.number, err))
+		if err := as.parseLine(line, &event); err != nil {
+			return failed(badInputf("line %d: %w", number, err))
 		}
 		if err := b.Emit(event); err != nil {
 			return failed(err)
 		}
 	}
+	return nil
 }

@@ -4,7 +4,9 @@
 
 **Cause.** `--emit` split lines with code of its own.
 
-**Fix.** It now uses the reader that `produce` does, at no cost. So it also refuses lines that end in CR alone, and a second byte-order mark.
+**Fix.** It now makes the same check of the output's start that `produce` does. Bytes that look like UTF-16 and are not text need the JSON format.
+
+**What did not work.** It first made all the checks of `produce`. Another tester showed that one event which began with a byte-order mark then stopped a stage that passed events through.
 
 **Test.** The script `emit` fails without the fix.
 
