@@ -18,6 +18,7 @@ import (
 
 // One user's client is cut off from the brokers, so that its appends wait as those to a full topic do.
 func TestOneUsersWaitingRecordsWithoutAcknowledgementStopNoOtherUser(t *testing.T) {
+	skipIfShort(t)
 	madeup.Test(t, func(t *testing.T) {
 		var stuck *tallylog.Client
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly, withUsers, func(r *rig) {
