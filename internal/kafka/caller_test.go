@@ -128,6 +128,7 @@ func TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps(t *t
 			records, _ := reader.fetch(0, 1<<20, fetchWait)
 			return len(records) == 3
 		})
+		reader.fetch(3, 1, 0)
 		c.one(2)
 		wantCode(t, c.skipTo(3), kerr.PolicyViolation)
 		r.wantCommitted(0)
@@ -149,5 +150,16 @@ func TestReadersAmidWhatAConsumerHasFetchedCostItOneCommitInAll(t *testing.T) {
 		wantCode(t, handle(), kerr.RebalanceInProgress)
 		c.startAgain()
 		wantCode(t, handle(), nil)
+	})
+}
+
+func TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c := r.join("c", group)
+		r.dial("c").fetch(0, 1<<20, patience)
+		r.dial("c").one(1)
+		wantCode(t, c.commit(2), nil)
 	})
 }

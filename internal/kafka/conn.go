@@ -53,10 +53,11 @@ type conn struct {
 	orderly  atomic.Bool     // its end is not to be a reset
 
 	// These belong to the reading goroutine.
-	appends    *appender.Conn
-	software   string // the name of its library, if it has given one
-	warned     bool   // of keys with acks=0
-	turnedAway bool   // it has failed to sign in
+	appends       *appender.Conn
+	software      string // the name of its library, if it has given one
+	warned        bool   // of keys with acks=0
+	askedMetadata bool
+	turnedAway    bool // it has failed to sign in
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.

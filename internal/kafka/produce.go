@@ -124,7 +124,10 @@ func (c call) runsOf(ctx context.Context, q *kmsg.ProduceRequest) (topics [][]*a
 	for _, t := range q.Topics {
 		var runs []*appender.Run
 		for _, p := range t.Partitions {
-			r := &appender.Run{Numbering: records.NumberingOf(p.Records), Sender: sender, Topic: t.Topic, Partition: p.Partition, Rebuilds: c.mayBeKafkaJS(q), Err: refusal}
+			r := &appender.Run{
+				Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Err: refusal,
+				Sender: sender, Rebuilds: c.mayBeKafkaJS(q), SoleConnection: c.software != "" || c.askedMetadata, // kafka-go's pooled ones do neither
+			}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
 			}

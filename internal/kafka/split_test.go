@@ -268,9 +268,17 @@ func TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas(t
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1})
 		r.propose(tallylog.SplitTopic(topic, 2))
-		knows, other := r.dial("p"), r.dial("p")
+		knows, other, named := r.dial("p"), r.dial("p"), r.dialWith("librdkafka", "2.0.2")
 		wantOffset(t, knows.insist(dated(10, produceRequest(-1, 1, -1, keyIn(1, 4)+"first"))), 0)
 		wantOffset(t, knows.append(dated(12, produceRequest(-1, 1, -1, keyIn(1, 4)+"second"))), 1)
+		var many []string
+		for n := range 20_000 {
+			if key := fmt.Sprint("k", n); tallylog.LaneOfKey([]byte(key), 2) == 1 {
+				many = append(many, key+":")
+			}
+		}
+		wantOffset(t, knows.produce(-1, 1, -1, many...), 2)
+		wantOffset(t, named.append(dated(9, produceRequest(-1, 0, -1, keyIn(1, 4)+"another client"))), -1)
 		wantOffset(t, other.append(dated(9, produceRequest(-1, 0, -1, keyIn(3, 4)+"another key"))), -1)
 		wantOffset(t, other.append(dated(11, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
 	})

@@ -98,6 +98,7 @@ func (a *Appender) close(p *port) {
 // Conn appends one connection's runs. It is not safe for concurrent use.
 type Conn struct {
 	appender  *Appender
+	opened    time.Time
 	port      *port // for numbered runs
 	writer    *Writer
 	sightings sightings // of that writer
@@ -109,7 +110,7 @@ type Conn struct {
 
 // NewConn costs nothing until it is used. The caller must close it.
 func (a *Appender) NewConn() *Conn {
-	return &Conn{appender: a, moves: newMoves(), direct: map[lane.ID]bool{}}
+	return &Conn{appender: a, opened: time.Now(), moves: newMoves(), direct: map[lane.ID]bool{}}
 }
 
 // Close frees the connection's session once all its runs have their answers.

@@ -25,7 +25,7 @@ var errForgotten = fmt.Errorf("the cluster has no note of the producer's last ba
 	"Look in the topic before sending its records again, through a new producer: %w", kerr.UnknownServerError)
 
 const (
-	// maxRecalled bounds the partitions of a memory.
+	// maxRecalled bounds the partitions of a memory, and its keys.
 	maxRecalled = 1 << 16
 	// Nothing that was stored lately can have been forgotten, even if clocks differ by as much again.
 	lately = state.WriterGrace / 2
@@ -33,15 +33,17 @@ const (
 
 // memory is what a gateway has seen of producers' partitions. It is safe for concurrent use.
 type memory struct {
-	forgotten *lru.Cache[partition, struct{}]  // by the cluster
-	begun     *lru.Cache[partition, time.Time] // with sequence 0
-	debuts    *lru.Cache[senderLane, *debut]
+	forgotten  *lru.Cache[partition, struct{}]  // by the cluster
+	begun      *lru.Cache[partition, time.Time] // with sequence 0
+	debuts     *lru.Cache[senderLane, debut]
+	directKeys *lru.Cache[senderKey, struct{}] // that were sent soon after those
 }
 
 func newMemory() (m memory) {
 	m.forgotten, _ = lru.New[partition, struct{}](maxRecalled) // they fail only for no size
 	m.begun, _ = lru.New[partition, time.Time](maxRecalled)
-	m.debuts, _ = lru.New[senderLane, *debut](maxRecalled)
+	m.debuts, _ = lru.New[senderLane, debut](maxRecalled)
+	m.directKeys, _ = lru.New[senderKey, struct{}](maxRecalled)
 	return m
 }
 

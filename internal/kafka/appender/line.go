@@ -32,6 +32,8 @@ type Run struct {
 	Topic     string
 	Partition int32
 	Events    []lane.Fields
+	// SoleConnection says that its client produces on one connection at a time.
+	SoleConnection bool
 	// Rebuilds says that its client makes each retry anew, as KafkaJS does, and so may give it other dates and partitions.
 	Rebuilds bool
 	packed   []lane.Fields // the same, if the topic has a dictionary

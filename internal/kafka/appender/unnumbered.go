@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -32,21 +32,27 @@ type senderLane struct {
 	lane.ID
 }
 
-// debut is how a sender began to name a lane that a split made. What it had queued for the
-// older lanes is dated no later than that run, which tells it from other clients' new records.
+// debut is how a sender began to name a lane that a split made.
 type debut struct {
-	millis int64
-	keys   [8]atomic.Uint64 // has those that it has sent there, and some more
+	at     time.Time
+	millis int64 // what it had queued for the older lanes is dated no later
 }
 
-func (d *debut) bit(key []byte) (*atomic.Uint64, uint64) {
-	hash := xxhash.Sum64(key)
-	return &d.keys[hash/64%uint64(len(d.keys))], 1 << (hash % 64)
+// queueLife is the longest that a stock client keeps a record queued.
+const queueLife = 5 * time.Minute
+
+type senderKey struct {
+	senderLane
+	hash uint64
 }
 
-func (d *debut) mayHaveOvertaken(e *lane.Fields) bool {
-	word, bit := d.bit(e.Key)
-	return records.Millis(e) <= d.millis && word.Load()&bit != 0
+// overtakenElsewhere tells a client's queued records from those of its sender's other clients, which may not know of the split.
+func (c *Conn) overtakenElsewhere(r *Run, e *lane.Fields, later senderLane) bool {
+	d, ok := c.appender.debuts.Peek(later)
+	if !ok || records.Millis(e) > d.millis || r.SoleConnection && c.opened.Before(d.at) {
+		return false
+	}
+	return c.appender.directKeys.Contains(senderKey{later, xxhash.Sum64(e.Key)})
 }
 
 // admitUnnumbered refuses an overtaken run. Nothing is put off, since such runs can change places as they are retried.
@@ -64,7 +70,7 @@ func (c *Conn) admitUnnumbered(r *Run, topic *wire.Topic) error {
 			if c.direct[later] {
 				return errOvertaken
 			}
-			if d, ok := c.appender.debuts.Get(senderLane{r.Sender, later}); ok && d.mayHaveOvertaken(&r.Events[i]) {
+			if c.overtakenElsewhere(r, &r.Events[i], senderLane{r.Sender, later}) {
 				return errOvertakenElsewhere
 			}
 		}
@@ -77,15 +83,14 @@ func (c *Conn) admitUnnumbered(r *Run, topic *wire.Topic) error {
 }
 
 func (m memory) noteDirect(r *Run) {
-	d := &debut{millis: math.MinInt64}
+	id, d := senderLane{r.Sender, r.Events[0].Lane}, debut{time.Now(), math.MinInt64}
 	for i := range r.Events {
 		d.millis = max(d.millis, records.Millis(&r.Events[i]))
 	}
-	if first, known, _ := m.debuts.PeekOrAdd(senderLane{r.Sender, r.Events[0].Lane}, d); known {
-		d = first
+	if first, known, _ := m.debuts.PeekOrAdd(id, d); known && time.Since(first.at) > queueLife {
+		return
 	}
 	for _, e := range r.Events {
-		word, bit := d.bit(e.Key)
-		word.Or(bit)
+		m.directKeys.Add(senderKey{id, xxhash.Sum64(e.Key)}, struct{}{})
 	}
 }

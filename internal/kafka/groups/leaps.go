@@ -25,7 +25,7 @@ func appendLatest[T any](all []T, one T) []T { return append(all[max(len(all)+1-
 // goesOn reports whether a connection has been at an offset before, or may have taken it over from one that broke.
 func (l *lane) goesOn(connection, from uint64) bool {
 	return from <= l.Committed || slices.ContainsFunc(l.places, func(p place) bool {
-		return from == p.From || from == p.To || from < p.To && p.connection == connection
+		return from <= p.To && (from >= p.From || p.connection == connection)
 	})
 }
 

@@ -17,6 +17,6 @@ An independent tester of the gateway (a model) found it. The fix for row K1 of t
 
 **Tests.** Those of `rivals_test.go`, of which `TestOnlyTheSendWhoseAnswerWasLostFails` is the finder's case, and `TestGatewaysKeepEveryPromiseToProducersThatMayHaveRivals`. The finder's script still reports the one send whose answer was lost.
 
-**Cost.** That producer can never again send a batch that equals either rival. After eight incidents in one partition it must be replaced. Such an entry counts for up to five pairs.
+**Cost.** That producer can never again send a batch that equals either rival. After eight incidents in one partition it must be replaced. Such an entry counts for up to five pairs. Brokers can see that two keyless batches of one KafkaJS producer are equal, as they could of keyed ones.
 
 **What is open.** If a keyless send is stored and fails with no retry reaching a gateway, later sends to its partition still fail. `TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored` is marked.
