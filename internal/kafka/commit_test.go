@@ -97,6 +97,25 @@ func TestKIP848ConsumerIsNotToldToRetryACommitOfALaneThatItHasLost(t *testing.T)
 	})
 }
 
+// It would otherwise spend 10 s on each lane's, with no heartbeat.
+func TestKafkaJSIsToldToRetryOnlyItsFirstRefusedCommit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		w := newRig(t, tallytest.Config{Lanes: 2}, quietly).dial("c")
+		commit := func(lane int32) int16 {
+			return ask[*kmsg.OffsetCommitResponse](w, &kmsg.OffsetCommitRequest{Version: 5, Group: group, Topics: []kmsg.OffsetCommitRequestTopic{
+				{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: lane, Offset: 1}}},
+			}}).Topics[0].Partitions[0].ErrorCode
+		}
+		for range 2 {
+			wantCode(t, commit(0), kerr.NotCoordinator)
+			time.Sleep(9 * time.Second)
+			wantCode(t, commit(1), kerr.UnknownMemberID)
+		}
+		time.Sleep(3 * time.Minute)
+		wantCode(t, commit(0), kerr.UnknownMemberID)
+	})
+}
+
 func TestTwoGroupsMayShareAClientID(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "audit", Topic: topic, Members: []string{"*"}}}})

@@ -61,12 +61,12 @@ type conn struct {
 
 	// These belong to the answering one.
 	// member is the consumer whose id it last carried. That does not make its fetches that one's.
-	member        *consumer.Consumer
-	soughtBack    map[int32]uint64 // by lane, since it last joined
-	mustJoinSince time.Time        // as a commit of KafkaJS's was told
-	answered      time.Time
-	fetches       *fetches
-	walk          walk
+	member     *consumer.Consumer
+	soughtBack map[int32]uint64 // by lane, since it last joined
+	retried    retriedCommits
+	answered   time.Time
+	fetches    *fetches
+	walk       walk
 }
 
 // call is one request's context.

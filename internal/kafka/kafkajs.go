@@ -1,13 +1,14 @@
 package kafka
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // mayBeKafkaJS goes by its newest versions, since it gives no name. Every client that gives one retries a batch as it was,
@@ -45,17 +46,40 @@ func (c call) followSeeks(offsets map[int32]uint64) {
 	}
 }
 
-// retriesLast is longer than ten of KafkaJS's take. A program that has it retry for ever must still get the error.
-const retriesLast = 3 * time.Minute
+const (
+	// KafkaJS heeds the error of only the first of a fetch's batches, but tries them all. Those that come so soon may be the first.
+	firstBatchWait = 5 * time.Second
+	// retriesLast is longer than ten of its retries take. A program that has it retry for ever must still get the error.
+	retriesLast = 3 * time.Minute
+)
+
+// retriedCommits is those that KafkaJS has been told to retry since it last joined.
+type retriedCommits struct {
+	since   time.Time
+	offsets map[int32]int64 // by each one's first lane
+}
+
+// admit reports whether a refused commit is to be one of them.
+func (r *retriedCommits) admit(q *kmsg.OffsetCommitRequest) bool {
+	if len(q.Topics) == 0 || len(q.Topics[0].Partitions) == 0 {
+		return false
+	}
+	if r.offsets == nil {
+		*r = retriedCommits{time.Now(), map[int32]int64{}}
+	}
+	p := q.Topics[0].Partitions[0]
+	if time.Since(r.since) < firstBatchWait && len(r.offsets) < identity.MaxLanes {
+		r.offsets[p.Partition] = p.Offset
+	}
+	offset, ok := r.offsets[p.Partition]
+	return ok && offset == p.Offset && time.Since(r.since) < retriesLast
+}
 
 // survivable changes the refusal of a commit whose client must join again. KafkaJS's commitOffsets hides the kind of any error,
 // and its consumer then stops for good, unless that was one to retry. This is the only such error that also has it join again.
 func (c call) survivable(q *kmsg.OffsetCommitRequest, err error) error {
-	if !c.mayBeKafkaJS(q) || !errors.Is(err, kerr.RebalanceInProgress) && !errors.Is(err, kerr.UnknownMemberID) {
-		return err
+	if c.mayBeKafkaJS(q) && (errors.Is(err, kerr.RebalanceInProgress) || errors.Is(err, kerr.UnknownMemberID)) && c.retried.admit(q) {
+		return fmt.Errorf("%w: %w", kerr.NotCoordinator, err)
 	}
-	if c.mustJoinSince = cmp.Or(c.mustJoinSince, time.Now()); time.Since(c.mustJoinSince) > retriesLast {
-		return err
-	}
-	return fmt.Errorf("%w: %w", kerr.NotCoordinator, err)
+	return err
 }

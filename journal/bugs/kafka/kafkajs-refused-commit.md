@@ -10,4 +10,6 @@ An independent tester of clients (a model) showed this lead of the list of known
 
 **Test.** `TestKafkaJSThatCatchesNoErrorGoesOnAfterARefusedCommit` failed before, and the finder's script passes.
 
-**Cost.** A refused `commitOffsets` takes about 10 s to fail. A program with over ten retries must still catch its error.
+**A bug in that fix.** KafkaJS goes through all of a fetch's batches before it heeds the first one's error. With 32 lanes it so stood still for three minutes, as a tester (a model) showed. Only the commits of the first 5 s are now retried, as `TestKafkaJSIsToldToRetryOnlyItsFirstRefusedCommit` checks.
+
+**Cost.** The first refused `commitOffsets` takes about 10 s to fail. A program with over ten retries must still catch its error, as must one whose concurrent handlers take over 5 s.
