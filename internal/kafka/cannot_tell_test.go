@@ -177,3 +177,18 @@ func TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit(t *testin
 		r.wantLane("later")
 	})
 }
+
+// The first connection may be a reader's, and the second that of a consumer which leaps.
+func TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 3)...)
+		c, broken := r.join("c", group), r.dial("c")
+		for offset := range int64(3) {
+			broken.one(offset)
+		}
+		r.dial("c").one(1)
+		wantCode(t, c.commit(2), nil)
+	})
+}

@@ -3,6 +3,7 @@ package kafka_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -106,5 +107,29 @@ func TestAProducerIsRefusedBeforeAnyRivalIsForgotten(t *testing.T) {
 				t.Errorf("rival %d got %v", sequence, kerr.ErrorForCode(code))
 			}
 		}
+	})
+}
+
+func TestARivalAndANewPartitionsFirstBatchAreStoredTogether(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u, stays, moves := newRig(t, tallytest.Config{Lanes: 1}, quietly), new(undated), keyIn(0, 2), keyIn(1, 2)
+		r.dial("p").append(u.request(0, 0, stays+"a", moves+"b"))
+		r.propose(tallylog.SplitTopic(topic, 2))
+		wantOffset(t, r.beside().dial("p").insist(together(u.request(1, 0, moves+"d"), u.request(0, 0, stays+"c"))), 0)
+		r.wantStored("a", "b", "c", "d")
+	})
+}
+
+func TestASendThatIsPutOffAtASplitIsPutOffWhole(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, u := newRig(t, tallytest.Config{Lanes: 2}, quietly), new(undated)
+		r.propose(tallylog.SplitTopic(topic, 4))
+		w := r.beside().dial("p")
+		wantOffset(t, w.append(u.request(0, 0, keyIn(2, 4)+"a")), -1)
+		for _, want := range []error{kerr.NotEnoughReplicas, nil} {
+			wantCode(t, w.append(together(u.request(1, 0, keyIn(1, 4)+"b"), u.request(2, 0, keyIn(2, 4)+"c"))).ErrorCode, want)
+			time.Sleep(time.Second)
+		}
+		r.wantStored("a", "b", "c")
 	})
 }

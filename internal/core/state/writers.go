@@ -167,7 +167,7 @@ func (w *writer) namesForebears(env group.Env, r *batch.Run) bool {
 	}
 	stamp := batch.NoEntry
 	for _, number := range lane.Forebears(env.Cluster.Topic(r.Lane.Topic), r.Lane.Number) {
-		stamp = stamp.Beside(w.entries[lane.ID{Topic: r.Lane.Topic, Number: number}].Stamp())
+		stamp = stamp.Beside(w.entries[lane.ID{Topic: r.Lane.Topic, Number: number}].RivalStamp())
 	}
 	return stamp == r.Replaces
 }

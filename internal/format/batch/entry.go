@@ -20,7 +20,7 @@ func StampOf(epoch uint16, next uint32) Stamp { return 1<<48 | Stamp(epoch)<<32 
 // Epoch returns what StampOf was given.
 func (s Stamp) Epoch() uint16 { return uint16(s >> 32) }
 
-// Beside joins the stamp of a forebear's entry to NoEntry, or to what Beside has returned. From the sixth rules on, a first run
+// Beside joins the RivalStamp of a forebear's entry to NoEntry, or to what Beside has returned. From the sixth rules on, a first run
 // that replaces the result for all of lane.Forebears is appended only if the writer has appended nothing to those since.
 func (s Stamp) Beside(forebear Stamp) Stamp {
 	const prime = 1099511628211 // FNV's

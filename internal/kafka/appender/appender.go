@@ -235,6 +235,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 	if err == nil && runs[first].Numbered() && runs[first].Rebuilds {
 		err = c.checkRedealt(ctx, ready, config)
 	}
+	moving := c.moves.moving
 	for _, r := range ready {
 		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
 			r.Err = c.moves.admit(r, config, time.Now())
@@ -242,6 +243,12 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 			r.Err = c.admitUnnumbered(r, config)
 		}
 		r.pack(p)
+	}
+	// Its client would rebuild the runs that were stored too. Only those from before the split must get through.
+	if runs[first].Rebuilds && moving == c.moves.moving && slices.ContainsFunc(ready, func(r *Run) bool { return errors.Is(r.Err, errStillMoving) }) {
+		for _, r := range ready {
+			r.Err = cmp.Or(r.Err, errStillMoving)
+		}
 	}
 	return ready
 }

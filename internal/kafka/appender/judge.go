@@ -58,8 +58,7 @@ func (r *Run) judge(at Landing, behind bool) verdict {
 		return verdict{err: errBehindRetry}
 	case len(kept) == 0 && r.needsEntry && !at.Enrolled:
 		return verdict{err: errForgotten}
-	case len(kept) == 0 && r.needsEntry && r.forebears != 0:
-		r.needsEntry = false
+	case len(kept) == 0 && r.forebears != 0 && r.turnsBack == 1: // which may have been for another run's sake
 		return verdict{again: true, replaces: r.forebears}
 	case len(kept) == 0 && r.forebears != 0:
 		return verdict{err: errForebearsChanged}

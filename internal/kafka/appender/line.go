@@ -48,6 +48,7 @@ type Run struct {
 	replaces batch.Stamp
 	// forebears, unless it is zero, is what the run replaces in place of batch.NoEntry.
 	forebears batch.Stamp
+	turnsBack int
 	// needsEntry says that it may have been stored before, even if its writer has no entry.
 	needsEntry bool
 	// mayRival says that it may be appended under the sequence of its partition's last run.
@@ -201,6 +202,7 @@ func (l *Line) Land(r *Run, at Landing) {
 		l.answer(r, 0, nil)
 		return
 	}
+	r.turnsBack++
 	// Behind another that is to go again, the entry is not the one that it will meet.
 	if r.replaces = 0; l.heads(r) {
 		v := l.checkRival(r, r.judge(at, l.behindOwed(r)))

@@ -36,6 +36,7 @@ type moves struct {
 	// unmoved has, for each partition, the last run in which no record moved.
 	unmoved map[lane.ID]uint64
 	runs    uint64 // admitted so far
+	moving  uint64 // those among them in which a record moved
 }
 
 // move is the last run that had a record moved to some lane.
@@ -84,6 +85,8 @@ func (m *moves) admit(r *Run, topic *wire.Topic, now time.Time) error {
 	}
 	if len(moved) == 0 {
 		m.unmoved[own] = m.runs
+	} else {
+		m.moving++
 	}
 	return nil
 }

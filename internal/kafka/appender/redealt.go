@@ -65,7 +65,7 @@ func (c *Conn) checkRedealt(ctx context.Context, runs []*Run, topic *wire.Topic)
 		case c.port.Cluster().Rules() >= identity.SixthRules: // or the first try could land just after the probe
 			r.forebears = batch.NoEntry
 			for _, number := range lane.Forebears(topic, uint32(r.Partition)) {
-				r.forebears = r.forebears.Beside(entries[number].Stamp())
+				r.forebears = r.forebears.Beside(entries[number].RivalStamp())
 			}
 		}
 	}

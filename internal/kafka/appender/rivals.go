@@ -60,7 +60,7 @@ func (l *Line) checkRival(r *Run, v verdict) verdict {
 		}
 	}
 	// Its client fails the request's other runs too, so each that was stored would be one more in doubt.
-	if r.mayRival && slices.Contains([]error{errRival, errManyRivals, errMayBeLate, errRedated}, v.err) {
+	if r.mayRival && slices.Contains([]error{errRival, errManyRivals, errMayBeLate, errRedated, errForebearsChanged, errNoRoom}, v.err) {
 		r.request.failure = v.err
 	}
 	return v

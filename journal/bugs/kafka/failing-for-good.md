@@ -13,6 +13,8 @@ An independent tester of the gateway (a model) found it. The fix for row K1 of t
 - KafkaJS fails a whole request if one part fails, so the other parts are then not stored either.
 - An earlier release's notes show no contents, so only ids that were given out under the sixth rules have rivals.
 
+**A bug in that fix.** A new partition's first run was turned back for its rival sibling's sake, which the gateway took for a change in its forebears. So each such send was half stored and failed, as a tester (a model) showed. It now goes once more. A request that a split puts off was half stored likewise, and is now put off whole. `TestARivalAndANewPartitionsFirstBatchAreStoredTogether` and `TestASendThatIsPutOffAtASplitIsPutOffWhole` failed before.
+
 **Options that lost, on paper.** Remembering the doubtful run in the gateway doubles it after a kill. A new writer for each incident needs no new rule, but the chain breaks when its first link is forgotten.
 
 **Tests.** Those of `rivals_test.go`, of which `TestOnlyTheSendWhoseAnswerWasLostFails` is the finder's case, and `TestGatewaysKeepEveryPromiseToProducersThatMayHaveRivals`. The finder's script still reports the one send whose answer was lost.
