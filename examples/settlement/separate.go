@@ -185,7 +185,7 @@ func resolveDeleted(ctx context.Context, client *tallylog.Client, db *pgxpool.Po
 			if err == nil {
 				err = resolve(ctx, db, entry)
 			}
-			if errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, tallylog.ErrNotFound) {
+			if isMissing(err) || errors.Is(err, tallylog.ErrNotFound) {
 				gone = errors.Join(gone, fmt.Errorf("payments may be staged for the deleted group with id %d: %w", l.ID, err))
 			} else if err != nil {
 				return err
@@ -217,7 +217,7 @@ func findCommit(ctx context.Context, client *tallylog.Client, id uint64, lane in
 }
 
 func isMissing(err error) bool {
-	return errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, errStartedPast)
+	return errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, tallylog.ErrLost) || errors.Is(err, errStartedPast)
 }
 
 // eachCommit visits a group's commits from a height on, in the ledger's order.
@@ -226,7 +226,7 @@ func eachCommit(ctx context.Context, client *tallylog.Client, id, height uint64,
 		if err == nil {
 			err = visit(entry)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, tallylog.ErrLost) { // a payment whose own commit is lost stays staged, and is reported
 			return err
 		}
 	}
