@@ -24,7 +24,7 @@ type HistoryFilter struct {
 	// are those of the present one, and a FromHeight from the time of an earlier one is ErrNotFound.
 	GroupID *uint64
 	Lane    *int
-	// Offset keeps the commit or rejection that covers it. Use it with Lane. If none is
+	// Offset keeps the commit or rejection that covers it, or the moves at it. Use it with Lane. If none is
 	// found for an event that retention has removed, that is ErrTrimmed.
 	Offset *uint64
 	Worker uint64
@@ -165,7 +165,7 @@ func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryF
 				begun = begun || len(page.Answer.Records) > 0
 				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool {
 					polled.gave(filter.poll(kind), identity.Position{Era: basis.Era, Height: r.Height})
-					return !visit(r)
+					return (kind != wire.GroupRecord_MOVE || filter.Offset == nil || r.From == *filter.Offset) && !visit(r)
 				})
 			})
 			if err != nil {
@@ -254,6 +254,9 @@ func (f HistoryFilter) query(cluster *identity.Cluster, id wire.TopicID, kind wi
 	q := &wire.RecordsQuery{
 		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker,
 		Since: wire.Time(f.Since),
+	}
+	if kind == wire.GroupRecord_MOVE {
+		q.Offset = nil // brokers match only a range, and a move's is empty
 	}
 	if f.Lane != nil {
 		if err := checkLane(topic, *f.Lane); err != nil {

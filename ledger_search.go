@@ -55,7 +55,7 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	}
 	s := search{
 		query:    &wire.Query{Height: g.described.Height, Question: &wire.Query_Records{Records: q}},
-		oneEvent: filter.Lane != nil && filter.Offset != nil,
+		oneEvent: filter.Lane != nil && filter.Offset != nil && kind != wire.GroupRecord_MOVE,
 	}
 	if s.present = g.described.Height; g.deleted {
 		s.present = max(s.present, filter.FromHeight)

@@ -109,6 +109,9 @@ func (f *offsetFlag) reachIntoArchives(ctx context.Context, c *tallylog.Client, 
 	for i, l := range lanes {
 		lanes[i].Start = min(l.Start, lane.At(oldest, i))
 	}
+	if slices.ContainsFunc(lanes, short) {
+		note("the brokers can serve fewer than %d events of some lanes; an archive may have more, which --archive reads", f.n)
+	}
 	return nil
 }
 

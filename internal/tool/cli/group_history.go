@@ -57,7 +57,7 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 		Args: arguments(1), ValidArgsFunction: groups.complete(a),
 	}
 	f := cmd.Flags()
-	lane, offset := f.Int("lane", 0, "only this `LANE`"), f.Uint64("offset", 0, "only the entry that covers this `OFFSET`")
+	lane, offset := f.Int("lane", 0, "only this `LANE`"), f.Uint64("offset", 0, "only the entries for this `OFFSET`")
 	id := f.Uint64("group-id", 0, "the earlier group of this name with this `ID`, in place of the present one")
 	f.Uint64Var(&filter.Worker, "worker", 0, "only this worker's `ID`")
 	f.StringVar(&filter.Member, "member", "", "only this `MEMBER`'s workers")

@@ -100,8 +100,13 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 			return nil
 		}
 	}
-	if errors.Is(err, errNoSuchEvent) && !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 }) {
-		return fmt.Errorf("%w; events that retention has removed were not searched, and --since or --offset reaches those that are archived", err)
+	if !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 }) {
+		const unsearched = "events that retention has removed were not searched, and --since or --offset reaches those that are archived"
+		if errors.Is(err, errNoSuchEvent) {
+			return fmt.Errorf("%w; %s", err, unsearched)
+		} else if err == nil {
+			note("offset %d of lane %d is the only kept event with that key; %s", at.offset, at.lane, unsearched)
+		}
 	}
 	return err
 }
