@@ -37,7 +37,7 @@ func TestAGroupBeginsAtItsStartOrNotAtAll(t *testing.T) {
 		f.groups = restored
 
 		_, refusal := f.tryJoin(f.peer(0))
-		_, holds := f.groups.Committed(lane.ID{Topic: identitytest.TopicID})
+		_, holds := f.heldFrom(0)
 		if begins && (refusal != nil || f.lanes()[1].Committed != start) {
 			t.Errorf("from offset %d, it has the lanes %v, and a join gives %v", start, f.lanes(), refusal)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -107,7 +106,7 @@ func TestGroupsStartWhereToldAndHoldBackRetentionUntilDeleted(t *testing.T) {
 		f.block()
 		var got []uint64
 		for number := range uint32(2) {
-			if lowest, read := f.groups.Committed(lane.ID{Topic: identitytest.TopicID, Number: number}); read {
+			if lowest, read := f.heldFrom(number); read {
 				got = append(got, lowest)
 			}
 		}
@@ -140,16 +139,14 @@ func TestLargeGroupsCommitLessOften(t *testing.T) {
 	}
 }
 
-// Committed returns the lowest offset that any group has committed in a lane, and
-// whether any group reads it. Members' own groups do not count.
-func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
-	for _, g := range gs.groups {
-		if !g.holds(id) {
-			continue
-		}
-		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {
-			lowest, read = committed, true
+// heldFrom returns the first offset of a lane that retention would wait for, were one more event appended.
+func (f *fixture) heldFrom(number uint32) (offset uint64, held bool) {
+	f.ends[number]++
+	defer func() { f.ends[number]-- }()
+	for ends := make([]uint64, number+1); offset < f.ends[number]; offset++ {
+		if ends[number] = offset + 1; f.groups.HeldLane(f.env, identitytest.TopicID, ends) != nil {
+			return offset, true
 		}
 	}
-	return lowest, read
+	return 0, false
 }

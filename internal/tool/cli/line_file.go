@@ -64,26 +64,16 @@ func (f lineFile) takeBack(n int64) error {
 	return f.file.Truncate(start)
 }
 
-// markCut sets the sticky bit for as long as a line may be half written. That bit means nothing else
-// on a pipe or a file, and unlike a lock it outlives a kill, so the next writer can see the cut.
-func markCut(file *os.File, cut bool) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	mode := info.Mode() &^ fs.ModeSticky
-	if cut {
-		mode |= fs.ModeSticky
-	}
-	if mode == info.Mode() {
-		return nil
-	}
-	return file.Chmod(mode)
+// writingMark is an extended attribute that a file has while a worker writes to it. Unlike a lock, it outlives a kill.
+const writingMark = "user.tallylog.writing"
+
+func markWriting(file *os.File) error {
+	return unix.Fsetxattr(int(file.Fd()), writingMark, []byte{1}, 0)
 }
 
-func markedCut(file *os.File) bool {
-	info, err := file.Stat()
-	return err == nil && info.Mode()&fs.ModeSticky != 0
+func markedWriting(file *os.File) bool {
+	_, err := unix.Fgetxattr(int(file.Fd()), writingMark, nil)
+	return err == nil
 }
 
 // checkEndsInWholeLine lets a worker refuse its output before it joins its group.
@@ -112,14 +102,16 @@ func afterWholeLine(file *os.File, write func() error) error {
 		if size = fileSize(file); size != before {
 			continue
 		}
-		if !markedCut(file) || removeLastPart(file, readable, size) != nil {
+		if !markedWriting(file) || removeLastPart(file, readable, size) != nil {
 			return badInput(errPartOfALine)
 		}
 		break
 	}
-	_ = markCut(file, true) // only its owner can, and a part that is not marked is refused
+	_ = markWriting(file) // some file systems cannot, and there any part is refused
 	err = write()
-	_ = markCut(file, endsInsideLine(readable, fileSize(file)) && atEnd(file))
+	if !endsInsideLine(readable, fileSize(file)) || !atEnd(file) {
+		_ = unix.Fremovexattr(int(file.Fd()), writingMark)
+	}
 	return err
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"time"
 
@@ -26,7 +27,7 @@ func (p pipe) Write(lines []byte) (written int, err error) {
 	lock(p.file, unix.F_WRLCK)
 	defer lock(p.file, unix.F_UNLCK)
 	for err == nil && written < len(lines) {
-		if waited := p.awaitRoom(); (waited || written == 0) && markedCut(p.file) {
+		if waited := p.awaitRoom(); (waited || written == 0) && p.cut() {
 			return written, badInput(errCutPipe)
 		}
 		rest, n := lines[written:], 0
@@ -69,7 +70,7 @@ func (p pipe) writeLong(line []byte) (int, error) {
 	if p.grow(len(line)) {
 		return p.file.Write(line)
 	}
-	if err := markCut(p.file, true); err != nil {
+	if err := p.markCut(true); err != nil {
 		if p.committing {
 			return 0, badInputf("a line of %d bytes is longer than the output can take whole: write to a file, or use --exec", len(line))
 		}
@@ -79,7 +80,26 @@ func (p pipe) writeLong(line []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	return n, markCut(p.file, false)
+	return n, p.markCut(false)
+}
+
+// markCut sets the sticky bit for as long as a line is half written. That bit means nothing
+// else on a pipe, and unlike a lock it outlives a kill, so the next writer can see the cut.
+func (p pipe) markCut(cut bool) error {
+	info, err := p.file.Stat()
+	if err != nil {
+		return err
+	}
+	mode := info.Mode().Perm()
+	if cut {
+		mode |= fs.ModeSticky
+	}
+	return p.file.Chmod(mode)
+}
+
+func (p pipe) cut() bool {
+	info, err := p.file.Stat()
+	return err == nil && info.Mode()&fs.ModeSticky != 0
 }
 
 // awaitEmpty must poll, since the kernel tells only of room in a pipe.

@@ -16,9 +16,11 @@
 
 ## A kill stopped the other workers
 
-This is part of row G4 of the list of known faults. A file now carries the same bit during each write. A worker that finds part of a line with that bit set, under the lock, knows that a worker left it, and removes it. Any other part is refused as before, and so is one in a file of another user, whose mode a worker cannot change. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` and `TestALongPartIsRemovedFromAFileThatIsNotAppendedTo` fail without this.
+This is part of row G4 of the list of known faults. A file now carries an extended attribute during each write. A worker that finds part of a line with that mark, under the lock, knows that a worker left it, and removes it. Any other part is refused as before, and so is one on a file system that has no such attributes. `TestAWorkerGoesOnOnceAnotherIsKilledInsideALineOfTheirFile` and `TestALongPartIsRemovedFromAFileThatIsNotAppendedTo` fail without this.
 
-It costs two changes of mode for each batch. A program such as `tail -f` may have read the part before it goes, just as when an operator removed it. Finishing the line instead would avoid that, but only the dead worker knew its end.
+The mark was first the sticky bit, as for a pipe. But to set that rewrites the whole mode, and an independent tester of the fix (a model) saw it undo 8 of an operator's 3,000 changes. `TestAWorkerLeavesItsFilesModeAlone` guards against that.
+
+It costs a few more system calls for each batch. A program such as `tail -f` may have read the part before it goes, just as when an operator removed it. Finishing the line instead would avoid that, but only the dead worker knew its end.
 
 ## Why no fix can exist for a pause
 
