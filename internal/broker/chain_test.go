@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -162,4 +163,25 @@ func TestABrokerOnABetterFolderStaysUpForASecondRecovery(t *testing.T) {
 	l.wipe(0, 1, 2)
 	l.apply(l.plan(3))
 	l.Await("every broker votes", 20*time.Second, l.AllVoting)
+}
+
+// Broker 5 has missed the step at which a seventh began to vote, and only a quorum of the seven are up.
+func TestABrokerThatMissedAChangeOfVotersCatchesUpBesideAQuorumOfTheNew(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 6, keepAll())
+	file := l.changeVoters(func(c *wire.Cluster) error {
+		return errors.Join(identity.Admit(c, l.Keys.Member(6)), identity.SetFaulty(c, l.Keys.Cluster.Roster(), 2))
+	}, 0, 1, 2, 3, 4)
+	l.RunFor(time.Second)
+	l.Nodes[5].Kill()
+	l.Join(file)
+	if l.RunFor(5 * time.Second); !l.exportFile().Cluster().Votes(6) {
+		t.Fatal("the change was not made")
+	}
+	l.Nodes[0].Kill()
+	l.Nodes[1].Kill()
+	l.Restart(5)
+	if !l.append(100, 30*time.Second) {
+		t.Error("nothing is appended")
+	}
 }

@@ -53,6 +53,17 @@ func (e *Era) LastRecovery() *Era {
 	return e
 }
 
+// Began reports whether a stream is known to be from after the recovery that opened this era. Under
+// earlier rules, brokers may have ordered such a stream's bundle with older signatures, and their ids may have passed the serial.
+func (e *Era) Began(stream wire.StreamID) bool {
+	for at := e; at != nil; at = at.Parent {
+		if at.Term != 0 {
+			return false
+		}
+	}
+	return Rules(e.Terms.GetRules()) >= SixthRules && uint64(stream) > e.Serial
+}
+
 // Position names a block by the era in which it was seen. The zero value is before every block.
 type Position struct {
 	Era    *Era

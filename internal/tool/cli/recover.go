@@ -125,6 +125,11 @@ func (a *app) recoverApply() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
+			for _, m := range era.Terms.GetMembers() {
+				if len(m.Revoked) > 0 {
+					note("The recovery kept lost revocations of %s, which must run tallylog cert reading-keys before private events are sent.", m.Name)
+				}
+			}
 			return a.print(map[string]any{"height": era.Last, "era": era.Serial, "not_taken": unheard}, func(t *table) {
 				t.row(fmt.Sprintf("The cluster is running again, above block %d.", era.Last))
 			})

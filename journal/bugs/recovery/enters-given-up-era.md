@@ -39,6 +39,8 @@ After each start, a broker now takes no vote, block or checkpoint from peers unt
 
 That quorum shares f+1 brokers with the recovery's, so one of those tells, unless all of them lie or have lost their disks since. The cluster then looks just as if no recovery had been made.
 
+At first only the voters by which the broker was seated counted. One that had missed a change of voters then waited for a quorum of the old ones, and writes could stay stopped. An independent tester of these fixes (a model) found that. `TestABrokerThatMissedAChangeOfVotersCatchesUpBesideAQuorumOfTheNew` shows it.
+
 ## Tests
 
 `TestABrokerPassesOverAnEraThatWasGivenUp` failed before. `TestACheckpointOfAnotherEraWaitsUntilAQuorumKnowNoLaterOne` fails with the rule taken out.

@@ -176,7 +176,11 @@ func (o *Order) isInformed() bool {
 	knowsNoMore := func(p *peer) bool {
 		return p.id == o.self || p.link != nil && p.link.pinged && p.link.horizon <= o.horizon()
 	}
-	o.eras.informed = o.eras.informed || quorum.Count(o.voters, knowsNoMore) >= o.seating.Quorum()
+	if !o.eras.informed { // the seating may be the outgoing one, of which no quorum need be left
+		newest := o.cfg.Trust.Cluster()
+		o.eras.informed = quorum.Count(o.voters, knowsNoMore) >= o.seating.Quorum() ||
+			quorum.Count(o.peers, func(p *peer) bool { return newest.Votes(p.member) && knowsNoMore(p) }) >= newest.Quorum()
+	}
 	return o.eras.informed
 }
 
