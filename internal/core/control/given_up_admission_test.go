@@ -27,3 +27,18 @@ func TestACandidatesBareWordOfItsHistoryDoesNotSeatIt(t *testing.T) {
 		t.Error("it votes, and has shown no event")
 	}
 }
+
+func TestARecoveryKeepsAPublishedReadingKeyThatReplacedARevokedReaders(t *testing.T) {
+	known.Bug(t)
+	l := newLife(t, identity.NewestRules)
+	l.vote(func(c *wire.Cluster) { c.Members[3].ReadingKey = l.readingKey() })
+	backup, replacement := l.State.Clone(), l.readingKey()
+	publication, err := l.State.Cluster().Publish(l.Keys.Key("ca-3"), 3, identity.EncodeTopicKeys([]identity.TopicKey{{Public: replacement}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.Decide(nil, l.Sign(l.Keys.Credential(3, identity.Admin), publication))
+	if c, _ := l.recoverFrom(backup, l.export()); !slices.Equal(identity.KeyInForce(c.Member(3), "").Public, replacement) {
+		t.Error("writers use the revoked reader's key again")
+	}
+}

@@ -16,6 +16,6 @@ This is row D21 of the list of known faults.
 
 **Still open.** A participant, and a member that does not sign, must repeat its lost revocations. `TestARecoveryKeepsARevocationThatNoSignerHasNoted` is marked.
 
-The reading key that replaced a revoked reader's is still lost with its block, until the member runs `cert reading-keys`. The manual and `recover apply` now say so. An independent tester of this fix (a model) found that.
+The reading key that replaced a revoked reader's is still lost with its block, until the member runs `cert reading-keys`. The manual and `recover apply` now say so, and `TestARecoveryKeepsAPublishedReadingKeyThatReplacedARevokedReaders` is marked. An independent tester of this fix (a model) found that.
 
 **Found by** a model that compared the manual's pages.
