@@ -181,13 +181,17 @@ func TestAnArchiveKeepsALongerAgeThatARecoveryGaveUpUntilTheNextVoteOnIt(t *test
 			r := newArchiveRig(t, cluster.Client(0))
 			applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
 			r.addSteps(cluster.Client(0), 1)
+			applyChanges(t, cluster, archiveFor(age+2*time.Second, members...))
+			older := recoverytest.BackUp(t, cluster)
 			applyChanges(t, cluster, archiveFor(age+time.Second, members...))
 			backup := recoverytest.BackUp(t, cluster)
 			applyChanges(t, cluster, archiveFor(time.Hour, members...))
 			r.catchUpFor(cluster.Client(0), age)
-			backup.Recover()
-			if r.catchUpFor(cluster.Client(0), 2*age); r.verify().Events != 40 {
-				t.Fatalf("after the recovery, it has %+v", r.verify())
+			for i, from := range []*recoverytest.Backup{backup, older} {
+				from.Recover()
+				if r.catchUpFor(cluster.Client(0), 2*age); r.verify().Events != 40 {
+					t.Fatalf("after recovery %d, it has %+v", i, r.verify())
+				}
 			}
 			applyChanges(t, cluster, archiveFor(age, members...))
 			if r.catchUpFor(cluster.Client(0), age); r.verify().Events > 0 {

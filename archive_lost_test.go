@@ -85,3 +85,25 @@ func TestAHeadIsMadeAgainThoughALaterVoteOfLossHasFollowedAnArchivedOne(t *testi
 		}
 	})
 }
+
+func TestAnArchiveGetsTheLostEventsThatARecoveryBringsBack(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := archiveRig{T: t, dir: t.TempDir()}
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: r.dir})
+		applyChanges(t, cluster, archiveFor(0, "bank-0"), briefRetention)
+		recoverytest.BackUp(t, cluster).Send(tallytest.Topic, "a doomed event")
+		time.Sleep(5 * time.Second)
+		backup := recoverytest.BackUp(t, cluster)
+		lose(t, cluster, "a doomed event")
+		r.catchUp(cluster.Client(0))
+		backup.Recover()
+
+		c := cluster.Client(0)
+		drain(t, c, tallytest.Group, 1)
+		r.catchUpFor(c, 15*time.Second)
+		r.file = newArchiveRig(t, c).file
+		if got := r.wantAsLive(c, 1, tallylog.Span{From: map[int]uint64{0: 0}}); got[0].Err != nil || r.verify().Events != 1 {
+			t.Errorf("a read gives %+v", got)
+		}
+	})
+}

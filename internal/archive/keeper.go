@@ -106,7 +106,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		return waiting, err
 	}
 	t := k.draft
-	t.Config, t.voted = config, lostIn(config)
+	t.Config, t.voted, t.floor = config, lostIn(config), &floor
 	// Each stage does what it can, so that a step which cannot be had holds up neither those before it nor the head's renewal.
 	before, listed := t.indexed(), listing(now, t.Member)
 	// The bucket has lost the head that was claimed, unless this is an archive that ended before the member was listed again.

@@ -131,6 +131,9 @@ func (k *keeper) storeAgain(ctx context.Context, lost probe) (s *Step, err error
 	if err = k.work(ctx, []*job{j}, false); err == nil {
 		s, err = t.Step(ctx, lost.n)
 	}
+	if err == nil && slices.ContainsFunc(t.losses, func(l loss) bool { return s.hasAny(l.Beyond(t.voted)) }) { // its index lacks those events
+		t.head.Indexes = slices.DeleteFunc(t.head.Indexes, func(x *wire.ArchiveIndex) bool { return x.First <= lost.n && lost.n < x.End })
+	}
 	if isFault(err) || errors.Is(err, client.ErrTrimmed) {
 		err = fmt.Errorf("%w, and brokers no longer keep that step, so the archive claims nothing: fetch it from another with tallylog archive copy", lost.fault)
 	}

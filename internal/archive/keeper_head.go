@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -110,8 +109,8 @@ func (t *Topic) setAside(ctx context.Context) error {
 func (k *keeper) votedAge(ctx context.Context, age int64) int64 {
 	h := k.draft.head
 	next := &wire.ArchiveAge{Age: age, Recovery: k.draft.Cluster.Era().LastRecovery().Serial}
-	if seen := h.Age; seen != nil && seen.Recovery != next.Recovery && age > 0 && (seen.Age == 0 || seen.Age > age) && cmp.Or(seen.Reverted, age) == age {
-		if next = (&wire.ArchiveAge{Age: seen.Age, Recovery: seen.Recovery, Reverted: age}); seen.Reverted == 0 {
+	if seen := h.Age; seen != nil && seen.Recovery != next.Recovery && age > 0 && (seen.Age == 0 || seen.Age > age) && (seen.RevertedBy != next.Recovery || seen.Reverted == age) {
+		if next = (&wire.ArchiveAge{Age: seen.Age, Recovery: seen.Recovery, Reverted: age, RevertedBy: next.Recovery}); seen.Reverted == 0 {
 			k.Log.WarnContext(ctx, "archive_age is shorter since a recovery, so the longer one holds until a vote changes it", "topic", k.name)
 		}
 	}

@@ -6,8 +6,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/lost"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -18,15 +16,6 @@ func (t *Topic) HoldsUnder(c *identity.Cluster) error {
 		return fmt.Errorf("%s/%s: %w", t.name, headObject, ErrOutOfDate)
 	}
 	return nil
-}
-
-// Lost returns the step's events of a lane that have been voted lost.
-func (s *Step) Lost(id lane.ID) (within lost.Set) {
-	e := s.Extent(id.Number)
-	for r, ok := s.lost.Next(id, e.Start.End); ok && r.From < e.End.End; r, ok = s.lost.Next(id, r.To) {
-		within.Ranges = append(within.Ranges, lost.Range{Lane: id, From: max(r.From, e.Start.End), To: min(r.To, e.End.End)})
-	}
-	return within
 }
 
 // BackupFiles lists the backup in a bucket, whichever member signed it.

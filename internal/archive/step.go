@@ -307,3 +307,11 @@ func (s *Step) Records(ctx context.Context) (chapter.Records, error) {
 	}
 	return records, nil
 }
+
+// hasAny reports whether any of some offsets are the step's.
+func (s *Step) hasAny(offsets lost.Set) bool {
+	return slices.ContainsFunc(offsets.Ranges, func(r lost.Range) bool {
+		e := s.Extent(r.Lane.Number)
+		return max(r.From, e.Start.End) < min(r.To, e.End.End)
+	})
+}

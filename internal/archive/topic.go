@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
@@ -54,8 +55,10 @@ type Topic struct {
 	head   *wire.ArchiveHead
 	stored []byte
 	losses []loss
-	voted  lost.Set // what brokers list now, if this is an archiver's draft
-	tiles  *tileCache
+	// An archiver's draft also has what brokers now list as lost, and the topic's floor.
+	voted lost.Set
+	floor *uint64
+	tiles *tileCache
 }
 
 // Open reads a topic's head, and checks it under the latest keys that a chain and the head's own links lead to.
@@ -119,10 +122,11 @@ type loss struct {
 }
 
 // lostAt returns the votes that bear on the step at a height. A recovery uses again the offsets of the blocks that it gives up.
+// It may also bring lost events back, so for an archiver, a hole that brokers could now fill is damage.
 func (t *Topic) lostAt(height uint64) lost.Set {
 	sets := []lost.Set{t.voted}
 	for _, l := range t.losses {
-		if t.keptOf(l.word, height) {
+		if t.keptOf(l.word, height) && (t.floor == nil || height <= *t.floor || t.keptOf(l.word, math.MaxInt64)) {
 			sets = append(sets, l.Set)
 		}
 	}

@@ -43,6 +43,15 @@ func (h *holes) in(c *identity.Cluster) lost.Set {
 	return h.Set
 }
 
+func holesIn(id lane.ID, run lane.Run) (found lost.Set) {
+	for i := range run.Entries {
+		if offset := run.Before.End + uint64(i); len(run.Entries[i].Event) == 0 {
+			found.Ranges = append(found.Ranges, lost.Range{Lane: id, From: offset, To: offset + 1})
+		}
+	}
+	return lost.Union(found)
+}
+
 func (t *topic) noteLost(c *identity.Cluster, more lost.Set) {
 	for old := t.lost.Load(); more.Beyond(old.in(c)).Len() > 0; old = t.lost.Load() {
 		t.lost.CompareAndSwap(old, &holes{lost.Union(old.in(c), more), c.Era().LastRecovery().ID})

@@ -221,8 +221,8 @@ func (a *Archive) ReadLane(member wire.MemberID, id lane.ID, from uint64, maxByt
 		h.readAhead(ctx, id.Number, n+1, min(n+1+uint64(ahead), h.End))
 		run, err := a.run(ctx, s, id.Number)
 		if err == nil {
-			a.topics[id.Topic].noteLost(h.under, s.Lost(id))
 			part = cut(run, from, maxBytes, s.bytesOf(id.Number) > pinnedBytes)
+			a.topics[id.Topic].noteLost(h.under, holesIn(id, part))
 		}
 		return err
 	})

@@ -61,15 +61,19 @@ func (o Opening) Open(folder disk.FS) (*datadir.Dir, error) {
 	if height := dir.Latest().Height; height > 0 {
 		o.Log.Info("the data folder is a copy, so it is being checked against the brokers' signatures", "height", height)
 	}
-	voted, err := o.checkState(dir)
-	if err = o.unlessTrusted(err); err != nil && (!original || !errors.Is(err, datadir.ErrUnproved)) {
+	o.Trusted = o.Trusted || original // an earlier start has let it pass
+	voted, own, err := o.checkState(dir)
+	if err = o.unlessTrusted(err); err != nil {
 		return nil, err
 	}
-	doubt, err := dir.DoubtUnproved(voted, o.Trusted)
+	doubt, err := dir.DoubtUnproved(voted)
 	if doubt != "" {
-		o.Log.Warn("nothing proves some of the copy's history, so that is fetched again", "such as", doubt)
+		o.Log.Warn("some of the copy's history has been changed, so that is fetched again", "such as", doubt)
 	}
-	return dir, err
+	if own && errors.Is(err, datadir.ErrUnproved) { // a broker's folder may have gaps, and a backup none
+		return dir, nil
+	}
+	return dir, o.unlessTrusted(err)
 }
 
 func statementOf(c control.Checkpoint) *wire.OfferedCheckpoint {
@@ -84,19 +88,19 @@ func (o Opening) unlessTrusted(err error) error {
 	return err
 }
 
-// checkState fails unless a copy's checkpoint and later blocks are the cluster's. It returns what they have voted lost.
-func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, _ error) {
+// checkState fails unless a copy's checkpoint and later blocks are the cluster's. It returns what they have voted lost, and whether this broker wrote the checkpoint.
+func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, own bool, _ error) {
 	base, encoded, err := dir.LatestCheckpoint()
 	stored, chainErr := dir.Votes.Chain()
 	if err = errors.Join(err, chainErr); err != nil {
-		return voted, err
+		return voted, false, err
 	}
 	var links wire.Links
 	_ = wire.Decode(stored, &links) // a false link only fails to help
 	chain, _ := identity.NewChain(o.Genesis).Follow(links.Links...)
 	t, err := tailAfter(o.Genesis, chain, base, encoded)
 	if err != nil {
-		return voted, err
+		return voted, false, err
 	}
 	var records []*wire.Agreement
 	decided := map[uint64][]*wire.Agreement{}
@@ -115,10 +119,10 @@ func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, _ error) {
 			break
 		}
 	}
-	if base.Height > 0 && !o.signed(base, dir.Signature(), keys) && !reported(base, t.ordering.Cluster().Era(), keys, records) {
+	if own = o.signed(base, dir.Signature(), keys); base.Height > 0 && !own && !reported(base, t.ordering.Cluster().Era(), keys, records) {
 		err = fmt.Errorf("the data folder is a copy, and nothing proves its checkpoint: %w", datadir.ErrUnproved)
 	}
-	return lost.Union(voted, t.ordering.Cluster().Lost()), err
+	return lost.Union(voted, t.ordering.Cluster().Lost()), own, err
 }
 
 // signed reports whether any key of the member's broker has signed for a checkpoint.

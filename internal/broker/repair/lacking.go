@@ -56,7 +56,8 @@ func (k *keeper) publishLacking() {
 func (k *keeper) assessIfDue(whole bool, done func()) {
 	l, now := &k.lacking, k.cfg.Loop.Now()
 	switch {
-	case whole || k.anyStore(wire.StoreCondition_UNREACHABLE):
+	// Chapters that are voted lost are no gap, but the vote may have left out some of their events.
+	case whole && k.cfg.Store.History.Voted().Of(lost.Chapters).Len() == 0 || k.anyStore(wire.StoreCondition_UNREACHABLE):
 		if len(l.chapters)+l.absent.Len() > 0 {
 			l.chapters, l.absent = nil, lost.Set{}
 			k.publishLacking()

@@ -36,6 +36,11 @@ func (t *topicHistory) dueHeight(env group.Env, groups *group.Groups, id wire.To
 	return reach(t.above[due-1])
 }
 
+// isPressed reports whether the oldest mark would not wait for every archive.
+func (t *topicHistory) isPressed(env group.Env, size uint64) bool {
+	return len(t.above) > 0 && (pressed(env) || t.pastSize(env, t.disk, size))
+}
+
 // check takes one part's word. The archive has checked as far as the least of its parts, once all shares are in.
 func check(s *wire.ArchiveStanding, height, shares uint64) {
 	if height <= s.Checked || shares&^s.Shares == 0 {
@@ -66,6 +71,9 @@ func (r *retention) followChecks(env group.Env, groups *group.Groups) {
 		t.archives = slices.Clone(t.archives)
 		for j := range t.archives {
 			s := proto.CloneOf(t.archives[j])
+			if !s.Pressed && t.isPressed(env, size) { // it may have waited long for one that no longer counts
+				s.Checked = 0
+			}
 			if s.Checking > valid {
 				s.Checking, s.Shares = 0, 0
 			}

@@ -125,7 +125,9 @@ func (r *retention) claim(env group.Env, groups *group.Groups, peer identity.Pee
 	}
 	s := proto.CloneOf(t.archives[i])
 	if id := wire.TopicID(claim.Topic); claim.Shares != 0 {
-		check(s, min(claim.Checked, t.dueHeight(env, groups, id, r.sizeLimits(env.Cluster)[id-1])), claim.Shares)
+		size := r.sizeLimits(env.Cluster)[id-1]
+		s.Pressed = t.isPressed(env, size) && (s.Pressed || s.Checked < reach(t.above[0]))
+		check(s, min(claim.Checked, t.dueHeight(env, groups, id, size)), claim.Shares)
 	} else if claim.Height == 0 && s.Claim != nil { // its bucket has lost steps
 		s.Claim, s.LacksSince = nil, cmp.Or(s.LacksSince, env.Time)
 	} else if claim.Height > s.Claim.GetHeight() {

@@ -134,6 +134,16 @@ func TestAStepWaitsForACheckThatFollowsItsExpiry(t *testing.T) {
 	wantUncheckedStart(t, l, "with both parts'", 2)
 }
 
+func TestChecksThatWaitedForADeadArchiveAreMadeAgainOnceTheTopicIsPastItsSize(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(0, 1, 2, 3))
+	appendLarge(l, 2)
+	claim(l, newestStep(l), 0, 1, 2)
+	wantStart(t, l, "past its age", 0)
+	appendLarge(l, 30)
+	wantUncheckedStart(t, l, "past its size", 0)
+	wantStart(t, l, "with new checks", 2)
+}
+
 func TestNoCheckCountsWhileAGroupHoldsTheStep(t *testing.T) {
 	l := newLog(retain(4*time.Second, megabyte, 1000), archivedBy(1))
 	appendLarge(l, 2)

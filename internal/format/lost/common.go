@@ -41,7 +41,7 @@ func Common(sets []Set, least, witnesses int) (common Set) {
 		for _, st := range s.Steps {
 			var all []Steps
 			for _, other := range sets {
-				if theirs, ok := other.StepsAt(st.Topic, st.Height); ok {
+				if theirs, ok := other.StepsAt(st.Topic, st.Height); ok && theirs.After <= st.After {
 					all = append(all, theirs)
 				}
 			}

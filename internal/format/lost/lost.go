@@ -138,7 +138,7 @@ func (s Set) Beyond(other Set) (rest Set) {
 		}
 	}
 	for _, st := range s.Steps {
-		if _, ok := other.StepsAt(st.Topic, st.Height); !ok {
+		if theirs, ok := other.StepsAt(st.Topic, st.Height); !ok || theirs.After > st.After {
 			rest.Steps = append(rest.Steps, st)
 		}
 	}

@@ -60,6 +60,16 @@ func TestSetsAgreeWithCountingEachOffset(t *testing.T) {
 	})
 }
 
+func TestStepsAreCommonOnlyAsFarBackAsEnoughBrokersLackThem(t *testing.T) {
+	all, last := lost.Set{Steps: []lost.Steps{{Height: 9}}}, lost.Set{Steps: []lost.Steps{{After: 5, Height: 9, Previous: chainAt(5)}}}
+	if got := lost.Common([]lost.Set{last, all, all, all}, 4, 2); got.Len() > 0 {
+		t.Errorf("with one broker that has the earlier ones, %v is common", got)
+	}
+	if got := lost.Common([]lost.Set{last, last, all, all}, 4, 2); got.Len() != 1 || got.Steps[0] != last.Steps[0] || all.Beyond(got).Len() == 0 {
+		t.Errorf("with two, %v is common", got)
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(lost.Set{Ranges: []lost.Range{{From: 1, To: 2, Before: chainAt(1)}}, Steps: []lost.Steps{{Topic: 1, Height: 2}}}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -307,8 +307,9 @@ func (x *ArchiveHead) GetAge() *ArchiveAge {
 type ArchiveAge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Age           int64                  `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
-	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"` // the serial of the last one by then
-	Reverted      int64                  `protobuf:"varint,3,opt,name=reverted,proto3" json:"reverted,omitempty"` // the shorter age that a later recovery has brought back, or 0
+	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`                       // the serial of the last one by then
+	Reverted      int64                  `protobuf:"varint,3,opt,name=reverted,proto3" json:"reverted,omitempty"`                       // the shorter age that a later recovery has brought back, or 0
+	RevertedBy    uint64                 `protobuf:"varint,4,opt,name=reverted_by,json=revertedBy,proto3" json:"reverted_by,omitempty"` // the serial of that one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *ArchiveAge) GetRecovery() uint64 {
 func (x *ArchiveAge) GetReverted() int64 {
 	if x != nil {
 		return x.Reverted
+	}
+	return 0
+}
+
+func (x *ArchiveAge) GetRevertedBy() uint64 {
+	if x != nil {
+		return x.RevertedBy
 	}
 	return 0
 }
@@ -1029,12 +1037,14 @@ const file_archive_proto_rawDesc = "" +
 	"\bunlisted\x18\x14 \x01(\v2\x16.tallylog.AttestedSealR\bunlisted\x125\n" +
 	"\n" +
 	"last_front\x18\x15 \x01(\v2\x16.tallylog.ArchiveFrontR\tlastFront\x12&\n" +
-	"\x03age\x18\x1e \x01(\v2\x14.tallylog.ArchiveAgeR\x03age\"V\n" +
+	"\x03age\x18\x1e \x01(\v2\x14.tallylog.ArchiveAgeR\x03age\"w\n" +
 	"\n" +
 	"ArchiveAge\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x1a\n" +
-	"\breverted\x18\x03 \x01(\x03R\breverted\"\xb8\x01\n" +
+	"\breverted\x18\x03 \x01(\x03R\breverted\x12\x1f\n" +
+	"\vreverted_by\x18\x04 \x01(\x04R\n" +
+	"revertedBy\"\xb8\x01\n" +
 	"\fArchiveIndex\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12/\n" +

@@ -594,6 +594,7 @@ type ArchiveStanding struct {
 	Checking       uint64 `protobuf:"varint,11,opt,name=checking,proto3" json:"checking,omitempty"`
 	Shares         uint64 `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
 	UncheckedSince int64  `protobuf:"varint,13,opt,name=unchecked_since,json=uncheckedSince,proto3" json:"unchecked_since,omitempty"` // the elapsed time from which it has owed a check and gained nothing, or 0
+	Pressed        bool   `protobuf:"varint,14,opt,name=pressed,proto3" json:"pressed,omitempty"`                                     // the topic was short of room when it checked
 	// The state does not keep these.
 	Topic         uint32 `protobuf:"varint,7,opt,name=topic,proto3" json:"topic,omitempty"`
 	Behind        int64  `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"` // how long ago that was
@@ -702,6 +703,13 @@ func (x *ArchiveStanding) GetUncheckedSince() int64 {
 	return 0
 }
 
+func (x *ArchiveStanding) GetPressed() bool {
+	if x != nil {
+		return x.Pressed
+	}
+	return false
+}
+
 func (x *ArchiveStanding) GetTopic() uint32 {
 	if x != nil {
 		return x.Topic
@@ -782,7 +790,7 @@ const file_retention_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04seal\x18\x05 \x01(\fR\x04seal\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\x04R\achecked\x12\x16\n" +
-	"\x06shares\x18\a \x01(\x04R\x06shares\"\xf3\x02\n" +
+	"\x06shares\x18\a \x01(\x04R\x06shares\"\x8d\x03\n" +
 	"\x0fArchiveStanding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.tallylog.ArchiveClaimR\x05claim\x12\x1f\n" +
@@ -795,7 +803,8 @@ const file_retention_proto_rawDesc = "" +
 	" \x01(\x04R\achecked\x12\x1a\n" +
 	"\bchecking\x18\v \x01(\x04R\bchecking\x12\x16\n" +
 	"\x06shares\x18\f \x01(\x04R\x06shares\x12'\n" +
-	"\x0funchecked_since\x18\r \x01(\x03R\x0euncheckedSince\x12\x14\n" +
+	"\x0funchecked_since\x18\r \x01(\x03R\x0euncheckedSince\x12\x18\n" +
+	"\apressed\x18\x0e \x01(\bR\apressed\x12\x14\n" +
 	"\x05topic\x18\a \x01(\rR\x05topic\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\x03R\x06behind\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds*]\n" +

@@ -78,22 +78,27 @@ func (v *View) CheckHistory(voted lost.Set) error {
 	found, err := v.prove(voted)
 	if part := found.firstChanged(); part != "" {
 		return Changed(part)
-	} else if err == nil && len(found.cutOff) > 0 {
-		return fmt.Errorf("%w: nothing proves %s, since the next file of its kind is missing, damaged or another: %w", ErrBackup, found.cutOff[0].name(kindChapter), ErrUnproved)
 	}
-	return err
+	return cmp.Or(err, found.unproved())
 }
 
-// DoubtUnproved makes gaps of what CheckHistory would refuse, and names one if there is any. It may spare the files that are only cut off.
-func (s *Dir) DoubtUnproved(voted lost.Set, spare bool) (first string, _ error) {
-	found, err := s.prove(voted)
-	if err = cmp.Or(err, s.CheckPieces()); !spare {
-		found.changed = append(found.changed, found.cutOff...)
+func (f *findings) unproved() error {
+	if len(f.cutOff) == 0 {
+		return nil
 	}
-	if first = found.firstChanged(); err != nil {
+	return fmt.Errorf("%w: nothing proves %s, since the next file of its kind is missing, damaged or another: %w", ErrBackup, f.cutOff[0].name(kindChapter), ErrUnproved)
+}
+
+// DoubtUnproved makes gaps of what has been changed and of the files behind it, and names one if there is any. Files that
+// are only cut off stay, since they would be voted lost if they were gaps everywhere. It gives ErrUnproved for those.
+func (s *Dir) DoubtUnproved(voted lost.Set) (first string, _ error) {
+	found, err := s.prove(voted)
+	if first, err = found.firstChanged(), cmp.Or(err, s.CheckPieces()); err != nil {
 		return "", err
 	} else if first == "" {
-		return "", disk.Discard(s.reserve, unprovedName)
+		return "", cmp.Or(disk.Discard(s.reserve, unprovedName), found.unproved())
+	} else if len(found.changed) > 0 {
+		found.changed, found.cutOff = append(found.changed, found.cutOff...), nil
 	}
 	for _, k := range found.changed {
 		_ = s.catalogOf(k.topic).noteChapter(k, ErrDamaged)
@@ -105,10 +110,10 @@ func (s *Dir) DoubtUnproved(voted lost.Set, spare bool) (first string, _ error) 
 			s.Bundles.Discard(name.Ref)
 		}
 	}
-	if s.unproved {
-		return first, nil
+	if !s.unproved {
+		err = disk.WriteFile(s.reserve, unprovedName)
 	}
-	return first, disk.WriteFile(s.reserve, unprovedName)
+	return first, cmp.Or(err, found.unproved())
 }
 
 func (s *Dir) catalogOf(topic wire.TopicID) *catalog {

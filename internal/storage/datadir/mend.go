@@ -134,6 +134,11 @@ func (s *Dir) WholeThrough() uint64 {
 func (s *Dir) PutChapter(summary *chapter.Summary, body []byte) error {
 	s.checkpointing.Lock() // execution may be writing the same one
 	defer s.checkpointing.Unlock()
+	if k, here := s.catalog.present().at(summary.After); here { // which nothing has proved, if it came with a copy of the folder
+		if older, err := s.catalog.summary(k); err == nil && older.Hash != summary.Previous {
+			_ = s.catalog.noteChapter(k, ErrDamaged)
+		}
+	}
 	return asFull(s.catalog.putChapter(summary, body))
 }
 

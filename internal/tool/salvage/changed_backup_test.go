@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -168,4 +169,22 @@ func TestABackupWithAnEmptyLabelIsStillRestoredAsOne(t *testing.T) {
 	}
 	s.Restart(0, asCopy)
 	s.Await("it votes", time.Minute, s.AllVoting)
+}
+
+func TestACopyOfABrokersFolderKeepsTheChaptersBeforeAMissingOne(t *testing.T) {
+	t.Parallel()
+	s := start(t, newest)
+	repeat(30, s.produce("a", firstLane), 40_000)
+	s.Nodes[0].Kill()
+	dir := s.disk(0).Mount()
+	names, _ := dir.List()
+	third := names[2+slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "chapter-") })]
+	var after, height uint64
+	if _, err := fmt.Sscanf(third, "chapter-%d-%d", &after, &height); cmp.Or(err, dir.Remove(third)) != nil {
+		t.Fatal("cannot remove ", third)
+	}
+	s.Restart(0, asCopy)
+	if missing := s.Nodes[0].Broker.Status().MissingBlocks; missing != height-after {
+		t.Errorf("without %s, it misses %d blocks", third, missing)
+	}
 }

@@ -18,7 +18,7 @@ This is row A2 of the list of known faults.
 
 **How it showed.** Whoever could change a backup could relabel it too, and a broker believed that.
 
-**Fix.** A broker now checks any folder whose births do not show it to be the original. Such a folder's newest checkpoint may have no reports yet, so brokers sign each checkpoint that they store. A copy needs that signature or f+1 reports, and votes for its later blocks. Without them it is refused, until `mark-restored` takes it on trust. History that does not lead to the checkpoint is no ground for a refusal, since a copy may have been made in the middle of a refill. It becomes a gap, and each start checks again until none is left.
+**Fix.** A broker now checks any folder whose births do not show it to be the original. Such a folder's newest checkpoint may have no reports yet, so brokers sign each checkpoint that they store. A copy needs that signature or f+1 reports, and votes for its later blocks. Without them it is refused, until `mark-restored` takes it on trust. Changed history becomes a gap, and each start checks again until none is left. Files behind a missing one are refused as a backup's are, unless the broker signed the checkpoint, since its own folder may have been copied in the middle of a refill.
 
 **Tests.** `TestABrokerBelievesNoChangedBackupThatIsLabelledAsItsOwnFolder`, which replaces the marked `TestABrokerRefusesAChangedBackupThatIsLabelledAsItsOwnFolder`, and `TestABrokerKnowsItsOwnCheckpointInACopyThatHasNoVotes`.
 
@@ -27,3 +27,5 @@ This is row A2 of the list of known faults.
 **What it does not cover.** Whoever can write the very folder that a broker then runs on can forge its births' record, and has that broker. So restore from a copy of a backup, as the manual says. Checking lazily, as history is read, would spare the wait, but could not keep a forged configuration out.
 
 **A bug that this caused.** An independent tester of the record (a model) once saw a broker refuse a fresh copy of a backup after a power loss. We take it that the copy had lost its label, which gives the same refusal, since it then counted as an own folder with no votes. A folder with a manifest, no votes and no readable label is now a backup. `TestABackupWithAnEmptyLabelIsStillRestoredAsOne` shows it.
+
+**Another.** At first, files behind a missing one became gaps too. An independent tester of the fix (a model) copied all folders while one chapter was missing everywhere, and the advised vote then lost the older, sound chapters as well. They now stay, as `TestACopyOfABrokersFolderKeepsTheChaptersBeforeAMissingOne` shows. So whoever can change a true copy of a broker's own folder can still hide forged files behind a gap. A chapter is found out once the gap is filled, and an extract is not.

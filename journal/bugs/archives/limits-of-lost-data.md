@@ -28,6 +28,8 @@ The events' bytes may still be on the disks, and are lost all the same. Only the
 
 **Tests.** `TestAChapterThatIsLostEverywhereCanBeVotedLost`, `TestRetentionGoesOnPastALostChapter` and `TestTheChaptersBeforeADamagedOneSpreadFromTheOnlyBackup`.
 
+**A bug that this caused.** An independent tester of the fix (a model) recovered from one backup that lacked a chapter. The empty brokers lacked all up to it, and the proposal took their longer run for the common one, with none of its events. A run is now common only as far back as enough brokers lack it, and brokers go on listing events that a vote has left out. `TestStepsAreCommonOnlyAsFarBackAsEnoughBrokersLackThem` shows the first. The hash before a run needs f+1 brokers, so that many must be restored from such a backup.
+
 ## Hollow extracts
 
 `inspect` passed a topic's oldest extract though a liar had emptied it, since only the state says where that must start. It now takes the starts from the checkpoint. `TestAHollowExtractNeverCountsAsPresent` shows it.

@@ -11,3 +11,5 @@
 **Cost.** Members who do want the shorter age must vote for one again. An archiver that never ran under the longer one cannot know of it.
 
 **Found by** an independent tester of upgrades (a model), on real processes.
+
+An independent tester of the fix (a model) found that a second recovery, to yet another age, passed for a vote. A change now counts only between recoveries, and the test has both.
