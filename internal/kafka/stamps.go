@@ -52,7 +52,7 @@ func (s *stamps) keep(ranges []tallylog.LaneRange) {
 	}
 }
 
-// latestStamp lets no search pass a lost event, which may have had any.
+// latestStamp has every search read a lost event, which may have had any.
 func latestStamp(r *tallylog.Record) int64 {
 	if errors.Is(r.Err, tallylog.ErrLost) {
 		return math.MaxInt64
@@ -86,6 +86,7 @@ func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
 }
 
 // firstStamped returns the first kept record of some lanes that is stamped at or after a time. A lane may have none.
+// Lost events count if they come just before that one, or end the lane.
 func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
 	for {
 		ranges, err := t.ranges.since(ctx, time.Now())
@@ -122,15 +123,20 @@ func (t *topic) withArchived(ctx context.Context, client *tallylog.Client, kept 
 
 func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []tallylog.LaneRange, lanes []int, millis int64) (map[int]stamped, error) {
 	found, next := map[int]stamped{}, map[int]uint64{}
+	lostFrom := map[int]stamped{} // of those just before next
 	for width := uint64(16); ; width = min(16*width, maxSearchWidth) {
 		span := tallylog.Span{Topic: t.name, From: map[int]uint64{}, To: map[int]uint64{}}
 		for _, lane := range lanes {
 			from := t.stamps.skip(lane, max(next[lane], rangeOf(ranges, lane).Start), millis)
+			if _, ok := found[lane]; !ok && from > next[lane] {
+				delete(lostFrom, lane)
+			}
 			if _, ok := found[lane]; !ok && from < rangeOf(ranges, lane).End {
 				span.From[lane], span.To[lane] = from, min(from+width, rangeOf(ranges, lane).End)
 			}
 		}
 		if span.Lanes = slices.Collect(maps.Keys(span.From)); span.Lanes == nil {
+			maps.Copy(found, lostFrom)
 			return found, nil
 		}
 		for record, err := range client.Read(ctx, span) {
@@ -139,8 +145,17 @@ func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []ta
 			}
 			t.stamps.see(&record)
 			next[record.Lane] = record.Offset + 1
-			if _, ok := found[record.Lane]; !ok && latestStamp(&record) >= millis {
-				found[record.Lane] = stamped{int64(record.Offset), max(record.Timestamp.UnixMilli(), millis)}
+			_, amidLost := lostFrom[record.Lane]
+			switch _, done := found[record.Lane]; {
+			case done:
+			case errors.Is(record.Err, tallylog.ErrLost):
+				if !amidLost {
+					lostFrom[record.Lane] = stamped{int64(record.Offset), millis}
+				}
+			case record.Timestamp.UnixMilli() >= millis:
+				found[record.Lane] = stamped{int64(record.Offset), record.Timestamp.UnixMilli()}
+			default:
+				delete(lostFrom, record.Lane)
 			}
 		}
 	}

@@ -6,8 +6,10 @@ An independent tester of reads (a model) found it on real processes. It has no r
 
 **The cause.** A lost record is dated 1970, and the search took that for its timestamp.
 
-**The fix.** No search passes a lost event. The times of its neighbours would be a guess, since producers choose timestamps.
+**The fix.** A search gives the lost events that come just before its answer, or that end the lane.
+
+**An attempt that failed.** At first no search passed a lost event. A reader that looked its end up by time then stopped there in silence, as `reads-agree.txtar` showed.
 
 **Test.** `lost-events.txtar` failed before, and the finder's script passes.
 
-**Cost.** While a lane keeps a lost event, every later time leads to it, and the reader must pass over what is older.
+**What remains.** A lost event that its producer had dated later than the next kept one is still passed, since its timestamp is lost with it.
