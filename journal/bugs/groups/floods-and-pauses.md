@@ -26,6 +26,10 @@ These are rows G6 and G7 of the list of known faults.
 
 **Cost.** If most of the smaller members overstate their speeds, the group is late for some seconds every five minutes.
 
+## A member that once had 35% of the lanes
+
+That was seen briefly, in one run with a recovery, whose record is gone. A recovery ends every session, and the first workers back get all the lanes until others can take them, which would explain it. Six seeded runs of the model, with a flood of sessions and a staller, had no member above a third from the block in which the last worker was back (`TestOnceAllAreBackFromARecoveryNoMemberHasOverAThirdOfTheLanes`). It was not tried on real processes, nor with a flooder that is slow to hand lanes over.
+
 ## Why no fix can exist for the rest
 
 Each has a marked test. In each, the cluster sees the very same requests at the same times in a second run, in which a promise requires what the test forbids. To wait is to break that promise, and there is no request to refuse.

@@ -9,7 +9,7 @@ Rows G6 and G7 have [a file of their own](floods-and-pauses.md). These are rows 
 | B8 | A site's loss delays the other sites' events | `TestASitesLossAndReturnOnNearlyFullLinksKeepNoOtherMemberASecondLate` | The simulator shows only 1.05 s, on links that carry 1.1 times the load, where real machines showed 2 s |
 | T7 | With many clients on two slow cores, the p99 is 1,046 ms against a goal of 250 | `TestOverloadsMeetTheGoalsThatTheyAreKnownToMiss` | The cores are full with no backlog at all |
 
-`crowd-without-quorum.toml` at 5,000 events/s, which G5 says has regressed, is neither traced nor shown by a test. On eight cores the lab puts all its clients in one process, which ran out of open files, so my one run shows nothing. G5's case of 20,000 producers, and G6's member that had 35% of the lanes, were not run either.
+`crowd-without-quorum.toml` at 5,000 events/s, which G5 says has regressed, is neither traced nor shown by a test. On eight cores the lab puts all its clients in one process, which ran out of open files, so my one run shows nothing. G5's case of 20,000 producers was not run either.
 
 T7's other two goals are now met, and checked. The longest stall of `GroupFarBehind` went from 2.13 to 1.60 s, and the recovery of `PowerLoss` from 10.23 to 9.68 s.
 
