@@ -193,6 +193,10 @@ func TestAnArchiveKeepsALongerAgeThatARecoveryGaveUpUntilTheNextVoteOnIt(t *test
 					t.Fatalf("after recovery %d, it has %+v", i, r.verify())
 				}
 			}
+			must(t, os.Remove(filepath.Join(r.dir, tallytest.Topic, "head")))
+			if r.catchUpFor(cluster.Client(0), age); r.verify().Events != 40 {
+				t.Fatalf("with its head made again, it has %+v", r.verify())
+			}
 			applyChanges(t, cluster, archiveFor(age, members...))
 			if r.catchUpFor(cluster.Client(0), age); r.verify().Events > 0 {
 				t.Errorf("after another vote, it has %+v", r.verify())

@@ -259,7 +259,7 @@ func (k *keeper) putHead(ctx context.Context, attested *wire.AttestedSeal) error
 		return err
 	}
 	if err = list(ctx, k.bucket, k.withHeads(k.name)...); err == nil {
-		err = k.keepSpare(ctx, stored, irreplaceable || len(h.Losses) > 0)
+		err = k.keepSpare(ctx, stored, irreplaceable || len(h.Losses) > 0 || h.Age.GetReverted() > 0)
 	}
 	t.stored, k.dirty, k.published = stored, err != nil, time.Now()
 	return err

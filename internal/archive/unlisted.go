@@ -21,7 +21,7 @@ import (
 // lagAtEnd is how far a head may be behind its unlisting. No archiver gets the step that is open then, nor any that it has yet to fetch.
 const lagAtEnd = 5 * time.Minute
 
-// spareHead is a copy of a head that is only renewed, whose steps have all expired, or that alone lists a loss.
+// spareHead is a copy of a head that is only renewed, whose steps have all expired, or that alone knows of a loss or an age.
 // Brokers attest no step that retention has removed, so it could not be made again.
 const spareHead = headObject + "-spare"
 

@@ -119,6 +119,32 @@ func TestCopiesThatAreEachDamagedElsewhereAreSpliced(t *testing.T) {
 	}
 }
 
+// Each broker finds the damage while it is alone, and then has whole segments with nothing sound in them.
+func TestCompactionSparesDamagedBundlesUntilTheyAreSpliced(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	l.appendMany(12, 700_000)
+	l.RunFor(2 * time.Minute)
+	for id, n := range l.Nodes {
+		n.Kill()
+		names, _ := n.Machine.Disk.Mount().List()
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "bundles-") })
+		for _, name := range names[:len(names)-2] {
+			n.Machine.Disk.FlipBit(name, int64(300_000+id))
+		}
+	}
+	for id := range l.Nodes {
+		l.Restart(wire.Seat(id))
+		l.RunFor(15 * time.Second)
+		l.Nodes[id].Kill()
+	}
+	for id := range l.Nodes {
+		l.Restart(wire.Seat(id))
+	}
+	l.RunFor(30 * time.Second)
+	l.awaitNoGaps()
+}
+
 func TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup(t *testing.T) {
 	known.Bug(t)
 	t.Parallel()

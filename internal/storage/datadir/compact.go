@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -16,6 +17,9 @@ import (
 // One call of compact reads the places of so many chapters, and copies about so many bytes.
 const censusStep, compactStep = 16, 8 << 20
 
+// full is more than any segment has.
+const full = 1 << 40
+
 // census is how much of each segment the chapters keep. It is taken from their places, so it holds
 // whatever was lost in a crash. It belongs to whoever holds Store.filing.
 type census struct {
@@ -23,14 +27,16 @@ type census struct {
 	table    func(key) (chapter.Table, error)
 	chapters map[key]map[uint64]bundlelog.Filed // by segment
 	segments map[uint64]bundlelog.Filed
-	users    map[uint64]keys // by segment
-	emptying uint64          // the segment that is being compacted, or 0
+	users    map[uint64]keys                    // by segment
+	remains  map[key]map[uint32]bundlelog.Place // of the chapters that have any
+	emptying uint64                             // the segment that is being compacted, or 0
 }
 
 // set replaces what a chapter keeps.
 func (c *census) set(k key, places []bundlelog.Place) {
 	if c.chapters == nil {
 		c.chapters, c.segments, c.users = map[key]map[uint64]bundlelog.Filed{}, map[uint64]bundlelog.Filed{}, map[uint64]keys{}
+		c.remains = map[key]map[uint32]bundlelog.Place{}
 	}
 	kept := map[uint64]bundlelog.Filed{}
 	for _, p := range places {
@@ -69,7 +75,6 @@ func (c *census) doubt(k key, places []bundlelog.Place) {
 // pin has a segment count as full until a chapter that holds it is set again. The chapter keeps all
 // that it holds, since its places may be in doubt.
 func (c *census) pin(k key, segment uint64) {
-	const full = 1 << 40
 	own, all := c.chapters[k][segment], c.segments[segment]
 	all.Bytes, own.Bytes = all.Bytes-own.Bytes+full, full
 	c.chapters[k][segment], c.segments[segment] = own, all
@@ -82,7 +87,7 @@ func (s *Store) sizedPlaces(k key) (file placed, sized bool, err error) {
 	if stored == nil {
 		return placed{}, true, err
 	}
-	file = placed{places: slices.Clone(stored.places), chapter: stored.chapter, marks: stored.marks}
+	file = placed{places: slices.Clone(stored.places), chapter: stored.chapter, marks: stored.marks, remains: stored.remains}
 	if s.census.table == nil || !slices.ContainsFunc(file.places, func(p bundlelog.Place) bool { return p.Exists() && p.Size == 0 }) {
 		return file, true, nil
 	}
@@ -110,8 +115,25 @@ func (s *Store) recount() (current bool, err error) {
 			return false, err
 		}
 		s.census.set(k, file.places)
+		if s.census.remains[k] = file.remains; len(file.remains) == 0 {
+			delete(s.census.remains, k)
+		}
 	}
 	return !more, nil
+}
+
+// heldSegments counts as full those with the remains of bundles, which may be the last, unless there is no room to mend any.
+func (s *Store) heldSegments() map[uint64]bundlelog.Filed {
+	held := s.census.segments
+	if len(s.census.remains) > 0 && !s.IsFull() {
+		held = maps.Clone(held)
+		for _, remains := range s.census.remains {
+			for _, p := range remains {
+				held[p.Segment] = bundlelog.Filed{Bytes: full}
+			}
+		}
+	}
+	return held
 }
 
 // compact does one step towards emptying the segment that wastes most. Calls must not overlap.
@@ -125,8 +147,12 @@ func (s *Store) compact() error {
 		if current, err := s.recount(); !current {
 			return err
 		}
+		held := s.heldSegments()
+		if held[c.emptying].Bytes >= full {
+			c.emptying = 0
+		}
 		if c.emptying == 0 {
-			if c.emptying = s.log.Deadest(c.segments, s.IsLow()); c.emptying == 0 {
+			if c.emptying = s.log.Deadest(held, s.IsLow()); c.emptying == 0 {
 				return nil
 			} else if err := s.log.Leave(c.emptying); err != nil {
 				return err

@@ -46,7 +46,7 @@ type placed struct {
 	// marks, if the file has them, tell each bundle from another at its place. The log writes
 	// there again if it went back and the places did not, as in a restore over the same files.
 	marks []uint32
-	// remains are where bundles that have no place were found damaged, by index. They keep no segment from being compacted.
+	// remains are where bundles that have no place were found damaged, by index.
 	remains map[uint32]bundlelog.Place
 }
 

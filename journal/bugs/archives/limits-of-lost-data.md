@@ -14,9 +14,11 @@ These are row A5, and the clauses of rows A6 and A7 on lost data, of the list of
 
 **Tests.** `TestCopiesThatAreEachDamagedElsewhereAreSpliced`, `TestABundleOutlivesAnotherFlippedBitInEachCopy` and `TestEventsOutliveEveryCopyOfTheirChaptersIndex`. The last flips the same bit everywhere, and passes by the checksum.
 
+At first a damaged bundle counted as dead, so compaction could free it before the peers had it, as an independent tester of the fix (a model) found. It now keeps its segment, and `TestCompactionSparesDamagedBundlesUntilTheyAreSpliced` shows it.
+
 **Cost.** Each fetch that fails takes one more ask of each peer.
 
-**What it does not cover.** A bundle that is in no chapter yet, and a copy whose segment has since been compacted. Two copies alone, with more than eight alternating faults, are not mixed either.
+**What it does not cover.** A bundle that is in no chapter yet, and a copy on a disk that is too full to mend anything. Two copies alone, with more than eight alternating faults, are not mixed either.
 
 ## A chapter that is lost everywhere
 

@@ -13,3 +13,5 @@
 **Found by** an independent tester of upgrades (a model), on real processes.
 
 An independent tester of the fix (a model) found that a second recovery, to yet another age, passed for a vote. A change now counts only between recoveries, and the test has both.
+
+The same tester deleted the head, as the manual advises for a damaged one, and the longer age went with it. A head that holds one now has a spare.
