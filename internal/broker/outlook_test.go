@@ -78,3 +78,13 @@ func TestAMembersStoresAreSaidToFillTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskWhoseHistoryIsMostlyIndexIsNotSaidToFillAtItsSize(t *testing.T) {
+	at := func(passed time.Duration, bytes uint64) *state.Figures {
+		return &state.Figures{Time: int64(passed), Bytes: bytes, Topics: []state.TopicFigures{{Bytes: bytes, Kept: 33 * megabyte, Age: int64(time.Hour)}}}
+	}
+	o := (*outlook)(nil).with(at(0, 0)).with(at(time.Minute, 60*megabyte))
+	if got := o.firstFullIn(datadir.Usage{Bundles: 6 * megabyte, Room: 22 * megabyte}, nil, &wire.Settings{RetentionBytes: 32 * megabyte}); got != 0 {
+		t.Errorf("it is full in %v", got)
+	}
+}

@@ -194,6 +194,13 @@ func (o *outlook) firstFullIn(own datadir.Usage, stores []*wire.StoreCondition, 
 			together.Room, together.Bundles = together.Room+s.DiskRoom, together.Bundles+s.StoredBytes
 		}
 	}
+	if len(stores) == 0 && own.MissingBlocks == 0 { // so the folder has all that is kept, much of which may be chapters and extracts
+		var kept uint64
+		for _, topic := range o.latest.Topics {
+			kept += topic.Kept
+		}
+		own.Bundles = max(own.Bundles, int64(kept))
+	}
 	first := o.fullIn(own, settings)
 	if theirs := o.fullIn(together, settings); together.Room > 0 && theirs > 0 {
 		return min(cmp.Or(first, theirs), theirs)
