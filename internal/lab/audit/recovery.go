@@ -222,9 +222,13 @@ func (r *run) recoverFrom(ctx context.Context, lost []*node, began int64) error 
 	r.note(Entry{Kind: Outage, Began: began, Note: "lost disks"})
 	plan := filepath.Join(r.Dir, "recovery.plan")
 	if err := await(ctx, "the cluster to be recovered", func(ctx context.Context) bool {
-		// A plan may take effect after its command has given up.
-		return r.govern("recover", "plan", "--out", plan) == nil && r.govern("recover", "sign", plan) == nil && r.govern("recover", "apply", plan) == nil ||
-			r.describe(ctx) != nil
+		if r.govern("recover", "plan", "--out", plan) == nil && r.govern("recover", "sign", plan) == nil && r.govern("recover", "apply", plan) == nil {
+			return true
+		}
+		// A plan may take effect after its command has given up. If not, there must be time for another.
+		ctx, cancel := context.WithTimeout(ctx, longestFault)
+		defer cancel()
+		return r.describe(ctx) != nil
 	}); err != nil {
 		return err
 	}
