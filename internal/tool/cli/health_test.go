@@ -88,7 +88,7 @@ func TestEveryAccountOfHealthIsTheSameAndTrue(t *testing.T) {
 			w.eventually("status", tr.summary(), w.byStatus)
 			w.eventually("the metrics", tr.summary(), w.byMetrics)
 			w.eventually("the console", tr.summary(), w.byConsole())
-			w.exits("status --check", tr.kinds == "")
+			w.exits("status --check --skip-relays", tr.kinds == "") // it has no standalone ones
 			w.exits("broker safe-to-stop bank-1", tr.spare > 0)
 			if tr.kinds != "" {
 				w.eventually("the doctor", "a check that fails", w.byDoctor)
