@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -165,7 +166,12 @@ func readsAgree(ts *testscript.TestScript, _ bool, args []string) {
 			got, err := w.read(ctx, b)
 			cancel()
 			slices.SortStableFunc(got, func(a, b seen) int { return a.Lane - b.Lane })
-			if err == nil && !slices.Equal(got, want) || err != nil && !mayFail && !w.mayRefuse(b) {
+			if w.name == byGroup && b.kind == fromOldest && b.end == oldest {
+				// An empty group would seem to have committed every event before its end.
+				if err == nil || !strings.Contains(ts.ReadFile("stderr"), "no longer kept") {
+					ts.Fatalf("a group whose events have all left the brokers, with %v, gave %v (%v)", r.flags(b), got, err)
+				}
+			} else if err == nil && !slices.Equal(got, want) || err != nil && !mayFail && !w.mayRefuse(b) {
 				ts.Fatalf("%s, with %v, gave\n%v (%v), and the model has\n%v", w.name, r.flags(b), got, err, want)
 			}
 			given[w.name] += len(got)

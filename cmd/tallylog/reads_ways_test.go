@@ -46,6 +46,8 @@ func newReaders(ts *testscript.TestScript, m *model) *readers {
 	return r
 }
 
+const byGroup = "a group"
+
 func (r *readers) ways() []way {
 	all, never := []startKind{fromOldest, fromTime, fromOffset, fromEnd}, func(bounds) bool { return false }
 	return []way{
@@ -53,7 +55,7 @@ func (r *readers) ways() []way {
 		{"an archive in Go", r.inGo(r.archive), all[:3], true, never},
 		{"consume", r.byCommand(), all, false, never},
 		{"consume --archive", r.byCommand("--archive", "a"), all, true, never},
-		{"a group", r.inGroup, all, false, r.startsPastAnEnd},
+		{byGroup, r.inGroup, all, false, r.startsPastAnEnd},
 		{"the gateway", r.throughGateway, all[1:3], false, never},
 	}
 }

@@ -8,7 +8,7 @@
 
 **Tests.** `TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote` and `TestAGroupNeitherEndsNorIsAwaitedBeforeItsStart` fail without the fixes.
 
-**What did not work.** The first fix pinned the kept offsets of any topic. Where retention moves all the time, no vote could then pass, as an independent tester of the fix (a model) showed. But such a topic already lacks its first events, and its oldest kept ones are all that a group with no start was ever promised. So there the group begins at what is kept when the vote ends. Approvals are refused if nothing before its end is left, and under the sixth rules it then never begins. `TestAGroupWithOnlyAnEndBeginsWhileRetentionMovesUnlessNothingIsLeft` and `TestAGroupNeverBeginsIfRetentionHasPassedItsEnd` show that.
+**What did not work.** The first fix pinned the kept offsets of any topic. Where retention moves all the time, no vote could then pass, as an independent tester of the fix (a model) showed. But such a topic already lacks its first events, and its oldest kept ones are all that a group with no start was ever promised. So there the group begins at what is kept when the vote ends. Approvals are refused if nothing before its end is left, and under the sixth rules it then never begins. `TestAGroupWithOnlyAnEndBeginsWhileRetentionMovesUnlessNothingIsLeft` and `TestAGroupNeverBeginsIfRetentionHasPassedItsEnd` show that. The model in `reads-agree.txtar` had required an empty group where retention stood exactly at the cut, which is this bug, and now requires the refusal.
 
 **Cost.** If a topic loses its very first events during the vote, the group must be proposed again.
 
