@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -244,11 +245,20 @@ func TestAFullDiskThatHasEveryKeptEventMissesNoHistory(t *testing.T) {
 // New events get five eighths of a small disk, and that is the size and one more event. So each burst goes through one at a time.
 func TestDisksOfTwiceTheSizeOutlastBurstsOfLargeEvents(t *testing.T) {
 	t.Parallel()
+	burstOnDisksOfTwiceTheSize(t, 2*time.Minute)
+}
+
+func TestDisksOfTwiceTheSizeGoOnWithinHalfAMinuteOfABurst(t *testing.T) {
+	known.Bug(t)
+	burstOnDisksOfTwiceTheSize(t, 30*time.Second)
+}
+
+func burstOnDisksOfTwiceTheSize(t *testing.T, limit time.Duration) {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 8 << 20, CheckpointBytes: 2 << 20})
 	for _, n := range l.Nodes {
 		n.Machine.Disk.SetCapacity(16 << 20)
 	}
-	if l.burst(); !l.outlastsBursts(2 * time.Minute) {
+	if l.burst(); !l.outlastsBursts(limit) {
 		t.Errorf("appends still wait: %v", l.status(0))
 	}
 }

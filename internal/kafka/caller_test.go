@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -120,6 +121,15 @@ func TestAReaderOfItsCallerThatIsAheadCostsAConsumerOneCommitAtMost(t *testing.T
 }
 
 func TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps(t *testing.T) {
+	leapAfterAReader(t, true)
+}
+
+func TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps(t *testing.T) {
+	known.Bug(t)
+	leapAfterAReader(t, false)
+}
+
+func leapAfterAReader(t *testing.T, fetchesAgain bool) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 		r.fill(0, make([]tallylog.Event, 3)...)
@@ -128,7 +138,9 @@ func TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps(t *t
 			records, _ := reader.fetch(0, 1<<20, fetchWait)
 			return len(records) == 3
 		})
-		reader.fetch(3, 1, 0)
+		if fetchesAgain {
+			reader.fetch(3, 1, 0)
+		}
 		c.one(2)
 		wantCode(t, c.skipTo(3), kerr.PolicyViolation)
 		r.wantCommitted(0)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -57,12 +58,21 @@ func TestARetryOfWhatTheFourthReleasesGatewayStoredIsNotStoredAgain(t *testing.T
 	})
 }
 
-// Another producer's equal record stands for a first try that the cluster has forgotten.
 func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
+	retryFirstBatchAfterADay(t, appender.NewEnrolledID(7))
+}
+
+func TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
+	known.Bug(t)
+	retryFirstBatchAfterADay(t, appender.NewProducerID(7))
+}
+
+// Another producer's equal record stands for a first try that the cluster has forgotten.
+func retryFirstBatchAfterADay(t *testing.T, id int64) {
 	madeup.Test(t, func(t *testing.T) {
 		r, yesterday := newRig(t, tallytest.Config{Lanes: 1}, quietly), time.Now().Add(-25*time.Hour).Truncate(time.Millisecond)
 		r.fill(0, tallylog.Event{Timestamp: yesterday, Value: []byte("pay 10")})
-		r.sendAs(appender.NewEnrolledID(7), 0, 0, 0, yesterday, "pay 10")
+		r.sendAs(id, 0, 0, 0, yesterday, "pay 10")
 		r.wantLane("pay 10")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAStolenKeyCannotHoldOffItsRevocation(t *testing.T) {
@@ -143,6 +144,15 @@ func TestAMembersManyAdminsCannotMakeAnHonestLeaderLate(t *testing.T) {
 }
 
 func TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation(t *testing.T) {
+	revokeBesideSixteenStolenKeys(t, 1)
+}
+
+func TestTheThiefOfSixteenAdminKeysCannotKeepOutAnAdminThatIsNoNewer(t *testing.T) {
+	known.Bug(t)
+	revokeBesideSixteenStolenKeys(t, 0)
+}
+
+func revokeBesideSixteenStolenKeys(t *testing.T, secondsNewer int64) {
 	c := newChain()
 	pool, junk := poolOf(c.Reports()...), &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: [][]byte{make([]byte, 16)}}}
 	var stolen *identity.Credential
@@ -155,7 +165,7 @@ func TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation(t *testing.T) {
 	for pool.AddRequest(c.State, c.Sign(stolen, &wire.Request{Op: junk})) == nil {
 		continue
 	}
-	if err := pool.AddRequest(c.State, c.Sign(c.Keys.Issued(0, identity.Admin, 1), c.Revoke(stolen).Body)); err != nil {
+	if err := pool.AddRequest(c.State, c.Sign(c.Keys.Issued(0, identity.Admin, secondsNewer), c.Revoke(stolen).Body)); err != nil {
 		t.Fatal(err)
 	}
 	due := pool.Due(c.State)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAPauseInEventsGivesAnOwnerThatStallsOneLaneNoMoreTime(t *testing.T) {
@@ -25,11 +26,22 @@ func TestAPauseInEventsGivesAnOwnerThatStallsOneLaneNoMoreTime(t *testing.T) {
 }
 
 func TestAFloodOfSessionsKeepsNothingThatItWonInASmallGroupsOverload(t *testing.T) {
+	wantFloodUndone(t, true)
+}
+
+func TestAFloodOfSessionsKeepsNothingThoughWorkersStateNoSpeeds(t *testing.T) {
+	known.Bug(t)
+	wantFloodUndone(t, false)
+}
+
+func wantFloodUndone(t *testing.T, withSpeeds bool) {
 	c := newFleet(t, 128, 1, 1, 1, 1, 1, 1, 26)
 	c.limitWorkers(6, 0, 1, 2, 3, 4, 5)
 	c.run(time.Minute)
 	c.setHabit(honest)
-	c.stateSpeeds(32)
+	if withSpeeds {
+		c.stateSpeeds(32)
+	}
 	if c.run(11 * time.Minute); c.held(6) > 128/3 {
 		t.Errorf("it holds %d of 128 lanes", c.held(6))
 	}

@@ -217,6 +217,13 @@ func churnedOnShortDisks() churner {
 	return c
 }
 
+func TestLedgersGiveWayBeforeTheDisksFill(t *testing.T) {
+	known.Bug(t)
+	if _, bytes := keptOf(churnedOnShortDisks().Log, 1); bytes > 5*megabyte/2 {
+		t.Errorf("the topic keeps %d bytes", bytes)
+	}
+}
+
 func TestMovesOfLanesPushOutNoEventThoughDisksAreShort(t *testing.T) {
 	if start, _ := keptOf(churnedOnShortDisks().Log, 1); start > 0 {
 		t.Errorf("%d events are gone", start)

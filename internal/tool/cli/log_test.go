@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
@@ -73,15 +75,29 @@ func TestACallerCannotHideAReadBehindItsOwnFlood(t *testing.T) {
 	})
 }
 
+// floodStuckLog counts its reads down to 1, and returns how long they took and what the log then has.
+func floodStuckLog() (time.Duration, string) {
+	reader, writer := io.Pipe()
+	q, began := newLogQueue(writer), time.Now()
+	caller := newPacedSource(q)
+	for i := range 3 * maxQueuedLines {
+		fmt.Fprintln(caller, "read", 3*maxQueuedLines-i)
+	}
+	return time.Since(began), logged(q, reader, writer)
+}
+
+func TestACallerCannotHideAReadWhileTheAuditLogIsStuck(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		if _, log := floodStuckLog(); !strings.Contains(log, "read 1\n") {
+			t.Error("its last read has no line")
+		}
+	})
+}
+
 func TestAStuckAuditLogHoldsACallerUpOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		reader, writer := io.Pipe()
-		q, began := newLogQueue(writer), time.Now()
-		caller := newPacedSource(q)
-		for range 3 * maxQueuedLines {
-			fmt.Fprintln(caller, "read")
-		}
-		if took := time.Since(began); !strings.Contains(logged(q, reader, writer), "dropped") || took > 2*stuckAfter {
+		if took, log := floodStuckLog(); !strings.Contains(log, "dropped") || took > 2*stuckAfter {
 			t.Errorf("it waited for %v, or the log does not tell of its loss", took)
 		}
 	})

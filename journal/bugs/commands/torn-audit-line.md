@@ -14,4 +14,4 @@ All lines shared one queue, so one caller's flood on a slow disk pushed out admi
 
 A member that outran the disk lost its own lines, and so could hide a read. Its connections now wait for room, off the server's loops (`TestACallerCannotHideAReadBehindItsOwnFlood`). That slows only a member with 2,048 lines unwritten. A hung disk must stop no reader, so nothing waits once a write has taken a second (`TestAStuckAuditLogHoldsACallerUpOnlyOnce`).
 
-**Still open.** Callers can fill a disk that is not rotated, and lines are lost while it is full or hung. No log can keep every line there and also let reads go on.
+**Still open.** Callers can fill a disk that is not rotated, and lines are lost while it is full or hung. No log can keep every line there and also let reads go on. One write that takes over a second is enough for a flood to hide a read, and `TestACallerCannotHideAReadWhileTheAuditLogIsStuck` is marked for that.

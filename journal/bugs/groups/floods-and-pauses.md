@@ -22,7 +22,7 @@ These are rows G6 and G7 of the list of known faults.
 
 **Fix.** Under the sixth rules, it does try once most of the other members' workers state speeds that would do. It goes back a step in each 60 stall ages, as a large group does. A Kafka consumer that keeps up states no speed, so a group of those still waits for its load to fall.
 
-**Tests.** `TestAFloodOfSessionsKeepsNothingThatItWonInASmallGroupsOverload` fails without the fix. Its workers now state their speeds, as real ones do. `TestASmallGroupKeepsItsStepWhileItsWorkersSayThatTheyNeedIt` guards the honest case, beside two liars.
+**Tests.** `TestAFloodOfSessionsKeepsNothingThatItWonInASmallGroupsOverload` fails without the fix. Its workers now state their speeds, as real ones do. `TestAFloodOfSessionsKeepsNothingThoughWorkersStateNoSpeeds` is marked for those that do not. `TestASmallGroupKeepsItsStepWhileItsWorkersSayThatTheyNeedIt` guards the honest case, beside two liars.
 
 **Cost.** If most of the smaller members overstate their speeds, the group is late for some seconds every five minutes.
 
