@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive"
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
@@ -130,7 +131,15 @@ func TestAnUnlistedArchiveKeepsWhatAGroupHasYetToReplay(t *testing.T) {
 	})
 }
 
-func TestNoGroupIsMadeAtAStartThatTheArchiveHasJustLetGo(t *testing.T) {
+func TestNoGroupIsMadeAtAStartThatTheArchiveHasJustLetGo(t *testing.T) { approveExpiredStart(t, "*") }
+
+// Only a reader can ask where the archive begins, and execution does not know.
+func TestNoGroupIsMadeAtSuchAStartByMembersThatCannotReadItsTopic(t *testing.T) {
+	known.Bug(t)
+	approveExpiredStart(t, "bank-0")
+}
+
+func approveExpiredStart(t *testing.T, reader string) {
 	madeup.Test(t, func(t *testing.T) {
 		const age = 25 * time.Second
 		r := archiveRig{T: t, dir: t.TempDir()}
@@ -139,7 +148,10 @@ func TestNoGroupIsMadeAtAStartThatTheArchiveHasJustLetGo(t *testing.T) {
 		applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
 		r.addSteps(c, 1)
 		r.catchUpFor(c, 15*time.Second)
-		replay := tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{0})
+		if reader != "*" {
+			applyChanges(t, cluster, tallylog.UpdateTopic(tallytest.Topic, func(c *tallylog.TopicConfig) { c.Readers = []string{reader} }))
+		}
+		replay := tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{reader}}, []uint64{0})
 		p, err := c.Admin().Propose(t.Context(), "", replay)
 		must(t, err)
 		r.addSteps(c, 1)

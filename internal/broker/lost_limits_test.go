@@ -39,18 +39,22 @@ func TestEventsOutliveEveryCopyOfTheirChaptersIndex(t *testing.T) {
 	l.expectOther(want)
 }
 
-func TestABundleOutlivesAnotherFlippedBitInEachCopy(t *testing.T) {
-	l, want := withOneChapter(t)
+func (l *loaded) flipAnotherBitInEach(value string) {
 	for id, n := range l.Nodes {
 		n.Kill()
-		name := n.Machine.Disk.Find([]byte(want[1]))
+		name := n.Machine.Disk.Find([]byte(value))
 		data, _ := disk.ReadFile(n.Machine.Disk.Mount(), name)
-		n.Machine.Disk.FlipBit(name, int64(bytes.Index(data, []byte(want[1]))+id))
+		n.Machine.Disk.FlipBit(name, int64(bytes.Index(data, []byte(value))+id))
 	}
 	for id := range l.Nodes {
 		l.Restart(wire.Seat(id))
 	}
 	l.RunFor(time.Minute)
+}
+
+func TestABundleOutlivesAnotherFlippedBitInEachCopy(t *testing.T) {
+	l, want := withOneChapter(t)
+	l.flipAnotherBitInEach(want[1])
 	l.expectOther(want)
 }
 
@@ -143,6 +147,17 @@ func TestCompactionSparesDamagedBundlesUntilTheyAreSpliced(t *testing.T) {
 	}
 	l.RunFor(30 * time.Second)
 	l.awaitNoGaps()
+}
+
+// A start passes over a damaged frame, so nothing knows where its remains are.
+func TestABundleThatIsInNoChapterYetIsSplicedToo(t *testing.T) {
+	known.Bug(t)
+	l, want := withOneChapter(t)
+	want = append(want, "the newest event")
+	l.appendOthers(want[3:])
+	l.RunFor(100 * time.Millisecond)
+	l.flipAnotherBitInEach(want[3])
+	l.expectOther(want)
 }
 
 func TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup(t *testing.T) {

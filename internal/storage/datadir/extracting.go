@@ -358,6 +358,7 @@ func (s *Dir) PutExtract(summary *chapter.Summary, body []byte) error {
 	if err == nil {
 		x := s.History.extracts
 		x.unchecked[summary.Topic] = x.unchecked[summary.Topic].with(keyOf(summary))
+		x.catalog(summary.Topic).doubtBefore(summary)
 		err = asFull(x.catalog(summary.Topic).putChapter(summary, body))
 	}
 	if errors.Is(err, ErrFull) && !hasChapter {

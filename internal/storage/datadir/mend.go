@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 
+	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/storage/chapter"
@@ -134,12 +135,20 @@ func (s *Dir) WholeThrough() uint64 {
 func (s *Dir) PutChapter(summary *chapter.Summary, body []byte) error {
 	s.checkpointing.Lock() // execution may be writing the same one
 	defer s.checkpointing.Unlock()
-	if k, here := s.catalog.present().at(summary.After); here { // which nothing has proved, if it came with a copy of the folder
-		if older, err := s.catalog.summary(k); err == nil && older.Hash != summary.Previous {
-			_ = s.catalog.noteChapter(k, ErrDamaged)
-		}
-	}
+	s.catalog.doubtBefore(summary)
 	return asFull(s.catalog.putChapter(summary, body))
+}
+
+// doubtBefore makes a gap of the file before a proved one, if that names another. One that lay behind a gap in a copy of the folder was never proved.
+func (s *catalog) doubtBefore(next *chapter.Summary) {
+	k, here := s.present().at(next.After)
+	if !here {
+		return
+	}
+	older, err := s.summary(k)
+	if err == nil && (k.topic == 0 && older.Hash != next.Previous || k.topic != 0 && extract.Last(older.Seals[0]) != extract.Before(next.Seals[0])) {
+		_ = s.noteChapter(k, ErrDamaged)
+	}
 }
 
 func (s *Dir) filedAt(topic wire.TopicID, height uint64) (*filed, error) {

@@ -188,3 +188,21 @@ func TestACopyOfABrokersFolderKeepsTheChaptersBeforeAMissingOne(t *testing.T) {
 		t.Errorf("without %s, it misses %d blocks", third, missing)
 	}
 }
+
+func TestAForgedChapterBehindAGapIsFetchedAgainOnceThatIsFilled(t *testing.T) {
+	t.Parallel()
+	s := start(t, newest)
+	repeat(30, s.produce("a", firstLane), 40_000)
+	s.Nodes[0].Kill()
+	dir := s.disk(0).Mount()
+	names, _ := dir.List()
+	second := names[1+slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "chapter-") })]
+	if err := cmp.Or(dir.Remove(second), rewrite("chapter-", &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ })(dir)); err != nil {
+		t.Fatal(err)
+	}
+	s.Restart(0, asCopy)
+	s.RunFor(10 * time.Second)
+	if s.Nodes[0].Kill(); s.problems(s.disk(0)) != "" {
+		t.Error(s.problems(s.disk(0)))
+	}
+}

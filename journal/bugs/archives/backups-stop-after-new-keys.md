@@ -6,7 +6,7 @@
 
 **Fix.** Each run begins from the present chain. A refused copy in the cache is renamed, and a new one begins.
 
-**Tests.** The script `archive-backup-new-ca`. The second case was run again on real processes, and has no test.
+**Tests.** The script `archive-backup-new-ca`. In S3, `archive-mends` has a copy in the cache that is refused.
 
 **Cost.** The renamed copy stays until someone deletes it.
 

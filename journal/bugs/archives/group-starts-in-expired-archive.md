@@ -8,6 +8,6 @@
 
 **Tests.** `TestNoGroupIsMadeAtAStartThatTheArchiveHasJustLetGo`.
 
-**What remains,** by reading. Execution does not know where archives begin. So an expiry within a second or two of the last approval, or after the last one by a reader of the topic, still makes such a group. That was not reproduced.
+**What remains.** Execution does not know where archives begin. So an expiry within a second or two of the last approval, or after the last one by a reader of the topic, still makes such a group. Archivers would have to claim their starts, which was not tried. `TestNoGroupIsMadeAtSuchAStartByMembersThatCannotReadItsTopic` is marked.
 
 **Found by** an independent tester of upgrades (a model), on real processes.

@@ -18,7 +18,7 @@ At first a damaged bundle counted as dead, so compaction could free it before th
 
 **Cost.** Each fetch that fails takes one more ask of each peer.
 
-**What it does not cover.** A bundle that is in no chapter yet, and a copy on a disk that is too full to mend anything. Two copies alone, with more than eight alternating faults, are not mixed either.
+**What it does not cover.** A copy on a disk that is too full to mend anything. Two copies alone, with more than eight alternating faults, are not mixed either.
 
 ## A chapter that is lost everywhere
 
@@ -40,10 +40,11 @@ By reading, `LackedExtracts` could also return `ErrLost`, and so stop a broker, 
 
 ## Still open
 
-No fix of either was built.
+No fix of these was built.
 
 | What happens | Marked test | What a fix would take |
 |---|---|---|
+| A bundle that is in no chapter yet is not spliced, if all its copies are damaged and all brokers restart | `TestABundleThatIsInNoChapterYetIsSplicedToo` | Finding damaged frames at a start, and asking for remains by their refs |
 | At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
 | After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
 
