@@ -88,7 +88,7 @@ func (o Opening) unlessTrusted(err error) error {
 	return err
 }
 
-// checkState fails unless a copy's checkpoint and later blocks are the cluster's. It returns what they have voted lost, and whether this broker wrote the checkpoint.
+// checkState fails unless a copy's checkpoint and later blocks are the cluster's. It returns what they have voted lost, and whether the checkpoint counts as this broker's own.
 func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, own bool, _ error) {
 	base, encoded, err := dir.LatestCheckpoint()
 	stored, chainErr := dir.Votes.Chain()
@@ -101,6 +101,10 @@ func (o Opening) checkState(dir *datadir.Dir) (voted lost.Set, own bool, _ error
 	t, err := tailAfter(o.Genesis, chain, base, encoded)
 	if err != nil {
 		return voted, false, err
+	}
+	// The releases of those rules kept no anchor, so their originals look like copies. Nor did they sign any checkpoint.
+	if max(o.Genesis.Rules(), t.ordering.Cluster().Rules()).Retired() {
+		return voted, true, nil
 	}
 	var records []*wire.Agreement
 	decided := map[uint64][]*wire.Agreement{}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/extract"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -81,6 +82,9 @@ func TestEveryStepComesWholeAndAClaimLetsItGo(t *testing.T) {
 		t.Fatal(err)
 	}
 	eventually(t, func() error {
+		if err := source.Checked(ctx, source.Trust().Cluster().Era(), 1, newest.Height, state.AllShares); err != nil {
+			return err
+		}
 		if _, _, floor, err := source.Describe(ctx, "kept"); floor < newest.Height {
 			return errors.Join(err, fmt.Errorf("the floor is %d, below the claim of %d", floor, newest.Height))
 		}

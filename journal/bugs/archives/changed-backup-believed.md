@@ -29,3 +29,5 @@ This is row A2 of the list of known faults.
 **A bug that this caused.** An independent tester of the record (a model) once saw a broker refuse a fresh copy of a backup after a power loss. We take it that the copy had lost its label, which gives the same refusal, since it then counted as an own folder with no votes. A folder with a manifest, no votes and no readable label is now a backup. `TestABackupWithAnEmptyLabelIsStillRestoredAsOne` shows it.
 
 **Another.** At first, files behind a missing one became gaps too. An independent tester of the fix (a model) copied all folders while one chapter was missing everywhere, and the advised vote then lost the older, sound chapters as well. They now stay, as `TestACopyOfABrokersFolderKeepsTheChaptersBeforeAMissingOne` shows. So whoever can change a true copy of a broker's own folder can still hide forged files behind a gap. They are found out once the gap is filled, as `TestAForgedChapterBehindAGapIsFetchedAgainOnceThatIsFilled` shows.
+
+**A third.** The script `previous-retired` found that a folder of the first three releases could be refused at its upgrade. Those have no anchor, and so counted as copies. A checkpoint from before the fourth rules is now believed, if the cluster was founded before them too. In such a cluster, a forged folder can pose as one.
