@@ -177,6 +177,33 @@ func TestAWriterAndOneReaderAreNotBelievedAgainstAnotherReader(t *testing.T) {
 	})
 }
 
+func TestASavedClaimIsBelievedOnceItIsRenewedAfterARecovery(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, ctx := newPrivateRigOf(t, 7), t.Context()
+		producer, err := r.cluster.Client(0).OpenProducer(ctx, "")
+		must(t, err)
+		r.sendAltered(producer, "pay 10", unaltered)
+		must(t, errors.Join(producer.Close(ctx), r.producer.Close(ctx)))
+		file, err := r.cluster.Client(1).Prove(ctx, tallytest.Topic, 0, 0)
+		must(t, err)
+		p, _, _ := dispute.Decode(file)
+		p.Readers = nil // as under the fifth rules
+		recoverytest.BackUp(t, r.cluster).Recover()
+		file, err = r.cluster.Client(1).RenewProof(ctx, dispute.EncodeEvent(p))
+		must(t, err)
+		exported := exportFile(t, r.cluster)
+		f, err := tallylog.Verify(exported, file)
+		if must(t, err); string(f.Event.Value) != "pay 10" {
+			t.Errorf("the proof shows %+v", f.Event)
+		}
+		p, _, _ = dispute.Decode(file)
+		p.Readers.Answer.Readership.Keys[0] = nil
+		if _, err := tallylog.Verify(exported, dispute.EncodeEvent(p)); err == nil {
+			t.Error("it holds with a reader left out")
+		}
+	})
+}
+
 func TestANewExportTakesNoWordOfARevokedOrBannedReader(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newPrivateRig(t)

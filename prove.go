@@ -217,8 +217,10 @@ func (c *Client) second(ctx context.Context, p *wire.EventProof) error {
 	} else if err != nil {
 		return err
 	}
-	if p.Readers == nil && bytes.Equal(p.Opening, c.conn.Core.Era().Opening) { // a proof has the signatures of one era
-		p.Readers = readers
+	if p.Readers == nil {
+		if p.Readers = readers; !bytes.Equal(p.Opening, cluster.Era().Opening) {
+			p.ReadersOpening = cluster.Era().Opening
+		}
 	}
 	c.reader.Recheck()
 	_, key, unopened := c.reader.OpenAsked(cluster, e.Event, e.Origin, func(wire.TopicID, uint64) (*wire.Readership, error) { return readers.Answer.Readership, nil })
@@ -351,7 +353,7 @@ func (c *Client) RenewProof(ctx context.Context, proof []byte) ([]byte, error) {
 		}
 	}
 	for _, page := range dispute.Pages(p) {
-		if err := evidence.Renew(c.conn.Cluster(), p.Opening, page, func(q *wire.Query) (*wire.Attested, error) { return c.conn.Ask(ctx, q) }); err != nil {
+		if err := evidence.Renew(c.conn.Cluster(), dispute.OpeningOf(p, page), page, func(q *wire.Query) (*wire.Attested, error) { return c.conn.Ask(ctx, q) }); err != nil {
 			return nil, err
 		}
 	}

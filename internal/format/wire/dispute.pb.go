@@ -23,17 +23,18 @@ const (
 
 // EventProof shows one event's place and signer, and what each group did with it.
 type EventProof struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Event         *Attested              `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
-	Records       []*Attested            `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Requests      [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`                 // the SignedRequests that those name
-	EventKey      []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"` // opens the event, if it is encrypted
-	Disclosures   []*Disclosure          `protobuf:"bytes,5,rep,name=disclosures,proto3" json:"disclosures,omitempty"`           // one, before the sixth rules
-	Opening       []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"`                   // of the era that it was made in, unless that is the first
-	Sealed        *Sealed                `protobuf:"bytes,7,opt,name=sealed,proto3" json:"sealed,omitempty"`                     // of a proof from an archive, whose event has no attestations, and which has no records
-	Readers       *Attested              `protobuf:"bytes,8,opt,name=readers,proto3" json:"readers,omitempty"`                   // for whom the event was encrypted, from the sixth rules
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Event          *Attested              `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	Records        []*Attested            `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Requests       [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`                                   // the SignedRequests that those name
+	EventKey       []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"`                   // opens the event, if it is encrypted
+	Disclosures    []*Disclosure          `protobuf:"bytes,5,rep,name=disclosures,proto3" json:"disclosures,omitempty"`                             // one, before the sixth rules
+	Opening        []byte                 `protobuf:"bytes,6,opt,name=opening,proto3" json:"opening,omitempty"`                                     // of the era that it was made in, unless that is the first
+	Sealed         *Sealed                `protobuf:"bytes,7,opt,name=sealed,proto3" json:"sealed,omitempty"`                                       // of a proof from an archive, whose event has no attestations, and which has no records
+	Readers        *Attested              `protobuf:"bytes,8,opt,name=readers,proto3" json:"readers,omitempty"`                                     // for whom the event was encrypted, from the sixth rules
+	ReadersOpening []byte                 `protobuf:"bytes,9,opt,name=readers_opening,json=readersOpening,proto3" json:"readers_opening,omitempty"` // if those were added in a later era
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EventProof) Reset() {
@@ -118,6 +119,13 @@ func (x *EventProof) GetSealed() *Sealed {
 func (x *EventProof) GetReaders() *Attested {
 	if x != nil {
 		return x.Readers
+	}
+	return nil
+}
+
+func (x *EventProof) GetReadersOpening() []byte {
+	if x != nil {
+		return x.ReadersOpening
 	}
 	return nil
 }
@@ -455,7 +463,7 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xc7\x02\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\x0fretention.proto\x1a\fsigned.proto\"\xf0\x02\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
@@ -465,7 +473,8 @@ const file_dispute_proto_rawDesc = "" +
 	"\vdisclosures\x18\x05 \x03(\v2\x14.tallylog.DisclosureR\vdisclosures\x12\x18\n" +
 	"\aopening\x18\x06 \x01(\fR\aopening\x12(\n" +
 	"\x06sealed\x18\a \x01(\v2\x10.tallylog.SealedR\x06sealed\x12,\n" +
-	"\areaders\x18\b \x01(\v2\x12.tallylog.AttestedR\areaders\"\xef\x01\n" +
+	"\areaders\x18\b \x01(\v2\x12.tallylog.AttestedR\areaders\x12'\n" +
+	"\x0freaders_opening\x18\t \x01(\fR\x0ereadersOpening\"\xef\x01\n" +
 	"\x06Sealed\x12&\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x04head\x12)\n" +
 	"\x04last\x18\x02 \x01(\v2\x15.tallylog.ExtractSealR\x04last\x122\n" +

@@ -129,10 +129,10 @@ func VerifyEarlierEvent(c, latest *identity.Cluster, p *wire.EventProof) (*Event
 			return nil, err
 		}
 	}
-	if p.Readers != nil {
-		if err := evidence.VerifyAttested(c, p.Readers); err != nil {
-			return nil, fmt.Errorf("the list of its readers: %w", err)
-		}
+	// A recovery that gave up the event may have given its version to other readers.
+	if then, err := c.Opened(OpeningOf(p, p.Readers)); err != nil || then.Era().Serial < c.Era().Serial ||
+		then.Era().Judge(identity.Position{Era: c.Era(), Height: e.Facts.Height, Term: p.Event.Answer.Recovery}) != identity.Kept {
+		return nil, errors.New("the list of its readers is of another history")
 	}
 	if err := e.open(latest.In(c.Era()), p); err != nil {
 		return nil, err
@@ -162,7 +162,10 @@ func VerifyEarlierEvent(c, latest *identity.Cluster, p *wire.EventProof) (*Event
 	}
 	e.Spare = identity.MaxSeats
 	for _, page := range Pages(p) {
-		e.Spare = min(e.Spare, evidence.Spare(c, page))
+		then, _ := c.Opened(OpeningOf(p, page)) // as above
+		if e.Spare = min(e.Spare, evidence.Spare(then, page)); e.Spare < 0 {
+			return nil, fmt.Errorf("the list of its readers: %w", evidence.VerifyAttested(then, page))
+		}
 	}
 	return e, nil
 }

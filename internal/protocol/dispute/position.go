@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,6 +36,14 @@ func Pages(p *wire.EventProof) []*wire.Attested {
 	return slices.Concat([]*wire.Attested{p.GetEvent()}, p.GetRecords(), aids)
 }
 
+// OpeningOf returns that of the era in which one of a proof's pages is signed.
+func OpeningOf(p *wire.EventProof, page *wire.Attested) []byte {
+	if page == p.GetReaders() && len(p.GetReadersOpening()) > 0 {
+		return p.ReadersOpening
+	}
+	return p.GetOpening()
+}
+
 // Stands judges the blocks of a proof by the latest era that its reader knows, and by any recoveries that the
 // reader knows of within the first. Nobody can compare a doubted block without the brokers, so that counts as lost.
 func Stands(p *wire.EventProof, known *identity.Cluster, doubts control.Recoveries) error {
@@ -44,7 +53,7 @@ func Stands(p *wire.EventProof, known *identity.Cluster, doubts control.Recoveri
 	}
 	at := identity.Position{Era: made.Era(), Term: p.GetEvent().GetAnswer().GetRecovery()}
 	for _, page := range Pages(p) {
-		if page.GetAnswer().GetRecovery() != at.Term || at.Era.Parent == nil && at.Term < doubts.Term() {
+		if bytes.Equal(OpeningOf(p, page), p.GetOpening()) && page.GetAnswer().GetRecovery() != at.Term || at.Era.Parent == nil && at.Term < doubts.Term() {
 			return errMixedEra
 		}
 		at.Height = max(at.Height, HeightOf(page.GetQuery(), page.GetAnswer()))

@@ -31,7 +31,7 @@ This is part of row S2 of the list of known faults. Two hostile members of seven
 From version 6 of the rules:
 
 - Contents are believed only if the signers and the writer are f+1 voters, or include every reader. In the first case one of them is honest. In the second, every reader has the contents, so nobody can have found anything else. `prove --renew` adds a reader's signature to a claim.
-- A proof has the brokers' signed list of the event's readers. A saved proof lacks it, and so counts only by voters, until it is renewed in its own era.
+- A proof has the brokers' signed list of the event's readers. A saved proof lacks it, and so counts only by voters, until it is renewed. At first that failed after a recovery, as an independent tester of this fix (a model) found. The list may now be of any later era that kept the event (`TestASavedClaimIsBelievedOnceItIsRenewedAfterARecovery`).
 - An export lists revocations and bans. Nothing signs that list, since it can only turn contents into a claim.
 
 The tests are `TestAWriterAndOneReaderAreNotBelievedAgainstAnotherReader`, `TestOnlyAReaderSpeaksForATopicThatIsNewerThanTheFile` and `TestANewExportTakesNoWordOfARevokedOrBannedReader`.
