@@ -3,7 +3,6 @@ package salvage
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -54,7 +53,7 @@ func (h *History) followChains(filed *identity.Chain, checkpoints []*held) *iden
 			h.heard = chain.Cluster().Era()
 		}
 		if len(h.folders) == 1 {
-			chain = enteredBy(f, chain, checkpoints)
+			chain = h.enteredBy(f, chain, checkpoints)
 		}
 		chains, h.claims[f] = append(chains, chain), &claim{era: chain.Cluster().Era()}
 	}
@@ -73,12 +72,12 @@ func (h *History) followChains(filed *identity.Chain, checkpoints []*held) *iden
 }
 
 // enteredBy cuts a folder's chain before the eras of which it has no block.
-func enteredBy(f *datadir.View, chain *identity.Chain, checkpoints []*held) *identity.Chain {
+func (h *History) enteredBy(f *datadir.View, chain *identity.Chain, checkpoints []*held) *identity.Chain {
 	var entered uint64
 	for _, c := range checkpoints {
 		entered = max(entered, c.ordering.Cluster().Era().Serial)
 	}
-	for record, err := range order.Certified(f.Votes, 1) {
+	for record, err := range h.certified(f, 1) {
 		if entered >= chain.Cluster().Era().Serial {
 			break
 		}
