@@ -159,20 +159,6 @@ func TestAFolderThatOnlyHeardOfARecoveryExportsWhatThatGaveUp(t *testing.T) {
 	s.expectTruth("beside another", old[0], old[1])
 }
 
-func TestABackupWhoseLastBlocksCrossARecoveryIsExportedWhole(t *testing.T) {
-	t.Parallel()
-	s := start(t, newest)
-	backup := s.Machine("backup")
-	repeat(2, s.produce("a", firstLane), 100)
-	s.Backup(backup)
-	s.loseAll(map[int]*simhost.Machine{0: backup})
-	s.apply(s.plan())
-	s.Await("every broker votes", 20*time.Second, s.AllVoting)
-	s.produce("b", firstLane)(100)
-	s.Backup(backup)
-	s.expectWhole(backup.Disk, 3)
-}
-
 // The second recovery goes back to the history that the first gave up.
 func TestARecoveryThatWasItselfGivenUpIsNotExported(t *testing.T) {
 	t.Parallel()

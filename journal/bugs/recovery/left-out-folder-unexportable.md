@@ -6,7 +6,7 @@
 
 **Fix.** It now follows only the eras of which it has a block or a checkpoint, and says that a recovery gave up its last blocks. Nothing was deleted, so folders in that state export whole.
 
-**A bug in the fix,** which CI showed. It overlooked a backup's last blocks, which are in its manifest. `TestABackupWhoseLastBlocksCrossARecoveryIsExportedWhole` shows that.
+**A bug in the fix,** which CI showed. It overlooked a backup's last blocks, which are in its manifest. `TestABackupHasEnteredTheEraOfItsManifestsLastBlock` shows that.
 
 **Tests.** `TestAFolderThatOnlyHeardOfARecoveryExportsWhatThatGaveUp`.
 
