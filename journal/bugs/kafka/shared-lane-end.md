@@ -8,6 +8,8 @@ This is row K6 of the list of known faults. An independent reviewer of the journ
 
 **What is open.** A program that asks about many new lanes in turn, on its heartbeats' connection, looks like sarama starting up. `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked.
 
+**A lead, on paper.** A true end takes a round trip to a quorum, and sarama has one question under way for each broker. If it were shown the gateway as many brokers, its questions would come side by side, and could share blocks. That would also spread its producers over many connections, whose order at a split goes by one. It was not built.
+
 ## Before that
 
 **How it showed.** A confluent-kafka consumer that was fetching asked for the ends of four lanes. A payment to another lane was then acknowledged, and that lane's end came back without it, in 4 of 15 tries.
