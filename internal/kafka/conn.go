@@ -50,6 +50,7 @@ type conn struct {
 
 	stopping context.Context // ends when the gateway is to read no more requests
 	produces atomic.Bool     // a produce request has been read
+	named    atomic.Bool     // its library has given its name
 	orderly  atomic.Bool     // its end is not to be a reset
 
 	// These belong to the reading goroutine.

@@ -16,11 +16,11 @@ import (
 func (c call) mayBeKafkaJS(request kmsg.Request) bool {
 	switch version := request.GetVersion(); kmsg.Key(request.Key()) {
 	case kmsg.Produce:
-		return c.software == "" && version <= 7
+		return !c.named.Load() && version <= 7
 	case kmsg.OffsetCommit:
-		return c.software == "" && version == 5
+		return !c.named.Load() && version == 5
 	case kmsg.DescribeGroups:
-		return c.software == "" && version == 2
+		return !c.named.Load() && version == 2
 	}
 	return false
 }

@@ -307,6 +307,7 @@ var errOlderSarama = fmt.Errorf("sarama before 1.48 numbers its records anew aft
 func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
 	if q.Version >= 0 && q.Version <= q.MaxVersion() && c.decode(q, body) == nil {
 		c.software = cmp.Or(c.software, q.ClientSoftwareName)
+		c.named.Store(c.software != "")
 	}
 }
 
