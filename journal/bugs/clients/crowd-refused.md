@@ -4,6 +4,6 @@ This is open. It is part of row B7 of the list of known faults, and the model th
 
 **How it showed.** On crowded machines, some producers were refused when the cluster did not answer in time. A refusal loses nothing.
 
-**The cause** is not traced. One guess is that `OpenProducer` gave up after its default timeout, while the voters were busy with handshakes.
+**The cause.** It showed again with `crowd-without-quorum.toml`, whose 5,000 producers open within 5 s, on nine cores that another run was also using. Each refusal came 30 s after its producer began, so it was `OpenProducer` giving up at its default timeout, and no send. Their errors name dials and handshakes that ran out of time. A link tries again within 250 ms of that, so the work of each late handshake is lost and done again. On 32 idle cores no producer was refused.
 
-**An attempt that failed.** In simulated time, 2,000 producers each sent once a second for 40 s, through four relays of one slow core each. No send was refused or left waiting. So the bug has no marked test yet, and is not refuted either.
+**An attempt that failed.** In simulated time, 2,000 producers each sent once a second for 40 s, through four relays of one slow core each. No send was refused or left waiting. So the bug has no marked test yet.

@@ -1,6 +1,6 @@
 # A group that fell behind on many lanes never caught up
 
-This is row G2 of the list of known faults. Six causes are fixed. It stays open until the runs under [what is left](#what-is-left) have passed.
+This is row G2 of the list of known faults. It is fixed [on one machine](#at-full-load-on-19-cores), and [some things are left](#what-is-left).
 
 **How it showed.** `worst-day.toml` with 4,096 lanes and 45,000 events/s on 19 cores kept up until a fault. Its backlog then grew to 2 million events, and healthy workers lost 2,843 lanes. At full size it [collapsed three times](../../decisions/full-size.md).
 
@@ -44,7 +44,7 @@ The `BacklogOnEveryLane` case of `TestOverloadPasses` has 4,096 lanes, 50 ms for
 | The first two fixes | | | 6.8 and 0 |
 | All | 6.2 | 0 | 3.8 and 0 |
 
-Without the fixes that case loses lanes and misses its goal, but does catch up in the end.
+Without the fixes that case loses lanes and misses its goal, but does catch up in the end. `BacklogThatOutgrowsSlowRounds` shows the collapse itself, with steps of 70 ms and twice the rate. On the fifth release's code it keeps up until the outage. Its backlog then grows 2.6 times in 29 s, when 682 lanes have been lost and a worker stops. Now all is normal after 7.5 s, and no lane is lost.
 
 These are single runs of `worst-day.toml` on part of a machine whose other cores were busy, so runs of one build differ widely. They had 21 producers, 20 or 25 workers, three or four of each kind of hostile one, and four joins and departures a minute. None lost an event, and every one failed "rogues were not contained within 15s".
 
@@ -59,6 +59,36 @@ These are single runs of `worst-day.toml` on part of a machine whose other cores
 | | All | 0 | 5, 11 | 96,000 |
 
 The first row is the worst run that this page mentions. It fell behind before any fault, and was not repeated with all the fixes. At the other two loads the old build lost lanes but did not collapse, so they do not show that the collapse is gone. No honest member was held back in the fourth row or the sixth.
+
+## At full load on 19 cores
+
+These runs are of `worst-day.toml` with 4,096 lanes and nothing else changed but the rate. The rush doubles that for 10 s. Most had their data in memory, since the machine's disk was shared and a collapse fills it, so their syncs cost nothing.
+
+| Build | Data | Events/s | Result | Lanes lost by healthy workers | Seconds to the usual p99, after the freeze and the kill |
+|---|---|---|---|---|---|
+| The fifth release | Disk | 45,000 | Never recovered from the rush, and was 3.4 million behind when it was stopped at 115 s. Other work had some of the cores | | Never |
+| | Memory | 45,000 | Caught up | 69 | 7, 7 |
+| | Memory | 72,000 and 78,000 | Carried the first 75 s, and was stopped there | | |
+| | Memory | 85,000 | A million behind after the rush. Appends stopped at 55 s, probably for want of room in 45 GiB | | |
+| With the first six fixes | Disk | 45,000 | Caught up | 0 | 11, 12 |
+| With all | Memory | 72,000 | Caught up | 0 | 7, 17 |
+| | Memory | 85,000, three times | Caught up each time | 0, 0, 0 | 3, 13; 8, 11; 9, 11 |
+
+So the fifth release carries something between 78,000 and 85,000, and the three runs were made at the higher figure. In every run with the fixes, each event was delivered, the checker judged the whole run, and no honest member was held back.
+
+All of those runs still fail the lab's "rogues were not contained within 15s". That check counts any lane that is a second late outside an outage, and the rush fills the cores, so it makes thousands late that no rogue has had. Those that rogues did have were under 5% only after 15 to 19 s, since their heirs take seconds to catch up. The check was left as it is.
+
+Two runs on nine cores, at 12,000 and 16,000 events/s, shared those with compilers and tests. Most lanes were late before any fault. They delivered every event, but lost 1,131 and 4,796 lanes, and honest members were held back. In the first, the checker also found one event delivered twice in a handoff, which I did not trace.
+
+### Lateness beside a slight flood
+
+The sixth fix counted a member as behind only if most of its lanes were. On full simulated cores, all members had a tenth to a half of theirs late, and that was not taken as shared, since each worker had a lane that seemed flooded. Under the sixth rules, a flood now explains a worker's other late lanes only if it is half of all that the worker gets. `TestLatenessInAThirdOfMostMembersLanesIsExcusedThoughKeysAreUneven` lost 166 lanes before. The cost is that a smaller flood, which still makes many lanes of f+1 members late, excuses hostile owners too.
+
+I also tried not counting a member as keeping up while most of its lanes are late. No test that I could write failed without that, so it was dropped.
+
+### Stranded beside liars that are caught
+
+In the second run on nine cores, 33 sessions ended by silence. Reading for a cause, I found that a worker which has caught both liars has only n-f sources left. With one of those away, any holdup made it say that it was stranded, though its four sources were all honest, and brokers end such a session. Liars that are caught now count towards the n-f. `TestAConsumerThatHasCaughtTheLiarsIsNotStrandedByOneSourceLess` failed before. I did not prove that this ended those sessions.
 
 ## Wrong guesses, and what failed
 
@@ -75,7 +105,8 @@ A worker whose frames queue sends each source a small message for every few fram
 
 ## What is left
 
-- The run on 19 cores has not been repeated, nor the one at full size.
+- The run at full size has not been repeated.
+- On cores that are full before any fault, a backlog can last for minutes, and [healthy workers can lose lanes](events-that-never-arrive.md#when-its-sources-are-short-of-processors).
 - Hostile owners keep lanes for as long as lateness is shared, and honest workers then inherit lanes that are 30 s old. So the lab's "rogues were not contained within 15s" fails on full cores.
 - In the worst run, quick sources were 480 MB ahead of slow ones, in events that could not yet be verified. A smaller lead would leave the processors to the sources that are waited for. That was not tried.
 - The voter opens a chapter's file once or twice for each lane's rows in it, which took about 8 µs for each copy of an event. Under 200 summaries of 4,096 lanes are cached, so a longer backlog may meet a cliff there.

@@ -22,7 +22,7 @@ Moving the lanes is also the only thing that gets their events handled.
 
 That argument does not cover sources that know that they are late.
 
-**How it shows.** In `TestWorkersKeepTheirLanesThroughABacklogOnCoresThatWereAlreadyFull`, four slow cores are full before the outage, and the p99 is then already over a second. A worker that joins during the backlog inherits hundreds of lanes, and each source takes 5 to 11 s to come round to one. Some lanes therefore get no commit for a stall age while others do, and are taken as neglected.
+**How it shows.** In `TestWorkersKeepTheirLanesThroughABacklogOnCoresThatWereAlreadyFull`, four slow cores are full before the outage, and the p99 is then already over a second. A worker that joins during the backlog inherits hundreds of lanes, and each source takes 5 to 11 s to come round to one. Some lanes therefore get no commit for a stall age while others do, and are taken as neglected. Of seven seeds, two lost lanes, and in six most of the backlog was still there after 45 s. In three it had grown.
 
 **Attempts.** Each was tried on three such sites with three seeds each. These are the lanes lost in the nine runs, of 4,096.
 
@@ -34,6 +34,6 @@ That argument does not cover sources that know that they are late.
 | The first, and 32 trips to the disks at once for 8 | 0, 1, 0 | 0, 0, 0 | 101, 0, 0 |
 | Only [lateness beside a slight flood](collapse-after-a-backlog.md#lateness-beside-a-slight-flood) counts as shared | 1, 0, 0 | 0, 1, 37 | 82, 20, 0 |
 
-Only the last was kept, for a case of its own. Without spares, liars could stop a backlog for good. More trips gave one run that did not catch up, where it had before.
+Only the last was kept, for a case of its own, and its runs also had the credit window's quicker probe. Without spares, liars could stop a backlog for good. More trips gave one run that did not catch up, where it had before.
 
 A statement by f+1 sources that they are late was weighed and not built. A member's consumers share its room for reads, so a hostile member can make honest sources late for its own workers whenever it likes.
