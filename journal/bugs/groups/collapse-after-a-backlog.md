@@ -78,7 +78,7 @@ So the fifth release carries something between 78,000 and 85,000, and the three 
 
 All of those runs still fail the lab's "rogues were not contained within 15s". That check counts any lane that is a second late outside an outage, and the rush fills the cores, so it makes thousands late that no rogue has had. Those that rogues did have were under 5% only after 15 to 19 s, since their heirs take seconds to catch up. The check was left as it is.
 
-Two runs on nine cores, at 12,000 and 16,000 events/s, shared those with compilers and tests. Most lanes were late before any fault. They delivered every event, but lost 1,131 and 4,796 lanes, and honest members were held back. In the first, the checker also found one event delivered twice in a handoff, which I did not trace.
+Two runs on nine cores, at 12,000 and 16,000 events/s, shared those with compilers and tests. Most lanes were late before any fault. They delivered every event, but lost 1,131 and 4,796 lanes, and honest members were held back. In the first, the checker also found one event delivered twice in a handoff, [probably by a fault of its own](../testing/loss-before-first-call.md).
 
 ### Lateness beside a slight flood
 
