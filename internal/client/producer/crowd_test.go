@@ -7,9 +7,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -57,5 +59,27 @@ func TestACrowdSendsLargerBatchesToRelaysThatCannotTakeSoMany(t *testing.T) {
 	}
 	if late := quorum.Count(senders, func(s *sender) bool { return len(s.waiting()) > 20 }); late > 0 {
 		t.Errorf("%d producers are half a second behind", late)
+	}
+}
+
+// Their handshakes are 15 s of each broker's work. But those that are late are made again, and the first try still takes its turn.
+func TestACrowdThatOpensAtOnceOnSlowBrokersIsAdmittedInTheEnd(t *testing.T) {
+	known.Bug(t)
+	const producers = 300
+	c := start(t)
+	for _, n := range c.Nodes {
+		n.Machine.Cores = &simhost.Cores{Count: 1, Costs: simhost.Costs{Handshake: 50 * time.Millisecond}}
+	}
+	opened := 0
+	for i := range producers {
+		core, _ := c.Client(wire.MemberID(i%len(c.Nodes)), identity.Producer)
+		producer.Open(producer.Config{Client: core}, time.Minute, func(_ *producer.Producer, err error) {
+			if err == nil {
+				opened++
+			}
+		})
+	}
+	if c.RunFor(time.Minute); opened < producers {
+		t.Errorf("%d of %d producers opened", opened, producers)
 	}
 }
