@@ -74,7 +74,7 @@ These runs are of `worst-day.toml` with 4,096 lanes and nothing else changed but
 | With all | Memory | 72,000 | Caught up | 0 | 7, 17 |
 | | Memory | 85,000, three times | Caught up each time | 0, 0, 0 | 3, 13; 8, 11; 9, 11 |
 
-So the fifth release carries something between 78,000 and 85,000, and the three runs were made at the higher figure. In every run with the fixes, each event was delivered, the checker judged the whole run, and no honest member was held back.
+So the fifth release carries something between 78,000 and 85,000, and the three runs were made at the higher figure. In every one of the table's runs with the fixes, each event was delivered, the checker judged the whole run, and no honest member was held back.
 
 All of those runs still fail the lab's "rogues were not contained within 15s". That check counts any lane that is a second late outside an outage, and the rush fills the cores, so it makes thousands late that no rogue has had. Those that rogues did have were under 5% only after 15 to 19 s, since their heirs take seconds to catch up. The check was left as it is.
 

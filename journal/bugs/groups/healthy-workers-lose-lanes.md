@@ -21,7 +21,7 @@ T7's other two goals are now met, and checked. The longest stall of `GroupFarBeh
 
 **A cause in the lab.** The count of load processes followed the cores alone. Since the fourth release, each delayed connection also keeps a timer's descriptor. So when the outage has every producer dial every voter, a process with 1,250 of them passes a limit of 20,000 open files, and its workers cannot connect. That showed on 19 cores. I did not repeat the failing run on 32, so it is the likely cause there, and not a proven one.
 
-**Fix.** The lab now also counts the files that a scenario's clients need. `TestACrowdIsSpreadOverProcessesHoweverFewTheCores` holds that. The scenario then passed on 32 cores, with no lane lost and no member held back. With 1,400 producers and 85 workers it passed on nine. With 2,400 producers on nine cores, the fourth release fails too.
+**Fix.** The lab now also counts the files that a scenario's clients need. `TestACrowdIsSpreadOverProcessesHoweverFewTheCores` holds that. The scenario then passed on 32 cores, with no lane lost and no member held back. With 1,400 producers and 85 workers it passed on nine. With 2,400 producers, nine cores were full and the run failed, as did the fourth release's. Both also ran out of files.
 
 ## A late group: what was tried
 
