@@ -91,6 +91,7 @@ func TestAReaderFromAGivenOffsetDoesNotWaitBesideAPausedGroup(t *testing.T) {
 }
 
 func TestOnlyAConsumersClientIDWaitsBesideAPausedGroupAtAnotherGateway(t *testing.T) {
+	skipIfShort(t)
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
 		other := r.beside()

@@ -99,6 +99,7 @@ func TestKIP848ConsumerIsNotToldToRetryACommitOfALaneThatItHasLost(t *testing.T)
 
 // It would otherwise spend 10 s on each lane's, with no heartbeat.
 func TestKafkaJSIsToldToRetryOnlyItsFirstRefusedCommit(t *testing.T) {
+	skipIfShort(t)
 	madeup.Test(t, func(t *testing.T) {
 		w := newRig(t, tallytest.Config{Lanes: 2}, quietly).dial("c")
 		commit := func(lane int32) int16 {

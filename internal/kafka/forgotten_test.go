@@ -90,3 +90,18 @@ func TestOnlyAProducerThatWasNeverForgottenBeginsAPartitionWithOldRecords(t *tes
 		r.wantStored("backdated", "new")
 	})
 }
+
+func TestAProducerIsToldInTimeToAskAgainForItsIDInAnOutage(t *testing.T) {
+	skipIfShort(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		w, request := r.dial("p"), &kmsg.InitProducerIDRequest{Version: 1}
+		wantCode(t, ask[*kmsg.InitProducerIDResponse](w, request).ErrorCode, nil)
+		r.duringOutage(func() {
+			began := time.Now()
+			if wantCode(t, ask[*kmsg.InitProducerIDResponse](w, request).ErrorCode, kerr.CoordinatorLoadInProgress); time.Since(began) >= 30*time.Second {
+				t.Error("KafkaJS has given up by now")
+			}
+		})
+	})
+}

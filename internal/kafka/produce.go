@@ -30,6 +30,8 @@ const (
 	maxProduceParts = 16384
 	// minProduceWait stands in for a timeout that no append could meet.
 	minProduceWait = time.Second
+	// maxEnrolWait ends before KafkaJS's timeout, after which it would not ask for an id again.
+	maxEnrolWait = 25 * time.Second
 )
 
 func (c call) initProducerID(ctx context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
@@ -41,6 +43,8 @@ func (c call) initProducerID(ctx context.Context, q *kmsg.InitProducerIDRequest,
 		r.ProducerID, r.ProducerEpoch = q.ProducerID, q.ProducerEpoch+1
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, maxEnrolWait)
+	defer cancel()
 	_ = c.catalog.follow(ctx) // so that its client knows the rules. The first batch gets any refusal
 	id, err := appender.Enrol(ctx, blocking.Of(c.catalog.client))
 	r.ProducerID, r.ProducerEpoch = id, 0

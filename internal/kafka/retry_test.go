@@ -599,6 +599,7 @@ func TestAGatewayThatIsTurnedAwayCallsNoStoredBatchRefused(t *testing.T) {
 }
 
 func TestAGatewayThatLosesATopicCallsNoStoredBatchRefused(t *testing.T) {
+	skipIfShort(t)
 	retryOnceDenied(t, tallylog.UpdateTopic(topic, func(c *tallylog.TopicConfig) { c.Writers = []string{"bank-0"} }))
 }
 
