@@ -28,7 +28,9 @@ These are the model's rates, in percent of the load, over two seconds that end 2
 
 So appends are back after about three of the new trips. Two of those cannot be saved by timing alone: the first shows the delay, and the second shows that it is no queue.
 
-**Tests.** `TestAWindowDoesNotCloseAtAllWhenTripsBecomeSlower` failed before. `TestACapacityThatFallsSuddenlyIsNotTakenForSlowerTrips` guards the other side. It was not tried with slowed syncs on real processes.
+**Tests.** `TestAWindowDoesNotCloseAtAllWhenTripsBecomeSlower` failed before. `TestACapacityThatFallsSuddenlyIsNotTakenForSlowerTrips` guards the other side.
+
+Four runs on real processes showed nothing either way. They had nine cores of a busy machine, 30,000 events/s, and a build patched to add 100 ms to each sync from 10 s on. With the quick probe, 88% and 83% of events were acknowledged in time, and without it 60% and 90%. Two of the four were behind before syncs slowed, and none carried the whole load afterwards.
 
 **Cost.** Two long stalls in a row can now pass for slower trips, where that took a second of them. Under a lasting overload the queue then stays longer until the overload ends.
 
