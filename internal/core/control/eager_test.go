@@ -3,12 +3,14 @@ package control_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // edited returns a block with other fields, or nil if that does not parse.
@@ -48,5 +50,19 @@ func TestWhichEagerBundlesABlockMayHave(t *testing.T) {
 		if ordered != test.ordered {
 			t.Errorf("%s: %d bundles were ordered", name, ordered)
 		}
+	}
+}
+
+// Only the leader's report is later than such a bundle, and one calendar cannot move a date.
+func TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader(t *testing.T) {
+	known.Bug(t)
+	c := newChain()
+	others := c.Reports()[1:]
+	c.Advance(50 * time.Millisecond)
+	block := edited(c.State, c.Block(append(others, c.Report(0))), func(b *wire.Block) {
+		b.Eager = []*wire.Holding{{Stream: 1, Hashes: make([]byte, proof.Size)}}
+	})
+	if got := c.State.Apply(block); got.Time < c.Now {
+		t.Errorf("it is dated %v early", time.Duration(c.Now-got.Time))
 	}
 }

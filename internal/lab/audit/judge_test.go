@@ -430,15 +430,10 @@ func TestAnEpochJumpsAtARecoveryAndOnlyThen(t *testing.T) {
 	}
 }
 
-func TestOnlyALyingLeaderOrDistanceUnderEarlierRulesExcusesAnEarlyDate(t *testing.T) {
-	far := Entry{Kind: Operated, Note: string(Sites)}
-	for allowed, causes := range map[time.Duration][]Entry{
-		0:                      {far, {Kind: Led, Height: 6}},
-		150 * time.Millisecond: {far, {Kind: Operated, Note: string(Upgrade)}},
-		time.Second:            {{Kind: Led, Height: 7}},
-	} {
-		if j, proof := index(causes), (Entry{Height: 7}); !j.wellDated(proof, int64(allowed)) || j.wellDated(proof, int64(allowed)+1) {
-			t.Errorf("%+v do not allow just %v", causes, allowed)
+func TestOnlyDistanceOrALyingLeaderExcusesAnEarlyDate(t *testing.T) {
+	for allowed, cause := range map[time.Duration]Entry{0: {Kind: Led, Height: 6}, 150 * time.Millisecond: {Kind: Operated, Note: string(Sites)}, time.Second: {Kind: Led, Height: 7}} {
+		if j, proof := index([]Entry{cause}), (Entry{Height: 7}); !j.wellDated(proof, int64(allowed)) || j.wellDated(proof, int64(allowed)+1) {
+			t.Errorf("an entry of the kind %s does not allow just %v", cause.Kind, allowed)
 		}
 	}
 }

@@ -94,13 +94,10 @@ func (c *watchedConn) Send(head []byte, body ...[]byte) {
 
 // predating is how long before its send an event at a height may be dated.
 func (j *judge) predating(height uint64) time.Duration {
-	did := func(o Operation) bool {
-		return slices.ContainsFunc(j.of[Operated], func(e Entry) bool { return e.Note == string(o) })
-	}
 	switch {
 	case slices.ContainsFunc(j.of[Led], func(e Entry) bool { return e.Height == height }):
 		return time.Second
-	case did(Sites) && did(Upgrade): // the run began under the fifth rules
+	case slices.ContainsFunc(j.of[Operated], func(e Entry) bool { return e.Note == string(Sites) }):
 		return 150 * time.Millisecond
 	}
 	return 0

@@ -10,7 +10,9 @@
 
 **What is open.** If block time is over a second behind, events are dated early until it is corrected. A lying leader can do that until it is replaced, and [a slow clock](slow-clock-holds-dates.md) for longer.
 
-**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. The audit now excuses an early date only under a lying leader, or across sites in a run that began under the fifth rules.
+Across sites the fix does not hold at all, since an eager bundle is ordered by reports that may be older than it. I had missed that, and took the audit's allowance of 150 ms away. One run then found an event dated 2 ms early, so the allowance is back. An untried remedy is to date such a block by its leader's report, which would let a lying leader date events late.
+
+**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. The marked `TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader` shows the case across sites.
 
 **Cost.** Clocks that are fast or lying at f+1 brokers can now date events up to a second late.
 

@@ -14,3 +14,5 @@ Of the audit's 30 runs, 28 held. These are the beginnings of the other two repor
 BROKEN outages in 144 s (tallylab audit --with outages,pauses --duration 9s --rate 1000 --from 5); broke: outages-cost-no-lane
 BROKEN relays in 193 s (tallylab audit --with relays,crowding --duration 4s --rate 1000 --from 24); broke: producers-move-safely
 ```
+
+Much later, `return` broke `progress` once on a busy machine: amid 183 faults, no honest leader proposed enough eager blocks within 90 s. That wait took 6 and 10 s in two more runs, and 7 and 23 s on the code from before the latest fixes. It was not traced.

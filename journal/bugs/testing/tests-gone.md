@@ -89,8 +89,6 @@ They held one gateway up inside the old appender, which is gone, so they cannot 
 | `AGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave` | `UnderTheFifthRulesAGroupBelowTheKeptStartHoldsOnlyWhatTooFewArchivesHave`. It required a bug that the sixth rules fix |
 | `ALateGroupIsNamedWhateverItsStallAgeAndThoughItIsNotWatched` | `ALateGroupIsNamedFromItsStallAgeOnThoughItIsNotWatched`, since the console now judges as `status` does |
 | `PastItsSizeAStepWaitsForAllButFArchivesAndAtLeastOne` | `PastItsSizeAStepWaitsForAllButFArchivesAndForAnHonestOne`, which is stricter |
-| `OnlyDistanceOrALyingLeaderExcusesAnEarlyDate` | `OnlyALyingLeaderOrDistanceUnderEarlierRulesExcusesAnEarlyDate`, which is stricter |
-| `LedgersGiveWayBeforeTheDisksFill` | `MovesOfLanesStopBeforeTheDisksFillUnlessEventsWait`. The old one could pass only if moves pushed out events |
 
 ## What the simulator's changes hide
 
