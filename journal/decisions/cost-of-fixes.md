@@ -14,4 +14,11 @@ tallylab run scenarios/clearing.toml --rate 100000 --duration 10s --json \
 
 Every run passed its checks. The worst was the one from which the host stole the most, though one run cannot show that to be the cause.
 
+After more fixes, the two were timed again in the same way. The worst run, the release's first, was again the one in which the host held the machine up most.
+
+| Build | p50, ms | p99, ms | Processor µs an event |
+|---|---|---|---|
+| `85cfc302` | 73, 55, 54, 53 | 147, 101, 101, 99 | 196, 194, 187, 186 |
+| `61ddb53c` | 58, 53, 54, 55 | 106, 93, 95, 104 | 200, 186, 193, 191 |
+
 This job has no stores, archivers, gateway or faults. What the fixes cost there was not measured, and each bug's file says what is expected.
