@@ -61,8 +61,10 @@ type rig struct {
 }
 
 // newRig starts seven brokers whose commit of offset i is at the height heights[i].
-func newRig(heights ...uint64) *rig {
-	keys := identitytest.New(7, 1, func(c *wire.Cluster) {
+func newRig(heights ...uint64) *rig { return newRigWith(func(*wire.Cluster) {}, heights...) }
+
+func newRigWith(edit func(*wire.Cluster), heights ...uint64) *rig {
+	keys := identitytest.New(7, 1, edit, func(c *wire.Cluster) {
 		c.Topics[0].Readers, c.Groups[0].Members = []uint32{0}, []uint32{0}
 	}).Cheap()
 	r := &rig{World: simhost.New(1), keys: keys}
@@ -284,6 +286,32 @@ func TestAReadCanStartFromFPlusOneBrokersThoughOneIsBehind(t *testing.T) {
 		outline := &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: cluster.Topic(identitytest.TopicID).GetName()}}
 		if _, err := r.ask(0, identity.Reader, outline); err != nil {
 			t.Errorf("no outline with a broker that is behind by %d: %v", behind, err)
+		}
+	}
+}
+
+// archiveFrom has every lane from one offset on.
+type archiveFrom struct {
+	datadir.Archive
+	offset uint64
+}
+
+func (a archiveFrom) Find(_ wire.MemberID, _ lane.ID, _ datadir.Goal, found func(datadir.ArchivedStep) error) error {
+	var step datadir.ArchivedStep
+	step.Start.End = a.offset
+	return found(step)
+}
+
+func TestBrokersWithAShorterArchiveHideNoLongerOne(t *testing.T) {
+	r := newRigWith(func(c *wire.Cluster) { c.Topics[0].Archives = identity.ListArchives([]uint32{0}) })
+	for id, s := range r.servers {
+		s.cfg.Archive = archiveFrom{offset: []uint64{6, 2}[id%2]}
+	}
+	starts := &wire.OffsetsQuery{Topic: uint32(identitytest.TopicID), Archived: true, Lanes: []*wire.LaneRange{{To: 10}}}
+	for range 20 {
+		got, err := r.ask(0, identity.Reader, &wire.Query{Height: height, Question: &wire.Query_Offsets{Offsets: starts}})
+		if err != nil || !slices.Equal(got.Answer.Offsets, []uint64{2}) {
+			t.Fatalf("the archives begin at %v: %v", got.GetAnswer(), err)
 		}
 	}
 }
