@@ -48,7 +48,7 @@ No fix of these was built.
 | At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
 | After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
 
-## Why no fix can exist: one vote for all damage
+## An argument that no fix can exist: one vote for all damage
 
 `TestOneVoteCoversAllDamage` is marked. It wants an event that is damaged everywhere, and that nobody has read since, to count as lost by a vote on another.
 
@@ -57,3 +57,5 @@ Take two runs that are the same until each broker has last read some event befor
 - **Waiting** for a whole scrub only moves the last read. The scrub takes hours or days, during which more can rot and the known loss stops its readers.
 - **Refusing** the vote until nothing more can be damaged refuses it for ever.
 - **A vote on whatever is found later** leaves it to the brokers to call an event lost. They cannot know of a backup that has it, or of a peer's disk that is only unplugged, and no broker serves a lost offset again. That would give up events which members could have restored.
+
+An independent reviewer (a model) broke this: on paper, a vote could say that members have no backup of a span, and cover any event in it that every broker later signs that it has read and found damaged, which gives up nothing sound or merely unplugged. So it is open.

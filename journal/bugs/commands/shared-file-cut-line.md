@@ -22,6 +22,8 @@ The mark was first the sticky bit, as for a pipe. But to set that rewrites the w
 
 It costs a few more system calls for each batch. A program such as `tail -f` may have read the part before it goes, just as when an operator removed it. Finishing the line instead would avoid that, but only the dead worker knew its end.
 
-## Why no fix can exist for a pause
+## An argument that no fix can exist for a pause
 
 A worker that is paused while it holds the lock holds up the others until it goes on or dies. `TestAWorkerThatIsPausedInAWriteStopsNoOtherOfItsFile` is marked for that. The paused worker may be between its look at the file's end and its write, and no system call appends only if the end is unchanged. If another wrote meanwhile and were killed in that write, the first would wake and join its event to the part. That is a false payment, where waiting loses nothing: the lanes go to workers with other outputs. To refuse would stop the same workers, and for good. Only a separate process that did all the writing would avoid the lock, and it could be paused as well.
+
+An independent reviewer (a model) broke this: on paper, workers could claim each range of the file, with its bytes, by an atomic link in a side folder and write at that position, so that any worker can finish another's line and one that wakes only writes the same bytes again. So it is open.

@@ -28,6 +28,8 @@ This is the second part of row G3 of the list of known faults. The topic took no
 
 Under the sixth rules, the results of a held topic's voted groups go in until a held topic has grown by an eighth of its size since it was held. Whatever they free makes room for more. That also serves two groups that emit to each other's topics. `TestAGroupCanDrainAHeldTopicThatItEmitsTo` and `TestAGroupThatEmitsToItsOwnTopicDrainsItOnceItIsHeldBack` fail without it, and `TestResultsAddOnlySoMuchToAHeldTopic` shows the bound. It costs that eighth, and one batch, of the disks' spare room.
 
-## Why no fix can exist for the rest
+## An argument that no fix can exist for the rest
 
 A group still waits for a vote or more disk if its results need more room than there is before they free any. `TestAGroupGoesOnThoughItsResultsOutgrowTheRoomForThem` is marked for that. A commit counts only if its results are stored, and no input may go until it is committed. So for any disk there are results, or a lane that is late enough, for which the group can go on only by dropping results, removing events early, or taking other topics' room. To wait loses nothing, and to refuse would only end the workers as well.
+
+An independent reviewer (a model) broke this: on paper, a group's vote could bound its results for each event, and a topic could be held back as soon as its waiting events' results would not fit, so that the room is there before the input is acknowledged. So it is open.

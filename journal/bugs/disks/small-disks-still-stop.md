@@ -39,14 +39,18 @@ No fix of either was built.
 | A group that holds one event of the first rules holds every topic's chapters | A second floor of chapters in every reader, since those have no seals to make extracts by | `TestAnEventOfTheFirstRulesHoldsNoLaterChapterOfAnotherTopic` |
 | With no inodes left, one vote may free too few | One file for all topics' extracts of a chapter | `TestOneVoteFreesDisksWithoutInodesHoweverManyChaptersHaveEveryTopic` |
 
-## Why no fix can exist: one full disk beside f liars
+## An argument that no fix can exist: one full disk beside f liars
 
 `TestOneFullDiskBesideLiarsStopsNoGroup` is marked. It wants a join to be taken though f+1 brokers report that their reserve is gone.
 
 Execution sees the same reports in two runs. In the first, f of those brokers lie. In the second all are honest, and f others lie that they have room. Either way, at least one honest broker has no byte left. A join adds a record that it must keep, so it can write no further checkpoint, and stops once its votes' room is used up. If the f liars then fall silent, f+1 brokers are out, and even the vote that would free the disks cannot pass. So taking the join breaks the promise that a vote can always free full disks. **Refusing** it is what happens now, and **waiting** is the same to the worker. Letting the full broker drop history would leave an acknowledged event with no honest copy in the second run.
 
-## Why no fix can exist: events that are larger than their topics' shares
+An independent reviewer (a model) broke this: on paper, that a join takes new room is only the present design, since sessions are bounded and could have room set aside, with grants that commit nothing folded into one record for each lane. So it is open.
+
+## An argument that no fix can exist: events that are larger than their topics' shares
 
 `TestTopicsWhoseEventsAreLargerThanTheirSharesStayWithinAQuarterMore` is marked. Each of 32 topics has one event of 1 MB, and a share of 0.5 MB. It wants each to keep its share, and all to take at most 20 MB.
 
 An event is kept whole or not at all. So a topic keeps 1 MB or less than its share, and 32 MB are more than 20. **Refusing** an event above its topic's share does not help, since shares shrink afterwards, whenever another topic gets its first event or is made. To refuse that first event instead, or have it **wait,** would deny an empty topic the share that it is promised. The sizing page therefore counts each topic's largest event.
+
+An independent reviewer (a model) broke this: on paper, each topic could have a voted largest event, and a vote could be refused if those would add up to over a quarter of the retention, so that no share shrinks below one event. So it is open.

@@ -6,7 +6,7 @@ This is open. It is part of row G5 of the list of known faults, which the models
 
 **How it shows.** In `TestAWorkerKeepsLanesThatNearlyAllSourcesAreLateWith`, one worker's events vanish between three brokers of four and the worker. All else passes, and the group's other worker keeps up. The lanes are taken after a stall age. No event is lost, and the worker gets lanes again afterwards.
 
-### Why no fix can exist
+### An argument that no fix can exist
 
 Take a second run, in which all brokers and links are sound and the worker is hostile. It throws the same events away as they arrive, and otherwise runs the honest program. Every broker then sends and receives just what it does in the first run, at the same times. So all of them, and the group's rules, must act alike in both.
 
@@ -17,6 +17,8 @@ In the second run, the manual promises that one hostile owner of many lanes dela
 - Brokers could attest that they have yet to send, but in both runs they have sent.
 
 Moving the lanes is also the only thing that gets their events handled.
+
+An independent reviewer (a model) broke this: on paper, one broker's events still reach the worker, and it could pass on the others' signatures with them, so the argument holds only where no honest broker's do. So it is open.
 
 ## When its sources are short of processors
 

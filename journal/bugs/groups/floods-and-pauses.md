@@ -30,7 +30,7 @@ These are rows G6 and G7 of the list of known faults.
 
 That was seen briefly, in one run with a recovery, whose record is gone. A recovery ends every session, and the first workers back get all the lanes until others can take them, which would explain it. Six seeded runs of the model, with a flood of sessions and a staller, had no member above a third from the block in which the last worker was back (`TestOnceAllAreBackFromARecoveryNoMemberHasOverAThirdOfTheLanes`). It was not tried on real processes, nor with a flooder that is slow to hand lanes over.
 
-## Why no fix can exist for the rest
+## An argument that no fix can exist for the rest
 
 Each has a marked test. In each, the cluster sees the very same requests at the same times in a second run, in which a promise requires what the test forbids. To wait is to break that promise, and there is no request to refuse.
 
@@ -42,5 +42,7 @@ Each has a marked test. In each, the cluster sees the very same requests at the 
 | A worker whose commits alone are lost for 18 s loses its session | `TestAWorkerWhoseCommitsWaitEighteenSecondsKeepsItsSession` | [They are lost for good](../brokers/requests-vanish.md), and its lanes must move. A later limit would only need a longer test, and its events are already three stall ages late |
 
 After [three earlier attempts](../private-topics/hostile-writer.md) on wide floods, I tried sparing an owner that did at least half as much in a late lane as f+1 members did in theirs. That cleared one seed of the three, since in the others too few members were late at once. It would also have let one slow honest lane excuse hostile owners, so it was not kept.
+
+An independent reviewer (a model) broke this for the last three rows: on paper, blame could wait until f+1 other members have kept up with the very lanes that were moved, a paused worker could keep its session and get its lanes back, and commits could travel with the heartbeats that do arrive. So it is open. An independent reviewer (a model) tried stated speeds and slowing the writer for the first row, and found no fix.
 
 **Found by** the models that reviewed the fifth release.

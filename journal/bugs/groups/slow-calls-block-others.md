@@ -18,6 +18,8 @@
 
 **Still open.** This is row G4 of the list of known faults, and `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is marked for it. That test wants 70 calls of a megabyte at once, and `TestSlowCallsHoldAtMost64MiB` forbids them in the same run, so both cannot pass.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 A call is given its events in memory, and Go cannot end a call or take them back. So n hung calls with the largest events hold n megabytes, and one more call needs one more. Any bound on a worker's memory below its lanes times the largest event is therefore reached by some number of hung calls, and the next lane must wait or be refused. With no bound, a writer who can make calls hang can end the process, and every lane with it. Refusing the lane is what happens when another worker has room: `TestLanesThatSlowCallsHoldUpGoToAWorkerWithRoom` shows that it moves there. Only the size of the bound is a choice.
+
+An independent reviewer (a model) broke this: on paper, the bound is a constant, and large events could be handed over in mapped files, which the kernel can page out under a hung call. So it is open.

@@ -12,7 +12,7 @@ This is row K1 of the list of known faults. An independent reviewer of the journ
 
 **Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever its answer is lost. [Its later sends are stored](failing-for-good.md). `TestRetryThatIsDatedAnewLearnsItsOffset` and `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` are marked for that. A record that equals the failed one even in its timestamp is still taken for its retry, for which `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 A batch is stored, its answer is lost, and the client reaches no gateway for some seconds. In history R it then retries. In history N its program allows fewer retries, so the send has failed, and the program sends a second, equal payment at that instant. KafkaJS 2.2.4 takes the sequences back in both, and builds both requests with the same code and clock. Tries that reach nobody leave no trace. So the gateways and the cluster see the same bytes at the same times, whether or not the program gives timestamps.
 
@@ -24,6 +24,8 @@ A batch is stored, its answer is lost, and the client reaches no gateway for som
 | Wait, or have it retry | The same request comes again | The same request comes again |
 
 The pauses between further retries tell nothing, since the program sets them, and a `multiplier` of 1 makes them equal. So no gateway spares both histories. With equal timestamps this one serves R, since to refuse would fail every retry of a stored batch. With others it refuses.
+
+An independent reviewer (a model) broke this for the lost payment: on paper, refusing a possible KafkaJS client's repeat even when its timestamps are equal loses and doubles nothing, and the failed retries are only a cost. So it is open. An independent reviewer (a model) tried correlation ids, timing and a forced new epoch to spare the retry its failure, and found no fix.
 
 ## Before that
 

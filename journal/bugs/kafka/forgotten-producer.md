@@ -16,8 +16,10 @@ This is row K4 of the list of known faults. An independent reviewer of the journ
 
 **What is open.** A retry that is dated in the present still passes, as does the first batch of an id from before the sixth rules. `TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce` is marked for the second. `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` is marked for [a new id](renumbered-records.md), and `TestRecordFromOverFiveBatchesBackIsNotStoredAgainInANewEpoch` for a client that leaves more than Kafka's five batches unanswered.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 **A new id.** A request for one names no forerunner. So a program that sends a record again through a new producer sends just what a second producer does with an equal payment of the same timestamp. Storing doubles the first, acknowledging loses the second, and waiting brings nothing new. Refusing fails the second with no fault and no way forward. It would also need every stored record to be compared, which a gateway that may not read cannot do.
 
 **Over five batches back.** Kafka's protocol lets an idempotent producer leave five batches unanswered in a partition, so a sixth says that the first has had its answer. An equal record after that is a second payment from every client that keeps the protocol, and a retry only from one that breaks it. The same four answers remain, and each but storing fails the sound client.
+
+An independent reviewer (a model) broke this: on paper, keyed digests of records, stored with the events, would let any gateway refuse a new id's or epoch's record that equals one of the same certificate even in its timestamp, and a sound sender could date it anew. So it is open.

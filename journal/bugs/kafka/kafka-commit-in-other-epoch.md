@@ -20,6 +20,8 @@ The manual's first recipe doubled payments. kafka-go's read-ahead reaches the pr
 
 **Found by** a tester, a model that did not write the code, on real processes.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 kafka-go fetches a record in epoch 1, loses the lane, regains it in epoch 2, and reads the record ahead again. Its program then commits. In one history it has handled the first copy, and in the other the second. The commit has only a topic, a partition and an offset, and the library sends it under its present generation, so the bytes are equal. Refusing or waiting in both keeps every record that was fetched in two epochs from ever being committed. Naming epoch 1 in the ledger is false of the second history.
+
+An independent reviewer (a model) broke this: on paper, the ledger could credit a Kafka commit to the range of epochs in which the member may have been sent those records, which is true in both histories, though the marked test would have to ask for that. So it is open.

@@ -10,9 +10,11 @@ This is row K5 of the list of known faults. An independent reviewer of the journ
 
 **What is open.** A client that never shows its old id, or has one from the last release, still joins as a new program would. A tester (a model) showed that of KafkaJS, which starts itself again if its gateway stays down. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` is marked.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 The gateway is down while a group is deleted and made again. In one history KafkaJS has restarted its consumer by itself meanwhile. In the other the operator has started the program anew, on purpose, on the same host. Both send a join with no member id, and the same client id, at the same time. Admitting it leads the first into the new group. Waiting changes nothing, since both retry. Refusing both for a time fails as soon as the first is cut off for longer. Refusing both for good stops the sound program, and needs each client id that a deleted group has ever had, for ever. That amounts to never using a name twice, which an operator can choose already.
+
+An independent reviewer (a model) broke this: on paper, a Kafka consumer could be made to name a group whose name was used before by its name and id, which only a program that was set up anew would do, and which needs no list of client ids. So it is open.
 
 ## Before that
 

@@ -49,8 +49,10 @@ A request does not say whether the program or the client chose its partition. So
 
 **Found by** the models that reviewed the third release.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 The section above gives the two histories for kafka-go and for KafkaJS, and what refusing does. Waiting helps neither: however long the gateway holds kafka-go's two batches, it learns no more of their order, and KafkaJS sends the same request again.
 
 sarama with its defaults fails a send after dialling for 750 ms. In the marked test no gateway runs for 5 s, so none has a part in that. Only a second gateway, or another program that holds the port, can prevent it.
+
+An independent reviewer (a model) broke this: on paper, kafka-go pools connections by broker, so metadata with a broker id for each partition should keep a lane on one connection while that lasts; the refusal that was built did stop KafkaJS's doubles, at a cost; and a parent process could hold the port for sarama. So it is open.

@@ -8,10 +8,12 @@ This is row K11 of the list of known faults. An independent reviewer of the jour
 
 **Every recovery stops all Kafka clients.** A gateway keeps no files, so it [cannot know](../../decisions/kafka-callers.md#recoveries) what they had seen. `TestARecoveryThatLostNothingStopsNoKafkaClient` is marked.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 **The recovery.** In one history nothing happens after the backup. In the other, a client has a record acknowledged through another gateway, which is then lost with all the brokers' disks. The recovered cluster, this gateway and the client's next request are the same in both. Serving it hides a loss in the second, and waiting shows nothing, so it is refused in both. Only the operator knows more, and `--after-recovery` is how they say so.
 
 **The proxy.** While no gateway runs, such a proxy itself accepts the connection and ends it in order, which is all that franz-go needs to fail its records. No gateway has a part in that.
 
 No such claim is made for reads in an outage. Events could be served with an end of -1, but a program that reads until its offset reaches the end would then stop early, in silence, which is worse than the wait.
+
+An independent reviewer (a model) broke this for the proxy and for some recoveries: on paper, a plan that hears enough intact disks can prove that nothing was lost and record that for gateways, and a parent process could hold the port and its sockets while a gateway restarts. So it is open. An independent reviewer (a model) tried a gateway's own files and clients' sequences for a recovery from backups alone, and found no fix.

@@ -12,6 +12,8 @@ This is row 2.1 of the list of known faults. An independent tester of the gatewa
 
 **Cost.** A reader of the same caller waits at that offset until the consumer has let the lane go. So does that caller's consumer of another group, as a tester (a model) showed of the old code too. `TestAGroupWithAnEndHoldsUpNoOtherGroupOfItsClientID` is marked for that.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 One caller has consumers in a group that ends at offset 3 and in a live one at offset 3. A fetch from 3 comes on a new connection. It is the live consumer's in one history, and in the other the ending one's, which has dialled again. Serving it gives the second an event past its end. Refusing the fetch, or the second join, stops a sound consumer for good. The gateway waits until the ending group has let the lane go, which is the first moment at which the histories differ.
+
+An independent reviewer (a model) broke this: on paper, the gateway can itself make the histories differ, by leaving the lane out of the ending consumer's assignment while such a fetch waits, so that the groups take turns and the wait is one rebalance. So it is open.

@@ -21,3 +21,5 @@ This is row 2.3 of the list of known faults. An independent tester of the gatewa
 One record is stored in partition 0, and a split gives its key to partition 1. In history R the answer comes just after the client's `requestTimeout`, which no request shows, or the connection breaks just before it. In history N it comes just in time, and the program sends an equal record. Both then ask for metadata, and send that record to partition 1 with sequence 0. Storing doubles R, acknowledging loses N, and waiting brings the same request again. So one of them is refused or harmed.
 
 Only the client's next sequence in partition 0 differs. The gateway could draw that out, by having it retry and showing it the old count. But KafkaJS drops a message whose `partition` it is not shown, and reports success, so that would lose other programs' records.
+
+An independent reviewer (a model) tried TCP's acknowledgements, correlation ids and hiding the split from old producers, and found no fix.

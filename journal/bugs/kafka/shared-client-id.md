@@ -20,8 +20,10 @@ This is row K3 of the list of known faults. An independent reviewer of the journ
 
 **What is open.** A reader of the consumer's own caller still counts for it if the consumer begins within that reader's last answer, or it fetches the gap again after the refusal, or if the consumer commits without fetching. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 One kafka-go program has one client id. In history S its consumer joins, fetches a lane and commits. In history K the consumer joins and commits, and a plain reader in the same process makes the fetches. kafka-go uses the same code for both fetches, on a connection that it dials from the first address, and hands it only a partition and an offset. So the gateway gets the same bytes from the same process, and nothing that it tells the member can come back in a fetch.
 
 Accepting the commit lets K skip. Refusing it, or waiting, keeps S from ever committing, since both histories can repeat. Withholding the events starves S. A client id for each reader is the only difference that a program can show.
+
+An independent reviewer (a model) broke this for a leap into a reader's last answer: on paper, counting every new connection that begins past the committed offset as a leap would stop that skip, at the cost of a refused commit after a reconnection. So it is open. An independent reviewer (a model) tried tagging the member's fetches by port, leader epoch, topic name and offset for a consumer that commits without fetching, and found no fix.

@@ -14,6 +14,8 @@ With `acks=0` a client reports success when it has written the request, which is
 
 Closing only the gateway's half of the connection would pass the marked test, and tell no program which record failed. Behind a proxy that then closes both halves, it would lose sound records.
 
+An independent reviewer (a model) tried resets, a closed receive window and errors in later metadata, none of which changes the report of a write that is already buffered, and found no fix.
+
 ## Before that
 
 **How it showed.** KafkaJS's `admin.setOffsets` joins the group, commits a lower offset and leaves. It reported success, and the gateway logged nothing.

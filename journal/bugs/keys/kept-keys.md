@@ -38,4 +38,6 @@ A folder that was thrown away and made again from an old file looked newly confi
 
 Take four brokers, and a client whose files are from before any change. In the first run nothing has changed, and broker 0 is silent for good. In the second, broker 3's key was replaced and has leaked, broker 2 lies, broker 1 has been cut off since before the change, and broker 0 is out of the client's reach. Brokers 1 to 3 can send the client the same bytes at the same times in both, and its files and clock are the same. If it refuses or waits in the second run, it does so for good in the first, where one silent member then stops it. If it refused every file past some age, the same two runs would fit within that age.
 
+An independent reviewer (a model) tried leases for brokers (the liar and the leaked key renew them), keys that evolve, and changes that wait for every broker (one silent member stops them), and found no fix.
+
 **Found by** a model that tried to break an earlier fix.

@@ -34,4 +34,6 @@ From version 6 of the rules, `Prove` asks for the event once more at the end, wi
 
 A reader can still make a new proof that has no commit. Let it prove the event just after the append, when there is none, and keep the file. That proof is true, and `verify` must accept it for good, offline. The file and the cluster file are the same whether or not a commit follows, so the verdict is too. To refuse proofs with no commit would leave an event that no group has handled unprovable, and there is nothing offline to wait for. So `verify` says that the proof shows no commit, and never that there is none.
 
+An independent reviewer (a model) tried proofs that expire or name their height, which date the answer but cannot show a later commit offline, and found no fix.
+
 **Found by** the models that reviewed the third release.

@@ -8,10 +8,12 @@ This is row R9 of the list of known faults. It is open.
 
 **Tests.** `TestARecoveryThatGivesUpAnAdmissionLeavesTheNewcomerNoRightToRead` and `TestACandidatesBareWordOfItsHistoryDoesNotSeatIt` are marked.
 
-## Why no fix can exist
+## An argument that no fix can exist
 
 A quorum voted for the admission, and its proof is in clients' files. Let more than f newcomers take the places of voters that leave, and destroy their keys as they must. A recovery from an older backup that went back to its voters could then never gather a quorum, and to refuse or wait would leave the cluster stopped for good. Even one that dropped only the last newcomer could lack its quorum, or lower f below the number of liars that the members had allowed for. So the newcomer stays a voter. A voter stores every open topic in the clear, so to take it off the readers would hide nothing, unless the recovery made those topics private, for which nobody voted.
 
 A hostile candidate can fetch whatever a check asks for from a peer, or pass the check and then delete all. The others see the same as from an honest one, so they admit both or neither. It is one of the f, and a change of voters waits for a quorum's word, so f+1 honest ones have the history.
+
+An independent reviewer (a model) broke this: on paper, a plan that a quorum of both rosters signs could drop the newcomer wherever enough old voters remain, and a candidate could have to answer for events drawn at random, though nothing can make a hostile one keep them. So it is open.
 
 **Found by** the model that wrote changes of voters.

@@ -10,8 +10,10 @@
 
 **Cost.** The plan may say it of a cluster that has voted already, since a chain need not show that vote.
 
-## Why no fix can exist for the raise itself
+## An argument that no fix can exist for the raise itself
 
 `TestARecoveryLeavesTheFourthRulesInForce` is marked. The fourth rules are released, and nothing that is signed under them names an era. A recovery that kept them would let signatures of lost blocks count again, and could not go back below a decided block, which are [the faults that eras ended](../../decisions/eras.md#the-problem). A stopped cluster can hold no vote, so to refuse or wait for one leaves it stopped for good. The plan takes the admins of a quorum, as a vote does.
+
+An independent reviewer (a model) broke this: on paper, a recovery that gives up no block needs no era to void signatures, and one that does could void them by replacing the brokers' keys, at the cost of a new cluster file for each client. So it is open.
 
 **Found by** an independent tester of earlier leads (a model), on real processes.

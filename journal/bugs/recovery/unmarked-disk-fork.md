@@ -58,7 +58,7 @@ An earlier release keeps no outer file. If only it cast the lost votes, or its b
 
 In each, the broker's disks are the same in both runs, so the proof below applies with the harmless event as its second run. So this is a limit, like a snapshot of the whole machine, and it concerns only the first three releases. A member can now go back only to the fourth, which keeps the outer file (`TestThisReleasesBackupOverwritingTheLastReleasesVotesIsMarked`).
 
-### Why no fix can exist: the three marked tests of the vote log
+### An argument that no fix can exist: the three marked tests of the vote log
 
 Each needs a release that keeps no anchor to have written last. Each has a twin run that leaves the same files, with the same births and times, and that needs the opposite answer.
 
@@ -69,6 +69,8 @@ Each needs a release that keeps no anchor to have written last. Each has a twin 
 | `TestThisReleasesBackupOverwritingAnEarlierReleasesVotesIsMarked` | Nothing is restored, and the files are given their owner again |
 
 In the first two twins the broker has forgotten votes, so not to mark it can fork the log. The dates in its blocks would differ from its files' times only if clocks agreed, and safety may not rest on that. In the third, to mark it would make each restart of all containers a recovery. A mark is itself the way of **waiting,** for a rejoin. **Refusing** to start until an operator says which run it was would stop the same sound clusters, and `mark-restored` already lets one say so.
+
+An independent reviewer (a model) broke this for the third test: on paper, this release could write its folder in a form that releases with no anchor refuse to open, so that none can vote after it. So it is open. An independent reviewer (a model) tried counts of links and asking every peer (all may have been restored alike) for the first two, and found no fix.
 
 ## What cannot be closed
 
@@ -99,9 +101,11 @@ From U to V, B and r have the same disks, keys, clocks and messages in the third
 
 So the rolled-back broker is one of the f faults unless its operator marks it. Version 5 of the rules allows [any size](../../decisions/seats.md), and each member past 3f+1 covers one such disk. `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing` plays the second and third runs within that bound, and `TestOneMoreOldDiskCanForkTheLog` just past it.
 
-## Why no fix can exist for a pod
+## An argument that no fix can exist for a pod
 
 This is row R3 of the list of known faults. The proof above covers refusing and waiting, since either breaks progress in its second run. A pod whose two volumes are both rolled back in place has the same files, births, claims and settings as one that was only stopped, and a new process in both cases. So it is the broker r of that proof. Only a counter outside both volumes, written before each vote, could tell the two apart. One that is written at each start would miss a snapshot from the last run.
+
+An independent reviewer (a model) broke this: on paper, the proof holds for its model, but a pod can keep the counter that it names in an object of its orchestrator, written before each vote, which costs only speed and availability. So it is open.
 
 ## Setup run again on a new machine
 

@@ -22,12 +22,14 @@ This is row 4.4 of the list of known faults.
 
 **Cost.** A client of the fifth release can follow neither link. If its file is over a day old it then waits, so such a cluster must upgrade its clients with its brokers. A restatement takes a quorum of the last proved voters with their keys of then. A cluster that has removed more than f of them since cannot be mended.
 
-## Why no fix can exist for those two
+## An argument that no fix can exist for those two
 
 `TestLostLinksAreMendedWithoutAQuorumOfTheVotersOfThen` and `TestTheFifthReleaseCanFollowAChainWhoseLinksWereLost` are marked.
 
 Whoever has the old cluster file knows only the keys of then. If more than f of those are destroyed, all that can still be signed could also be signed by a thief of fewer than a quorum's keys, in a cluster where nobody has left. To accept it would let that thief lead every client to other voters, and to refuse or wait is what happens now. Such a cluster goes on running, and `recover export` reads its folders.
 
 The fifth release follows a change of voters only by making the vote again, with the fault above, and its programs cannot be changed. The only other link that it takes is a recovery's certificate. To make one unasked would take the admins' signatures, and stop Kafka clients, and to show it no link would leave it trusting voters that have left.
+
+An independent reviewer (a model) broke this for the fifth release: on paper, a recovery's certificate that the admins are asked to sign is a link that it follows, and stopping Kafka clients once is only a cost. So it is open. An independent reviewer (a model) tried old vote logs and the present voters' word for a client that has only the old file, short of handing it a new one, and found no fix.
 
 **Found by** an independent tester of members and recovery (a model), on real processes.
