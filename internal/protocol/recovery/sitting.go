@@ -40,8 +40,7 @@ type Sitting struct {
 	statement []byte
 	keys      *identity.Cluster // under the plan's hash
 	notary    *identity.Notary
-	seals     [][]seal           // by broker. The first counts, and a second shows a liar
-	joined    map[wire.Seat]bool // the peers that have taken the plan too
+	seals     [][]seal // by broker. The first counts, and a second shows a liar
 	votes     [2][]*agree.Vote
 	blocks    map[proof.Hash][]byte
 
@@ -68,7 +67,7 @@ const writes, accepts = 0, 1
 
 // NewSitting takes an authorised statement, and the keys that it names.
 func NewSitting(keys *identity.Cluster, notary *identity.Notary, statement []byte) (*Sitting, error) {
-	s := &Sitting{Plan: new(wire.RecoveryStatement), statement: statement, seals: make([][]seal, keys.Seats()), blocks: map[proof.Hash][]byte{}, joined: map[wire.Seat]bool{}}
+	s := &Sitting{Plan: new(wire.RecoveryStatement), statement: statement, seals: make([][]seal, keys.Seats()), blocks: map[proof.Hash][]byte{}}
 	s.votes[writes], s.votes[accepts] = make([]*agree.Vote, keys.Seats()), make([]*agree.Vote, keys.Seats())
 	if err := wire.Decode(statement, s.Plan); err != nil {
 		return nil, err
@@ -98,10 +97,6 @@ func (s *Sitting) Run(broker wire.Seat) *wire.RecoveryRun {
 	}
 	return nil
 }
-
-// Alone reports whether too few have taken the plan to stop the era. Until then the broker shows its seal to nobody,
-// and no era can open without that, so it may still withdraw.
-func (s *Sitting) Alone() bool { return len(s.joined) < s.keys.Faulty() }
 
 // Standing is how far a broker has come.
 type Standing struct {
@@ -371,9 +366,6 @@ func (s *Sitting) Round(now time.Duration, send func(wire.Seat, *wire.Sitting)) 
 // Take takes a peer's untrusted message, and returns what that peer lacks, or nil. Passing on others' seals exposes whoever signs two.
 func (s *Sitting) Take(from wire.Seat, m *wire.Sitting) *wire.Sitting {
 	if !bytes.Equal(m.GetPlan(), s.Name()) || s.Run(from) == nil || len(m.GetSeals()) > sealsAtOnce || len(m.GetVotes()) > len(s.votes) {
-		return nil
-	}
-	if s.joined[from] = true; s.Alone() {
 		return nil
 	}
 	for _, signed := range m.GetSeals() {

@@ -1,15 +1,15 @@
-# A broker that alone took a plan never voted again
+# A broker that alone took a plan needs another
 
-This is part of row R7 of the list of known faults.
+This is part of row R7 of the list of known faults. It is open, since its fix broke a promise and was undone.
 
-**How it showed.** One broker took a recovery plan, and the others went on without it. It took another plan, with a quorum's signatures, to free it.
+**How it showed.** One broker took a recovery plan, and the others went on without it. It takes another plan, with a quorum's signatures, to free it. That loses nothing.
 
-**Cause.** A seal must be final, and a broker could not know who had its seal.
+**Cause.** A seal must be final, and a broker cannot know who has its seal.
 
-**Fix.** A broker shows its seal to nobody until f others have taken the plan too, and no era opens without that seal. If it has shown it to nobody after 30 s, and the others have decided blocks and still vote, it withdraws and rejoins.
+**The attempt that failed.** A broker showed its seal to nobody until f others had taken the plan too. If it had shown it to nobody after 30 s, and the others still voted, it withdrew and rejoined. No fork came of that. But the manual promises that a broker which has taken a plan never votes in the old era, and an admin acts on each broker's answer to `recover apply`. An independent checker of the promises (a model) found that the sentence had been weakened to fit.
 
-**Tests.** `TestBrokersThatAloneTookAPlanVoteAgainUnaided`.
+**Not chosen.** The broker could hand its plan to the others, so that all open the era. They refuse a plan once they have executed a later request, since a hostile admin could otherwise stop a running cluster with an old one.
 
-**Cost.** None. A broker that restarts within those 30 s cannot know whether it showed its seal, and f liars can claim to have taken the plan. Each still takes another plan.
+**Tests.** `TestABrokerThatAloneTookAPlanNeverVotesInTheOldEra` fails with the attempt. `TestBrokersThatAloneTookAPlanVoteAgainUnaided` is marked.
 
 **Found by** the model that wrote eras.

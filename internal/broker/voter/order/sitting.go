@@ -2,7 +2,6 @@ package order
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -42,16 +41,11 @@ type Bundles interface {
 	Written(l loop.Loop, done func())
 }
 
-// aloneFor is how long a broker waits for others to take its plan, while they go on voting.
-const aloneFor = 30 * time.Second
-
 // sitting is a recovery.Sitting with what its steps wait for.
 type sitting struct {
 	*recovery.Sitting
 	authorised func(*identity.Cluster) error
 	busy       bool
-	before     *wire.Pledge // to go back to, unless that was binding too
-	taken      time.Duration
 	next       time.Duration // when to try a step again
 	gathered   uint64        // by the last survey
 	carried    []batch.Ref   // the bundles of the blocks that the cut carries
@@ -72,11 +66,6 @@ func (o *Order) TakePlan(plan *wire.SignedRecovery, authorised func(*identity.Cl
 		if err == nil {
 			err = o.mayTake(s)
 		}
-		before := proto.CloneOf(o.eras.pledge)
-		before.Plan = cmp.Or(before.Plan, new(wire.SignedRecovery)) // an empty file would count as damaged
-		if o.pledged() {
-			before = nil
-		}
 		if err == nil {
 			err = o.setPledge(&wire.Pledge{Plan: plan, Opening: o.eras.pledge.GetOpening(), Carried: o.eras.pledge.GetCarried()})
 		}
@@ -85,7 +74,7 @@ func (o *Order) TakePlan(plan *wire.SignedRecovery, authorised func(*identity.Cl
 			return
 		}
 		o.cfg.Log.Warn("the members' admins have ended this era", "serial", s.Plan.GetSerial(), "keeps", s.Plan.GetHeight())
-		o.sitting = &sitting{Sitting: s, authorised: authorised, before: before, taken: o.clock.now(), gathered: math.MaxUint64, looking: make([]bool, identity.MaxSeats)}
+		o.sitting = &sitting{Sitting: s, authorised: authorised, gathered: math.MaxUint64, looking: make([]bool, identity.MaxSeats)}
 		o.keepPledge(o.applyLimit, func() { done(nil) })
 		o.settle()
 	})
@@ -135,10 +124,6 @@ func (o *Order) tendSitting() {
 	if s == nil || !o.pledged() {
 		return
 	}
-	if !s.busy && s.before != nil && s.Alone() && o.clock.now()-s.taken >= aloneFor && o.state.Height() > o.limit() && o.quorumSaysItVotes() {
-		o.withdraw(s)
-		return
-	}
 	if !s.busy && o.clock.now() >= s.next {
 		switch s.Next(o.standing()) {
 		case recovery.Seal:
@@ -159,19 +144,6 @@ func (o *Order) tendSitting() {
 		}
 	}
 	s.Round(o.clock.now(), o.sendSitting)
-}
-
-// withdraw goes back to the era that the others have gone on in. The broker votes again once they have ordered its rejoin.
-func (o *Order) withdraw(s *sitting) {
-	pledge := o.eras.pledge
-	o.sitting, o.canary.voided = nil, max(o.canary.voided, s.Run(o.self).GetNumber())
-	o.eras.pledgeFile.keep(wire.Encode(s.before), func() {
-		if o.eras.pledge == pledge && o.setPledge(s.before) == nil {
-			o.cfg.Log.Warn("withdrew from a recovery plan that the others did not take", "serial", s.Plan.GetSerial())
-			o.applyLimit()
-			o.settle()
-		}
-	})
 }
 
 func (o *Order) sendSitting(to wire.Seat, m *wire.Sitting) {
