@@ -36,8 +36,13 @@ func (c *Client) rememberKeys(ctx context.Context) {
 		changed := lacksKeysOrEra(kept.Cluster(), c.conn.Cluster())
 		if changed {
 			chain, err := c.exportChain(asking, patience)
-			// Brokers may be a step behind what this client has heard from others.
-			if err != nil || lacksKeysOrEra(chain.Cluster(), c.conn.Cluster()) {
+			if err != nil {
+				chain = c.conn.Core.Trust.Chain()
+			}
+			// Brokers may be out of reach, or a step behind what this client has heard from others.
+			if lacksKeysOrEra(chain.Cluster(), c.conn.Cluster()) {
+				_ = profile.Remember(chain, c.conn.Core.FirstEraDoubts(), confirmed) // it is distrusted either way
+				profile.Distrust()
 				continue
 			}
 			kept = chain

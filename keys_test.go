@@ -506,6 +506,34 @@ func TestAClientThatCouldNotKeepAChangeOfKeysMakesTheNextAskAQuorum(t *testing.T
 	})
 }
 
+// The client hears of the change in an answer, and is cut off before it has fetched the proof.
+func TestAClientThatGotNoProofOfAChangeOfKeysMakesTheNextAskAQuorum(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		key := replaceMember(t, cluster, "bank-3")
+		c := cluster.Client(0)
+		_, err := c.DescribeCluster(t.Context())
+		cluster.Disconnect(c)
+		must(t, errors.Join(err, c.Close()))
+		next, err := config.LoadProfile(cluster.Profile(0))
+		if must(t, err); !bytes.Equal(next.Cluster.Member(3).BrokerKey, key) && time.Since(next.Confirmed) < 24*time.Hour {
+			t.Errorf("the file with the replaced key counts as confirmed at %v", next.Confirmed)
+		}
+	})
+}
+
+func TestAClientKeepsAProvedChangeOfKeysThoughItIsCutOffAsItCloses(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		key := replaceMember(t, cluster, "bank-3")
+		c := cluster.Client(0)
+		_, err := c.ClusterFile(t.Context())
+		cluster.Disconnect(c)
+		must(t, errors.Join(err, c.Close()))
+		wantStartFrom(t, cluster.Profile(0), key)
+	})
+}
+
 func TestAProducerGoesOnThoughItsCAIsRetiredAsItsCertificateIsRenewed(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		cluster, ctx := madeup.Cluster(t, tallytest.Config{Lanes: 1}), t.Context()

@@ -111,7 +111,7 @@ func (e *errand) noteArchive(ctx context.Context, dir string, through time.Time)
 	for some := range slices.Chunk(records, len(records)/archivedProved+1) {
 		proved := Entry{Kind: Proved, Fence: tallylog.Fence{Lane: some[0].Lane, Offset: some[0].Offset}}
 		proof, err := a.Prove(ctx, e.topic, some[0].Lane, some[0].Offset)
-		if err = cmp.Or(err, e.verify(proof, &proved)); err != nil {
+		if err = cmp.Or(err, e.verify(clusterDir(e.Dir).Cluster(), proof, &proved)); err != nil {
 			proved.Complaint = err.Error()
 		}
 		e.note(proved)

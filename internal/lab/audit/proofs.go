@@ -6,6 +6,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -35,25 +37,38 @@ func (r *run) proveAny(ctx context.Context) {
 	if err != nil {
 		return // as in an outage
 	}
-	r.noteProof(proof, l.Lane, offset, l.Committed)
+	r.noteProof(ctx, proof, l.Lane, offset, l.Committed)
 	if r.saved == nil {
 		r.saved, r.savedAt = proof, position{l.Lane, offset}
 	} else if renewed, err := r.client.RenewProof(ctx, r.saved); err == nil || final(err) {
-		r.noteProof(renewed, r.savedAt.lane, r.savedAt.offset, 0)
+		r.noteProof(ctx, renewed, r.savedAt.lane, r.savedAt.offset, 0)
 	}
 }
 
-func (r *run) noteProof(proof []byte, lane int, offset, committed uint64) {
+func (r *run) noteProof(ctx context.Context, proof []byte, lane int, offset, committed uint64) {
 	e := Entry{Kind: Proved, Fence: tallylog.Fence{Lane: lane, Offset: offset}, Number: committed, Outcome: Done}
-	if err := r.verify(proof, &e); err != nil {
+	if err := r.verify(r.clusterFileFor(ctx, proof), proof, &e); err != nil {
 		e.Outcome, e.Note = Failed, err.Error()
 	}
 	r.note(e)
 }
 
+// clusterFileFor returns the admins' file, or a new export if that refuses a proof. The promise is of a
+// new export, and the admins' file knows only of the changes that had ended at their last command.
+func (r *run) clusterFileFor(ctx context.Context, proof []byte) string {
+	admins, exported := clusterDir(r.Dir).Cluster(), filepath.Join(r.Dir, "verifier.toml")
+	if _, err := tallylog.Verify(admins, proof); err == nil {
+		return admins
+	}
+	text, err := obtain(context.WithoutCancel(ctx), "a cluster file", r.client.ClusterFile)
+	if err != nil || os.WriteFile(exported, text, 0o600) != nil {
+		return admins
+	}
+	return exported
+}
+
 // verify checks a proof as a stranger would, and fills in what it shows.
-func (r *run) verify(proof []byte, e *Entry) error {
-	cluster := clusterDir(r.Dir).Cluster()
+func (r *run) verify(cluster string, proof []byte, e *Entry) error {
 	finding, err := tallylog.Verify(cluster, proof)
 	if err != nil || finding.Event == nil {
 		return errors.Join(errors.New("it shows no event"), err)
@@ -116,7 +131,7 @@ func (r *run) proveLies(ctx context.Context) error {
 		}
 		e := Entry{Kind: Accused, Brokers: []int{b.ID}, Outcome: Done}
 		proof, unfetched := r.client.ProveLie(ctx, b.ID)
-		finding, unsound := tallylog.Verify(clusterDir(r.Dir).Cluster(), proof)
+		finding, unsound := tallylog.Verify(r.clusterFileFor(ctx, proof), proof)
 		if finding.Lie == nil || finding.Lie.Broker != b.ID {
 			e.Outcome, e.Note = Failed, errors.Join(errors.New("the evidence does not name it"), unfetched, unsound).Error()
 		}
@@ -178,7 +193,7 @@ func (r *run) proveRejections(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.noteProof(file, rejected.Lane, rejected.Offset, rejected.Offset+1)
+		r.noteProof(ctx, file, rejected.Lane, rejected.Offset, rejected.Offset+1)
 		proof, _, err := dispute.Decode(file)
 		if err != nil {
 			return err
@@ -186,7 +201,7 @@ func (r *run) proveRejections(ctx context.Context) error {
 		proof.Requests = nil
 		proof.Records = slices.DeleteFunc(proof.Records, func(page *wire.Attested) bool { return page.Query.GetRecords().GetKind() == wire.GroupRecord_REJECTION })
 		cut := Entry{Kind: Stripped, Fence: tallylog.Fence{Lane: rejected.Lane, Offset: rejected.Offset}}
-		if finding, err := tallylog.Verify(clusterDir(r.Dir).Cluster(), dispute.EncodeEvent(proof)); err == nil {
+		if finding, err := tallylog.Verify(r.clusterFileFor(ctx, file), dispute.EncodeEvent(proof)); err == nil {
 			cut.Rejections = finding.Event.Rejections
 			for _, c := range finding.Event.Commits {
 				cut.Ledger = append(cut.Ledger, c.LedgerEntry)

@@ -112,7 +112,7 @@ type statement struct {
 	value  string
 }
 
-// contradict returns nil if f+1 distinct witnesses state one thing, and the accused another.
+// contradict returns nil if f+1 or more distinct witnesses state one thing, and the accused another.
 func contradict[T any](c *identity.Cluster, broker uint32, accused T, witnesses []T, open func(T) (statement, error)) error {
 	lie, err := open(accused)
 	switch {
@@ -120,7 +120,7 @@ func contradict[T any](c *identity.Cluster, broker uint32, accused T, witnesses 
 		return err
 	case lie.broker != broker:
 		return errOtherSigner
-	case len(witnesses) != c.Witnesses():
+	case len(witnesses) < c.Witnesses() || len(witnesses) > identity.MostFaulty(identity.MaxVoters)+1: // f may have been higher
 		return fmt.Errorf("evidence takes %d witnesses, not %d", c.Witnesses(), len(witnesses))
 	}
 	var truths []statement

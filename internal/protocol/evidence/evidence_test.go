@@ -174,3 +174,33 @@ func TestEvidenceGivesWayOnceAWitnessHasANewKey(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestEvidenceOutlastsAFallOfFAndGivesWayAtARise(t *testing.T) {
+	withF := func(c *identity.Cluster, f uint32) *identity.Cluster {
+		return identitytest.Changed(c, func(config *wire.Cluster) {
+			roster := &wire.Roster{Number: c.Roster().Number() + 1, Faulty: f}
+			for m := range uint32(len(config.Members)) {
+				roster.Seats = append(roster.Seats, &wire.RosterSeat{Member: &m})
+			}
+			config.Roster = wire.Encode(roster)
+		})
+	}
+	w, trust := simhost.New(1), identity.NewTrust(withF(keys.Cluster, 1))
+	if _, err := evidence.Verify(trust.Cluster(), falseHead()); err != nil {
+		t.Errorf("a witness to spare spoils the evidence: %v", err)
+	}
+	p := w.Machine("broker").Start(nil, nil)
+	k := evidence.NewKeeper(evidence.Config{Loop: p.Loop, Trust: trust, Disk: p.Disk, Log: p.Log})
+	ofTwo := falseHead()
+	ofTwo.GetHead().Witnesses = ofTwo.GetHead().Witnesses[:2]
+	k.Offer(3, ofTwo)
+	if w.RunFor(time.Second); k.Against(liar) == nil {
+		t.Fatal("f+1 witnesses were too few")
+	}
+	trust.Set(withF(trust.Cluster(), 2))
+	k.Offer(3, falseHead())
+	w.RunFor(time.Second)
+	if _, err := evidence.Verify(trust.Cluster(), k.Against(liar)); err != nil {
+		t.Errorf("the broker shows evidence that does not hold: %v", err)
+	}
+}

@@ -45,15 +45,17 @@ type piece struct {
 	cluster  *identity.Cluster // that it was checked under
 }
 
-// holds reports whether all the keys that signed the piece are still in force.
+// holds reports whether all the keys that signed the piece are still in force, and still enough.
 func (p *piece) holds(now *identity.Cluster) bool {
-	for _, broker := range signers(p.evidence) {
+	brokers := signers(p.evidence)
+	for _, broker := range brokers {
 		then, _ := p.cluster.BrokerKey(wire.Seat(broker))
 		if key, _ := now.BrokerKey(wire.Seat(broker)); key != then {
 			return false
 		}
 	}
-	return true
+	witnesses := len(brokers) - 1
+	return p.evidence.GetVotes() != nil || witnesses >= now.Witnesses()
 }
 
 func fileName(broker wire.Seat) string { return fmt.Sprint("evidence-", broker) }
