@@ -41,24 +41,6 @@ func (s *State) change(next *identity.Cluster, proposal *wire.ProposalInfo, note
 	s.lapse() // a snapshot must hold no request that the new keys cannot check
 }
 
-// publishedSinceVote returns about how many bytes of history a member has added since the last change that was not one member's own.
-func (s *State) publishedSinceVote(member wire.MemberID) (size int) {
-	for _, change := range slices.Backward(s.history) {
-		if len(change.GetProposal().GetApprovers()) != 1 {
-			break
-		} else if change.Proposal.Proposer != uint32(member) {
-			continue
-		}
-		size += bytesPerChange
-		for _, m := range slices.Concat(change.Before.GetMembers(), change.After.GetMembers()) {
-			for _, key := range m.TopicKeys {
-				size += len(key)
-			}
-		}
-	}
-	return size
-}
-
 // partsNotIn returns c with only those members, topics and groups that other lacks or has
 // differently. Revocations are left out, since no vote decides them.
 func partsNotIn(c, other *wire.Cluster) *wire.Cluster {

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func readingKey(b byte) []byte { return bytes.Repeat([]byte{b}, 32) }
@@ -135,4 +137,66 @@ func TestAPublicationIsAnUnknownFieldBeforeTheFifthRules(t *testing.T) {
 	if got := publish(c, 1, generation(c, 1)); !strings.Contains(got.String(), "needs an upgrade") {
 		t.Errorf("got %v", got)
 	}
+}
+
+// publishInTurn has member 3 publish keys for the most topics that there can be, as often as its rate allows.
+func publishInTurn(t *testing.T, rounds uint32) *life {
+	l, keys := newLife(t, identity.NewestRules), []identity.TopicKey{}
+	l.vote(func(c *wire.Cluster) {
+		c.Members[3].ReadingKey = readingKey(3)
+		for id := uint32(len(c.Topics)) + 1; id <= identity.MaxTopics; id++ {
+			c.Topics = append(c.Topics, &wire.Topic{Id: id, Name: fmt.Sprintf("%064d", id), Lanes: 1, Readers: []uint32{3}, Private: true})
+			keys = append(keys, identity.TopicKey{Topic: c.Topics[id-1].Name, Public: readingKey(4)})
+		}
+	})
+	for round := range rounds {
+		for i := range keys {
+			keys[i].Generation++
+		}
+		if refusal := publish(l.Chain, 3, identity.EncodeTopicKeys(keys)); refusal != nil {
+			t.Fatalf("publication %d: %v", round+1, refusal)
+		}
+		l.pass(10 * time.Minute)
+	}
+	return l
+}
+
+func (l *life) pass(span time.Duration) {
+	for range span / time.Second {
+		l.Advance(time.Second)
+		l.Decide(nil)
+	}
+}
+
+func TestAMemberCanAlwaysReplaceTheKeysOfItsTopics(t *testing.T) { publishInTurn(t, 40) }
+
+func TestTheKeysOfVotedTopicsDoNotGrowTheStateWithoutBound(t *testing.T) {
+	known.Bug(t)
+	if size := len(wire.Encode(publishInTurn(t, 50).State.Snapshot())); size > 2<<20 {
+		t.Errorf("every checkpoint has %d bytes for ever", size)
+	}
+}
+
+func TestAParticipantPublishesFewKeysSeldom(t *testing.T) {
+	l := newLife(t, identity.NewestRules)
+	l.vote(func(c *wire.Cluster) { _ = identity.Admit(c, l.Keys.Participant(4)) })
+	l.vote(func(c *wire.Cluster) { c.Members[4].ReadingKey = readingKey(4) })
+	l.Keys = l.Keys.In(l.State.Cluster())
+	want := func(code wire.Refusal_Code, g byte) {
+		t.Helper()
+		if got := publish(l.Chain, 4, generation(l.Chain, g)); got.GetCode() != code {
+			t.Fatalf("generation %d got %v, want %v", g, got, code)
+		}
+	}
+	want(wire.Refusal_INVALID, 1) // the topic is open
+	l.vote(func(c *wire.Cluster) { c.Topics[0].Readers, c.Topics[0].Private, c.Groups = []uint32{4}, true, nil })
+	for g := range byte(identity.MaxParticipantRevoked + 1) {
+		want(0, g+1)
+		want(wire.Refusal_CONFLICT, g+2)
+		l.pass(2 * time.Minute)
+	}
+	want(wire.Refusal_LIMIT, 100)
+	l.pass(10 * time.Minute)
+	l.vote(func(c *wire.Cluster) { c.Members[4].Allowance = wire.Encode(&wire.Allowance{Producers: 9}) })
+	want(0, 100)
 }

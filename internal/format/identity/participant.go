@@ -93,7 +93,7 @@ func crowdOf(entries []*wire.Member, members []member) (all crowd, _ error) {
 		within("the workers of all participants", all.workers, 0, crowdWorkers))
 }
 
-func parseParticipant(m *wire.Member) (parsed member, _ error) {
+func parseParticipant(rules Rules, m *wire.Member) (parsed member, _ error) {
 	for i, ca := range [][]byte{m.Ca, m.FormerCa} {
 		if key, ok := ToPublicKey(ca); ok && !slices.Contains(parsed.issuers, key) {
 			parsed.issuers = append(parsed.issuers, key)
@@ -105,7 +105,7 @@ func parseParticipant(m *wire.Member) (parsed member, _ error) {
 	if wire.Decode(m.Allowance, &stated) != nil || !bytes.Equal(wire.Encode(&stated), m.Allowance) {
 		return parsed, errors.New("its allowance is malformed")
 	}
-	if m.Address != "" || len(m.Stores)+len(m.TopicKeys) > 0 {
+	if m.Address != "" || len(m.Stores) > 0 || len(m.TopicKeys) > 0 && rules < SixthRules {
 		return parsed, errors.New("a participant has no address, no stores, and only the reading key that was voted in")
 	}
 	a := AllowanceOf(m)

@@ -77,6 +77,16 @@ func (c *Cluster) Readers(topic wire.TopicID) (readers []wire.MemberID) {
 	return readers
 }
 
+// PrivateTopicsOf names the private topics that list a member as a reader.
+func (c *Cluster) PrivateTopicsOf(m wire.MemberID) (names []string) {
+	for _, t := range c.Config.Topics {
+		if c.Private(wire.TopicID(t.Id)) && slices.Contains(t.Readers, uint32(m)) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
 // ReadingKeys returns those of a private topic's readers, as wire.Readership has them.
 func (c *Cluster) ReadingKeys(topic wire.TopicID) [][]byte {
 	return c.ReadingKeysUnder(c.Rules(), c.Topic(topic), c.Config.Members)

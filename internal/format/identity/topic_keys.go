@@ -62,10 +62,9 @@ func TopicKeys(m *wire.Member) (keys []TopicKey) {
 	return keys
 }
 
-// HasTopicKeys reports whether a member may publish any. Each publication takes
-// a version, so a crowd of participants could keep every proposal from naming the next.
+// HasTopicKeys reports whether a member may publish any.
 func (c *Cluster) HasTopicKeys(m wire.MemberID) bool {
-	return c.Rules() >= FifthRules && !c.Participant(m)
+	return c.Rules() >= SixthRules || c.Rules() == FifthRules && !c.Participant(m)
 }
 
 // KeyInForce returns the key that writers of a topic use for a member: the topic's own, or else the member's.

@@ -122,14 +122,9 @@ func noteHandOut(f *member.Folder, holder identity.Peer) {
 }
 
 // privateTopics names those that a member reads and limits allow.
-func privateTopics(c *identity.Cluster, name string, limits identity.Limits) (topics []string) {
+func privateTopics(c *identity.Cluster, name string, limits identity.Limits) []string {
 	self, _ := c.MemberNamed(name)
-	for _, t := range c.Config.Topics {
-		if c.Private(wire.TopicID(t.Id)) && slices.Contains(t.Readers, uint32(self)) && limits.Allow(identity.KindTopic, t.Name) {
-			topics = append(topics, t.Name)
-		}
-	}
-	return topics
+	return slices.DeleteFunc(c.PrivateTopicsOf(self), func(topic string) bool { return !limits.Allow(identity.KindTopic, topic) })
 }
 
 // giveTopicKeys gives a new limited holder those of its topics.
@@ -145,17 +140,19 @@ func (a *app) giveTopicKeys(ctx context.Context, f *member.Folder, holder identi
 		return nil
 	case err != nil:
 		return fmt.Errorf("%s was issued, but may lack keys of its topics. Run %s before it reads a private topic: %w", holder.Name, later, err)
-	case f.Card.Participant():
-		note("a participant has one reading key, so %s has the one that opens all its private topics", holder.Name)
+	case f.Card.Participant() && done.cluster.Rules() < identity.SixthRules:
+		note("until tallylog cluster upgrade, a participant has one reading key, so %s has the one that opens all its private topics", holder.Name)
 		return nil
 	case done.cluster.Rules() < identity.FifthRules:
 		note("until tallylog cluster upgrade, topics have no keys of their own, so %s has the one that opens all the member's", holder.Name)
 		return nil
 	}
-	if topics := privateTopics(done.cluster, f.Card.Name, holder.Limits); topics != nil {
+	if topics := privateTopics(done.cluster, f.Card.Name, holder.Limits); len(topics) > 0 {
 		note("%s has the keys of %s", holder.Name, strings.Join(topics, ", "))
 	}
-	if slices.ContainsFunc(holder.Limits.Units(), isTopicPattern) {
+	if f.Card.Participant() {
+		note("a participant has keys only for the private topics that it reads: once it reads another, run %s", later)
+	} else if slices.ContainsFunc(holder.Limits.Units(), isTopicPattern) {
 		note("a pattern has the keys only of topics that exist: once another is made, run %s", later)
 	}
 	return nil
@@ -205,9 +202,9 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 		note("if it could read, it still has the member's reading key. Replace that with tallylog setup reading-key, or revoke it again after tallylog cluster upgrade")
 		return nil
 	}
-	if c.Participant(self) {
+	if c.Participant(self) && !c.HasTopicKeys(self) {
 		const left = "if it could read, it still has the participant's reading key. Make another with tallylog setup reading-key, and have the voters run member reading-keys"
-		if err != nil || privateTopics(c, c.Member(self).GetName(), "") != nil {
+		if err != nil || c.PrivateTopicsOf(self) != nil {
 			return exitWith(exitFailed, errors.New("it is revoked, but "+left))
 		}
 		note(left)
@@ -216,7 +213,7 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 	f, unfound := a.folderFor(conn, arg, dir)
 	if unfound != nil {
 		unfound = fmt.Errorf("it is revoked, but any reading key that it has still opens later events from a broker's disk. Run this again with --dir, where the member's folder is: %w", unfound)
-		if err == nil && dir == "" && privateTopics(c, c.Member(self).GetName(), "") == nil {
+		if err == nil && dir == "" && c.PrivateTopicsOf(self) == nil {
 			note("%v", unfound)
 			return nil
 		}

@@ -211,6 +211,9 @@ func (p *planner) next(why Purpose) ([]identity.TopicKey, error) {
 // topics names all that get a key, and not only those that need one now. That saves publications, and no
 // later limited holder can open what goes under the member's own key.
 func (p *planner) topics() (names []string) {
+	if p.cluster.Participant(p.self) { // which may publish no others
+		return p.cluster.PrivateTopicsOf(p.self)
+	}
 	for _, t := range p.cluster.Config.Topics {
 		names = append(names, t.Name)
 	}
