@@ -322,8 +322,8 @@ func (a Admin) Withdraw(ctx context.Context, id string) error {
 // Revoke ends certificates of the member's own CA for good, by their serial numbers
 // in hexadecimal, and with them their earlier and later renewals. It needs no vote.
 //
-// A member can revoke 4,096 numbers. Past that, each admin's key can still revoke 16, up to 1,024 in all. Retiring a CA
-// raises the 4,096 by the number then listed, to at most 8,192.
+// A member can revoke 4,096 numbers. Past that, each admin's key can still revoke 16, up to 1,024 in all, and
+// tallylog cert revoke has as many again with the CA's key. Retiring a CA raises the 4,096 by the number then listed, to at most 8,192.
 func (a Admin) Revoke(ctx context.Context, serials ...string) error {
 	revoke := &wire.Revoke{}
 	for _, text := range serials {

@@ -51,3 +51,17 @@ func (id Identity) Revoked() (serials []byte, _ error) {
 	}
 	return serials, err
 }
+
+// KeyNotePath names the file in a folder that has a member's note of its published reading key.
+func KeyNotePath(folder, member string) string {
+	return filepath.Join(folder, member+".reading-key-note")
+}
+
+// KeyNote returns the one beside the certificate, or nil.
+func (id Identity) KeyNote() ([]byte, error) {
+	note, err := os.ReadFile(KeyNotePath(filepath.Dir(id.CertificatePath), id.Cluster.Member(id.Credential.Member).GetName()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return note, err
+}

@@ -69,6 +69,11 @@ func (s *State) openedBy(b *Block) (*identity.Cluster, error) {
 	}
 	members := era.Terms.GetMembers()
 	next, err = next.Recovered(era.Terms)
+	for id, m := range members {
+		if err == nil && next.Rules() >= identity.SixthRules && len(m.GetTopicKeys()) > 0 {
+			next, err = next.Publishing(s.cluster.Version()+1, wire.MemberID(id), m.TopicKeys)
+		}
+	}
 	if err != nil || next.Rules() < identity.SixthRules || !slices.ContainsFunc(members, func(m *wire.Member) bool { return len(m.GetRevoked()) > 0 }) {
 		return next, err
 	}

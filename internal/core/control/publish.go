@@ -41,7 +41,7 @@ func (s *State) publish(r *identity.Request, op *wire.Revoke) *wire.Refusal {
 		return wire.Refuse(wire.Refusal_LIMIT, "a member may publish reading keys once in %v, after a burst of %d", publishPeriod, publishBurst)
 	}
 	s.rooms = s.rooms.with(room)
-	next, err := s.cluster.Publishing(member, p.TopicKeys)
+	next, err := s.cluster.Publishing(p.Version, member, p.TopicKeys)
 	if err != nil {
 		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}

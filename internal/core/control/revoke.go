@@ -35,7 +35,7 @@ func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
 	}
 	refusal, room := s.pace(admin.Member), s.rooms.of(admin.Member)
 	fourth := s.cluster.Rules() >= identity.FourthRules
-	reserved := fourth && hasReserve(room, admin.Key, len(serials))
+	reserved := fourth && s.hasReserve(room, admin, len(serials))
 	if refusal != nil && !reserved {
 		return refusal
 	}
@@ -50,6 +50,9 @@ func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
 	}
 	if fourth && endsBroker(s.cluster, admin.Member, serials) {
 		return wire.Refuse(wire.Refusal_INVALID, "%v", identity.ErrBrokersKey)
+	}
+	if s.cluster.Rules() >= identity.SixthRules && endsKey(s.cluster.Issuer(admin.Member), serials) { // or a thief could take its reserve
+		return wire.Refuse(wire.Refusal_INVALID, "that is the key of the member's CA: end it with member replace")
 	}
 	listed := len(next.Member(admin.Member).GetRevoked())
 	if listed > len(s.cluster.Member(admin.Member).GetRevoked()) && listed > identity.MaxRevoked+int(room.Inherited) {
@@ -70,16 +73,24 @@ func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
 // endsBroker takes serial numbers of the right length.
 func endsBroker(c *identity.Cluster, member wire.MemberID, serials [][]byte) bool {
 	key, runs := identity.ToPublicKey(c.Member(member).GetBrokerKey())
-	broker := identity.Peer{Key: key, Serial: key.Serial()}
-	return runs && slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(broker) })
+	return runs && endsKey(key, serials)
 }
 
-func hasReserve(room *wire.RevocationRoom, admin identity.PublicKey, wanted int) bool {
+func endsKey(key identity.PublicKey, serials [][]byte) bool {
+	holder := identity.Peer{Key: key, Serial: key.Serial()}
+	return slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(holder) })
+}
+
+// hasReserve gives the CA's own key one that no number of stolen admins' keys can spend.
+func (s *State) hasReserve(room *wire.RevocationRoom, admin identity.Peer, wanted int) bool {
 	own := wanted
 	for _, key := range room.Drawers {
-		if bytes.Equal(key, admin[:]) {
+		if bytes.Equal(key, admin.Key[:]) {
 			own++
 		}
+	}
+	if s.cluster.Rules() >= identity.SixthRules && admin.Key == s.cluster.Issuer(admin.Member) {
+		return own <= identity.ReserveRevoked
 	}
 	return own <= AdminsReserve && len(room.Drawers)+wanted <= identity.ReserveRevoked
 }

@@ -129,16 +129,21 @@ func (c *Cluster) OpenPublication(m wire.MemberID, encoded []byte) (*wire.Public
 		return nil, fmt.Errorf("a publication must be whole, and list at most %d topic keys", MaxTopicKeys)
 	}
 	body := wire.Encode(&wire.Publication{Member: uint32(m), Version: p.Version, TopicKeys: p.TopicKeys})
-	if !slices.ContainsFunc(c.members[m].issuers, func(ca PublicKey) bool { return c.Verify(ca, domainPublication, body, p.Signature) }) {
+	if !c.SignedByCA(m, domainPublication, body, p.Signature) {
 		return nil, errors.New("a publication must be signed by its member's CA")
 	}
 	return p, nil
 }
 
-// Publishing returns the next version, in which a member has these topic keys.
-func (c *Cluster) Publishing(m wire.MemberID, entries [][]byte) (*Cluster, error) {
+// SignedByCA reports whether a signature is of a CA that counts for a member.
+func (c *Cluster) SignedByCA(m wire.MemberID, d Domain, body, signature []byte) bool {
+	return slices.ContainsFunc(c.members[m].issuers, func(ca PublicKey) bool { return c.Verify(ca, d, body, signature) })
+}
+
+// Publishing returns a version, which is the next or else c's own, in which a member has these topic keys.
+func (c *Cluster) Publishing(version uint64, m wire.MemberID, entries [][]byte) (*Cluster, error) {
 	config := proto.CloneOf(c.Config)
-	config.Version++
+	config.Version = version
 	config.Members[m].TopicKeys = entries
 	next, err := c.Next(config)
 	if err != nil {

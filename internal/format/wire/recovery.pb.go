@@ -614,7 +614,8 @@ type RecoverySignature struct {
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Certificate   []byte                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"` // an admin's
 	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	Revoked       []byte                 `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"` // the member's latest serial numbers, end to end, from the sixth rules. The signature covers them
+	Revoked       []byte                 `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`                         // the member's latest serial numbers, end to end, from the sixth rules. The signature covers them
+	ReadingKey    []byte                 `protobuf:"bytes,5,opt,name=reading_key,json=readingKey,proto3" json:"reading_key,omitempty"` // likewise, its CA's note of the reading key that it last published
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +674,13 @@ func (x *RecoverySignature) GetSignature() []byte {
 func (x *RecoverySignature) GetRevoked() []byte {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *RecoverySignature) GetReadingKey() []byte {
+	if x != nil {
+		return x.ReadingKey
 	}
 	return nil
 }
@@ -937,12 +945,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x05 \x01(\x04R\n" +
-	"executable\"\x85\x01\n" +
+	"executable\"\xa6\x01\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\fR\arevoked\"k\n" +
+	"\arevoked\x18\x04 \x01(\fR\arevoked\x12\x1f\n" +
+	"\vreading_key\x18\x05 \x01(\fR\n" +
+	"readingKey\"k\n" +
 	"\x0eSignedRecovery\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12;\n" +
 	"\n" +

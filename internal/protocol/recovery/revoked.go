@@ -24,31 +24,42 @@ const (
 	maxRevokedBytes = maxRevoked * serialSize
 )
 
-func toSign(statement, revoked []byte) (identity.Domain, []byte) {
-	if len(revoked) == 0 {
+func keepsNothing(s *wire.RecoverySignature) bool {
+	return len(s.GetRevoked())+len(s.GetReadingKey()) == 0
+}
+
+func toSign(statement []byte, s *wire.RecoverySignature) (identity.Domain, []byte) {
+	if keepsNothing(s) {
 		return domainStatement, statement
 	}
-	sum := sha256.Sum256(statement)
-	return domainRevoking, append(sum[:], revoked...)
+	plan, key := sha256.Sum256(statement), sha256.Sum256(s.ReadingKey)
+	return domainRevoking, slices.Concat(plan[:], key[:], s.Revoked)
 }
 
 // Revocations returns those of a plan's signatures that belong in a seal.
 func (s *Sitting) Revocations(plan *wire.SignedRecovery) []*wire.RecoverySignature {
-	return slices.DeleteFunc(goodSignatures(s.keys, plan, time.Unix(0, s.Plan.GetTime())), func(s *wire.RecoverySignature) bool { return len(s.Revoked) == 0 })
+	return slices.DeleteFunc(goodSignatures(s.keys, plan, time.Unix(0, s.Plan.GetTime())), keepsNothing)
 }
 
-// keepRevocations adds those in the seals to an opening, if the configuration of the last kept block lacks them.
+// keepRevocations adds those in the seals to an opening, with the reading keys that followed them, if the configuration of the last kept block lacks them.
 func (s *Sitting) keepRevocations(kept *identity.Cluster, opening *wire.Opening) error {
 	signers, err := kept.Recovered(opening)
 	if err != nil {
 		return err
 	}
 	opening.Members = proto.CloneOf(opening).Members
+	noted := map[wire.MemberID]identity.Stage{}
 	for _, run := range s.Plan.GetRuns() {
 		shown := s.seals[run.GetBroker()][0].GetRevocations()
 		plan := &wire.SignedRecovery{Statement: s.statement, Signatures: shown[:min(len(shown), identity.MaxSeats)]}
 		for _, signature := range goodSignatures(signers, plan, time.Unix(0, s.Plan.GetTime())) {
-			m, listed := opening.Members[signature.Member], signers.Member(wire.MemberID(signature.Member)).Revoked
+			id := wire.MemberID(signature.Member)
+			m, listed := opening.Members[id], signers.Member(id).Revoked
+			if stage, keys := openKeyNote(signers, id, signature.ReadingKey); stage.Compare(kept.Stage()) > 0 && stage.Compare(noted[id]) > 0 {
+				if _, unfit := signers.Publishing(kept.Version()+1, id, keys); unfit == nil {
+					noted[id], m.TopicKeys = stage, keys
+				}
+			}
 			for serial := range slices.Chunk(signature.Revoked, serialSize) {
 				same := func(other []byte) bool { return bytes.Equal(serial, other) }
 				if len(m.Revoked) < min(2*maxRevoked, signers.Rules().MostRevoked()-len(listed)) && !slices.ContainsFunc(listed, same) && !slices.ContainsFunc(m.Revoked, same) {

@@ -18,24 +18,26 @@ var ErrOvertaken = errors.New("this admin has signed another plan, which this on
 // Sign adds an admin's signature, in place of any other of its member. The caller gives the last plan that
 // this admin signed, if there was one, and must keep this one in its place before anyone sees the signature.
 func (p *Plan) Sign(admin *identity.Credential, now time.Time, signed ...*wire.SignedRecovery) error {
-	return p.SignKeeping(nil, admin, now, signed...)
+	return p.SignKeeping(nil, nil, admin, now, signed...)
 }
 
-// SignKeeping also has the recovery keep the last of the serial numbers that the member has revoked, which are given end to end.
-func (p *Plan) SignKeeping(revoked []byte, admin *identity.Credential, now time.Time, signed ...*wire.SignedRecovery) error {
+// SignKeeping also has the recovery keep the last of the serial numbers that the member has revoked, which
+// are given end to end, and the reading key in a note from NoteKey.
+func (p *Plan) SignKeeping(revoked, keyNote []byte, admin *identity.Credential, now time.Time, signed ...*wire.SignedRecovery) error {
 	if revoked = revoked[max(len(revoked)-maxRevokedBytes, 0):]; identity.Rules(p.Statement.GetRules()) < identity.SixthRules {
-		revoked = nil
+		revoked, keyNote = nil, nil
 	}
 	if err := p.checkSerial(now, signed); err != nil {
 		return err
 	}
 	admin, statement := admin.Current(), wire.Encode(p.Statement)
-	domain, body := toSign(statement, revoked)
+	s := &wire.RecoverySignature{Member: uint32(admin.Member), Certificate: admin.Certificate, Revoked: revoked, ReadingKey: keyNote}
+	domain, body := toSign(statement, s)
 	signature, err := Eraless(p.Cluster).Sign(admin.Signer, domain, body)
 	if err != nil {
 		return err
 	}
-	s := &wire.RecoverySignature{Member: uint32(admin.Member), Certificate: admin.Certificate, Signature: signature, Revoked: revoked}
+	s.Signature = signature
 	if err := checkSignature(p.Cluster, statement, s, now); err != nil {
 		return err
 	}
@@ -75,7 +77,7 @@ func goodSignatures(c *identity.Cluster, r *wire.SignedRecovery, now time.Time) 
 
 func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySignature, now time.Time) error {
 	peer, err := c.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate())
-	domain, body := toSign(statement, s.GetRevoked())
+	domain, body := toSign(statement, s)
 	switch {
 	case err != nil:
 		return err
@@ -85,6 +87,8 @@ func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySigna
 		return fmt.Errorf("certificate %s is of a member that has no broker", peer.Name)
 	case len(s.GetRevoked()) > maxRevokedBytes || len(s.GetRevoked())%serialSize != 0:
 		return errors.New("the list of revocations is malformed")
+	case len(s.GetReadingKey()) > 0 && len(s.ReadingKey) != noteSize:
+		return errors.New("the note of the member's reading key is damaged: copy its file MEMBER.reading-key-note from the member's folder again, or else remove it")
 	case !Eraless(c).Verify(peer.Key, domain, body, s.GetSignature()):
 		return identity.ErrSignature
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -55,15 +56,19 @@ type settled struct {
 	cluster *identity.Cluster
 }
 
+func dialBriefly(ctx context.Context, issue func() (config.Credentials, error)) (*tallylog.Client, error) {
+	credentials, err := issue()
+	if err != nil {
+		return nil, err
+	}
+	// It would warn that its brief certificate expires soon.
+	return tallylog.DialWith(ctx, tallylog.Credentials(credentials), tallylog.WithLogger(slog.New(slog.DiscardHandler)))
+}
+
 // settleKeys plans a member's reading keys by what the cluster has, and publishes them if told to.
 func (a *app) settleKeys(ctx context.Context, f *member.Folder, why member.Purpose, patience time.Duration, publish bool) (done settled, err error) {
 	defer func() { err = exitWith(exitCode(err), err) }() // or a command of the folder would blame its input
-	credentials, err := f.BriefAdmin()
-	if err != nil {
-		return done, fmt.Errorf("%w: %w", errOffline, err)
-	}
-	// It would warn that its brief certificate expires soon.
-	c, err := tallylog.DialWith(ctx, tallylog.Credentials(credentials), tallylog.WithLogger(slog.New(slog.DiscardHandler)))
+	c, err := dialBriefly(ctx, f.BriefAdmin)
 	if err != nil {
 		return done, fmt.Errorf("%w: %w", errOffline, err)
 	}
@@ -74,7 +79,10 @@ func (a *app) settleKeys(ctx context.Context, f *member.Folder, why member.Purpo
 	if _, err := conn.Describe(first); err != nil {
 		return done, fmt.Errorf("%w: %w", errOffline, unwritten(err))
 	}
-	if done, err = a.planKeys(ctx, conn, f, why, publish); err == nil && publish && why.Leaver == nil {
+	if done, err = a.planKeys(ctx, conn, f, why, publish); err != nil || !publish {
+		return done, err
+	}
+	if err = done.keepNote(f.Dir, f); err == nil && why.Leaver == nil {
 		err = a.grantBacklogs(ctx, c, f, &done.KeysPlan)
 	}
 	return done, err
@@ -102,6 +110,14 @@ func (a *app) planKeys(ctx context.Context, conn *blocking.Conn, f *member.Folde
 			return done, err
 		}
 	}
+}
+
+// keepNote writes it where recover sign looks, which is beside the admin's certificate.
+func (s settled) keepNote(dir string, f *member.Folder) error {
+	if s.Note == nil {
+		return nil
+	}
+	return config.Replace(config.KeyNotePath(dir, f.Card.Name), s.Note, config.Public)
 }
 
 func (s settled) noteHolders(f *member.Folder) {
@@ -181,6 +197,37 @@ func (a *app) folderFor(conn *blocking.Conn, certificate, dir string) (*member.F
 	return folderOf(conn.Cluster(), conn.Core.Credential.Member, dirs...)
 }
 
+// revokeAsCA follows a revocation that failed, as the thief of many admins' keys can bring about. Brokers serve
+// the newest certificate first, and the CA has room of its own in a full list.
+func (a *app) revokeAsCA(ctx context.Context, conn *blocking.Conn, arg, dir string, serials []identity.Serial, failure error) error {
+	keptOut := ctx.Err() == nil && !errors.Is(failure, tallylog.ErrDenied) && !errors.Is(failure, tallylog.ErrInvalid)
+	f, unfound := a.folderFor(conn, arg, dir)
+	if !keptOut || unfound != nil {
+		return failure
+	}
+	note("trying again with the member's CA: %v", failure)
+	c, err := dialBriefly(ctx, f.CAAdmin)
+	if err != nil {
+		return failure
+	}
+	defer func() { _ = c.Close() }()
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	revoke := &wire.Revoke{}
+	for _, serial := range serials {
+		revoke.Serials = append(revoke.Serials, serial[:])
+	}
+	if _, err := blocking.Of(c).Submit(ctx, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}}); errors.Is(err, tallylog.ErrRefused) {
+		return failure // whose outcome may be unknown
+	} else if err != nil {
+		return err
+	}
+	if err := conn.Profile.NoteRevoked(revoke.Serials); err != nil {
+		note("the revocation could not be noted, so repeat it after any recovery from a backup: %v", err)
+	}
+	return nil
+}
+
 // shutOut closes later events to a holder that has been revoked. It has only a number unless the certificate was given.
 func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.Peer, arg, dir string) error {
 	byNumber := holder.Roles == 0
@@ -230,6 +277,9 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 	if err != nil {
 		done.noteHolders(f)
 		return fmt.Errorf("it is revoked, but its reading keys still open later events from a broker's disk, so run this again: %w", err)
+	}
+	if err := done.keepNote(filepath.Dir(conn.Profile.CertificatePath), f); err != nil {
+		note("the new keys could not be noted, so run tallylog cert reading-keys after any recovery from a backup: %v", err)
 	}
 	for _, k := range done.Replaced {
 		if k.Topic == "" {

@@ -44,26 +44,32 @@ the other holders that need the new ones. Earlier events stay open to the old ke
 		if err != nil {
 			return badInput(err)
 		}
-		serials := []string{holder.Serial.String(), holder.Key.Serial().String()}
+		serials := []identity.Serial{holder.Serial, holder.Key.Serial()}
 		if serialPattern.MatchString(args[0]) {
 			if err := sparesBroker(ctx, blocking.Of(c), holder.Serial); err != nil {
 				return err
 			}
 			serials = append(serials[:1], a.keyBehind(blocking.Of(c), holder.Serial, dir)...)
 		}
-		if err := c.Admin().Revoke(ctx, serials...); err != nil {
-			return err
+		var numbers []string
+		for _, serial := range serials {
+			numbers = append(numbers, serial.String())
+		}
+		if failure := c.Admin().Revoke(ctx, numbers...); failure != nil {
+			if err := a.revokeAsCA(cmd.Context(), blocking.Of(c), args[0], dir, serials, failure); err != nil {
+				return err
+			}
 		}
 		if err := a.shutOut(cmd.Context(), blocking.Of(c), holder, args[0], dir); err != nil {
 			return err
 		}
-		return a.report("revoked", serials[0])
+		return a.report("revoked", numbers[0])
 	})
 	return cmd
 }
 
 // keyBehind returns the number that ends all of a certificate's key, if the member's folder shows that to be another than its own.
-func (a *app) keyBehind(conn *blocking.Conn, serial identity.Serial, dir string) []string {
+func (a *app) keyBehind(conn *blocking.Conn, serial identity.Serial, dir string) []identity.Serial {
 	var holder identity.Peer
 	f, err := a.folderFor(conn, "", dir)
 	if err == nil {
@@ -72,7 +78,7 @@ func (a *app) keyBehind(conn *blocking.Conn, serial identity.Serial, dir string)
 	if err != nil || holder.Name == "" {
 		note("if another tool made that number, other certificates of its key stay valid until you revoke its file")
 	} else if whole := holder.Key.Serial(); !bytes.Equal(whole.Lineage(), serial.Lineage()) {
-		return []string{whole.String()}
+		return []identity.Serial{whole}
 	}
 	return nil
 }

@@ -126,7 +126,9 @@ func (a *app) recoverApply() *cobra.Command {
 				return err
 			}
 			for _, m := range era.Terms.GetMembers() {
-				if len(m.Revoked) > 0 {
+				if len(m.TopicKeys) > 0 {
+					note("The recovery kept the newest reading key of %s, whose limited readers wait until it runs tallylog cert reading-keys.", m.Name)
+				} else if len(m.Revoked) > 0 {
 					note("The recovery kept lost revocations of %s, which must run tallylog cert reading-keys before private events are sent.", m.Name)
 				}
 			}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
 // Purpose says why a member's reading keys are looked at. With no field set, every holder
@@ -39,6 +41,8 @@ type KeysPlan struct {
 	Backlogs []Backlog
 	// Holders need their files again.
 	Holders []identity.Peer
+	// Note is for a recovery that loses the publication. It is nil unless a key has ever been replaced.
+	Note []byte
 }
 
 // planner works out one member's keys under one version of the configuration.
@@ -87,10 +91,28 @@ func (f *Folder) PlanKeys(c *identity.Cluster, history []*wire.AppliedChange, wh
 			plan.Holders = append(plan.Holders, holder)
 		}
 	}
-	if plan.New != nil {
+	if plan.Note, err = p.note(history, plan.New != nil, next); err == nil && plan.New != nil {
 		plan.Publication, err = c.Publish(f.authority.Signer, p.self, identity.EncodeTopicKeys(next))
 	}
 	return plan, err
+}
+
+// note covers the last publication if there is to be no other, since the run that made it may not have learnt of its success.
+func (p *planner) note(history []*wire.AppliedChange, publishing bool, next []identity.TopicKey) ([]byte, error) {
+	own, version := p.inForce(""), uint64(0)
+	for _, change := range history {
+		before, after := identity.Named(change.GetBefore().GetMembers(), p.Card.Name), identity.Named(change.GetAfter().GetMembers(), p.Card.Name)
+		if !slices.EqualFunc(before.GetTopicKeys(), after.GetTopicKeys(), bytes.Equal) {
+			version = change.After.Version
+		}
+	}
+	if publishing {
+		own, version = next[0], p.cluster.Version()+1
+	}
+	if version == 0 || p.leaks(own) || len(p.leaked.Keys) == 0 && bytes.Equal(own.Public, p.cluster.Member(p.self).ReadingKey) {
+		return nil, nil
+	}
+	return recovery.NoteKey(p.cluster, p.authority.Signer, p.self, version, own.Public)
 }
 
 func (p *planner) publishes() bool {
@@ -287,17 +309,28 @@ func (f *Folder) Serves(c *identity.Cluster, m wire.MemberID) bool {
 
 // BriefAdmin returns credentials that last an hour and are never written down, so that the CA's machine needs no profile.
 func (f *Folder) BriefAdmin() (config.Credentials, error) {
+	_, signer, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return config.Credentials{}, err
+	}
+	return f.briefAdmin("reading-keys", signer)
+}
+
+// CAAdmin is BriefAdmin for the CA's own key.
+func (f *Folder) CAAdmin() (config.Credentials, error) { return f.briefAdmin("ca", f.authority.Signer) }
+
+func (f *Folder) briefAdmin(name string, signer crypto.Signer) (config.Credentials, error) {
 	cluster, err := os.ReadFile(f.Path(ClusterFile))
 	if err != nil {
 		return config.Credentials{}, err
 	}
-	public, signer, err := ed25519.GenerateKey(nil)
+	key, err := identity.KeyOf(signer)
 	if err != nil {
 		return config.Credentials{}, err
 	}
 	now := time.Now()
 	der, err := f.authority.Issue(identity.Peer{
-		Name: "reading-keys", Roles: identity.Admin | identity.Reader, Key: identity.PublicKey(public),
+		Name: name, Roles: identity.Admin | identity.Reader, Key: key,
 		NotBefore: now.Add(-backdating).UnixNano(), NotAfter: now.Add(time.Hour).UnixNano(),
 	})
 	keys, _ := config.ReadSaved(f.Path(readingKeyFile)) // PlanKeys says if they are needed and missing

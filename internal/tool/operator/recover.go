@@ -146,8 +146,9 @@ func SignRecovery(profile *config.Profile, plan *recovery.Plan) error {
 	for _, admin := range signers {
 		signed, err := readRecord(admin)
 		revoked, unread := admin.Revoked()
-		if err = cmp.Or(err, unread); err == nil {
-			err = plan.SignKeeping(revoked, admin.Credential, now, signed...)
+		keyNote, unnoted := admin.KeyNote()
+		if err = cmp.Or(err, unread, unnoted); err == nil {
+			err = plan.SignKeeping(revoked, keyNote, admin.Credential, now, signed...)
 		}
 		if errors.Is(err, recovery.ErrOvertaken) {
 			return fmt.Errorf("%w: give %s to the plan's author, who must plan again with --after", err, admin.CertificatePath+recordSuffix)

@@ -1,11 +1,15 @@
-# A participant's certificates share one reading key
+# A participant's certificates shared one reading key
 
 This is row D22 of the list of known faults. A model that compared the promises with the manual found it.
 
-**How it showed.** `cert revoke` exited with 0 for a participant's reader, though that reader's key still opened later private events from a broker's disk. A certificate that is limited to one topic also holds the key to all the participant's others.
+**How it showed.** `cert revoke` exited with 0 for a participant's reader, though that reader's key still opened later private events from a broker's disk. A certificate that was limited to one topic also held the key to all the participant's others.
 
-**Cause.** Each publication of keys takes a version of the configuration, so participants may publish none. Their one reading key changes only by vote.
+**Cause.** Each publication of keys takes a version of the configuration, so participants could publish none. Their one reading key changed only by vote.
 
-**Fix.** `cert revoke` now exits with 1 if the participant reads a private topic, and says that the certificate is revoked and which vote must follow. The script `participants` fails without that. The cost is that scripts which revoke such a reader see a failure.
+**Fix.** From version 6 of the rules a participant publishes as a voter does, within three bounds, since any number may be hostile. It lists only the private topics that it reads. It publishes once for each of those and for each number that it may revoke. And two seconds follow any participant's publication, in which a proposal can name the next version. Under version 5, `cert revoke` exits with 1 and says which vote must follow.
 
-**What is open.** The limited certificate still holds the whole key, as the marked script `limited-participant` shows. Honest brokers send it no other topic. To withhold the key would only drive users to certificates with no limits. The remedy is topics' keys for participants, under a quota of publications, and it was not tried.
+**Not chosen.** Writers could derive a topic's public key from the participant's, with no publication. One topic's secret would then give away the participant's.
+
+**Tests.** The scripts `limited-participant` and `participants`, and `TestAParticipantPublishesFewKeysSeldom`.
+
+**Cost.** If a participant comes to read a private topic after it has issued a limited certificate for it, that holder waits for `cert reading-keys`. A holder that was given the whole key under version 5 has it until it is revoked.

@@ -6,11 +6,13 @@ This is part of row S7 of the list of known faults.
 
 **Cause.** The history keeps the whole list before and after each change, since an event may name any version. Only the rate had a limit.
 
-**Fix.** From version 6 of the rules, a member may add about 1.5 MiB between two votes. Any vote gives room again, so the history grows only as a quorum lets it.
+**Fix.** From version 6 of the rules, a member's keys for topics that do not exist may add about 1.5 MiB between two votes. What is left grows with the topics that a quorum made.
 
 **Test.** `TestOneMembersPublicationsDoNotGrowTheStateWithoutBound`.
 
-**Cost.** A member with the fullest list can publish 24 times between votes, and one with ten topics some 800 times. Past that it can still revoke a certificate, but replaces no reading key until the next vote. Forgetting old versions was not chosen, since an archived event may name any.
+**The attempt that failed.** That bound first covered all keys. A member could then replace no revoked reader's key until the next vote, though the manual promises a publication every ten minutes. An independent checker of the promises (a model) found that, and `TestAMemberCanAlwaysReplaceTheKeysOfItsTopics` shows it.
+
+**Still open.** A hostile member can replace the keys of every voted topic at that rate, until it is banned. By arithmetic that is under 0.5 MB a day with ten topics, and about 8 MB with the most. An archived event may name any version, and its readers need all that version's keys, so a fix must keep old ones outside checkpoints. `TestTheKeysOfVotedTopicsDoNotGrowTheStateWithoutBound` is marked.
 
 **The rest of that row** is open: [the memory of a member's connections](long-certificate-chain.md). Each other part of a member's state has a bound, though their sum has no tighter one.
 

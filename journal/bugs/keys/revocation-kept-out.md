@@ -24,7 +24,9 @@ This is row S6 of the list of known faults. Each of those places was for the fir
 
 No thief of keys can get a newer certificate, and the member can. So a newer one now takes the place of the oldest in all three, and goes first among keys that have had no turn. From version 6 of the rules a leader owes that order. `TestTheThiefOfSixteenAdminKeysCannotKeepOutARevocation`, `TestTheDebtOfManyStolenAdminKeysCannotKeepOutANewerOne` and `TestAStolenAdminKeyCannotUseUpAnotherAdminsConnections` show it. Where more than seven admins' keys are connected at once, an older one may have to dial again. An admin whose certificate is no newer than the stolen ones is still kept out, and `TestTheThiefOfSixteenAdminKeysCannotKeepOutAnAdminThatIsNoNewer` is marked for that.
 
-The list itself has a limit, so the thief of 64 admin keys can still fill it with its reserve. The member must then change its CA.
+The thief of 64 admin keys could also spend the whole reserve of a full list, and the member then had to change its CA. Any share by key only moves that number. So from version 6 of the rules, the CA's own key has a reserve of 1,024 numbers, and no admin can revoke that key. If `cert revoke` fails for a limit or a timeout, it tries again under a new certificate for that key, which is also the newest. `TestTheThiefOfAnyNumberOfAdminKeysLeavesTheCARoom` and `TestTheThiefOfManyAdminKeysCannotMakeCertRevokeFail` show it.
+
+In an outage the command now waits for twice its timeout. It needs the member's folder, so `Admin.Revoke` alone can still be kept out. A list that thieves have filled under two CAs in turn reaches its bound of 9,216, and then takes `member replace`.
 
 ## An argument that no fix can exist for a send that was turned back
 

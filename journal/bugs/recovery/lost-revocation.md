@@ -16,6 +16,16 @@ This is row D21 of the list of known faults.
 
 **Still open.** A participant, and a member that does not sign, must repeat its lost revocations. `TestARecoveryKeepsARevocationThatNoSignerHasNoted` is marked.
 
-The reading key that replaced a revoked reader's is still lost with its block, until the member runs `cert reading-keys`. The manual and `recover apply` now say so, and `TestARecoveryKeepsAPublishedReadingKeyThatReplacedARevokedReaders` is marked. An independent tester of this fix (a model) found that.
+## The revoked reader's keys
+
+An independent tester of this fix (a model) found that the reading keys which replaced a revoked reader's were still lost with their block. That reader could open later events from a disk.
+
+**Fix.** The member's CA signs a note of its reading key and of the version that published it, and the plan's signature covers the note. If the kept state is older, the opening makes that key the member's only one. No revoked holder has it, whether it was limited or not. An admin's thief cannot forge a note, and an old one loses to a later state or vote.
+
+**Not chosen.** The topics' own keys could add 31 KB for each member to every proof. To refuse sends until the member had published again would let a hostile one stop a topic.
+
+**Tests.** The script `recover-revoked-reader`, and `FuzzOnlyItsCANotesAMembersKey`.
+
+**Cost.** The member's limited readers wait until it runs `cert reading-keys`, and miss nothing. A member that does not sign still loses the publication, and `TestARecoveryKeepsAPublishedReadingKeyThatReplacedARevokedReaders` is marked for that.
 
 **Found by** a model that compared the manual's pages.

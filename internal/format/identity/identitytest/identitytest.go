@@ -171,6 +171,11 @@ func (k *Keys) Issued(m wire.MemberID, roles identity.Roles, seconds int64) *ide
 	return must(identity.NewCredential(k.Cluster, m, must(k.Authority(m).Issue(peer)), cr.Signer))
 }
 
+// CAAdmin returns an admin's credential for the key of a member's CA.
+func (k *Keys) CAAdmin(m wire.MemberID) *identity.Credential {
+	return k.issue(m, "ca", identity.Admin, k.Authority(m).Signer)
+}
+
 func (k *Keys) issue(m wire.MemberID, name string, roles identity.Roles, key crypto.Signer) *identity.Credential {
 	der := must(k.Authority(m).Issue(identity.Peer{Name: name, Roles: roles, Key: must(identity.KeyOf(key)), NotAfter: notAfter}))
 	return must(identity.NewCredential(k.Cluster, m, der, key))
