@@ -65,9 +65,17 @@ func NewPlan(chain *identity.Chain, accounts []*wire.Signed, earlier ...*wire.Si
 	p.chooseBlocks()
 	p.chooseCheckpoints()
 	p.chooseSerial()
-	s := p.Statement
-	s.Running = len(p.Sealed()) > 0 && len(p.Marked()) == 0 && !s.GiveUp
+	p.Statement.Running = p.onlyFrees() && !p.Statement.GiveUp
 	return p, nil
+}
+
+// onlyFrees reports whether none but sealed brokers need the plan. Those cannot rejoin, so they stay marked while the others go on.
+func (p *Plan) onlyFrees() bool {
+	sealed, marked := p.Sealed(), p.Marked()
+	if len(sealed) <= p.Cluster.Faulty() {
+		marked = slices.DeleteFunc(marked, func(id wire.Seat) bool { return slices.Contains(sealed, id) })
+	}
+	return len(sealed) > 0 && len(marked) == 0
 }
 
 // OpenAccount checks an untrusted account, and returns the era of its last block, which the chain must prove.

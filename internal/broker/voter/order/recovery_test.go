@@ -317,6 +317,24 @@ func TestABrokerThatAloneTookAPlanIsFreedByAnotherWhileTheClusterRuns(t *testing
 	c.awaitProgress(20*time.Second, c.brokers[1:]...)
 }
 
+func TestAnEmptyBrokerThatAloneTookAPlanIsFreedByAnother(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	c.kill(c.brokers[2:]...)
+	c.brokers[2].Disk.Wipe()
+	c.start(c.brokers[2])
+	c.RunFor(3 * time.Second)
+	c.apply(c.plan(c.brokers[:3]...), c.brokers[2])
+	c.start(c.brokers[3])
+	c.awaitProgress(20*time.Second, c.brokers[:2]...)
+	plan := c.plan(c.brokers...)
+	c.RunFor(3 * time.Second) // while the admins sign
+	c.apply(plan, c.brokers...)
+	c.awaitVoting(5*time.Second, c.brokers...)
+	c.kill(c.brokers[0])
+	c.awaitProgress(20*time.Second, c.brokers[1:]...)
+}
+
 func TestABrokerThatAloneTookAPlanNeverVotesInTheOldEra(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
