@@ -40,7 +40,7 @@ An ACCEPT can now wait for a payload, and all later blocks wait with it.
 | A leader lists what nobody has | There is no lock, and it is replaced. The members that it named need reports for a while |
 | More than f members' stores hang at once | The leader is replaced once. Their pings then say so, and requests go on as before. I first relied on the age of the bundles, but each idle member's next one cost another leader |
 
-A block is dated by its reports, which no longer have to be later than its eager bundles. Under an honest leader, an event's date is earlier than before by about a message delay, and at most 150 ms before its arrival there. A lying leader can hold the date back until time falls due and its timeout passes, which is under a second.
+A block is dated by its reports, which no longer have to be later than its eager bundles. Under the fifth rules, an honest leader could date an event up to 150 ms before its arrival there, which [the sixth mend](../bugs/brokers/dated-before-sent.md). A lying leader can hold the date back until time falls due and its timeout passes, which is under a second.
 
 A model that did not write the code read the argument, and found no hole. It pointed out that the first limits of a backlog, 8 MiB and 64 bundles, were less than a healthy member has at 400,000 events/s. It also noted that a restarted broker never gains bits for a restored WRITE. That broker asks for the next term anyway.
 

@@ -177,6 +177,9 @@ func (s *State) astray(reports []*Report) bool {
 // tick moves the clock to the block in hand.
 func (s *State) tick(b *Block) {
 	next, _ := s.clockAfter(b.Reports)
+	if date, base := b.EagerDate(s.cluster), next.withoutLead().time; date > next.time && date-int64(maxLead) <= base {
+		next.time, next.lead = date, date-base
+	}
 	if from := s.time + next.steady - s.steady; next.time < s.time || next.time-from >= int64(maxStep) {
 		s.steps = s.steps.with(&wire.TimeStep{Height: b.Height, From: from, To: next.time}, s.cluster.Rules())
 	}

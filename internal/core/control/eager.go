@@ -39,6 +39,20 @@ func (s *State) checkEager(b *Block) error {
 	return nil
 }
 
+// EagerDate returns the leader's calendar in a block with eager bundles, or 0. No other report need be later than those,
+// so it dates the block. A follower must lack them until its own calendar is there, or a liar could date them late.
+func (b *Block) EagerDate(c *identity.Cluster) (date int64) {
+	if len(b.Eager) == 0 || c.Rules() < identity.SixthRules {
+		return 0
+	}
+	for _, r := range b.Reports {
+		if r.Broker() == c.Roster().Leader(b.Term) {
+			date = max(date, r.Body.GetClock())
+		}
+	}
+	return date
+}
+
 // OrderedBy returns all the bundles of a valid next block.
 func (s *State) OrderedBy(b *Block) []batch.Ref {
 	refs := append(s.bundlesIn(b.Reports), b.Eager...)

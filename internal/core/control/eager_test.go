@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // edited returns a block with other fields, or nil if that does not parse.
@@ -53,9 +52,8 @@ func TestWhichEagerBundlesABlockMayHave(t *testing.T) {
 	}
 }
 
-// Only the leader's report is later than such a bundle, and one calendar cannot move a date.
+// Only the leader's report is later than such a bundle.
 func TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader(t *testing.T) {
-	known.Bug(t)
 	c := newChain()
 	others := c.Reports()[1:]
 	c.Advance(50 * time.Millisecond)

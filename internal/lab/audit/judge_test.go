@@ -430,9 +430,9 @@ func TestAnEpochJumpsAtARecoveryAndOnlyThen(t *testing.T) {
 	}
 }
 
-func TestOnlyDistanceOrALyingLeaderExcusesAnEarlyDate(t *testing.T) {
-	for allowed, cause := range map[time.Duration]Entry{0: {Kind: Led, Height: 6}, 150 * time.Millisecond: {Kind: Operated, Note: string(Sites)}, time.Second: {Kind: Led, Height: 7}} {
-		if j, proof := index([]Entry{cause}), (Entry{Height: 7}); !j.wellDated(proof, int64(allowed)) || j.wellDated(proof, int64(allowed)+1) {
+func TestOnlyALyingLeaderExcusesAnEarlyDate(t *testing.T) {
+	for allowed, cause := range map[time.Duration]Entry{0: {Kind: Led, Height: 6}, time.Second: {Kind: Led, Height: 7}} {
+		if j, proof := index([]Entry{cause, {Kind: Operated, Note: string(Sites)}}), (Entry{Height: 7}); !j.wellDated(proof, int64(allowed)) || j.wellDated(proof, int64(allowed)+1) {
 			t.Errorf("an entry of the kind %s does not allow just %v", cause.Kind, allowed)
 		}
 	}

@@ -94,11 +94,8 @@ func (c *watchedConn) Send(head []byte, body ...[]byte) {
 
 // predating is how long before its send an event at a height may be dated.
 func (j *judge) predating(height uint64) time.Duration {
-	switch {
-	case slices.ContainsFunc(j.of[Led], func(e Entry) bool { return e.Height == height }):
+	if slices.ContainsFunc(j.of[Led], func(e Entry) bool { return e.Height == height }) {
 		return time.Second
-	case slices.ContainsFunc(j.of[Operated], func(e Entry) bool { return e.Note == string(Sites) }):
-		return 150 * time.Millisecond
 	}
 	return 0
 }

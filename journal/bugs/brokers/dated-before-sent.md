@@ -10,10 +10,12 @@
 
 **What is open.** If block time is over a second behind, events are dated early until it is corrected. A lying leader can do that until it is replaced, and [a slow clock](slow-clock-holds-dates.md) for longer.
 
-Across sites the fix does not hold at all, since an eager bundle is ordered by reports that may be older than it. I had missed that, and took the audit's allowance of 150 ms away. One run then found an event dated 2 ms early, so the allowance is back. An untried remedy is to date such a block by its leader's report, which would let a lying leader date events late.
+**Across sites** that fix did not hold at all, since an eager bundle is ordered by reports that may be older than it. An audit found an event dated 2 ms early. Only the leader's report is sure to be later than such a bundle, so it now dates the block, within the same second. That alone would let a liar date events after their acknowledgement. So a follower says that it lacks the eager bundles until its own calendar has reached the leader's. A leader whose calendar is over about 100 ms from a quorum's proposes none.
 
-**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. The marked `TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader` shows the case across sites.
+A lying leader can still date an eager bundle about a second early, since no follower can know when it had that bundle. To give eager bundles up would end that, but [they are what meets](../../decisions/eager-bundles.md#the-gain) the goal of 150 ms at four sites. A date that the relay signs into each bundle would too, and is untried.
 
-**Cost.** Clocks that are fast or lying at f+1 brokers can now date events up to a second late.
+**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. `TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader` and `TestAnEagerBundleIsDatedBetweenItsArrivalAndItsDecision` fail without the fix across sites, and the second also without the followers' wait. The audit no longer allows anything for distance.
+
+**Cost.** Clocks that are fast or lying at f+1 brokers can now date events up to a second late. Across sites, blocks wait for as long as the leader's clock is further ahead than a message takes, until [bundles need reports again](../../decisions/eager-bundles.md#what-it-can-cost).
 
 **Found by** the audit, whose bound was then widened. It is row G1 of the list of known faults.

@@ -20,6 +20,8 @@ const (
 	minRest, maxRest = time.Second, 10 * time.Minute
 	// eagerAfter is the age of a term from which it has eager bundles, so that every term decides something.
 	eagerAfter = time.Second
+	// A leader's calendar that is farAhead of a follower's dates no block, unless it is the follower's that is wrong.
+	farAhead = 2 * time.Second
 )
 
 // holdUps is a member's account of the time for which blocks have waited for its bundles.
@@ -49,9 +51,10 @@ func (o *Order) needsReports(member wire.MemberID) bool {
 // eagerHoldings returns what the leader may propose with no quorum's reports.
 func (o *Order) eagerHoldings() []*wire.Holding {
 	now := o.clock.now()
-	// A block is dated by its reports, so old ones would date its events before they were sent.
+	// The block is dated by this broker's calendar, for which followers wait. So a quorum must lately have shown theirs to be near.
 	fit := quorum.Count(o.voters, func(p *peer) bool {
-		return p.id == o.self || o.isVoting(p) && !p.full && !p.cannotStore && now-p.reportedAt < beatPeriod+2*tickPeriod
+		return p.id == o.self || o.isVoting(p) && !p.full && !p.cannotStore && now-p.reportedAt < beatPeriod+2*tickPeriod &&
+			time.Duration(o.time.behind[p.id]).Abs() < beatPeriod+o.distance()/2
 	})
 	if o.distance() <= farApart || fit < o.state.Cluster().Quorum() || now-o.succession.since < eagerAfter {
 		return nil
@@ -62,8 +65,17 @@ func (o *Order) eagerHoldings() []*wire.Holding {
 	})
 }
 
-// lacks returns the eager bundles of a block that are not synced here, and has the core told when they are.
+// lacks returns the eager bundles of a block that are not synced here, or all until its date, and has the core told when they are held.
 func (o *Order) lacks(b *agree.Block) agree.Bits {
+	date := controlBlock(b).EagerDate(o.state.Cluster())
+	if wait := time.Duration(date - wire.Time(o.cfg.Loop.Wall())); wait > 0 && wait < farAhead {
+		all := agree.Bits(1)<<len(controlBlock(b).Eager) - 1
+		o.cfg.Loop.After(wait, func() {
+			o.core.Held(b, all&^o.lacks(b))
+			o.settle()
+		})
+		return all
+	}
 	holdings := o.reporter.holdings
 	if news := o.reporter.news.Load(); news != nil {
 		holdings = *news
