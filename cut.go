@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -93,8 +94,7 @@ func beginsAfter(start []uint64, cut Cut) (after bool) {
 }
 
 // CreateGroupUntil is [CreateGroup] for one that ends at a cut. Its workers get no later event, and it holds none back from retention.
-// With no start, it begins at the topic's first events or not at all. If retention had removed some before it was
-// proposed, it begins at the oldest that are kept when it is approved, unless none before the cut is.
+// With no start, it is proposed with that of the oldest kept events, and begins there or not at all.
 func CreateGroupUntil(group GroupConfig, start []uint64, until Cut) Change {
 	create := CreateGroup(group, start)
 	return Change{group: group.Name, creates: true, apply: func(c *wire.Cluster) error {
@@ -125,8 +125,7 @@ func (a Admin) fitBounds(ctx context.Context, current *identity.Cluster) Change 
 	}}
 }
 
-// fixStarts has each new group that has only an end start at 0 if its topic is whole, so that it cannot lack an event unnoticed.
-// Once retention is moving, no vote could keep up with it.
+// fixStarts has each new group that has only an end start at the oldest kept events, so that it lacks none that its approvers saw.
 func (a Admin) fixStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
 	for _, g := range next.Groups {
 		until, topic := identity.BoundsOf(g).Until, current.Topic(wire.TopicID(g.Topic))
@@ -137,8 +136,12 @@ func (a Admin) fixStarts(ctx context.Context, current *identity.Cluster, next *w
 		if err != nil {
 			return fmt.Errorf("group %s has no start, and its topic's oldest events cannot be found: %w", g.Name, err)
 		}
-		if !slices.ContainsFunc(lanes, func(l LaneRange) bool { return l.Start > 0 }) {
-			g.Start = make([]uint64, len(lanes))
+		starts := make([]uint64, len(lanes))
+		for i, l := range lanes {
+			starts[i] = l.Start
+		}
+		if !group.Emptied(starts, until) { // which checkStarts refuses
+			g.Start = starts
 		}
 	}
 	return nil

@@ -261,9 +261,12 @@ func TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote(t *testing.T) {
 	})
 }
 
-func TestAGroupWithOnlyAnEndBeginsWhileRetentionMovesUnlessNothingIsLeft(t *testing.T) {
-	for end, want := range map[uint64]error{2: tallylog.ErrTrimmed, 3: nil} {
-		madeup.Run(t, fmt.Sprint("until ", end), func(t *testing.T) {
+func TestAGroupWithOnlyAnEndBeginsWhereItsApproversSawOrNotAtAll(t *testing.T) {
+	for _, test := range []struct {
+		end, keptFrom uint64
+		want          error
+	}{{2, 2, tallylog.ErrTrimmed}, {3, 2, tallylog.ErrTrimmed}, {3, 1, nil}} {
+		madeup.Run(t, fmt.Sprint(test), func(t *testing.T) {
 			cluster := oneLane(t, "a")
 			c := cluster.Client(0)
 			applyChanges(t, cluster, tallylog.DeleteGroup(tallytest.Group),
@@ -274,15 +277,15 @@ func TestAGroupWithOnlyAnEndBeginsWhileRetentionMovesUnlessNothingIsLeft(t *test
 			}
 			awaitStart(t, c, 1)
 			day := tallylog.GroupConfig{Name: "day", Topic: tallytest.Topic, Members: []string{"*"}}
-			p, err := c.Admin().Propose(t.Context(), "", tallylog.CreateGroupUntil(day, nil, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{end}}))
+			p, err := c.Admin().Propose(t.Context(), "", tallylog.CreateGroupUntil(day, nil, tallylog.Cut{Topic: tallytest.Topic, Ends: []uint64{test.end}}))
 			must(t, err)
-			awaitStart(t, c, 2)
+			awaitStart(t, c, test.keptFrom)
 			for member := 1; member < 3; member++ {
-				if _, err := cluster.Client(member).Admin().Approve(t.Context(), p.ID); !errors.Is(err, want) {
-					t.Fatalf("for a group that ends at %d, an approval gives %v", end, err)
+				if _, err := cluster.Client(member).Admin().Approve(t.Context(), p.ID); !errors.Is(err, test.want) {
+					t.Fatalf("an approval gives %v", err)
 				}
 			}
-			if info, err := c.DescribeGroup(t.Context(), "day"); want == nil && (err != nil || info.Lanes[0].Committed != 2) {
+			if info, err := c.DescribeGroup(t.Context(), "day"); test.want == nil && (err != nil || info.Lanes[0].Committed != 1) {
 				t.Errorf("the group is %+v: %v", info, err)
 			}
 		})

@@ -33,6 +33,8 @@ type HistoryFilter struct {
 	// passed where they start, that is ErrTrimmed. With neither, it starts at the oldest entry kept.
 	// It is ErrTrimmed too if retention overtakes a search that has already given an entry.
 	// A FromHeight past entries that this client gave, and that a recovery gave up, is ErrHistoryLost.
+	// A recovery uses heights again, so a program that keeps its place across restarts should give the Time of
+	// its last entry as Since. Without that, a new client gets ErrHistoryLost if it would skip entries from after a recovery.
 	Since      time.Time
 	FromHeight uint64
 }
@@ -155,6 +157,9 @@ func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryF
 		}
 		if err == nil {
 			err = polled.check(c.conn.Core, filter.poll(kind), filter.FromHeight, identity.Position{Era: basis.Era, Height: s.present})
+		}
+		if err == nil && !polled.knows(filter.poll(kind), filter.FromHeight, basis.Era) {
+			err = c.checkSkipped(ctx, s, filter, basis.Era)
 		}
 		if err == nil && (s.gap == nil || s.oneEvent) {
 			basis.Height = s.query.Height

@@ -1,8 +1,12 @@
 package tallylog
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -59,13 +63,54 @@ func (ps *polls) check(c *client.Client, p poll, from uint64, present identity.P
 	passed := ps.reached[p].Position
 	passed.Height = min(passed.Height, max(from, 1)-1)
 	ahead := from > present.Height+1 && c.Recovery() != "" // which a program that was restarted can be told too
-	if !ahead && c.Judge(passed) == identity.Kept {
+	if !ahead && c.Judge(passed) == identity.Kept || ps.justFound(p.group, from, present.Era) {
 		return nil
 	}
-	for other, place := range ps.reached {
-		if other.group == p.group && place.last == from && place.Era.ID == present.Era.ID {
-			return nil
+	return fmt.Errorf("%w: a recovery may have replaced the entries of group %q below height %d, so read them again from an earlier one", ErrHistoryLost, p.group, from)
+}
+
+func (ps *polls) justFound(group string, height uint64, era *identity.Era) bool {
+	for p, place := range ps.reached {
+		if p.group == group && place.last == height && place.Era.ID == era.ID {
+			return true
 		}
 	}
-	return fmt.Errorf("%w: a recovery may have replaced the entries of group %q below height %d, so read them again from an earlier one", ErrHistoryLost, p.group, from)
+	return false
+}
+
+// knows reports whether check can judge a height by the entries that this client gave.
+func (ps *polls) knows(p poll, from uint64, era *identity.Era) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	_, polled := ps.reached[p]
+	return from == 0 || polled || ps.justFound(p.group, from, era)
+}
+
+// checkSkipped refuses a height of no known era if it skips an entry from after a recovery, which its caller may
+// never have seen. The filter's time vouches for those up to then.
+func (c *Client) checkSkipped(ctx context.Context, s search, filter HistoryFilter, era *identity.Era) error {
+	q := proto.CloneOf(s.query)
+	q.Height = min(q.Height, filter.FromHeight-1)
+	usedOnce := q.Height
+	for e := era.LastRecovery(); e.Parent != nil; e = e.Parent.LastRecovery() {
+		usedOnce = min(usedOnce, e.Proven)
+	}
+	records := q.GetRecords()
+	if records.From.Height = max(usedOnce+1, s.first); records.From.Height > q.Height {
+		return nil
+	} else if records.Since > 0 {
+		records.Since++
+	}
+	var skips bool
+	err := c.scanPages(ctx, q, func(page *wire.Attested) bool {
+		skips = len(page.Answer.Records) > 0
+		return !skips
+	})
+	if skips {
+		return fmt.Errorf("%w: height %d may be from before a recovery, and would skip later entries of group %q: "+
+			"give the Time of the last entry as Since, or read again from an earlier height", ErrHistoryLost, filter.FromHeight, filter.Group)
+	} else if errors.Is(err, ErrLost) { // nobody can be given those
+		return nil
+	}
+	return err
 }

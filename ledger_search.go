@@ -23,6 +23,8 @@ type search struct {
 	archived *wire.Query
 	// present is the cluster's height, or at least the one asked for if the search has not learnt that.
 	present uint64
+	// first is the lowest height that can have a kept record of the group.
+	first uint64
 }
 
 // newSearch asks for the filter's kept records, up to the present or to the end of their group.
@@ -56,6 +58,7 @@ func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.
 	s := search{
 		query:    &wire.Query{Height: g.described.Height, Question: &wire.Query_Records{Records: q}},
 		oneEvent: filter.Lane != nil && filter.Offset != nil && kind != wire.GroupRecord_MOVE,
+		first:    max(floor+1, firstHeight(id, follows)),
 	}
 	if s.present = g.described.Height; g.deleted {
 		s.present = max(s.present, filter.FromHeight)

@@ -281,3 +281,41 @@ func TestAPollOfTheLedgerPassesNoEntryAtAHeightThatARecoveryUsedAgain(t *testing
 		must(t, errorOf(pollFrom(c, afterLost)))
 	})
 }
+
+func TestAPollerThatRestartsAcrossARecoveryPassesNoEntryOfTheLedger(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := oneLane(t, "kept")
+		restartAt := func(height uint64, since time.Time) ([]tallylog.LedgerEntry, error) {
+			return collect(cluster.Client(0).Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: height, Since: since}))
+		}
+		commit := func(end uint64) tallylog.LedgerEntry {
+			drain(t, cluster.Client(1), tallytest.Group, end)
+			all, err := restartAt(0, time.Time{})
+			must(t, err)
+			return all[len(all)-1]
+		}
+		kept := commit(1)
+		backup := recoverytest.BackUp(t, cluster)
+		time.Sleep(time.Minute)
+		backup.Send(tallytest.Topic, "lost")
+		lost := commit(2)
+		backup.Recover()
+		backup.Send(tallytest.Topic, "new")
+		first := commit(2)
+		time.Sleep(2 * time.Minute)
+		backup.Send(tallytest.Topic, "newer")
+		commit(3)
+
+		for _, since := range []time.Time{{}, lost.Time} {
+			if entries, err := restartAt(lost.Height+1, since); !errors.Is(err, tallylog.ErrHistoryLost) {
+				t.Errorf("after a lost entry, and since %v, it gets %d entries and %v", since, len(entries), err)
+			}
+		}
+		if entries, err := restartAt(kept.Height+1, time.Time{}); err != nil || len(entries) != 2 {
+			t.Errorf("after a kept entry, it gets %v and %v", entries, err)
+		}
+		if entries, err := restartAt(first.Height+1, first.Time); err != nil || len(entries) != 1 {
+			t.Errorf("after a new entry, it gets %v and %v", entries, err)
+		}
+	})
+}

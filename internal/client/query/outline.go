@@ -9,20 +9,20 @@ import (
 )
 
 // commonOutline returns what enough brokers at different heights say alike of a topic, or nil. Where they differ,
-// it has the value with which a liar can hide nothing: the lowest starts, the highest height, and no ends.
+// it has the value with which a liar can hide nothing: the lowest starts, a height that enough are not above, and no ends.
 func commonOutline(replies []*wire.QueryReply, like *wire.QueryAnswer, enough int) *wire.QueryAnswer {
 	if like.GetLanes().GetTopic() == nil {
 		return nil
 	}
 	common, shape := proto.CloneOf(like), shapeOf(like)
 	lanes := common.Lanes.GetTopic()
+	var heights []uint64
 	for _, reply := range replies {
 		if !proto.Equal(shapeOf(reply.Answer), shape) {
 			continue
 		}
-		enough--
 		theirs := reply.Answer.Lanes
-		common.Lanes.Height = max(common.Lanes.Height, theirs.Height)
+		heights = append(heights, theirs.Height)
 		for i, start := range theirs.GetTopic().Starts {
 			lanes.Starts[i] = min(lanes.Starts[i], start)
 		}
@@ -30,9 +30,11 @@ func commonOutline(replies []*wire.QueryReply, like *wire.QueryAnswer, enough in
 			lanes.Ends = nil
 		}
 	}
-	if enough > 0 {
+	if len(heights) < enough {
 		return nil
 	}
+	slices.Sort(heights)
+	common.Lanes.Height = heights[enough-1]
 	return common
 }
 

@@ -31,3 +31,14 @@ func TestOneBrokerCannotMoveAReadsStartThroughACommonOutline(t *testing.T) {
 		}
 	}
 }
+
+// A read rests on its outline's height, so a false one would end it at a recovery that lost nothing.
+func TestACommonOutlineHasNoLiarsHeightOnceEnoughOthersHaveAnswered(t *testing.T) {
+	var replies []*wire.QueryReply
+	for _, height := range []uint64{1 << 60, 50, 49} {
+		replies = append(replies, &wire.QueryReply{Answer: &wire.QueryAnswer{Lanes: &wire.Result{Height: height, Value: &wire.Result_Topic{Topic: &wire.TopicInfo{}}}}})
+	}
+	if got := commonOutline(replies, replies[0].Answer, 2).GetLanes().GetHeight(); got != 50 {
+		t.Errorf("its height is %d", got)
+	}
+}

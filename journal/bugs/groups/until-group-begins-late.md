@@ -4,12 +4,14 @@
 
 **Cause.** With no start, a group begins at what is kept when the vote ends. Nothing compared a start with a cut.
 
-**Fix.** If the topic is still whole, `Propose` gives such a group a start of 0, so [the checks of a start](group-start-moved.md) apply, and the tester's approval is now rightly refused. A start after the end, and a wait for a cut before the start, are `ErrInvalid`.
+**Fix.** `Propose` gives such a group the oldest kept offsets as its start, so [the checks of a start](group-start-moved.md) apply, and the tester's approval is now rightly refused. A start after the end, and a wait for a cut before the start, are `ErrInvalid`.
 
-**Tests.** `TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote` and `TestAGroupNeitherEndsNorIsAwaitedBeforeItsStart` fail without the fixes.
+**Tests.** `TestAGroupWithOnlyAnEndIsNotEmptiedDuringItsVote`, `TestAGroupWithOnlyAnEndBeginsWhereItsApproversSawOrNotAtAll` and `TestAGroupNeitherEndsNorIsAwaitedBeforeItsStart` fail without the fixes.
 
-**What did not work.** The first fix pinned the kept offsets of any topic. Where retention moves all the time, no vote could then pass, as an independent tester of the fix (a model) showed. But such a topic already lacks its first events, and its oldest kept ones are all that a group with no start was ever promised. So there the group begins at what is kept when the vote ends. Approvals are refused if nothing before its end is left, and under the sixth rules it then never begins. `TestAGroupWithOnlyAnEndBeginsWhileRetentionMovesUnlessNothingIsLeft` and `TestAGroupNeverBeginsIfRetentionHasPassedItsEnd` show that. The model in `reads-agree.txtar` had required an empty group where retention stood exactly at the cut, which is this bug, and now requires the refusal.
+**What did not work.** Where retention moves all the time, no vote on such a start can pass, as an independent tester of the fix (a model) showed. So for a while only a whole topic's start was fixed, and any other group began at what was kept when the vote ended. That broke the promise that a group begins where was approved, and a refusal loses nothing, so it was undone.
 
-**Cost.** If a topic loses its very first events during the vote, the group must be proposed again.
+A group that has no start all the same, such as an own group, is refused if nothing before its end is left, and under the sixth rules it then never begins (`TestAGroupNeverBeginsIfRetentionHasPassedItsEnd`). The model in `reads-agree.txtar` had required an empty group where retention stood exactly at the cut, which is this bug, and now requires the refusal.
+
+**Cost.** If retention removes any event during the vote, the group must be proposed again with a later start, as the refusal says.
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
