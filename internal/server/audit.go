@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -18,8 +19,8 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
-// Audited has a server log who connected, what they asked to read, and what was changed. Only the log of reads may block.
-// Lines about callers go to the log of their member, so that a flood of them need cost no other line.
+// Audited has a server log who connected, what they asked to read, and what was changed. What callers
+// do goes to note, so that a flood need cost no other line. Neither may block, and note is called from any goroutine.
 //
 // Each line's msg is one of these:
 //
@@ -33,38 +34,53 @@ import (
 //   - "recover plan" or "recover apply": an admin asked for the broker's account, or handed it a plan, and may have been refused.
 //   - "changed": a new configuration took force. A restart may repeat this line, and a jump to a peer's checkpoint
 //     skips it.
+//   - "summary": how often a caller did each thing for which the log had no room. It names only the member if many of
+//     its certificates were in use.
 //   - "started" or "stopped": the server did.
-func Audited(log *slog.Logger, callers func(wire.MemberID) (connections, reads *slog.Logger)) Option {
+func Audited(log *slog.Logger, note func(Act)) Option {
 	return func(h *Host) {
-		a := auditor{h.Network, h.Trust, log, callers}
+		a := auditor{h.Network, h.Trust, log, note}
 		h.Network, h.audit = a, a.executed
 	}
 }
 
 type auditor struct {
 	transport.Network
-	trust   *identity.Trust
-	log     *slog.Logger
-	callers func(wire.MemberID) (connections, reads *slog.Logger)
+	trust *identity.Trust
+	log   *slog.Logger
+	note  func(Act)
 }
 
-func about(log *slog.Logger, c *identity.Cluster, p identity.Peer) *slog.Logger {
-	return log.With("member", c.Member(p.Member).GetName(), "name", p.Name, "serial", p.Serial.String())
+// Act is something that a caller did.
+type Act struct {
+	By     identity.Peer
+	Member string
+	What   string
+	// Subject is the name of a channel, topic or group that exists, or empty. So callers cannot make up new ones.
+	Subject string
+	Details []any
+}
+
+// doer notes the acts of one caller.
+type doer func(what, subject string, details ...any)
+
+func (a auditor) doer(c *identity.Cluster, p identity.Peer, common ...any) doer {
+	member := c.Member(p.Member).GetName()
+	return func(what, subject string, details ...any) {
+		a.note(Act{p, member, what, subject, slices.Concat(common, details)})
+	}
 }
 
 func (a auditor) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
 	a.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
-		named := func(log *slog.Logger) *slog.Logger {
-			log = about(log, a.trust.Cluster(), c.Peer())
-			if socket, ok := c.(interface{ Remote() string }); ok {
-				log = log.With("address", socket.Remote())
-			}
-			return log
+		var address []any
+		if socket, ok := c.(interface{ Remote() string }); ok {
+			address = []any{"address", socket.Remote()}
 		}
-		connections, reads := a.callers(c.Peer().Member)
-		named(connections).Info("connected", "roles", c.Peer().Roles.String(), "channel", ch.Name)
+		did := a.doer(a.trust.Cluster(), c.Peer(), address...)
+		did("connected", ch.Name, "roles", c.Peer().Roles.String(), "channel", ch.Name)
 		handler := open(c)
-		if note, receive := a.reads(ch, named(reads)), handler.Receive; note != nil && receive != nil {
+		if note, receive := a.reads(ch, did), handler.Receive; note != nil && receive != nil {
 			handler.Receive = func(f transport.Frame) (func(), error) {
 				_, _ = note(f) // the server itself judges a malformed frame
 				return receive(f)
@@ -75,23 +91,23 @@ func (a auditor) Serve(l loop.Loop, ch transport.Channel, open transport.Opener)
 }
 
 // reads returns what logs the reads of one connection, if its channel has any.
-func (a auditor) reads(ch transport.Channel, log *slog.Logger) func(transport.Frame) (func(), error) {
+func (a auditor) reads(ch transport.Channel, did doer) func(transport.Frame) (func(), error) {
 	switch ch.Name {
 	case channel.Query.Name:
 		return transport.Decoding(func(m *wire.QueryCall, _ []byte) (func(), error) {
 			if q := m.GetQuery().GetEvent(); q != nil {
-				log.Info("read", "topic", a.topic(q.Topic), "from", map[uint32]uint64{q.Lane: q.Offset})
+				did("read", a.knownTopic(q.Topic), "topic", a.topic(q.Topic), "from", map[uint32]uint64{q.Lane: q.Offset})
 			} else if q := m.GetQuery().GetRecords(); q != nil {
-				log.Info("read history", "group", clipped(q.Group), "kind", q.Kind.String())
+				did("read history", a.trust.Cluster().Group(q.Group).GetName(), "group", clipped(q.Group), "kind", q.Kind.String())
 			}
 			return nil, nil
 		})
 	case channel.Recovery.Name:
 		return transport.Decoding(func(m *wire.RecoveryAsk, _ []byte) (func(), error) {
 			if m.Plan == nil {
-				log.Info("recover plan")
+				did("recover plan", "")
 			} else {
-				log.Info("recover apply", "statement_sha256", fmt.Sprintf("%x", sha256.Sum256(m.Plan.Statement)))
+				did("recover apply", "", "statement_sha256", fmt.Sprintf("%x", sha256.Sum256(m.Plan.Statement)))
 			}
 			return nil, nil
 		})
@@ -107,7 +123,7 @@ func (a auditor) reads(ch transport.Channel, log *slog.Logger) func(transport.Fr
 				}
 			}
 			if len(from) > 0 {
-				log.Info("read", "topic", a.topic(hello.GetTopic()), "group", clipped(hello.GetGroup()), "from", from)
+				did("read", a.knownTopic(hello.GetTopic()), "topic", a.topic(hello.GetTopic()), "group", clipped(hello.GetGroup()), "from", from)
 			}
 			return nil, nil
 		})
@@ -115,9 +131,11 @@ func (a auditor) reads(ch transport.Channel, log *slog.Logger) func(transport.Fr
 	return nil
 }
 
-func (a auditor) topic(id uint32) string {
-	return cmp.Or(a.trust.Cluster().Topic(wire.TopicID(id)).GetName(), fmt.Sprint("#", id))
+func (a auditor) knownTopic(id uint32) string {
+	return a.trust.Cluster().Topic(wire.TopicID(id)).GetName()
 }
+
+func (a auditor) topic(id uint32) string { return cmp.Or(a.knownTopic(id), fmt.Sprint("#", id)) }
 
 // clipped bounds a name that nothing has checked yet.
 func clipped(name string) string { return fmt.Sprintf("%.140s", name) }
@@ -129,7 +147,7 @@ func (a auditor) executed(before *identity.Cluster, block *control.Block, o *sta
 			if result.Refusal != nil {
 				details = append(details, "refused", cmp.Or(o.Answers[i].Reason, result.Refusal.Code.String()))
 			}
-			about(a.log, before, r.Peer).With("height", o.Height).Info(what, details...)
+			a.doer(before, r.Peer, "height", o.Height)(what, "", details...)
 		}
 	}
 	if before.Version() != o.Cluster.Version() {

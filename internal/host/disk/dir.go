@@ -120,6 +120,14 @@ func (d *Dir) Space() (free, total int64, err error) {
 	return d.measure(spaceOf)
 }
 
+// SpaceAround is Space for the disk of an open file, which may have been renamed.
+func SpaceAround(f *os.File) (free, total int64, err error) {
+	var stat unix.Statfs_t
+	err = unix.Fstatfs(int(f.Fd()), &stat)
+	free, total = spaceOf(&stat)
+	return free, total, err
+}
+
 // Inodes implements FS.
 func (d *Dir) Inodes() (free, total int64, err error) { return d.measure(inodesOf) }
 

@@ -13,16 +13,12 @@ import (
 // maxQueuedLines is how many lines of one source wait for the log's reader.
 const maxQueuedLines = 4096
 
-// stuckAfter is how long one write may take before nothing waits for the log.
-const stuckAfter = time.Second
-
 // logQueue keeps a log's reader from holding up the loops that write to it. When it is full, it drops lines.
 type logQueue struct {
 	logSource
 	lines   chan queuedLine // one with no text marks the end
 	ended   chan struct{}
 	dropped atomic.Int64
-	writing atomic.Pointer[time.Time] // when the last write began
 	// direct is for telling of dropped lines, in the log's own format.
 	direct atomic.Pointer[slog.Logger]
 	out    io.Writer
@@ -67,33 +63,10 @@ func (s *logSource) offer(line []byte) bool {
 	return false
 }
 
-// pacedSource waits for room, so that a flood hides no line, unless the log is stuck. It leaves half for lines that cannot wait.
-type pacedSource struct {
-	*logSource
-	turn chan struct{}
-}
-
-func newPacedSource(q *logQueue) pacedSource {
-	return pacedSource{&logSource{queue: q}, make(chan struct{}, 1)}
-}
-
-func (s pacedSource) Write(line []byte) (int, error) {
-	s.turn <- struct{}{}
-	defer func() { <-s.turn }()
-	for s.queued.Load() >= maxQueuedLines/2 || !s.offer(line) {
-		if began := s.queue.writing.Load(); began != nil && time.Since(*began) > stuckAfter {
-			return s.logSource.Write(line)
-		}
-		time.Sleep(time.Millisecond)
-	}
-	return len(line), nil
-}
-
 func (q *logQueue) drain() {
 	defer close(q.ended)
 	for line := <-q.lines; line.text != nil; line = <-q.lines {
 		line.from.queued.Add(-1)
-		q.writing.Store(new(time.Now()))
 		_, _ = q.out.Write(line.text) // there is nowhere to report that
 		if dropped := q.dropped.Swap(0); dropped > 0 {
 			q.direct.Load().Warn("the log's reader fell behind, so lines were dropped", "lines", dropped)

@@ -4,13 +4,13 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math"
 	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -31,11 +31,22 @@ func runServer[T any](ctx context.Context, a *app, run func(context.Context, T, 
 	audit := newLogger(queue, true)
 	audit.Info("started")
 	defer audit.Info("stopped")
-	var sources sync.Map // a pacedSource for each member
-	return run(ctx, cfg, log, server.Audited(audit, func(member wire.MemberID) (connections, reads *slog.Logger) {
-		source, _ := sources.LoadOrStore(member, newPacedSource(queue))
-		return newLogger(source.(pacedSource).logSource, true), newLogger(source.(pacedSource), true)
-	}))
+	callers := newCallerLogs(queue, log, func() (size, free int64) { return roomOf(file) })
+	defer callers.close()
+	return run(ctx, cfg, log, server.Audited(audit, callers.note))
+}
+
+// roomOf returns a file's size, and the free bytes of its disk. A pipe has room for everything.
+func roomOf(file *os.File) (size, free int64) {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return 0, math.MaxInt64
+	}
+	free, total, err := disk.SpaceAround(file)
+	if err != nil || total == 0 {
+		return 0, math.MaxInt64
+	}
+	return info.Size(), free
 }
 
 // auditFile tells the server's own log of writes that fail.

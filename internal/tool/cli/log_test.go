@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
@@ -47,58 +45,6 @@ func TestFloodsOfLinesCostAnotherSourceNone(t *testing.T) {
 		}
 		if kept := strings.Count(logged(q, reader, writer), "changed\n"); kept != 100 {
 			t.Errorf("it kept %d of 100", kept)
-		}
-	})
-}
-
-type slowDisk struct{ strings.Builder }
-
-func (d *slowDisk) Write(b []byte) (int, error) {
-	time.Sleep(time.Millisecond)
-	return d.Builder.Write(b)
-}
-
-func TestACallerCannotHideAReadBehindItsOwnFlood(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := new(slowDisk)
-		q := newLogQueue(disk)
-		caller := newPacedSource(q)
-		for range 3 * maxQueuedLines {
-			fmt.Fprintln(caller, "read")
-		}
-		fmt.Fprintln(caller.logSource, "connected")
-		q.close()
-		<-q.ended
-		if disk.String() != strings.Repeat("read\n", 3*maxQueuedLines)+"connected\n" {
-			t.Errorf("%d of its reads have a line", strings.Count(disk.String(), "read\n"))
-		}
-	})
-}
-
-// floodStuckLog counts its reads down to 1, and returns how long they took and what the log then has.
-func floodStuckLog() (time.Duration, string) {
-	reader, writer := io.Pipe()
-	q, began := newLogQueue(writer), time.Now()
-	caller := newPacedSource(q)
-	for i := range 3 * maxQueuedLines {
-		fmt.Fprintln(caller, "read", 3*maxQueuedLines-i)
-	}
-	return time.Since(began), logged(q, reader, writer)
-}
-
-func TestACallerCannotHideAReadWhileTheAuditLogIsStuck(t *testing.T) {
-	known.Bug(t)
-	synctest.Test(t, func(t *testing.T) {
-		if _, log := floodStuckLog(); !strings.Contains(log, "read 1\n") {
-			t.Error("its last read has no line")
-		}
-	})
-}
-
-func TestAStuckAuditLogHoldsACallerUpOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if took, log := floodStuckLog(); !strings.Contains(log, "dropped") || took > 2*stuckAfter {
-			t.Errorf("it waited for %v, or the log does not tell of its loss", took)
 		}
 	})
 }
