@@ -90,6 +90,8 @@ type buffer struct {
 	now  func() time.Time
 	// growth is the most bytes that an event gains if it must be encrypted for other readers.
 	growth int
+	// joined is the most events of a batch that has several sends.
+	joined int
 
 	mu      sync.Mutex
 	batches []*Batch // all but the last are full
@@ -103,7 +105,7 @@ type buffer struct {
 }
 
 func newBuffer(wake func(), now func() time.Time, readers int) *buffer {
-	return &buffer{wake: wake, now: now, growth: private.Overhead(readers)}
+	return &buffer{wake: wake, now: now, growth: private.Overhead(readers), joined: batch.MaxEvents}
 }
 
 // SizeWithinLimits returns the encoded size of events, or says which limit they pass.
@@ -226,12 +228,12 @@ func (bf *buffer) open(size, events int, topic wire.TopicID, runs *batch.Trailer
 // fits reports whether a send can share a batch whoever the readers come to be, so that none is refused for another's size.
 func (bf *buffer) fits(b *Batch, size, events int) bool {
 	events += len(b.lanes)
-	return size+bf.growth <= lane.MaxEventSize && events <= batch.MaxEvents && b.size+b.saved+size+events*bf.growth <= batch.MaxEventBytes
+	return size+bf.growth <= lane.MaxEventSize && events <= bf.joined && b.size+b.saved+size+events*bf.growth <= batch.MaxEventBytes
 }
 
-// take removes the oldest batch if it is full or due. A caller for whom none is due
+// take removes the oldest batch if it is full or due, and there is room for so many events. A caller for whom none is due
 // yet must come back when one is, since a new batch will not wake it.
-func (bf *buffer) take(due bool) *Batch {
+func (bf *buffer) take(due bool, room func(events int) bool) *Batch {
 	bf.mu.Lock()
 	defer bf.mu.Unlock()
 	bf.awaited = !due
@@ -239,7 +241,7 @@ func (bf *buffer) take(due bool) *Batch {
 		return nil
 	}
 	b := bf.batches[0]
-	if !due && len(bf.batches) == 1 && b.size < fullBytes && !b.hurried && bf.err == nil {
+	if !due && len(bf.batches) == 1 && b.size < fullBytes && !b.hurried && bf.err == nil || !room(len(b.lanes)) {
 		return nil
 	}
 	bf.batches[0], bf.batches = nil, bf.batches[1:]

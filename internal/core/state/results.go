@@ -17,8 +17,9 @@ const (
 	SessionWindow = 1024
 	// MemberWindowBytes bounds all of one member's windows together.
 	MemberWindowBytes = 8 << 20
-	// A participant has a part of that, and leastWindowBytes at least.
-	leastWindowBytes = 64 << 10
+	// A participant has a part of that, and leastWindowBytes at least. From the sixth rules, it has
+	// leastSessionBytes for each producer that it is allowed too.
+	leastWindowBytes, leastSessionBytes = 64 << 10, 8 << 10
 	// resultOverhead is what keeping a result costs beyond its bytes.
 	resultOverhead = 48
 	// spareResults is room that spares a busy session a new list for each batch.
@@ -106,12 +107,32 @@ func (s *session) toldOtherwise(acked uint64, told []byte) bool {
 	return !bytes.Equal(chain[:], told)
 }
 
+func windowBytes(c *identity.Cluster, member wire.MemberID) int {
+	bytes := max(MemberWindowBytes/c.Dilution(member), leastWindowBytes)
+	if c.Rules() < identity.SixthRules {
+		return bytes
+	}
+	return max(bytes, int(c.Allowance(member).GetProducers())*leastSessionBytes)
+}
+
+// SureResultBytes is how much of its last results an open session keeps, whatever its member's others do.
+// Before the sixth rules, that holds only while they keep within as much.
+func SureResultBytes(c *identity.Cluster, member wire.MemberID) int {
+	return windowBytes(c, member) * 3 / 4 / max(c.MaxProducers(member), 1)
+}
+
+// ResultBytes bounds what the results of so many batches and events count for, while no lane has had 2^42 events.
+func ResultBytes(batches, events int) int {
+	const hashesAndFraming, offsetBytes = 80, 6
+	return batches*(resultOverhead+hashesAndFraming) + events*offsetBytes
+}
+
 // fitWindows keeps a member within MemberWindowBytes, at the cost of the sessions that have
 // been quiet longest. Those that are away lose all before any other loses one, and of the others,
 // each one's last result goes last. From the sixth rules on, each keeps an even share, which only its own results can overfill.
 // It frees a quarter at once, so that the search is rare.
 func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
-	use, limit := p.members.Of(member), max(MemberWindowBytes/env.Cluster.Dilution(member), leastWindowBytes)
+	use, limit := p.members.Of(member), windowBytes(env.Cluster, member)
 	if use.windowBytes <= limit || env.Cluster.Rules() == identity.FirstRules {
 		return
 	}
@@ -128,13 +149,18 @@ func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
 		}
 	}
 	slices.SortFunc(own, byEnd)
-	share := 0
+	var even, ofOpen int
 	if env.Cluster.Rules() >= identity.SixthRules {
-		share = limit * 3 / 4 / max(len(own), 1)
+		even = limit * 3 / 4 / max(len(own), 1)
+		ofOpen = max(even, SureResultBytes(env.Cluster, member))
 	}
-	for _, spared := range []int{1, 0} {
+	for _, spared := range []struct{ results, ofEnded int }{{1, even}, {0, even}, {0, 0}} {
 		for _, s := range own {
-			p.forget(s, min(p.surplus(s, limit*3/4), len(s.results)-max(spared, s.newestWithin(share))))
+			share := ofOpen
+			if s.ended != nil {
+				share = spared.ofEnded
+			}
+			p.forget(s, min(p.surplus(s, limit*3/4), len(s.results)-max(spared.results, s.newestWithin(share))))
 		}
 	}
 }
