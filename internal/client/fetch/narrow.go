@@ -109,14 +109,17 @@ func (f *Fetcher) linkFull(now time.Time) bool { return now.Before(f.choice.full
 func (f *Fetcher) narrow(now time.Time) bool { return f.linkFull(now.Add(-spareStay)) }
 
 // unexcused is when a wait that began then starts to count.
-func (f *Fetcher) unexcused(since time.Time) time.Time {
-	full, busy := earlier(f.choice.fullUntil, since.Add(fullPatience)), earlier(f.choice.busyUntil, since.Add(busyPatience))
+func (f *Fetcher) unexcused(since time.Time) time.Time { return f.unexcusedAfter(since, busyPatience) }
+
+// unexcusedAfter takes the most of the wait that an outage excuses.
+func (f *Fetcher) unexcusedAfter(since time.Time, ofOutage time.Duration) time.Time {
+	full, busy := earlier(f.choice.fullUntil, since.Add(fullPatience)), earlier(f.choice.busyUntil, since.Add(ofOutage))
 	return later(since, later(full, busy))
 }
 
 // unexcused is the same for a wait for this source, which is excused only while its own bytes were coming.
 func (s *source) unexcused(since time.Time) time.Time {
-	return later(since, earlier(s.fetcher.unexcused(since), s.sendingUntil()))
+	return later(since, earlier(s.fetcher.unexcusedAfter(since, s.busyPatience()), s.sendingUntil()))
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -40,6 +40,15 @@ func (f *Fetcher) saturated(now time.Time) bool {
 	return f.linkFull(now) || now.Before(f.choice.busyUntil)
 }
 
+// busyPatience is how much of one wait for this source is excused. One that kept sending
+// events could otherwise hold up every commit for that long, and never be blamed.
+func (s *source) busyPatience() time.Duration {
+	if s.withholdsVoucher(s.fetcher.loop.Now()) && len(s.asked[0].request.got) > 0 {
+		return 0
+	}
+	return busyPatience
+}
+
 // sendingUntil ends the time for which the source is taken to have sent all that it could.
 func (s *source) sendingUntil() time.Time { return later(s.strainedUntil(), s.busyUntil) }
 

@@ -54,6 +54,21 @@ func TestAnOutageExcusesNoSourceThatWithholds(t *testing.T) {
 	}
 }
 
+func TestAnOutageHardlyExcusesSourcesThatSendEventsAndWithholdVouchers(t *testing.T) {
+	for seed := range uint64(2) {
+		r := newRig(t, setup{seed: seed})
+		c := afterOutage(r, everyBroker...)
+		for _, id := range c.sourceIDs()[:2] {
+			r.brokers[id].unvouching = true
+		}
+		c.vouchDelay = 0
+		if r.flow(7*time.Second, 0); c.vouchDelay > 1500*ms {
+			t.Errorf("seed %d: a commit waited %v for its vouchers", seed, c.vouchDelay)
+		}
+		c.mustCatchUp(100 * ms)
+	}
+}
+
 func TestASlowSourceCannotMakeABacklogOfAnOutagesExcuse(t *testing.T) {
 	r := newRig(t, setup{})
 	c := afterOutage(r, everyBroker...)

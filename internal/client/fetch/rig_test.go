@@ -77,6 +77,7 @@ type broker struct {
 	delayed     bool                   // its new events are held up
 	misstate    func(*wire.FeedStatus) // if set, it changes each status
 	misvouches  bool                   // it signs vouchers badly
+	unvouching  bool                   // it sends none
 	understated uint64                 // if set, the height that each frame names
 	sendBuffer  int                    // of its kernel, beyond the simulated host's own
 	rig         *rig
@@ -223,12 +224,15 @@ func (c *misstatingConn) Queued() int { return max(c.Conn.Queued()-c.broker.send
 
 func (c *misstatingConn) Send(head []byte, body ...[]byte) {
 	var down wire.FeedDown
-	if b := c.broker; (b.misstate != nil || b.understated > 0 || b.misvouches) && wire.Decode(head, &down) == nil {
+	if b := c.broker; (b.misstate != nil || b.understated > 0 || b.misvouches || b.unvouching) && wire.Decode(head, &down) == nil {
 		if b.misstate != nil && down.Status != nil {
 			b.misstate(down.Status)
 		}
 		if b.misvouches && down.Voucher != nil {
 			down.Voucher.Voucher.Signature[0] ^= 1
+		}
+		if b.unvouching {
+			down.Voucher = nil
 		}
 		down.Height = cmp.Or(b.understated, down.Height)
 		head = wire.Encode(&down)
