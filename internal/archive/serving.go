@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
@@ -16,6 +17,19 @@ func (t *Topic) HoldsUnder(c *identity.Cluster) error {
 		return fmt.Errorf("%s/%s: %w", t.name, headObject, ErrOutOfDate)
 	}
 	return nil
+}
+
+// IsLongest reports whether the archive goes back as far as any that its topic lists must.
+func (t *Topic) IsLongest(ctx context.Context) (bool, error) {
+	from := t.listing().From
+	for _, other := range t.head.Attested.Attested.Answer.GetLanes().GetTopic().GetRetention().GetArchives() {
+		from = min(from, other.From)
+	}
+	err := t.checkAbove(ctx, from)
+	if errors.Is(err, errLateStart) || isFault(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // BackupFiles lists the backup in a bucket, whichever member signed it.

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,8 +88,27 @@ func (a *Archive) head(ctx context.Context, b *blocks, id wire.TopicID) (*head, 
 	return h, h.err
 }
 
+// mayStartLater reports whether the archive's first steps may have expired by some moment.
+func (h *head) mayStartLater(at time.Time) bool {
+	return h.Config.ArchiveAge > 0 && at.Sub(h.opened) > reopenAfter
+}
+
+// starts returns each lane's first offset, unless another archive should have earlier ones.
+func (h *head) starts(ctx context.Context) ([]uint64, error) {
+	return load(h.archive.stored, startsKey{h}, func() ([]uint64, int64, error) {
+		if h.End == 0 {
+			return nil, 0, errors.Join(datadir.ErrTrimmed, errBehind)
+		} else if longest, err := h.IsLongest(ctx); !longest {
+			return nil, 0, cmp.Or(err, datadir.ErrTrimmed)
+		}
+		starts, _, err := h.Offsets(ctx)
+		return starts, int64(8 * len(starts)), err
+	})
+}
+
 type (
-	stepKey struct {
+	startsKey struct{ head *head }
+	stepKey   struct {
 		head *head
 		n    uint64
 	}

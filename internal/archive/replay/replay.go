@@ -193,7 +193,7 @@ func (a *Archive) Find(member wire.MemberID, id lane.ID, met datadir.Goal, visit
 		n, s, err := h.find(ctx, id, met)
 		if err != nil {
 			return err
-		} else if n == h.First && h.Config.ArchiveAge > 0 && asked.Sub(h.opened) > reopenAfter { // a group may be made to start there
+		} else if n == h.First && h.mayStartLater(asked) { // a group may be made to start there
 			return errBehind
 		}
 		return visit(datadir.ArchivedStep{
@@ -203,6 +203,20 @@ func (a *Archive) Find(member wire.MemberID, id lane.ID, met datadir.Goal, visit
 			Facts:   func(offset uint64) (*wire.EventFacts, error) { return s.facts(ctx, id.Number, offset) },
 		})
 	})
+}
+
+// Start implements datadir.Archive.
+func (a *Archive) Start(member wire.MemberID, id lane.ID) (offset uint64, err error) {
+	asked := time.Now()
+	err = a.errand(member, id.Topic, func(ctx context.Context, h *head) error {
+		if h.mayStartLater(asked) {
+			return errBehind
+		}
+		starts, err := h.starts(ctx)
+		offset = lane.At(starts, int(id.Number))
+		return err
+	})
+	return offset, err
 }
 
 // ReadLane implements datadir.Archive.

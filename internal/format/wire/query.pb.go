@@ -525,13 +525,15 @@ func (x *EventQuery) GetRecords() []byte {
 
 // OffsetsQuery asks for each lane's first offset that was appended at or after a time.
 type OffsetsQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Lanes         []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`        // each answer is moved into its range
-	Chains        bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"`     // asks for each lane's running hash at its answer too
-	Archived      bool                   `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"` // looks in the archive too, and is trimmed if that begins after a time other than 0
-	Exact         bool                   `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`       // refuses a time among lost events that nothing dates, where the answer would be the first of them
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Topic    uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Time     int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Lanes    []*LaneRange           `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`        // each answer is moved into its range
+	Chains   bool                   `protobuf:"varint,4,opt,name=chains,proto3" json:"chains,omitempty"`     // asks for each lane's running hash at its answer too
+	Archived bool                   `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"` // looks in the archive too, and is trimmed if that begins after a time other than 0
+	// Refuses a time among lost events that nothing dates, where the answer would be the first of them.
+	// With a time of 0, the answer is trimmed if another of the topic's archives should go further back.
+	Exact         bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

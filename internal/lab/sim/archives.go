@@ -215,6 +215,9 @@ func (b bucket) ReadLane(_ wire.MemberID, _ lane.ID, from uint64, _, _ int) (lan
 func (bucket) Find(wire.MemberID, lane.ID, datadir.Goal, func(datadir.ArchivedStep) error) error {
 	return datadir.ErrTrimmed
 }
+
+func (bucket) Start(wire.MemberID, lane.ID) (uint64, error) { return 0, datadir.ErrTrimmed }
+
 func (bucket) Lost(wire.TopicID) (none lost.Set) { return none }
 func (bucket) Place() []byte                     { return nil }
 func (bucket) Follow([]byte)                     {}

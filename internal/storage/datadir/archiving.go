@@ -167,6 +167,8 @@ type Archive interface {
 	ReadLane(member wire.MemberID, id lane.ID, from uint64, maxBytes, lanes int) (lane.Run, error)
 	// Find visits the first step by whose end a goal is met.
 	Find(member wire.MemberID, id lane.ID, met Goal, visit func(ArchivedStep) error) error
+	// Start returns a lane's first offset, or ErrTrimmed if another of the topic's archives should have earlier ones.
+	Start(member wire.MemberID, id lane.ID) (uint64, error)
 	// Lost covers every event that a read has given with no bytes. It does not block.
 	Lost(wire.TopicID) lost.Set
 	// Backup passes on the backup that lies beside the steps, if there is one and it is open yet. Nothing in that has been checked.

@@ -59,7 +59,7 @@ func (r *consumption) run(ctx context.Context, topic string) error {
 	if r.offset.fromEnd {
 		asking, cancel := context.WithTimeout(ctx, r.app.timeout)
 		defer cancel()
-		if err := cmp.Or(r.offset.reachIntoArchives(asking, r.client, topic, r.ranges), r.checkKept()); err != nil {
+		if err := cmp.Or(r.offset.reachIntoArchives(asking, r.client, topic, r.ranges, r.wants), r.checkKept()); err != nil {
 			return r.ended(ctx, err)
 		}
 	}
@@ -167,11 +167,13 @@ func (r *consumption) checkLanes(topic tallylog.TopicConfig) error {
 	return nil
 }
 
+func (r *consumption) wants(lane int) bool { return r.lanes == nil || slices.Contains(r.lanes, lane) }
+
 // span also returns how many events it holds at most, or 0 if that is unknown.
 func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
 	span = tallylog.Span{Topic: topic, Lanes: r.lanes, Since: r.since.Time, From: map[int]uint64{}, To: map[int]uint64{}}
 	for _, l := range r.ranges {
-		if r.lanes != nil && !slices.Contains(r.lanes, l.Lane) {
+		if !r.wants(l.Lane) {
 			continue
 		}
 		from, given := r.offset.in(l)

@@ -96,21 +96,31 @@ func (f *offsetFlag) in(l tallylog.LaneRange) (offset uint64, given bool) {
 	return l.Start, false
 }
 
-// reachIntoArchives has some lanes start where the archives do, if the last events that are asked for are not all kept.
-func (f *offsetFlag) reachIntoArchives(ctx context.Context, c *tallylog.Client, topic string, lanes []tallylog.LaneRange) error {
-	short := func(l tallylog.LaneRange) bool { return l.Start > 0 && l.End < l.Start+f.n }
-	if !f.fromEnd || !operator.Archived(c, topic) || !slices.ContainsFunc(lanes, short) {
+// reachIntoArchives has lanes start where the archives do, if the last events that are asked of the wanted ones are not all kept.
+func (f *offsetFlag) reachIntoArchives(ctx context.Context, c *tallylog.Client, topic string, lanes []tallylog.LaneRange, wanted func(lane int) bool) error {
+	short := slices.IndexFunc(lanes, func(l tallylog.LaneRange) bool { return wanted(l.Lane) && l.Start > 0 && l.End < l.Start+f.n })
+	if !f.fromEnd || !operator.Archived(c, topic) || short < 0 {
 		return nil
 	}
-	oldest, err := c.OffsetsAt(ctx, topic, time.Unix(0, 1))
-	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
-		return err
+	oldest, err := operator.OldestOffsets(ctx, c, topic)
+	if errors.Is(err, tallylog.ErrTrimmed) { // a shorter archive may still have enough
+		if oldest, err = c.OffsetsAt(ctx, topic, time.Unix(0, 1)); errors.Is(err, tallylog.ErrTrimmed) {
+			err = f.checkServed(lanes, oldest, wanted)
+		}
 	}
-	for i, l := range lanes {
-		lanes[i].Start = min(l.Start, lane.At(oldest, i))
+	for i := 0; err == nil && i < len(lanes); i++ {
+		lanes[i].Start = min(lanes[i].Start, lane.At(oldest, i))
 	}
-	if slices.ContainsFunc(lanes, short) {
-		note("the brokers can serve fewer than %d events of some lanes; an archive may have more, which --archive reads", f.n)
+	return err
+}
+
+// checkServed fails if any wanted lane's last events begin before the first offset that brokers serve.
+func (f *offsetFlag) checkServed(lanes []tallylog.LaneRange, served []uint64, wanted func(lane int) bool) error {
+	for _, l := range lanes {
+		if first := lane.At(served, l.Lane); wanted(l.Lane) && first > l.End-min(f.n, l.End) {
+			return fmt.Errorf("the last %d events of lane %d begin before offset %d, and those are %w: an archive may have them, but too few brokers read it, "+
+				"so give --offset start for the kept events, or use consume --archive", f.n, l.Lane, first, tallylog.ErrTrimmed)
+		}
 	}
 	return nil
 }

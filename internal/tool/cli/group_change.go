@@ -94,7 +94,11 @@ func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic stri
 	for i := 0; s.offset.fromEnd && ends != nil && i < len(ranges); i++ {
 		ranges[i].End = lane.At(ends, i)
 	}
-	if err := cmp.Or(err, s.offset.reachIntoArchives(ctx, c, topic, ranges)); err != nil {
+	unnamed := func(lane int) bool {
+		_, named := s.lanes[lane]
+		return !named
+	}
+	if err := cmp.Or(err, s.offset.reachIntoArchives(ctx, c, topic, ranges, unnamed)); err != nil {
 		return nil, err
 	}
 	offsets = append(offsets, make([]uint64, max(len(ranges)-len(offsets), 0))...) // for a split in between

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // eventPlace is what the command line says of an event. With a key, the rest may be left out.
@@ -87,6 +89,10 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 			span.From[l.Lane], span.To[l.Lane] = at.offset, at.offset+1
 		}
 	}
+	trimmed := !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 })
+	if client, live := c.(*tallylog.Client); trimmed && live && operator.Archived(client, name) {
+		return at.searchArchived(ctx, client, span, len(ranges))
+	}
 	asked := *at
 	err = at.search(ctx, c, span)
 	if at.hasOffset && errors.Is(err, tallylog.ErrTrimmed) {
@@ -100,13 +106,29 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 			return nil
 		}
 	}
-	if !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 }) {
-		const unsearched = "events that retention has removed were not searched, and --since or --offset reaches those that are archived"
+	if trimmed {
+		const unsearched = "events that retention has removed were not searched"
 		if errors.Is(err, errNoSuchEvent) {
 			return fmt.Errorf("%w; %s", err, unsearched)
 		} else if err == nil {
 			note("offset %d of lane %d is the only kept event with that key; %s", at.offset, at.lane, unsearched)
 		}
+	}
+	return err
+}
+
+// searchArchived is search from the oldest archived events on, since a key's only kept event may not be its only one.
+func (at *eventPlace) searchArchived(ctx context.Context, c *tallylog.Client, span tallylog.Span, lanes int) error {
+	// If brokers cannot tell where the archives begin, only a lane that they serve whole can be searched.
+	oldest, err := operator.OldestOffsets(ctx, c, span.Topic)
+	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
+		return fmt.Errorf("searching the brokers' archives, which --since leaves out: %w", err)
+	}
+	for number := range lanes {
+		span.From[number] = lane.At(oldest, number)
+	}
+	if err = at.search(ctx, c, span); errors.Is(err, tallylog.ErrTrimmed) {
+		return fmt.Errorf("%w; an archive that too few brokers read may have events with that key, so give --since or --offset", err)
 	}
 	return err
 }

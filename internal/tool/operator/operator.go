@@ -150,8 +150,3 @@ func Retention(ctx context.Context, client *tallylog.Client, name string) (*Topi
 	}
 	return &TopicRetention{tallylog.Duration{Duration: time.Duration(r.Age)}, r.KeptBytes, r.LimitBytes, RetentionLimit(wire.LimitName(r.RemovedBy)), r.HeldLane}, nil
 }
-
-// Archived reports whether a topic lists archives, as far as the client knows.
-func Archived(client *tallylog.Client, name string) bool {
-	return len(blocking.Of(client).Cluster().TopicNamed(name).GetArchives()) > 0
-}

@@ -80,6 +80,8 @@ func offsetAt(h History, q *wire.OffsetsQuery, id lane.ID) (offset uint64, err e
 	switch a, ok := h.(archived); {
 	case !q.Archived:
 		offset, err = h.OffsetAt(id, q.Time)
+	case ok && q.Exact && q.Time == 0:
+		offset, err = a.archive.Start(a.member, id)
 	case ok:
 		offset, err = a.offsetAt(id, q.Time)
 	default:
