@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive"
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
@@ -60,6 +61,27 @@ func TestAJumpOfAllClocksExpiresNothingFromAnArchive(t *testing.T) {
 			r.addSteps(c, 2)
 		}
 		r.wantAsLive(c, 160, tallylog.Span{})
+	})
+}
+
+func TestUnderTheFifthRulesStepsGoAtTheirAgeAndNotAtAJumpOfClocks(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = time.Minute
+		ahead := new(atomic.Int64)
+		c := dialAll(t, serveFoundedWithClocks(t, identity.FifthRules, ahead))
+		r := newArchiveRig(t, c)
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", archiveFor(age, "*"), briefRetention)))
+		for _, by := range []time.Duration{-20 * time.Minute, 0} {
+			ahead.Store(int64(by))
+			time.Sleep(10 * time.Second)
+			r.addSteps(c, 1)
+		}
+		if r.catchUpFor(c, 10*time.Second); r.verify().Events != 80 {
+			t.Fatalf("after the jump, it has %+v", r.verify())
+		}
+		if r.catchUpFor(c, age+10*time.Second); r.verify().Events > 0 {
+			t.Errorf("after their age, it has %+v", r.verify())
+		}
 	})
 }
 
@@ -127,6 +149,24 @@ func TestAnUnlistedArchiveKeepsWhatAGroupHasYetToReplay(t *testing.T) {
 		drain(t, c, "replay", 40)
 		if r.catchUpFor(c, 10*time.Second); r.verify().Events > 0 {
 			t.Errorf("after the replay, it has %+v", r.verify())
+		}
+	})
+}
+
+func TestAReplayKeepsNoExpiredStepFromBeforeItsStart(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = 40 * time.Second
+		dir := t.TempDir()
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1, Archive: dir})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		r.dir = dir
+		applyChanges(t, cluster, archiveFor(age, "bank-0"), briefRetention, tallylog.DeleteGroup(tallytest.Group))
+		r.addSteps(c, 2)
+		r.catchUpFor(c, 15*time.Second)
+		applyChanges(t, cluster, tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{79}))
+		if r.catchUpFor(c, age+10*time.Second); r.verify().Events != 40 {
+			t.Fatalf("it has %+v", r.verify())
 		}
 	})
 }

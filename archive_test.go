@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -190,6 +191,26 @@ func TestAProofFromAnArchiveShowsWhatALiveOneDoesAndHidesNoRejection(t *testing.
 		p.Requests, commit.Leaves, commit.Paths = nil, commit.Leaves[:1], commit.Paths[:1]
 		if _, err := tallylog.Verify(r.file, dispute.EncodeEvent(p)); err == nil {
 			t.Error("a proof holds without its rejection")
+		}
+	})
+}
+
+// No signature in such a proof covers which commits it has.
+func TestNoCommitCanBeCutOutOfAProofFromAnArchive(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+		c := cluster.Client(0)
+		r := newArchiveRig(t, c)
+		applyChanges(t, cluster, listArchives)
+		appendPayments(t, c, 2, 0, 70)
+		settle(t, c, 66)
+		r.catchUp(c)
+		proof, whole := r.prove(0, 1)
+		p, _, _ := dispute.Decode(proof)
+		p.Requests, p.Sealed.Commits = nil, nil
+		if cut, err := tallylog.Verify(r.file, dispute.EncodeEvent(p)); err == nil && len(cut.Event.Commits) < len(whole.Commits) {
+			t.Error("a proof holds without its commit")
 		}
 	})
 }

@@ -311,8 +311,12 @@ func TestAReadFromATimeSkipsNothingWhenClocksAreSetBack(t *testing.T) {
 
 // serveWithClocks runs a cluster whose brokers' calendars are all ahead.
 func serveWithClocks(t *testing.T, ahead *atomic.Int64) devnet.Dir {
+	return serveFoundedWithClocks(t, identity.NewestRules, ahead)
+}
+
+func serveFoundedWithClocks(t *testing.T, rules identity.Rules, ahead *atomic.Int64) devnet.Dir {
 	dir := devnet.Dir(t.TempDir())
-	must(t, dir.Lay(devnet.Spec{Terms: devnet.DefaultTerms(2), Brokers: devnet.Loopback(7000, 4)}))
+	must(t, dir.Lay(devnet.Spec{Rules: rules, Terms: devnet.DefaultTerms(2), Brokers: devnet.Loopback(7000, 4)}))
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for m := range 4 {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -64,6 +65,15 @@ func (d dates) until(height uint64, from, date int64) (passed time.Duration) {
 // reaches reports whether the archive has all that came before a moment.
 func (t *Topic) reaches(moment int64) bool {
 	return t.jumps.Since(moment)(t.head.Attested.Attested.Query.Height, t.Time)
+}
+
+// askJumps is for a head that does not name them, as none does before the sixth rules. Brokers of the fifth release cannot tell.
+func (k *keeper) askJumps(ctx context.Context) (dates, error) {
+	t := k.draft
+	height := t.head.Attested.Attested.Query.Height
+	word, err := k.Source.Ask(ctx, &wire.Query{Height: height, TimeSteps: true, Question: &wire.Query_Listing{Listing: &wire.ListingQuery{Topic: k.name}}})
+	jumps := slices.DeleteFunc(word.GetAnswer().GetTimeSteps(), func(jump *wire.TimeStep) bool { return jump.GetHeight() > height })
+	return dates{word.GetAnswer().GetHasTimeSteps(), jumps, t.latest}, err
 }
 
 // askListing gives the draft the brokers' word on its topic as of now.

@@ -114,10 +114,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		err = k.withdraw(ctx, listed)
 	}
 	age := k.votedAge(ctx, config.ArchiveAge)
-	if now.GetReplayed() {
-		age = 0
-	}
-	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx), k.expire(ctx, age), k.auditDraft(ctx, floor, now),
+	err = cmp.Or(err, k.listSteps(ctx, now.GetNext(), max(floor, listed.From)), k.storeSteps(ctx), k.extendBack(ctx), k.expire(ctx, age, now), k.auditDraft(ctx, floor, now),
 		k.indexSteps(ctx), k.mergeIndexes(ctx), k.publish(ctx, floor, now))
 	if err == nil {
 		k.spendLeftovers(idBefore(now.GetNext()))

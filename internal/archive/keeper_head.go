@@ -119,16 +119,30 @@ func (k *keeper) votedAge(ctx context.Context, age int64) int64 {
 }
 
 // expire lets go of the steps that are past an age, both by the time that brokers attest to have passed and by this machine's clock.
-func (k *keeper) expire(ctx context.Context, age int64) error {
+// It stops at the first that a group has yet to replay.
+func (k *keeper) expire(ctx context.Context, age int64, now *wire.TopicRetention) error {
 	t, h := k.draft, k.draft.head
-	if age == 0 || h.First == h.End || !t.known {
+	if age == 0 || h.First == h.End || h.Attested == nil {
 		return nil
 	}
+	steady := t.dates
 	kept := func(e edge) bool {
-		return e.height > h.Attested.Attested.Query.Height || t.redated(e.height, e.time) > min(t.latest, time.Now().UnixNano())-age
+		for number, offset := range now.GetReplayedFrom() {
+			if e.offset(uint32(number)) > offset {
+				return true
+			}
+		}
+		// Whoever verifies the archive goes by the head's dates.
+		date := max(t.redated(e.height, e.time), steady.redated(e.height, e.time))
+		return e.height > h.Attested.Attested.Query.Height || date > min(t.latest, time.Now().UnixNano())-age
 	}
-	if oldest, err := t.probe(ctx, h.First); err != nil || oldest.fault == nil && kept(oldest.end()) {
+	oldest, err := t.probe(ctx, h.First)
+	if err != nil || oldest.fault == nil && kept(oldest.end()) {
 		return err
+	} else if !t.known {
+		if steady, err = k.askJumps(ctx); !steady.known {
+			return err
+		}
 	}
 	first, err := t.search(ctx, kept)
 	if first == h.End {

@@ -247,7 +247,7 @@ func (c *cluster) retention() *wire.TopicRetention {
 func (c *cluster) Describe(context.Context, string) (*wire.Topic, *wire.TopicInfo, uint64, error) {
 	r, last := c.retention(), extract.Last(c.seal(c.shown-1))
 	r.Age, r.KeptBytes, r.LimitBytes = c.limits.GetAge(), c.limits.GetKeptBytes(), c.limits.GetLimitBytes()
-	r.Replayed = c.limits.GetReplayed()
+	r.ReplayedFrom = c.limits.GetReplayedFrom()
 	r.Next, r.Checkpoint = &wire.ExtractSeal{After: last.Height, Previous: last.Hash[:], Number: uint64(c.shown + 1)}, last.Height
 	if claimed := c.claims(); claimed > 0 {
 		r.Archives[0].Claim = &wire.ArchiveClaim{Height: c.seal(int(claimed) - 1).Height}

@@ -397,7 +397,7 @@ func TestNoStepGoesWhileAVotedGroupReplaysTheArchive(t *testing.T) {
 	inMadeUpTime(t, func(c *cluster) {
 		c.grow(4)
 		b := c.archive(newMemory())
-		c.config.ArchiveAge, c.limits = c.seal(3).Time-c.seal(1).Time, &wire.TopicRetention{Replayed: true}
+		c.config.ArchiveAge, c.limits = c.seal(3).Time-c.seal(1).Time, &wire.TopicRetention{ReplayedFrom: make([]uint64, c.config.Lanes)}
 		c.wantWhole(c.archive(b), 0)
 		c.limits = nil
 		c.wantWhole(c.archive(b), 2)

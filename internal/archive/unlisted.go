@@ -131,14 +131,16 @@ func (k *keeper) renewUnlisted(ctx context.Context, c *identity.Cluster) error {
 
 // expireUnlessReplayed asks only about a topic with groups, since no unlisted member may describe a deleted one.
 func (k *keeper) expireUnlessReplayed(ctx context.Context, age int64) error {
-	if slices.ContainsFunc(k.draft.Cluster.Groups(), func(g *wire.Group) bool { return g.Topic == k.draft.Config.Id }) {
-		if _, info, _, err := k.Source.Describe(ctx, k.name); errors.Is(err, client.ErrDenied) { // so it cannot tell
-			return nil
-		} else if err != nil || info.GetRetention().GetReplayed() {
-			return err
-		}
+	if !slices.ContainsFunc(k.draft.Cluster.Groups(), func(g *wire.Group) bool { return g.Topic == k.draft.Config.Id }) {
+		return k.expire(ctx, age, nil)
 	}
-	return k.expire(ctx, age)
+	_, info, _, err := k.Source.Describe(ctx, k.name)
+	if errors.Is(err, client.ErrDenied) { // so it cannot tell
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return k.expire(ctx, age, info.GetRetention())
 }
 
 // keptNothing reports whether a recovery has given up the head's checkpoint, and any steps.

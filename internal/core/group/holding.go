@@ -20,21 +20,26 @@ func (gs *Groups) HeldLane(env Env, topic wire.TopicID, ends []uint64) *uint32 {
 	return nil
 }
 
-// Replays reports, from the sixth rules, whether a group needs events of a topic that only archives have.
-func (gs *Groups) Replays(env Env, topic wire.TopicID) bool {
-	for number := range env.Cluster.Topic(topic).GetLanes() {
-		if id := (lane.ID{Topic: topic, Number: number}); env.sixthRules() && gs.need(env, id, 0, env.Lanes.Start(id)) {
-			return true
+// ReplayedFrom returns each lane's first offset that a group needs or that is kept. It is nil before the sixth rules,
+// and unless some of those are only in archives.
+func (gs *Groups) ReplayedFrom(env Env, topic wire.TopicID) []uint64 {
+	offsets, replayed := make([]uint64, env.Cluster.Topic(topic).GetLanes()), false
+	for number := range offsets {
+		id := lane.ID{Topic: topic, Number: uint32(number)}
+		offsets[number] = env.Lanes.Start(id)
+		for _, g := range gs.groups {
+			if g.needs(env, id, 0, offsets[number]) {
+				offsets[number], replayed = g.Lanes[number].Committed, true
+			}
 		}
 	}
-	return false
+	if !replayed || !env.sixthRules() {
+		return nil
+	}
+	return offsets
 }
 
-// need reports whether a group has yet to commit any of a lane's offsets [from, to).
-func (gs *Groups) need(env Env, id lane.ID, from, to uint64) bool {
-	return slices.ContainsFunc(gs.groups, func(g *group) bool { return g.needs(env, id, from, to) })
-}
-
+// needs reports whether a group has yet to commit any of a lane's offsets [from, to).
 func (g *group) needs(env Env, id lane.ID, from, to uint64) bool {
 	return g.holds(id) && max(from, g.Lanes[id.Number].Committed) < min(to, g.laneEnd(env, int(id.Number)))
 }

@@ -20,8 +20,16 @@ import (
 // AllShares of an archive's steps are those of an archiver that has no other parts.
 const AllShares = math.MaxUint64
 
-// checkPatience is how long a check may gain nothing before its archive counts as behind.
+// checkPatience is how long a check may gain nothing before its archiver counts as stopped.
 const checkPatience = time.Minute
+
+// overdue returns how long an archive's check has gained nothing, or 0 if that is within checkPatience.
+func overdue(env group.Env, s *wire.ArchiveStanding) int64 {
+	if owed := env.Elapsed - s.UncheckedSince; s.UncheckedSince != 0 && owed > int64(checkPatience) {
+		return owed
+	}
+	return 0
+}
 
 // dueHeight returns the height up to which only archives keep a topic's history, given its size.
 func (t *topicHistory) dueHeight(env group.Env, groups *group.Groups, id wire.TopicID, size uint64) uint64 {

@@ -60,7 +60,15 @@ func reach(mark *wire.RetentionMark) uint64 { return max(mark.GetHeight(), mark.
 // archived reports whether archives let the floor move to the oldest mark, once that is past a limit.
 func (t *topicHistory) archived(env group.Env, limit wire.RetentionLimit) bool {
 	if env.Cluster.Rules() >= identity.SixthRules {
-		return t.passedBy(checked, env, limit)
+		// An archiver that has stopped holds nothing that it has stored, once an honest one has read that back.
+		unlessStopped := func(s *wire.ArchiveStanding) uint64 {
+			if overdue(env, s) > 0 {
+				return claimed(s)
+			}
+			return checked(s)
+		}
+		return len(t.archives) == 0 ||
+			t.passedBy(unlessStopped, env, limit) && reach(t.above[0]) <= t.archives.reachedBy(min(len(t.archives), env.Cluster.Witnesses()), checked)
 	}
 	return t.passedBy(claimed, env, limit)
 }
@@ -124,13 +132,15 @@ func (r *retention) claim(env group.Env, groups *group.Groups, peer identity.Pee
 		return nil
 	}
 	s := proto.CloneOf(t.archives[i])
-	if id := wire.TopicID(claim.Topic); claim.Shares != 0 {
-		size := r.sizeLimits(env.Cluster)[id-1]
+	if id, size := wire.TopicID(claim.Topic), r.sizeLimits(env.Cluster)[claim.Topic-1]; claim.Shares != 0 {
 		s.Pressed = t.isPressed(env, size) && (s.Pressed || s.Checked < reach(t.above[0]))
 		check(s, min(claim.Checked, t.dueHeight(env, groups, id, size)), claim.Shares)
 	} else if claim.Height == 0 && s.Claim != nil { // its bucket has lost steps
 		s.Claim, s.LacksSince = nil, cmp.Or(s.LacksSince, env.Time)
 	} else if claim.Height > s.Claim.GetHeight() {
+		if s.UncheckedSince != 0 && claimed(s) < t.dueHeight(env, groups, id, size) { // only now can it check those
+			s.UncheckedSince = env.Elapsed
+		}
 		if s.Claim, s.LacksSince = claim, 0; !newest {
 			s.LacksSince = max(t.archives[i].LacksSince, min(claim.Time, t.open.Since))
 		}
@@ -152,8 +162,8 @@ func (r *retention) standings(env group.Env, id wire.TopicID) (all []*wire.Archi
 		if s = proto.CloneOf(s); s.LacksSince != 0 {
 			s.Behind, s.Holds = max(env.Time-s.LacksSince, 0), waits && s.Claim.GetHeight() < reach(t.above[0])
 		}
-		if owed := env.Elapsed - s.UncheckedSince; s.UncheckedSince != 0 && owed > int64(checkPatience) {
-			s.Behind, s.Holds = max(s.Behind, owed), true
+		if owed := overdue(env, s); owed > 0 {
+			s.Behind, s.Holds = max(s.Behind, owed), limit != wire.RetentionLimit_RETENTION_LIMIT_NONE && !t.archived(env, limit)
 		}
 		all = append(all, s)
 	}

@@ -134,6 +134,23 @@ func TestAStepWaitsForACheckThatFollowsItsExpiry(t *testing.T) {
 	wantUncheckedStart(t, l, "with both parts'", 2)
 }
 
+func TestAStoppedArchiverHoldsOnlyWhatItHasNotStored(t *testing.T) {
+	l := newLog(noGroups, retain(4*time.Second, 64*megabyte, 1000), archivedBy(0, 1, 2, 3, 4))
+	appendLarge(l, 3)
+	claim(l, newestStep(l), 3, 4)
+	appendLarge(l, 2)
+	claim(l, newestStep(l), 0, 1, 2, 3)
+	idle(l, 2*time.Minute)
+	check(l, state.AllShares, 0, 1)
+	wantUncheckedStart(t, l, "with only f checks", 0)
+	check(l, state.AllShares, 2)
+	wantUncheckedStart(t, l, "with f archivers stopped", 3)
+	claim(l, newestStep(l), 4)
+	wantUncheckedStart(t, l, "before the one that is back has checked", 3)
+	check(l, state.AllShares, 4)
+	wantUncheckedStart(t, l, "after that", 5)
+}
+
 func TestChecksThatWaitedForADeadArchiveAreMadeAgainOnceTheTopicIsPastItsSize(t *testing.T) {
 	l := newLog(noGroups, retain(4*time.Second, megabyte, 1000), archivedBy(0, 1, 2, 3))
 	appendLarge(l, 2)
@@ -248,7 +265,7 @@ func TestAGroupThatReplaysAnArchiveHoldsEveryKeptEventBeforeItsEnd(t *testing.T)
 		appendLarge(l, 2)
 		claim(l, newestStep(l), 0, 1, 2)
 		wantStart(t, l, "with no group", 2)
-		replayed := func() bool { return describeTopic(l, 1).GetTopic().GetRetention().GetReplayed() }
+		replayed := func() bool { return describeTopic(l, 1).GetTopic().GetRetention().GetReplayedFrom() != nil }
 		before := replayed()
 		l.Execute(nil, l.Change(func(next *wire.Cluster) {
 			if group.Start = make([]uint64, next.Topics[0].Lanes); c.until > 0 {

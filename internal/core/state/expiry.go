@@ -227,7 +227,7 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 	d := &wire.TopicRetention{
 		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[id-1], Age: env.Cluster.RetentionAge(id),
 		RemovedBy: t.removedBy, HeldLane: groups.HeldLane(env, id, r.expiredEnds(env)[id-1]), Archives: r.standings(env, id),
-		Replayed: groups.Replays(env, id),
+		ReplayedFrom: groups.ReplayedFrom(env, id),
 	}
 	if o := t.open; env.Cluster.Rules() >= identity.FifthRules {
 		d.Next, d.Checkpoint = &wire.ExtractSeal{After: o.After, Previous: o.Previous, Number: o.Number, Disk: o.Disk}, r.stepStart(t)

@@ -315,7 +315,8 @@ func TestLanesThatAreLetGoUnaskedStopBeforeTheDisksFill(t *testing.T) {
 	})
 }
 
-func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {
+// inSharedSends gives topic 2 one event in each of some sends that have thousands for topic 1.
+func inSharedSends() *statetest.Log {
 	l := newLog(noGroups, threeTopics, retain(10*time.Second, 4*megabyte, 100_000), func(c *wire.Cluster) {
 		c.Topics[1].RetentionBytes, c.Topics[1].RetentionAge = megabyte, int64(time.Hour)
 	})
@@ -323,6 +324,37 @@ func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {
 		l.Append(append(slices.Repeat([]lane.Fields{event(0, "busy")}, 3000), lane.Fields{Lane: lane.ID{Topic: 2}})...)
 		idle(l, time.Second)
 	}
+	return l
+}
+
+func TestAQuietTopicLosesNothingToSharedSendsThoughDisksAreShort(t *testing.T) {
+	known.Bug(t)
+	l := inSharedSends()
+	idleWithRoom(l, megabyte/2, 10*time.Second)
+	if start, _ := keptOf(l, 2); start > 0 {
+		t.Errorf("it lost %d events", start)
+	}
+}
+
+func TestNeedlesslySmallCommitsPushOutNoEventThoughDisksAreShort(t *testing.T) {
+	known.Bug(t)
+	for _, step := range []uint64{100, 1} {
+		c := votedChurner(quietTopic())
+		c.room = megabyte
+		c.Append(slices.Repeat([]lane.Fields{event(0, "x")}, 1500)...)
+		worker := c.join().GetGroup().GetWorker()
+		for at := uint64(30); at < 1530; at += step {
+			c.commit(worker, 0, at, at+step, func(*wire.Commit) {})
+		}
+		idleWithRoom(c.Log, c.room, 2*time.Minute)
+		if start, _ := keptOf(c.Log, 1); start > 0 {
+			t.Errorf("with commits of %d, %d events are gone", step, start)
+		}
+	}
+}
+
+func TestAQuietTopicLosesNothingToSendsThatItSharesWithABusyOne(t *testing.T) {
+	l := inSharedSends()
 	if start, bytes := keptOf(l, 2); start > 0 || bytes < megabyte {
 		t.Errorf("it lost %d events, and keeps %d bytes", start, bytes)
 	}

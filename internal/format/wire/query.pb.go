@@ -1042,6 +1042,7 @@ type QueryAnswer struct {
 	Time          int64       `protobuf:"varint,32,opt,name=time,proto3" json:"time,omitempty"`             // of the checkpoint that was asked about
 	Unarchived    bool        `protobuf:"varint,33,opt,name=unarchived,proto3" json:"unarchived,omitempty"` // with trimmed: another broker's archive may have it
 	TimeSteps     []*TimeStep `protobuf:"bytes,40,rep,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"`
+	HasTimeSteps  bool        `protobuf:"varint,41,opt,name=has_time_steps,json=hasTimeSteps,proto3" json:"has_time_steps,omitempty"` // with a listing: they are all there, which the fifth release never says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1194,13 @@ func (x *QueryAnswer) GetTimeSteps() []*TimeStep {
 		return x.TimeSteps
 	}
 	return nil
+}
+
+func (x *QueryAnswer) GetHasTimeSteps() bool {
+	if x != nil {
+		return x.HasTimeSteps
+	}
+	return false
 }
 
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
@@ -1445,7 +1453,7 @@ const file_query_proto_rawDesc = "" +
 	"\aRenewal\x12\x18\n" +
 	"\aopening\x18\x01 \x01(\fR\aopening\x123\n" +
 	"\tstatement\x18\x02 \x01(\v2\x15.tallylog.AttestationR\tstatement\x124\n" +
-	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\x91\x05\n" +
+	"\fattestations\x18\x03 \x03(\v2\x10.tallylog.SignedR\fattestations\"\xb7\x05\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1470,7 +1478,8 @@ const file_query_proto_rawDesc = "" +
 	"unarchived\x18! \x01(\bR\n" +
 	"unarchived\x121\n" +
 	"\n" +
-	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\"\xc6\x03\n" +
+	"time_steps\x18( \x03(\v2\x12.tallylog.TimeStepR\ttimeSteps\x12$\n" +
+	"\x0ehas_time_steps\x18) \x01(\bR\fhasTimeSteps\"\xc6\x03\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +

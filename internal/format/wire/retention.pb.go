@@ -376,11 +376,13 @@ type TopicRetention struct {
 	RemovedBy  RetentionLimit         `protobuf:"varint,4,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"` // when events last went
 	HeldLane   *uint32                `protobuf:"varint,5,opt,name=held_lane,json=heldLane,proto3,oneof" json:"held_lane,omitempty"`                           // has expired events that a group has not committed
 	// The rest are from the fifth rules.
-	Next          *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`              // of the open step, with only its number, its disk and its link to the last one
-	Checkpoint    uint64             `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the height at which that step began
-	Archives      []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
-	Replayed      bool               `protobuf:"varint,9,opt,name=replayed,proto3" json:"replayed,omitempty"` // from the sixth rules: a group that was voted for has yet to commit events that only archives have
-	Due           *uint64            `protobuf:"varint,15,opt,name=due,proto3,oneof" json:"due,omitempty"`    // from the sixth rules: the height up to which history waits only for archives
+	Next       *ExtractSeal       `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`              // of the open step, with only its number, its disk and its link to the last one
+	Checkpoint uint64             `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the height at which that step began
+	Archives   []*ArchiveStanding `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
+	// From the sixth rules, if a group that was voted for has yet to commit events that only archives have:
+	// each lane's first such offset, or else its first kept one.
+	ReplayedFrom  []uint64 `protobuf:"varint,10,rep,packed,name=replayed_from,json=replayedFrom,proto3" json:"replayed_from,omitempty"`
+	Due           *uint64  `protobuf:"varint,15,opt,name=due,proto3,oneof" json:"due,omitempty"` // from the sixth rules: the height up to which history waits only for archives
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,11 +473,11 @@ func (x *TopicRetention) GetArchives() []*ArchiveStanding {
 	return nil
 }
 
-func (x *TopicRetention) GetReplayed() bool {
+func (x *TopicRetention) GetReplayedFrom() []uint64 {
 	if x != nil {
-		return x.Replayed
+		return x.ReplayedFrom
 	}
-	return false
+	return nil
 }
 
 func (x *TopicRetention) GetDue() uint64 {
@@ -763,7 +765,7 @@ const file_retention_proto_rawDesc = "" +
 	"\aearlier\x18\x0e \x01(\fR\aearlier\x12\x1f\n" +
 	"\vbatch_count\x18\x0f \x01(\x04R\n" +
 	"batchCount\x12!\n" +
-	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\x88\x03\n" +
+	"\frecord_count\x18\x10 \x01(\x04R\vrecordCount\"\x91\x03\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -777,8 +779,9 @@ const file_retention_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\b \x01(\x04R\n" +
 	"checkpoint\x125\n" +
-	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12\x1a\n" +
-	"\breplayed\x18\t \x01(\bR\breplayed\x12\x15\n" +
+	"\barchives\x18\a \x03(\v2\x19.tallylog.ArchiveStandingR\barchives\x12#\n" +
+	"\rreplayed_from\x18\n" +
+	" \x03(\x04R\freplayedFrom\x12\x15\n" +
 	"\x03due\x18\x0f \x01(\x04H\x01R\x03due\x88\x01\x01B\f\n" +
 	"\n" +
 	"_held_laneB\x06\n" +

@@ -46,6 +46,6 @@ This is row A1 of the list of known faults, which a model took from this file. D
 
 **Tests.** The script `archive-unwatched-claim`, `TestAStepWaitsForACheckThatFollowsItsExpiry`, `TestNoCheckCountsWhileAGroupHoldsTheStep` and `TestDueStepsAreWholeAgainBeforeTheyAreLetGo`. Tests that waited for steps to go with no archiver running now run one.
 
-**Cost.** A stopped archiver holds retention at once, where it used to hold only later steps. Steps stay for as long as it takes to read them back, and history goes in portions of up to 4%. `status` names an archive whose check has gained nothing for a minute. A step that is lost between its check and the next checkpoint is lost as one is just after its removal.
+**Cost.** Unless f+1 others run, [a stopped archiver](stopped-archiver-held-retention.md) holds retention at once, where it used to hold only later steps. Steps stay for as long as it takes to read them back, and history goes in portions of up to 4%. `status` names an archive whose check has gained nothing for a minute. A step that is lost between its check and the next checkpoint is lost as one is just after its removal.
 
 An independent tester of the fix (a model) found that a check which had waited for a dead archive still counted once the topic passed its size. That now voids it too, as `TestChecksThatWaitedForADeadArchiveAreMadeAgainOnceTheTopicIsPastItsSize` shows.

@@ -4,7 +4,7 @@
 
 **Cause.** So that a long replay would not fill the disks, a group with any lane below the kept start held back nothing that f+1 archives had claimed. Nothing made the archives wait for it in turn.
 
-**Fix.** Under the sixth rules the exception is gone. A step stays if it has an event that any voted group has yet to commit, before that group's end. While such a group needs events that only archives have, the topic's description says so, and archivers let nothing expire. A vote to unlist archives deletes nothing: the group waits at its first archived event until they are listed again.
+**Fix.** Under the sixth rules the exception is gone. A step stays if it has an event that any voted group has yet to commit, before that group's end. While such a group needs events that only archives have, the topic's description says so, and archivers let none of those expire. A vote to unlist archives deletes nothing: the group waits at its first archived event until they are listed again.
 
 Keeping the exception for each lane by itself was rejected on paper, since that lane's new events would be lost in the same way.
 

@@ -165,7 +165,7 @@ func (s *Server) listing(peer identity.Peer, query *wire.Query) (*wire.QueryAnsw
 	} else if err := last.cluster.ArchiverDenial(peer); err != nil {
 		return refuse(wire.Refusal_DENIED, err.Error()), nil
 	}
-	answer := &wire.QueryAnswer{Topic: &wire.Topic{}, TimeSteps: last.stepsFor(query, last.height)}
+	answer := &wire.QueryAnswer{Topic: &wire.Topic{}, TimeSteps: last.stepsFor(query, last.height), HasTimeSteps: query.TimeSteps}
 	for _, t := range last.cluster.Config.Topics {
 		if t.Name == q.GetTopic() { // even if it is deleted
 			answer.Topic.Archives = t.Archives
