@@ -17,7 +17,7 @@ together with the bytes that have arrived after it, and that mark is refused. `T
 
 **A third fix.** UTF-16 with no mark still passed if it began with few ASCII letters, as Russian or Chinese text does. The first line and the next 64 KiB are now searched for a two-byte newline. Input that has one is refused, unless it is padded with NULs or also reads as UTF-8 text. `TestUTF16WithNoMarkIsRefusedInAnyAlphabet` shows the fix, and `TestTextWithNULsIsNotTakenForUTF16` its limit.
 
-**What is open.** A tester showed on real processes that a file of one line with no ending still passes, and so does UTF-16 that is also valid UTF-8, as plain hiragana is. Those bytes are sound text of another kind too, so no reader can tell. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise), whose bound `TestUTF16ThatReadsAsOtherTextIsStoredByteForByte` tests.
+**What is open.** A tester showed on real processes that a file of one line with no ending still passes, and so does UTF-16 that is also valid UTF-8, as plain hiragana is. Those bytes are sound text of another kind too, so no reader can tell. It is a [stated limit](../../../docs/guarantees.md#what-no-design-can-promise), whose bound `TestUTF16ThatReadsAsOtherTextIsStoredByteForByte` tests. `TestUTF16ThatReadsAsOtherTextIsRefused` is marked as expected to fail.
 
 **Why no fix can close it.** `produce` sees only bytes, and promises to store a line's bytes as they are. "付款" in UTF-16LE is the four bytes that spell "ØN>k" in Latin-1, and "あい" is the ASCII text "B0D0". To refuse the one is to refuse the other, which is a sound line. The bytes are stored unchanged in either case.
 
