@@ -88,6 +88,14 @@ func (s *State) historyFrom(version uint64) []*wire.AppliedChange {
 	return s.history[first:end:end]
 }
 
+// ChangedAt returns the height of the block that made the present version, or 0 if the history does not have that.
+func (s *State) ChangedAt() uint64 {
+	if len(s.history) == 0 {
+		return 0
+	}
+	return s.history[len(s.history)-1].Height
+}
+
 // MadeAt returns the height of the block that made a topic, or 0 if the history does not have that.
 func (s *State) MadeAt(topic wire.TopicID) uint64 {
 	is := func(t *wire.Topic) bool { return wire.TopicID(t.Id) == topic }

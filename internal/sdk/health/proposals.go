@@ -28,13 +28,10 @@ func proposals(cluster *identity.Cluster, answers []*wire.BrokerStatus) (all []P
 			said[id][broker] = p
 		}
 	}
-	maps.DeleteFunc(said, func(_ string, words []*wire.ProposalInfo) bool {
-		return !isOpen(cluster.Witnesses(), answers, words)
-	})
 	for _, id := range slices.Sorted(maps.Keys(said)) {
 		var awaits []string
 		for m := range cluster.Members() {
-			if quorum.Count(said[id], func(p *wire.ProposalInfo) bool { return p != nil && cluster.Awaits(p, m) }) >= cluster.Witnesses() {
+			if stillHolds(cluster.Witnesses(), answers, func(broker int) bool { return said[id][broker] != nil && cluster.Awaits(said[id][broker], m) }) {
 				awaits = append(awaits, cluster.Member(m).GetName())
 			}
 		}
@@ -45,11 +42,11 @@ func proposals(cluster *identity.Cluster, answers []*wire.BrokerStatus) (all []P
 	return all
 }
 
-// isOpen reports whether f+1 brokers list a proposal, and no f+1 that have executed more than those have closed it.
-func isOpen(witnesses int, answers []*wire.BrokerStatus, words []*wire.ProposalInfo) bool {
+// stillHolds reports whether f+1 brokers say something, and no f+1 that have executed more than those deny it.
+func stillHolds(witnesses int, answers []*wire.BrokerStatus, says func(broker int) bool) bool {
 	var open, closed []uint64 // heights
 	for broker, a := range answers {
-		if words[broker] != nil {
+		if says(broker) {
 			open = append(open, a.Executed)
 		} else if a.State == wire.BrokerStatus_VOTING {
 			closed = append(closed, a.Executed)

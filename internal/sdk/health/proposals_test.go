@@ -28,3 +28,13 @@ func TestAProposalIsClosedOnceEnoughBrokersHaveExecutedThat(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberIsNotAwaitedOnceEnoughBrokersHaveExecutedItsApproval(t *testing.T) {
+	at := func(height uint64, approvers ...uint32) *wire.BrokerStatus {
+		return &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Executed: height, Proposals: []*wire.ProposalInfo{{Id: []byte{1}, Approvers: approvers}}}
+	}
+	got := proposals(identitytest.New(4, 1).Cluster, []*wire.BrokerStatus{at(5, 0), at(5, 0), at(6, 0, 1), at(6, 0, 1)})
+	if want := []Proposal{{"01", []string{"bank-2", "bank-3"}}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}

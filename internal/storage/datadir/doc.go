@@ -12,6 +12,7 @@
 //	chain                     the signed chain, up to the era that the broker is in or heading for
 //	evidence-*                proof that a broker lied
 //	given-up-*                a bundle that a recovery left out
+//	given-up-*.votes          the ControlSnapshot after the last block that it gave up
 //	must-rejoin               the mark that the vote log is not to be trusted
 //	unproved                  the mark that a copy had files which nothing proved, so that each start checks them
 //	pledge                    the last recovery plan taken, the last block to execute, and any locked opening

@@ -159,7 +159,7 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 	before := len(history.Doubts())
 	err := history.GivenUp(func(b *batch.Batch) error {
 		var text bytes.Buffer
-		nameOf := history.TopicsOf(b)
+		nameOf, then := history.TopicsOf(b), history.VotesOf(b)
 		for _, item := range b.Events {
 			if topic := nameOf(item.Lane.Topic); topic != name {
 				if history.Cluster.TopicNamed(topic) == nil {
@@ -169,13 +169,13 @@ func exportGivenUp(ctx context.Context, history *salvage.History, reader *privat
 			}
 			record := &tallylog.Record{Lane: int(item.Lane.Number), Timestamp: time.Unix(0, item.Event.Timestamp())}
 			var plain lane.Event
-			for member := range history.Cluster.Members() { // the session's may be lost, and only the right one opens a private event
+			for member := range then.Cluster.Members() { // the session's may be lost, and only the right one opens a private event
 				origin := lane.Origin{Member: member, Producer: b.Session}
-				if plain, _, record.Err = reader.OpenAsked(history.Cluster, item.Event, origin, history.Readership); record.Err == nil {
+				if plain, _, record.Err = reader.OpenAsked(then.Cluster, item.Event, origin, then.Readership); record.Err == nil {
 					break
 				}
 			}
-			if events++; !fillRecord(record, history, plain) {
+			if events++; !fillRecord(record, then, plain) {
 				unopened++
 			}
 			if err := newEncoder(&text).Encode(givenUpLine{recordLine: newRecordLine(record, nil)}); err != nil {

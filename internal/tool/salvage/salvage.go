@@ -7,6 +7,7 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -43,6 +44,8 @@ type History struct {
 	stores   []*datadir.View
 	base     *state.LaneView        // as of the checkpoint
 	tail     map[lane.ID][]lane.Run // of one topic, after it
+
+	pasts map[proof.Hash]*History // by era: the votes that a recovery gave up
 
 	named *identity.Cluster // has every member that the file or a folder proves
 
@@ -178,6 +181,7 @@ func (h *History) nameOf(f *datadir.View) string {
 // that such a batch was permitted or ordered, or that its producer did not send it again.
 func (h *History) GivenUp(each func(*batch.Batch) error) error {
 	holders := map[string][]*datadir.View{}
+	h.pasts = map[proof.Hash]*History{}
 	for _, f := range h.folders {
 		names, err := f.GivenUp()
 		if err != nil {
@@ -186,6 +190,7 @@ func (h *History) GivenUp(each func(*batch.Batch) error) error {
 		for _, name := range names {
 			holders[name] = append(holders[name], f)
 		}
+		h.takeGivenUpVotes(f)
 	}
 	seen := map[proof.Hash]bool{}
 	for _, name := range slices.Sorted(maps.Keys(holders)) {
@@ -207,17 +212,43 @@ func (h *History) GivenUp(each func(*batch.Batch) error) error {
 	return nil
 }
 
+func (h *History) takeGivenUpVotes(f *datadir.View) {
+	snapshots, unread := f.GivenUpVotes()
+	for _, snapshot := range snapshots {
+		ordering, err := control.Restore(h.genesis, snapshot)
+		if err != nil {
+			unread = err
+		} else if c := ordering.Cluster(); h.pasts[c.Era().ID] == nil || h.pasts[c.Era().ID].Cluster.Version() < c.Version() {
+			h.pasts[c.Era().ID] = &History{Cluster: c, ordering: ordering}
+		}
+	}
+	if unread != nil {
+		h.doubt("the given-up votes of %s cannot be read: %v", h.nameOf(f), unread)
+	}
+}
+
+// eraOf returns that of such a batch, and the last block of it that was kept.
+func (h *History) eraOf(b *batch.Batch) (era proof.Hash, kept uint64) {
+	kept = h.Height
+	for then := range h.Cluster.Eras() {
+		if b.Signed(then, b.Hash, b.Signature()) {
+			return then.Era().ID, kept
+		}
+		kept = then.Era().Last
+	}
+	return era, 0
+}
+
+// VotesOf returns a history with the Cluster, Readership and Unpack that such a batch was sent under, as far as any folder has those.
+func (h *History) VotesOf(b *batch.Batch) *History {
+	era, _ := h.eraOf(b)
+	return cmp.Or(h.pasts[era], h)
+}
+
 // TopicsOf returns what names the topics of such a batch. A recovery may have given an id to
 // another topic, so one that it did not keep is named by its id and the last height that was kept.
 func (h *History) TopicsOf(b *batch.Batch) func(wire.TopicID) string {
-	kept, later := uint64(0), h.Height
-	for then := range h.Cluster.Eras() {
-		if b.Signed(then, b.Hash, b.Signature()) {
-			kept = later
-			break
-		}
-		later = then.Era().Last
-	}
+	_, kept := h.eraOf(b)
 	return func(id wire.TopicID) string {
 		if topic := h.Cluster.Topic(id); topic != nil && h.ordering.MadeAt(id) <= kept {
 			return topic.Name

@@ -11,3 +11,5 @@
 **What remains.** Losses that the fifth release has dropped, or that do not fit in [the 6,000 ranges](limits-of-lost-data.md), still rest on the head alone.
 
 **Found by** an independent tester of reads (a model), on real processes.
+
+**A lead that did not repeat.** `prove` was said to serve, after a second vote, an event that `consume` called lost. With this fix, both called it lost before and after a second vote, in one run on real processes. The event had expired, and the archive that two brokers read had a sound copy.

@@ -11,3 +11,7 @@
 **Cost.** A short list is made for each block while a proposal is open.
 
 **Found by** a model that did not write the code, on real processes.
+
+## A member that had approved was still awaited
+
+`status` had once named a ready member under `AWAITS`. The record of that is gone, but the same cause would do it: an approval's result needs only f+1 brokers, and as many others may not have executed it. One rule now judges both. `TestAMemberIsNotAwaitedOnceEnoughBrokersHaveExecutedItsApproval` fails without it.

@@ -10,6 +10,16 @@
 
 **Cost.** One check of a signature for each batch and era.
 
-**Still open.** An envelope is bound to a hash of the blocks up to its version, and a packed value needs its dictionary. If the vote's block is lost, so are those. A writer that named the oldest version with the same readers would narrow this to lost changes of readers, which was not tried. `TestAnEventOpensThoughAnUnrelatedVoteBeforeItIsLost` is marked.
+## Private and compressed events
+
+An envelope is bound to a hash of the blocks up to its version, and a packed value needs its dictionary. Brokers dropped both with the blocks that they gave up.
+
+**Fix.** A broker that gives up a decided change of the configuration first writes its control state to `given-up-*.votes`. The export opens each batch under the latest such state of its era.
+
+**Test.** The script `recover-lost-votes`.
+
+**Cost.** One more file at such a recovery, which the fifth release's export calls unreadable.
+
+**Still open.** If every voter has lost the vote's block, and a store still has later events, no disk has that hash or dictionary. A writer that named the oldest version with the same readers would narrow this to lost changes of readers, which was not tried. `TestAnEventOpensThoughAnUnrelatedVoteBeforeItIsLost` is marked.
 
 **Found by** an independent tester of upgrades (a model), on real processes.

@@ -7,3 +7,5 @@
 **Fix.** A verified event has its era, and is unpacked with that one's dictionary. If that was never fetched, a later era is asked only if it has kept the event's block. This costs 8 bytes for each event in hand.
 
 **Test.** `TestEventsInHandAreNotUnpackedWithADictionaryFromAfterARecovery`.
+
+**Found by** a model that did not write the code. Its role is not recorded.

@@ -99,7 +99,7 @@ From U to V, B and r have the same disks, keys, clocks and messages in the third
 | r's acts depend only on what a snapshot restores | A counter in hardware, or a trusted service outside the cluster. A member's stores could be that only if its voter never voted while they were out of reach, and many members have none |
 | Delays have no bound | A broker that is cut off for too long counts as a fault, which is no better |
 
-So the rolled-back broker is one of the f faults unless its operator marks it. Version 5 of the rules allows [any size](../../decisions/seats.md), and each member past 3f+1 covers one such disk. `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing` plays the second and third runs within that bound, and `TestOneMoreOldDiskCanForkTheLog` just past it.
+So the rolled-back broker is one of the f faults unless its operator marks it. Version 5 of the rules allows [any size](../../decisions/seats.md), and each member past 3f+1 covers one such disk. `TestFewerLiarsAndOldDisksThanTwoQuorumsShareForkNothing` plays the second and third runs within that bound, and `TestOneMoreOldDiskCanForkTheLog` just past it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` is marked for that case.
 
 ## An argument that no fix can exist for a pod
 

@@ -44,6 +44,8 @@ func (b *broker) Limit(l loop.Loop, height uint64, done func(uint64)) {
 	l.Post(func() { done(passed) })
 }
 
+func (b *broker) SetAside(l loop.Loop, _ *control.State, done func()) { l.Post(done) }
+
 func (b *broker) Rewind(height uint64, _ control.Streams) { b.height, b.lacks = height, 0 }
 
 func (b *broker) Await(loop.Loop, *control.Block, agree.Bits, wire.Seat, func(agree.Bits)) {}

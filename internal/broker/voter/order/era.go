@@ -37,6 +37,7 @@ type eras struct {
 	bodies  map[proof.Hash][]byte // of blocks that an opening may carry
 	full    *identity.Era         // an ancestor whose opening a peer has supplied
 	waits   bool                  // for the disk, or for good
+	aside   identity.Stage        // of the last state that was set aside
 	landing uint64                // the last checkpoint that was admitted
 
 	informed bool // a quorum have said in this run that they know of no later era
@@ -146,6 +147,12 @@ func (o *Order) followCourse() bool {
 		o.stopAsGivenUp(o.era().Last + 1)
 	case e.stranded:
 		o.stopAsGivenUp(cut.Proven + 1)
+	case past && o.state.ChangedAt() > cut.Proven && e.aside != o.state.Cluster().Stage(): // once the chain is stored, no restart replays those blocks
+		e.waits, e.aside = true, o.state.Cluster().Stage()
+		o.cfg.Bundles.SetAside(o.cfg.Loop, o.state, func() {
+			e.waits = false
+			o.settle()
+		})
 	case newest.Serial > e.stored:
 		e.waits = true
 		e.chainFile.keep(wire.Encode(&wire.Links{Links: e.chain.Links()}), func() {

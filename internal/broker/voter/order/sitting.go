@@ -35,6 +35,8 @@ type Bundles interface {
 	Lacks(l loop.Loop, height uint64, ref batch.Ref, done func(bool))
 	// Limit holds later blocks back from execution, and gives the last that has gone there.
 	Limit(l loop.Loop, height uint64, done func(passed uint64))
+	// SetAside keeps a state that is about to be given up, if there is room. Its bundles may need it to be opened.
+	SetAside(l loop.Loop, state *control.State, done func())
 	// Rewind forgets the blocks above a height, which the limit has held back.
 	Rewind(height uint64, streams control.Streams)
 	// Written calls done once the writes of the bundles so far are over.
