@@ -258,7 +258,7 @@ func (k *Link) down(err error) {
 	}
 	k.choice.pass()
 	most := maxBackoff
-	if errors.Is(err, Refusal{Reason: errNoDescriptors.Error()}) {
+	if errors.Is(err, Refusal{Reason: errNoDescriptors.Error()}) || errors.Is(err, Refusal{Reason: errNoMemory.Error()}) {
 		most = fullBackoff
 	}
 	half := min(k.backoff, most) / 2

@@ -85,14 +85,23 @@ func (r *reserve) olderThan(caller identity.Peer) (oldest *tlsConn) {
 func (t *TLS) seat(c *tlsConn, s *service) error {
 	t.mu.Lock()
 	ousted, err := t.place(c, s)
-	started := t.conns[ousted]
 	t.mu.Unlock()
-	if started {
-		ousted.abort(errNoDescriptors)
-	} else if ousted != nil {
-		ousted.socket.close()
+	if ousted != nil {
+		t.oust(ousted, errNoDescriptors)
 	}
 	return err
+}
+
+// oust closes a caller's connection, which may not have started yet.
+func (t *TLS) oust(c *tlsConn, reason error) {
+	t.mu.Lock()
+	started := t.conns[c]
+	t.mu.Unlock()
+	if started {
+		c.abort(reason)
+	} else {
+		c.socket.close()
+	}
 }
 
 // place returns the connection that must be closed to make room, if any. The caller holds the lock.
@@ -124,7 +133,7 @@ func (t *TLS) place(c *tlsConn, s *service) (ousted *tlsConn, err error) {
 	others := t.callers[party]
 	peers := others.listFor(c, s.channel)
 	tooMany := s.channel.CheckConns(open)
-	if err = cmp.Or(tooMany, party.checkConns(others.Len(), allowance)); err == nil {
+	if err = cmp.Or(tooMany, party.checkConns(others.Len(), allowance), t.checkMemory(others.Len())); err == nil {
 		ousted, err = t.makeRoom(party, others.Len()+1)
 	}
 	if err != nil && peers == &others.needed && others.spare.Len() > 0 && (tooMany == nil || others.firstToGo().account == c.account) {
