@@ -29,6 +29,7 @@ type member struct {
 	valve          *fair.Valve
 	batches, bytes *rate.Limiter // as guests
 	sends          *rate.Limiter // batches again, as they leave, since a held connection has read many ahead
+	packs          *rate.Limiter // a participant's bytes, likewise
 	producers      []*producerConn
 	newcomers      int
 	regulars       int // producers that have been sending for longer
@@ -127,7 +128,7 @@ func (r *Relay) admitGuests() bool {
 			continue
 		}
 		ration := int(m.sends.TokensAt(now))
-		m.paused = crowded && m.crowd == nil || m.outstanding > m.window || ration < 1 || full && m.crowd != nil
+		m.paused = crowded && m.crowd == nil || m.outstanding > m.window || ration < 1 || m.crowd != nil && (full || m.packs.TokensAt(now) <= 0 || r.inDebt(id))
 		r.waiting.Ration(id, max(ration, 1))
 		r.waiting.Pause(id, m.paused)
 	}

@@ -2,11 +2,14 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
@@ -22,6 +25,8 @@ const (
 	embeddedPart = 1.0 / 8
 	// participantWaiting is maxWaiting for one participant.
 	participantWaiting = maxWaiting / 16
+	// So many times its allowance of bytes is read, since a producer that has to wait takes its batches to another relay.
+	rereading = 4
 )
 
 // crowd is all participants at this relay.
@@ -65,12 +70,24 @@ func (r *Relay) scaleCrowd(c *identity.Cluster) {
 // only what it is sure of in a quarter of a second.
 func (m *member) follow(now time.Time, window int) {
 	m.window = window
-	m.bytes.SetLimitAt(now, rate.Limit(min(uint64(windowsPerSecond*window), m.allowance.Bytes)))
-	m.bytes.SetBurstAt(now, int(min(maxWaiting, m.allowance.Bytes))) // every relay grants this anew
+	m.bytes.SetLimitAt(now, min(rate.Limit(windowsPerSecond*window), rereading*rate.Limit(m.allowance.Bytes)))
+	m.bytes.SetBurstAt(now, m.burst())
+	m.packs.SetLimitAt(now, rate.Limit(m.allowance.Bytes))
+	m.packs.SetBurstAt(now, m.burst())
 	for _, allowance := range []*rate.Limiter{m.batches, m.sends} {
 		allowance.SetLimitAt(now, rate.Limit(m.crowd.scale*float64(m.allowance.Batches)))
 		allowance.SetBurstAt(now, 1+int(m.crowd.sure*float64(m.allowance.Batches)/4)+min(max(len(m.producers), 1), int(m.allowance.Producers)))
 	}
+}
+
+func (m *member) burst() int { return int(min(maxWaiting, m.allowance.Bytes)) }
+
+// inDebt reports whether an honest broker says that a participant has passed its allowance, through any relays.
+func (r *Relay) inDebt(id wire.MemberID) bool {
+	return quorum.Count(r.brokers, func(b *broker) bool {
+		_, listed := slices.BinarySearch(b.word().GetInDebt(), uint32(id))
+		return listed
+	}) >= r.Client.Trust.Cluster().Witnesses()
 }
 
 // crowdsFull reports whether participants have their part of the stream. Brokers grant little more than is in use, so that must be

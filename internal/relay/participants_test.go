@@ -174,10 +174,53 @@ func carriedBy(t *testing.T, relays int) (carried int) {
 	return carried
 }
 
+// No session has these batches, so brokers cannot tell whose they are.
 func TestAParticipantGainsNoAllowanceByUsingMoreRelays(t *testing.T) {
 	known.Bug(t)
 	t.Parallel()
 	if one, four := carriedBy(t, 1), carriedBy(t, 4); four > one*3/2 {
 		t.Errorf("in 8 s one relay carried %d KiB for it, and four carried %d", one>>10, four>>10)
+	}
+}
+
+// appendedBy returns the bytes that a participant's producers get appended in some time, when they always have more to send.
+func appendedBy(t *testing.T, allowance uint64, producers int, lasts time.Duration) (appended int) {
+	const size = 32 << 10
+	keys := identitytest.Crowded(4, 1, 1, func(c *wire.Cluster) { c.Members[4].Allowance = wire.Encode(&wire.Allowance{Bytes: allowance}) })
+	c := brokertest.Start(t, keys.Cheap(), 1)
+	var tickets []producer.Ticket
+	for range producers {
+		core, _ := c.Client(4, identity.Producer)
+		producer.Open(producer.Config{Client: core}, time.Second, func(p *producer.Producer, _ error) {
+			for range 500 {
+				ticket, _, _ := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, size)}})
+				tickets = append(tickets, ticket)
+			}
+		})
+	}
+	c.RunFor(lasts)
+	for _, ticket := range tickets {
+		select {
+		case <-ticket.Done():
+			if _, _, err := ticket.Outcome(); err != nil {
+				t.Fatal(err)
+			}
+			appended += size
+		default:
+		}
+	}
+	return appended
+}
+
+// A producer that has to wait moves on to another relay.
+func TestAParticipantAppendsItsAllowanceHoweverManyRelaysItUses(t *testing.T) {
+	t.Parallel()
+	const seconds = 30
+	// Eight producers with one batch a second among them first lose some time, in learning that no relay is quicker.
+	for _, c := range []struct{ allowance, producers, leastPercent int }{{128 << 10, 1, 90}, {128 << 10, 8, 50}, {512 << 10, 1, 90}, {512 << 10, 8, 90}} {
+		got, allowed := appendedBy(t, uint64(c.allowance), c.producers, seconds*time.Second), c.allowance*seconds
+		if got < allowed*c.leastPercent/100 || got > allowed+1<<20 {
+			t.Errorf("%d producers appended %d KiB a second, and were allowed %d", c.producers, got>>10/seconds, c.allowance>>10)
+		}
 	}
 }

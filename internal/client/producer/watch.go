@@ -26,6 +26,7 @@ const (
 	siblingSooner = 8
 	// briefSending is how long another member's relay may take over a batch, unless the producer's own link is known to be slow.
 	briefSending = 500 * time.Millisecond
+	rationedFor  = 30 * time.Second
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -48,6 +49,8 @@ type watch struct {
 	// longest bounds the patience. It doubles once f+1 relays have been left for silence, since f may be liars.
 	longest time.Duration
 	left    int
+	// An honest relay was among those, so a participant may be waiting for its allowance.
+	rationedUntil time.Time
 	// The oldest batch has been the relay's to answer since began. taken is what
 	// the relay had taken at the last look, if that was not yet all of the batch.
 	began   time.Time
@@ -115,7 +118,19 @@ func (w *watch) unexplained(sent time.Time) time.Duration {
 }
 
 func (w *watch) patience() time.Duration {
-	return min(max(2*w.typical.Mean, w.allowed, minPatience, starvedTurns*w.starved), w.longest)
+	return min(max(2*w.typical.Mean, w.allowed, minPatience, starvedTurns*w.starved), w.longest) + w.ration()
+}
+
+// ration is how long a participant's allowance takes to pay for such a batch of each of its producers, if it seems
+// to be spent. To move sooner would only spend it on repeats.
+func (w *watch) ration() time.Duration {
+	c := w.p.cfg.Client
+	own := c.Trust.Cluster().Allowance(c.Credential.Member)
+	if own == nil || len(w.p.inFlight) == 0 || !w.p.loop.Now().Before(w.rationedUntil) {
+		return 0
+	}
+	seconds := float64(len(w.p.inFlight[0].sealed.Bytes)) * float64(own.Producers) / float64(own.Bytes)
+	return time.Duration(min(seconds, rationedFor.Seconds()) * float64(time.Second))
 }
 
 // noteSending takes it for an answer that more of the oldest batch has reached the relay. Another
@@ -177,7 +192,7 @@ func (w *watch) queueing() time.Duration {
 }
 
 // slow reports whether results take far longer than the brokers' own delay explains.
-func (w *watch) slow() bool { return w.expected > 0 && w.lag.Mean > 4*w.expected+minGrace }
+func (w *watch) slow() bool { return w.expected > 0 && w.lag.Mean > 4*w.expected+minGrace+w.ration() }
 
 // stalled reports whether the brokers are waiting for a block, or are out of reach.
 func (w *watch) stalled() bool { return w.cancel != nil && w.p.loop.Now().Sub(w.asked) > minPatience }
@@ -222,8 +237,10 @@ func (w *watch) check() {
 	default:
 		// If no relay can answer, as when disks are full, each is given longer than the last.
 		w.typical.Mean = w.patience()
-		if w.left++; w.left >= w.p.cfg.Client.Trust.Cluster().Witnesses() && now.Sub(w.began) >= w.longest {
-			w.longest, w.left = min(2*w.longest, lastPatience), 0
+		if w.left++; w.left >= w.p.cfg.Client.Trust.Cluster().Witnesses() {
+			if w.rationedUntil = now.Add(rationedFor); now.Sub(w.began) >= w.longest {
+				w.longest, w.left = min(2*w.longest, lastPatience), 0
+			}
 		}
 		if w.sending && w.route.conn != nil {
 			w.route.conn.Abandon() // the rest of the batch would make the next relay look slow
