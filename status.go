@@ -92,6 +92,7 @@ const (
 	ProblemDisk          ProblemKind = health.ProblemDisk          // its disk is nearly full, or it or its stores will fill within a day
 	ProblemLink          ProblemKind = health.ProblemLink          // it does not hear some sound brokers, or lacks a link for their members' events
 	ProblemStore         ProblemKind = health.ProblemStore         // one of its stores is not connected, or is slow or full
+	ProblemRelay         ProblemKind = health.ProblemRelay         // a relay of its member is missing or unwell; only commands and metrics look for this
 	ProblemHistory       ProblemKind = health.ProblemHistory       // it has yet to fetch part of the kept history
 	ProblemCertificate   ProblemKind = health.ProblemCertificate   // its certificate, or a store's, ends within 30 days
 	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.

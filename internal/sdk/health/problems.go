@@ -44,6 +44,7 @@ const (
 	ProblemDisk          = "disk"
 	ProblemLink          = "link"
 	ProblemStore         = "store"
+	ProblemRelay         = "relay"
 	ProblemHistory       = "history"
 	ProblemCertificate   = "certificate"
 	ProblemClock         = "clock"

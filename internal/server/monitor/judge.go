@@ -29,8 +29,16 @@ type poll struct {
 }
 
 func (m *Monitor) keepPolling(c *client.Client) {
+	cancel := func() {}
 	ask := func() {
 		c.Status(health.Patience, func(answers []*wire.BrokerStatus) { m.polled.Store(&poll{c.Trust.Cluster(), answers, time.Now()}) })
+		if cancel(); identity.NamesStores(c.Trust.Cluster().Config) {
+			cancel = c.AskOfRelay(nil, func(news client.RelayNews) {
+				if news.Complete {
+					m.relays.Store(&news)
+				}
+			})
+		}
 	}
 	c.Loop.Post(func() {
 		ask()
@@ -49,7 +57,22 @@ func (m *Monitor) judge(own *wire.BrokerStatus) *health.Report {
 		accuses := func(s *wire.BrokerStatus) bool { return slices.Contains(s.Liars, uint32(seat)) }
 		lied[seat] = accuses(own) || quorum.Count(p.answers, accuses) >= p.cluster.Witnesses()
 	}
-	return health.Judge(p.cluster, p.answers, lied, time.Now())
+	report := health.Judge(p.cluster, p.answers, lied, time.Now())
+	if news := m.relays.Load(); news != nil {
+		report.Problems = append(report.Problems, missingRelays(p.cluster, news.Streams)...)
+	}
+	return report
+}
+
+// missingRelays counts one that does not answer too, once the cluster has closed its stream.
+func missingRelays(c *identity.Cluster, streams []*wire.StreamInfo) (problems []health.Problem) {
+	for member := range c.Members() {
+		standalone := func(s *wire.StreamInfo) bool { return wire.MemberID(s.Member) == member && !s.Embedded }
+		if c.Votes(member) && len(c.Stores(member)) > 0 && !slices.ContainsFunc(streams, standalone) {
+			problems = append(problems, health.Problem{Kind: health.ProblemRelay, Member: c.Member(member).GetName()})
+		}
+	}
+	return problems
 }
 
 func (s scrape) judgement(r *health.Report) {

@@ -109,7 +109,9 @@ func (s scrape) agreement(b *wire.BrokerStatus) {
 	s.add("executed_timestamp_seconds", seconds(b.ExecutedTime), "Block time of the last block executed here.")
 	s.add("rules", float64(b.Rules), "The version of the rules in force.")
 	s.add("clock_ahead_seconds", seconds(b.AheadOfPeers), "How far this machine's clock is ahead of the brokers' middle clock.")
-	s.add("term", float64(b.Term), "Rises with each change of leader.")
+	if b.State == wire.BrokerStatus_VOTING { // or catching up would pass for changes of leader
+		s.add("term", float64(b.Term), "Rises with each change of leader. It is left out until the broker votes.")
+	}
 	s.add("leader", measure.Flag(b.Leader == b.Broker && b.State == wire.BrokerStatus_VOTING), "1 if this broker leads.")
 	s.add("sync_seconds", seconds(b.SyncTime), "Typical time to sync the vote log.")
 }

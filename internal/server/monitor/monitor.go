@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/archive/replay"
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -43,6 +44,7 @@ type Monitor struct {
 	measures atomic.Pointer[measure.Set]
 	trust    atomic.Pointer[identity.Trust]
 	polled   atomic.Pointer[poll]
+	relays   atomic.Pointer[client.RelayNews]
 	serves   atomic.Bool
 }
 

@@ -165,6 +165,23 @@ func TestAVoterCountsItsStores(t *testing.T) {
 	c.await(2, "/metrics", "\ntallylog_stores_connected 1\n")
 }
 
+func TestAMemberWithStoresAndNoRelayIsAProblemAtEveryBroker(t *testing.T) {
+	c := lay(t, withStore)
+	c.startBrokers(0, 1, 2)
+	c.await(0, "/metrics", `tallylog_problems{kind="relay"} 1`)
+}
+
+// One with an empty disk begins in term 0, and its leap would set off the alert for changes of leader.
+func TestABrokerShowsNoTermUntilItVotes(t *testing.T) {
+	c := lay(t)
+	c.startBrokers(0)
+	if strings.Contains(c.await(0, "/metrics", "\ntallylog_decided_height 0\n"), "\ntallylog_term ") {
+		t.Error("it shows one")
+	}
+	c.startBrokers(1, 2)
+	c.await(0, "/metrics", "\ntallylog_term ")
+}
+
 func TestATakenPortStopsAServerOnlyIfItWasChosen(t *testing.T) {
 	c := lay(t)
 	cfg := c.relayConfig()

@@ -67,7 +67,7 @@ func relayProblems(ctx context.Context, c *tallylog.Client) []tallylog.Problem {
 	defer cancel()
 	cluster, err := c.DescribeCluster(ctx)
 	if err != nil {
-		return []tallylog.Problem{{Kind: "relay", Text: "the relays could not be listed: " + err.Error()}}
+		return []tallylog.Problem{{Kind: tallylog.ProblemRelay, Text: "the relays could not be listed: " + err.Error()}}
 	}
 	return append(operator.RelayProblems(ctx, c, cluster), operator.MissingRelays(cluster)...)
 }

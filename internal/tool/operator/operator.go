@@ -59,12 +59,10 @@ func LackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
 	return names
 }
 
-const relayProblem = "relay"
-
 // MissingRelays words LackingRelays. The cluster soon forgets a relay that does not answer.
 func MissingRelays(cluster *tallylog.ClusterInfo) (problems []tallylog.Problem) {
 	for _, member := range LackingRelays(cluster) {
-		problems = append(problems, tallylog.Problem{Kind: relayProblem, Member: member, Text: "it has stores, and no standalone relay is running"})
+		problems = append(problems, tallylog.Problem{Kind: tallylog.ProblemRelay, Member: member, Text: "it has stores, and no standalone relay is running"})
 	}
 	return problems
 }
@@ -80,9 +78,9 @@ func RelayProblems(ctx context.Context, client *tallylog.Client, cluster *tallyl
 			}
 			expires, err := ReachRelay(ctx, client, relay)
 			if err != nil {
-				problems[i] = tallylog.Problem{Kind: relayProblem, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
+				problems[i] = tallylog.Problem{Kind: tallylog.ProblemRelay, Member: relay.Member, Text: "its relay at " + relay.Address + " does not answer"}
 			} else if when := health.Expiring(expires, time.Now()); when != "" {
-				problems[i] = tallylog.Problem{Kind: relayProblem, Member: relay.Member, Text: "the certificate of its relay at " + relay.Address + " " + when + ": run tallylog cert renew"}
+				problems[i] = tallylog.Problem{Kind: tallylog.ProblemRelay, Member: relay.Member, Text: "the certificate of its relay at " + relay.Address + " " + when + ": run tallylog cert renew"}
 			}
 		})
 	}
