@@ -85,6 +85,7 @@ func (p *production) run(ctx context.Context, acknowledged func(line uint64, at 
 		for i, at := range positions {
 			last = s.lines[i]
 			if err := acknowledged(last, at); err != nil {
+				_ = p.close(ctx) // or its session would keep one of the member's places
 				return exitWith(exitUnknown, fmt.Errorf("lines after %d may have been appended too: %w", last, err))
 			}
 		}
