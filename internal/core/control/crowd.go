@@ -50,18 +50,29 @@ func (s *State) partOf(r *identity.Request) int {
 	return 0
 }
 
+// units is how often a request counts against an allowance. From the sixth rules, a description
+// of a topic or group goes by its own size, since most answers are far smaller than its weight allows for.
+func (s *State) units(r *identity.Request) int {
+	weight := s.weight(r)
+	if s.cluster.Rules() >= identity.SixthRules && (r.Body.GetDescribeTopic() != nil || r.Body.GetGroup().GetDescribe() != nil) {
+		weight = requestSize(r)
+	}
+	return (weight + requestUnit - 1) / requestUnit
+}
+
 // crowd is what participants take of a block.
 type crowd struct {
 	parts [parts]share
 	lines map[line]share
 }
 
-func (c *crowd) add(l line, weight int) {
+func (c *crowd) add(l line, weight, units int) {
 	if c.lines == nil {
 		c.lines = map[line]share{}
 	}
 	own := c.lines[l]
 	own.add(weight)
+	own.units += units
 	c.lines[l] = own
 	c.parts[l.part].add(weight)
 }

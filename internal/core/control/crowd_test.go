@@ -67,6 +67,18 @@ func TestParticipantsHaveBoundedPartsOfABlockAndEachItsOwnRate(t *testing.T) {
 	}
 }
 
+func TestADescriptionCountsOnceAgainstAParticipantsAllowance(t *testing.T) {
+	c := newCrowded()
+	for i := range 300 {
+		request := c.Sign(c.honest, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{}}})
+		if err := c.State.Check(c.Block(c.Reports(), request)); err != nil {
+			t.Fatalf("at 40 a second, description %d: %v", i, err)
+		}
+		c.State.Apply(c.Block(c.Reports(), request))
+		c.Advance(25 * time.Millisecond)
+	}
+}
+
 func TestAnHonestLeaderServesAQuietParticipantFirstAndIsNeverLate(t *testing.T) {
 	c := newCrowded()
 	leader, follower := poolOf(), poolOf()

@@ -220,7 +220,7 @@ func (a *admission) take(r *identity.Request) error {
 
 func (a *admission) count(r *identity.Request) {
 	if l, ok := a.state.lineOf(r); ok {
-		a.crowd.add(l, a.state.weight(r))
+		a.crowd.add(l, a.state.weight(r), a.state.units(r))
 	} else {
 		a.shares.Of(r.Peer.Member).add(a.state.weight(r))
 	}
@@ -229,9 +229,7 @@ func (a *admission) count(r *identity.Request) {
 // share is what one member's requests take of a block.
 type share struct{ requests, weight, units int }
 
-func (s *share) add(weight int) {
-	s.requests, s.weight, s.units = s.requests+1, s.weight+weight, s.units+(weight+requestUnit-1)/requestUnit
-}
+func (s *share) add(weight int) { s.requests, s.weight = s.requests+1, s.weight+weight }
 
 // full takes the number of the member's ids that were remembered before the block.
 func (s share) full(used int) bool {
