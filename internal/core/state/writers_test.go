@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // table drives writers without blocks, which would take long to pass a day.
@@ -88,6 +89,20 @@ func TestAFullMemberDropsOnlyTheWritersThatHaveBeenIdleLongest(t *testing.T) {
 	}
 	if size := len(encoded(tb.snapshot())); size > MemberWindowBytes {
 		t.Errorf("the snapshot has %d bytes", size)
+	}
+}
+
+// Its results may take MemberWindowBytes, and all that it keeps in a snapshot should stay within twice that.
+func TestAMembersWritersAndResultsTogetherKeepASnapshotSmall(t *testing.T) {
+	known.Bug(t)
+	tb := newTable()
+	for id := range batch.WriterID(MaxEntries) {
+		for first := range uint32(batch.KeptRuns) {
+			tb.send(0, 1<<60+id, first, 1)
+		}
+	}
+	if size := len(encoded(tb.snapshot())); size > MemberWindowBytes {
+		t.Errorf("its writers alone take %d MiB", size>>20)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -93,6 +94,26 @@ func TestAnInvalidDraftBuysALeaderNoTime(t *testing.T) {
 	claim.Parent = c.chain[len(c.chain)-1].Hash
 	c.show(0, &wire.Agreement{Vote: &wire.Signed{Body: agree.Sign(c.keys.Notary(0), claim).Signed.Body}, Block: junk}, 1, 2, 3, 4, 5, 6)
 	c.await(time.Second, "another leader", func() bool { return c.brokers[3].term() > 0 })
+}
+
+// The leader fills its own share of each block, and takes as long over it as followers allow for so many bytes.
+func TestALeadersOwnJunkKeepsNoOtherRequestWaitingLong(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.gang = []wire.Seat{0}
+	for _, b := range c.brokers {
+		b.Link = &simhost.Link{BytesPerSecond: 200_000_000 / 8}
+	}
+	for at := time.Duration(0); at < 12*time.Second; at += 200 * time.Millisecond {
+		c.After(at, func() { c.submit(c.padded(0, 500_000), c.brokers[0]) })
+	}
+	c.RunFor(3 * time.Second)
+	c.dawdle(300 * time.Millisecond)
+	c.RunFor(4 * time.Second)
+	c.measure()
+	c.RunFor(5 * time.Second)
+	c.atMost("an honest request's usual wait", percentile(c.waits, 50), 100*time.Millisecond)
 }
 
 // Every quorum needs the leader's own votes, which wait behind its blocks.
