@@ -178,6 +178,9 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, plan *recovery.
 	if err := recovery.Authorised(plan.Cluster, plan.Signed(now), now); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
 	}
+	if absent, err := checkRuns(ctx, c, plan); err != nil {
+		return nil, absent, err
+	}
 	refusals, err := blocking.Await(ctx, c, func(done func([]error, error)) func() {
 		survey.Deliver(c.Core, plan, brokerPatience(ctx), func(refusals []error) { done(refusals, nil) })
 		return nil
@@ -196,6 +199,24 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, plan *recovery.
 		return nil, unheard, fmt.Errorf("%w: the brokers have opened the new era, and the cluster does not answer yet", tallylog.ErrUnknown)
 	}
 	return c.Cluster().Era(), unheard, nil
+}
+
+// checkRuns is for a plan that brokers take even while they are voting. Those would stop for good if any other in it refused.
+func checkRuns(ctx context.Context, c *blocking.Conn, plan *recovery.Plan) (Unheard, error) {
+	if !plan.Statement.GetRunning() || len(plan.Sealed()) > plan.Cluster.Faulty() {
+		return nil, nil
+	}
+	now, absent, err := gather(ctx, c, nil, nil)
+	if err != nil {
+		return absent, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	}
+	for _, run := range plan.Statement.GetRuns() {
+		if seat := wire.Seat(run.GetBroker()); int(seat) >= len(now.Accounts) || !slices.Equal(now.Accounts[seat].GetNonce(), run.GetNonce()) {
+			return absent, fmt.Errorf("%w: the broker of %s has restarted or does not answer, so the plan would only stop the others, and none was given it: plan again",
+				tallylog.ErrRefused, plan.Cluster.Broker(seat).GetName())
+		}
+	}
+	return nil, nil
 }
 
 // awaitEra waits until a quorum of brokers vote in a plan's era with unmarked disks, so that a restart needs no new plan.
