@@ -15,8 +15,11 @@ import (
 // A member's admins note what they revoke beside their certificates, a number to a line, since a recovery may lose its block.
 
 func (id Identity) revokedPath() string {
-	return filepath.Join(filepath.Dir(id.CertificatePath), id.Cluster.Member(id.Credential.Member).GetName()+".revocations")
+	return RevokedPath(filepath.Dir(id.CertificatePath), id.Cluster.Member(id.Credential.Member).GetName())
 }
+
+// RevokedPath names that file in a folder.
+func RevokedPath(folder, member string) string { return filepath.Join(folder, member+".revocations") }
 
 // NoteRevoked does nothing for an admin whose certificate is in no file.
 func (id Identity) NoteRevoked(serials [][]byte) error {
@@ -39,8 +42,11 @@ func (id Identity) NoteRevoked(serials [][]byte) error {
 }
 
 // Revoked returns the noted numbers end to end, oldest first.
-func (id Identity) Revoked() (serials []byte, _ error) {
-	text, err := ReadText(id.revokedPath())
+func (id Identity) Revoked() ([]byte, error) { return ReadRevoked(id.revokedPath()) }
+
+// ReadRevoked is Revoked for a file, which need not exist.
+func ReadRevoked(path string) (serials []byte, _ error) {
+	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

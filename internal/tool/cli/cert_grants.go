@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,30 +41,58 @@ func (a *app) readGrants(ctx context.Context, c *tallylog.Client, backlog member
 	offsets := func(at time.Time) (map[int]uint64, error) {
 		asking, cancel := context.WithTimeout(ctx, a.timeout)
 		defer cancel()
+		if at.IsZero() { // the present ends
+			lanes, err := c.DescribeTopic(asking, backlog.Topic)
+			ends := map[int]uint64{}
+			for _, l := range lanes {
+				ends[l.Lane] = l.End
+			}
+			return ends, err
+		}
 		found, err := c.OffsetsAt(asking, backlog.Topic, at)
 		if errors.Is(err, tallylog.ErrTrimmed) {
 			err = nil
 		}
 		return maps.Collect(slices.All(found)), err
 	}
-	span := tallylog.Span{Topic: backlog.Topic, UntilEnd: true}
-	if span.From, err = offsets(backlog.Since); err == nil && !backlog.Until.IsZero() {
-		span.To, err = offsets(backlog.Until)
-	}
-	if err != nil {
-		return nil, err
-	}
 	blocking.Of(c).Profile.Unwrapped = func(grant private.Grant) {
 		if grants = append(grants, grant); len(grants) == 1 {
 			note("reading what topic %s was sent before it had a key of its own, to open that to its limited holders", backlog.Topic)
 		}
 	}
-	for _, err := range c.ReadBatches(ctx, span) {
-		if err != nil {
-			return nil, err
-		} else if len(grants) > config.MaxGrants {
-			return nil, config.ErrManyGrants
+	span := tallylog.Span{Topic: backlog.Topic, From: map[int]uint64{}}
+	read := func() error {
+		for records, err := range c.ReadBatches(ctx, span) {
+			if err != nil {
+				return err
+			} else if len(grants) > config.MaxGrants {
+				return config.ErrManyGrants
+			}
+			for _, r := range records {
+				span.From[r.Lane] = r.Offset + 1
+			}
+		}
+		return nil
+	}
+	if span.To, err = offsets(backlog.Until); err != nil {
+		return nil, err
+	}
+	// What retention removes meanwhile needs no key, so the read goes on from the new starts.
+	for starts, trimmed := map[int]uint64(nil), error(nil); ; {
+		before := starts
+		if starts, err = offsets(backlog.Since); err != nil || trimmed != nil && maps.Equal(starts, before) {
+			return nil, cmp.Or(err, trimmed)
+		}
+		span.Lanes = nil
+		for lane := range len(span.To) {
+			if span.From[lane] = max(span.From[lane], starts[lane]); span.From[lane] < span.To[lane] {
+				span.Lanes = append(span.Lanes, lane)
+			}
+		}
+		if span.Lanes == nil {
+			return grants, nil
+		} else if trimmed = read(); !errors.Is(trimmed, tallylog.ErrTrimmed) {
+			return grants, trimmed
 		}
 	}
-	return grants, nil
 }

@@ -123,21 +123,36 @@ func sparesBroker(ctx context.Context, conn *blocking.Conn, serial identity.Seri
 // revocationsTimeout is short, because the rest of a list needs no cluster.
 const revocationsTimeout = 3 * time.Second
 
-// askRevocations calls the cluster under the one certificate that every member's folder has.
-func askRevocations(ctx context.Context, f *member.Folder, timeout time.Duration) (func(identity.Peer) bool, error) {
+// dialAsMember uses the broker's certificate, which takes no signature of the CA. A participant has none.
+func dialAsMember(ctx context.Context, f *member.Folder) (_ *blocking.Conn, hangUp func(), _ error) {
+	if f.Card.Participant() {
+		c, err := dialBriefly(ctx, f.BriefAdmin)
+		if err != nil {
+			return nil, nil, err
+		}
+		return blocking.Of(c), func() { _ = c.Close() }, nil
+	}
 	broker, err := config.LoadBroker(f.Path(member.BrokerFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	conn := blocking.Dial(loop.New(), &config.Profile{Identity: broker.Identity}, nil, nil, false)
+	return conn, conn.Close, nil
+}
+
+func askRevocations(ctx context.Context, f *member.Folder, timeout time.Duration) (func(identity.Peer) bool, error) {
+	conn, hangUp, err := dialAsMember(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	conn := blocking.Dial(loop.New(), &config.Profile{Identity: broker.Identity}, nil, nil, false)
-	defer conn.Close()
+	defer hangUp()
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if _, err := conn.Describe(asking); err != nil {
 		return nil, cmp.Or(ctx.Err(), errors.New("the cluster did not answer"))
 	}
 	return func(p identity.Peer) bool {
-		p.Member = broker.Credential.Member
+		p.Member = conn.Core.Credential.Member
 		return conn.Cluster().KeyRevoked(p)
 	}, nil
 }

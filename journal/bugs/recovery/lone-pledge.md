@@ -13,3 +13,5 @@ This is part of row R7 of the list of known faults. It is open, since its fix br
 **Tests.** `TestABrokerThatAloneTookAPlanNeverVotesInTheOldEra` fails with the attempt. `TestBrokersThatAloneTookAPlanVoteAgainUnaided` is marked.
 
 **Found by** the model that wrote eras.
+
+An independent tester of operators' tools (a model) also found that the attempt never freed a broker whose peers had trimmed its next blocks. That went with it.
