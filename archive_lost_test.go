@@ -1,7 +1,6 @@
 package tallylog_test
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,28 +13,6 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
-// lose damages a value on every broker, and has the members vote it lost.
-func lose(t *testing.T, cluster *tallytest.Cluster, value string) {
-	files, _ := filepath.Glob(filepath.Dir(cluster.AdminProfile()) + "/*/data/bundles-*")
-	for member := range 4 {
-		must(t, cluster.StopBroker(member))
-	}
-	for _, file := range files {
-		if data, _ := os.ReadFile(file); bytes.Contains(data, []byte(value)) {
-			must(t, os.WriteFile(file, bytes.ReplaceAll(data, []byte(value), make([]byte, len(value))), 0o600))
-		}
-	}
-	for member := range 4 {
-		cluster.StartBroker(member)
-	}
-	time.Sleep(30 * time.Second)
-	p, err := cluster.Client(0).Admin().DeclareLost(t.Context(), "")
-	for member := 1; member < 3 && err == nil; member++ {
-		_, err = cluster.Client(member).Admin().Approve(t.Context(), p.ID)
-	}
-	must(t, err)
-}
-
 func TestAVoteOfLossThatARecoveryGaveUpHidesNoNewEvent(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := archiveRig{T: t, dir: t.TempDir()}
@@ -47,7 +24,7 @@ func TestAVoteOfLossThatARecoveryGaveUpHidesNoNewEvent(t *testing.T) {
 		backup := recoverytest.BackUp(t, cluster)
 		backup.Send(tallytest.Topic, "a doomed event")
 		time.Sleep(5 * time.Second)
-		lose(t, cluster, "a doomed event")
+		recoverytest.Lose(t, cluster, "a doomed event")
 		r.catchUp(cluster.Client(0))
 		backup.Recover()
 		backup.Send(tallytest.Topic, "a new event")
@@ -74,7 +51,7 @@ func TestAHeadIsMadeAgainThoughALaterVoteOfLossHasFollowedAnArchivedOne(t *testi
 		for _, value := range []string{"the first doomed event", "the second doomed event"} {
 			sender.Send(tallytest.Topic, value)
 			time.Sleep(5 * time.Second)
-			lose(t, cluster, value)
+			recoverytest.Lose(t, cluster, value)
 			r.catchUpFor(cluster.Client(0), 10*time.Second)
 		}
 		r.addSteps(cluster.Client(0), 1)
@@ -94,7 +71,7 @@ func TestAnArchiveGetsTheLostEventsThatARecoveryBringsBack(t *testing.T) {
 		recoverytest.BackUp(t, cluster).Send(tallytest.Topic, "a doomed event")
 		time.Sleep(5 * time.Second)
 		backup := recoverytest.BackUp(t, cluster)
-		lose(t, cluster, "a doomed event")
+		recoverytest.Lose(t, cluster, "a doomed event")
 		r.catchUp(cluster.Client(0))
 		backup.Recover()
 

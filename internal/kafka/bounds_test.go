@@ -1,10 +1,14 @@
 package kafka_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -71,6 +75,7 @@ func TestOnlyAReaderThatLookedItsStartUpPassesAGroupsEndAtOnce(t *testing.T) {
 		r.join("other", group)
 		r.whileDown(func() {})
 		r.dial("reader").listOffset(0, -2)
+		r.dial("other").listOffset(0, -2) // as kafka-go does on each connection
 		for id, want := range map[string]int{"reader": 6, "other": 3} {
 			if records, _ := r.dial(id).fetch(0, 1<<20, fetchWait); len(records) != want {
 				t.Errorf("%s got %d records", id, len(records))
@@ -106,4 +111,30 @@ func TestOnlyAConsumersClientIDWaitsBesideAPausedGroupAtAnotherGateway(t *testin
 			}
 		}
 	})
+}
+
+func TestALaterOwnerThatGoesBackIsNotGivenARejectedEvent(t *testing.T) {
+	for _, votes := range []uint64{1, identity.MaxVotedRejections + 1} {
+		madeup.Run(t, fmt.Sprint(votes), func(t *testing.T) {
+			if votes > 1 {
+				skipIfShort(t)
+			}
+			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r.fill(0, make([]tallylog.Event, votes+2)...)
+			first := r.join("first", group)
+			first.one(0)
+			wantCode(t, first.commit(1), nil)
+			r.whileDown(func() {
+				for offset := range votes {
+					r.propose(tallylog.RejectEvent(group, tallylog.Position{Offset: 1 + offset}, "fraud"))
+				}
+			})
+			c := r.join("c", group)
+			eventually(t, "the group has passed them", func() bool { return r.group().Lanes[0].Committed == votes+1 })
+			records, _ := c.fetch(0, 1<<20, fetchWait)
+			c.only(0, records)
+			_, code := c.fetch(1, 1<<20, fetchWait)
+			wantCode(t, code, kerr.TopicAuthorizationFailed)
+		})
+	}
 }

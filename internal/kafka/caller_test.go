@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -125,7 +124,6 @@ func TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps(t *t
 }
 
 func TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps(t *testing.T) {
-	known.Bug(t)
 	leapAfterAReader(t, false)
 }
 
@@ -173,5 +171,32 @@ func TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff(t *testing.T) {
 		r.dial("c").fetch(0, 1<<20, patience)
 		r.dial("c").one(1)
 		wantCode(t, c.commit(2), nil)
+	})
+}
+
+func TestAReaderThatGoesOnTailingDoesNotFillTheGapThatANewConnectionLeaps(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.fill(0, make([]tallylog.Event, 2)...)
+		c, reader := r.join("same", group), r.dial("same")
+		reader.one(0)
+		r.dial("same").one(1)
+		reader.one(1)
+		wantCode(t, c.commit(2), kerr.RebalanceInProgress)
+	})
+}
+
+// librdkafka drops what it has read ahead when it is paused.
+func TestAConsumerThatHasCommittedMayGoBackOnANewConnection(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		r.fill(0, make([]tallylog.Event, 5)...)
+		c, broken := r.join("c", group), r.dial("c")
+		for offset := range int64(5) {
+			broken.one(offset)
+		}
+		wantCode(t, c.commit(1), nil)
+		r.dial("c").one(2)
+		wantCode(t, c.commit(3), nil)
 	})
 }

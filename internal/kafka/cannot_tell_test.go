@@ -4,6 +4,7 @@ package kafka_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -13,15 +14,9 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
-func TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost(t *testing.T) {
+func TestPaymentThatEqualsAFailedOneEvenInATimestampOfThePresentIsNotLost(t *testing.T) {
 	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, "rent 900")))
-		if r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, "rent 900"))).ErrorCode == 0 {
-			r.wantLane("rent 900", "rent 900")
-		}
-	})
+	madeup.Test(t, func(t *testing.T) { payTwiceUnderOneSequence(t, time.Now().UnixMilli()) })
 }
 
 func TestRetryThatIsDatedAnewLearnsItsOffset(t *testing.T) {
@@ -108,20 +103,6 @@ func TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing(t *testin
 	})
 }
 
-func TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 8})
-		c := r.join("c", group)
-		for _, lane := range c.lanes {
-			r.fill(int(lane), tallylog.Event{})
-			if end := c.listOffset(lane, -1).Offset; end != 1 {
-				t.Errorf("lane %d ends at %d", lane, end)
-			}
-		}
-	})
-}
-
 func TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored(t *testing.T) {
 	known.Bug(t)
 	madeup.Test(t, func(t *testing.T) {
@@ -129,19 +110,6 @@ func TestANewPaymentThatEqualsTheLastFromBeforeASplitIsStored(t *testing.T) {
 		r.dial("p").append(likeKafkaJS(inEpoch(0, 0, 0, keyIn(1, 2)+"fee 5")))
 		r.propose(tallylog.SplitTopic(topic, 2))
 		wantOffset(t, r.dial("p").insist(likeKafkaJS(dated(5, inEpoch(0, 1, 0, keyIn(1, 2)+"fee 5")))), 0)
-	})
-}
-
-// KafkaJS starts itself again if its gateway stays down.
-func TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.join("c", group)
-		r.whileDown(r.remakeGroup)
-		if r.dial("c").joinAnew() == 0 {
-			t.Error("it joined the new group")
-		}
 	})
 }
 
@@ -167,17 +135,6 @@ func TestPaymentThatFollowsAFailedOneUnderItsSequenceIsStored(t *testing.T) {
 	})
 }
 
-func TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-		r.propose(tallylog.SplitTopic(topic, 2))
-		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
-		r.beside().dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
-		r.wantLane("later")
-	})
-}
-
 // The first connection may be a reader's, and the second that of a consumer which leaps.
 func TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused(t *testing.T) {
 	known.Bug(t)
@@ -191,4 +148,29 @@ func TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused(t *testing.T) {
 		r.dial("c").one(1)
 		wantCode(t, c.commit(2), nil)
 	})
+}
+
+// The library asks just so as it starts.
+func TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
+	known.Bug(t)
+	askEndsOfNewLanes(t, "sarama")
+}
+
+// An owner that stalls on purpose sends the same.
+func TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		c := r.join("slow", group)
+		r.standBy()
+		r.fill(0, make([]tallylog.Event, 500)...)
+		records, _ := c.fetch(0, 1<<20, patience)
+		time.Sleep(time.Duration(len(records)) * 200 * time.Millisecond)
+		wantCode(t, c.commit(int64(len(records))), nil)
+	})
+}
+
+func TestALookUpByTimePassesNoLostEventThatWasDatedAhead(t *testing.T) {
+	known.Bug(t)
+	lookUpPastLost(t, 10*time.Second)
 }

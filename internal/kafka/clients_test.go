@@ -200,6 +200,25 @@ func TestKafkaJSThatCatchesNoErrorGoesOnAfterARefusedCommit(t *testing.T) {
 	}
 }
 
+// A refused commit would cost it 20 s.
+func TestKafkaJSJoinsAgainAfterARestartBeforeItHandlesARecord(t *testing.T) {
+	t.Parallel()
+	var log logged
+	r := newRig(t, tallytest.Config{Lanes: 1}, log.instead)
+	r.fill(0, tallylog.Event{})
+	p := launch(t, r.kafkaJS("commit", group), func(int) {})
+	must(0, p.input.Close())(t)
+	eventually(t, "one is committed", func() bool { return r.group().Lanes[0].Committed == 1 })
+	time.Sleep(time.Second) // for that commit's answer
+	must(0, p.Process.Signal(syscall.SIGSTOP))(t)
+	r.whileDown(func() { r.fill(0, tallylog.Event{}) })
+	must(0, p.Process.Signal(syscall.SIGCONT))(t)
+	eventually(t, "both are committed", func() bool { return r.group().Lanes[0].Committed == 2 })
+	if log.has("NOT_COORDINATOR") {
+		t.Error("a commit was refused")
+	}
+}
+
 func TestKcatReadsBackWhatItWroteUnderEveryCompression(t *testing.T) {
 	r := newRig(t, tallytest.Config{})
 	var want []string

@@ -186,7 +186,7 @@ func TestConsumerThatHasGoneBackIsServedByTheFirstFetchOfANewConnection(t *testi
 	})
 }
 
-func TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance(t *testing.T) {
+func TestFetchesCountAcrossConnectionsAndThroughAnEagerRebalance(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		r := newRig(t, tallytest.Config{Lanes: 1})
 		r.fill(0, make([]tallylog.Event, 3)...)
@@ -196,7 +196,7 @@ func TestFetchesCountOnAnyConnectionAndThroughAnEagerRebalance(t *testing.T) {
 		r.dial("c").one(1) // as aiokafka does before its SyncGroup
 		c.lanes = nil
 		c.rejoin()
-		c.one(2)
+		r.dial("c").one(2)
 		if wantCode(t, c.commit(3), nil); len(r.rejected()) > 0 {
 			t.Errorf("%v are rejected", r.rejected())
 		}

@@ -40,6 +40,7 @@ var errProtocol = errors.New("not a request that can be answered")
 type conn struct {
 	*Gateway
 	number  uint64
+	opened  time.Time
 	socket  net.Conn
 	link    context.Context // ends with the connection
 	origin  string
@@ -50,12 +51,11 @@ type conn struct {
 
 	stopping context.Context // ends when the gateway is to read no more requests
 	produces atomic.Bool     // a produce request has been read
-	named    atomic.Bool     // its library has given its name
 	orderly  atomic.Bool     // its end is not to be a reset
 
 	// These belong to the reading goroutine.
 	appends       *appender.Conn
-	software      string // the name of its library, if it has given one
+	givenName     string // of its library, if any
 	warned        bool   // of keys with acks=0
 	askedMetadata bool
 	turnedAway    bool // it has failed to sign in
@@ -65,6 +65,7 @@ type conn struct {
 	member     *consumer.Consumer
 	soughtBack map[int32]uint64 // by lane, since it last joined
 	retried    retriedCommits
+	turnedBack bool
 	answered   time.Time
 	fetches    *fetches
 	walk       walk
@@ -74,7 +75,8 @@ type conn struct {
 type call struct {
 	*conn
 	clientID string
-	sharedID bool // that is its library's default
+	sharedID bool   // that is its library's default
+	software string // its library's name, if that had been given
 }
 
 // turn is a request that awaits its answer. If that is nil, none is sent.
@@ -86,7 +88,7 @@ type turn struct {
 func (g *Gateway) serve(ctx, stopping context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	c := &conn{Gateway: g, number: g.accepted.Add(1), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
+	c := &conn{Gateway: g, number: g.accepted.Add(1), opened: time.Now(), socket: socket, link: link, stopping: stopping, turns: make(chan turn, maxPipelined)}
 	c.process, c.soughtBack = sync.OnceValue(c.findProcess), map[int32]uint64{}
 	context.AfterFunc(link, c.close)
 	defer context.AfterFunc(stopping, func() { c.stopReading(hangUp) })()
@@ -224,7 +226,7 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 		return turn{}, fmt.Errorf("%w: Kafka has no API %d", errProtocol, key)
 	}
 	request.SetVersion(b.Int16())
-	t, call := turn{correlation: b.Int32()}, call{conn: c}
+	t, call := turn{correlation: b.Int32()}, call{conn: c, software: c.givenName}
 	if id := b.NullableString(); id != nil {
 		call.clientID = *id
 	}

@@ -72,3 +72,37 @@ func TestAConsumerDoesNotMakeItsDeletedGroupAgainAfterARestart(t *testing.T) {
 		wantCode(t, c.joinAnew(), kerr.InvalidGroupID)
 	})
 }
+
+// KafkaJS starts itself again if its gateway stays down.
+func TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.join("c", group)
+		r.whileDown(r.remakeGroup)
+		if r.dial("c").joinAnew() == 0 {
+			t.Error("it joined the new group")
+		}
+		for range 3 {
+			time.Sleep(30 * time.Second)
+			wantCode(t, r.dial("c").joinAnew(), kerr.InvalidGroupID)
+		}
+		wantCode(t, r.dial("another").joinAnew(), nil)
+		time.Sleep(61 * time.Second)
+		wantCode(t, r.dial("c").joinAnew(), nil)
+		wantCode(t, r.beside().dial("c").joinAnew(), nil)
+	})
+}
+
+// librdkafka reads its member id up to a zero byte, and the epoch comes next.
+func TestAnEpochBeginsWithAZeroByteInEveryGroup(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		for _, name := range []string{"a", "b", "c", "d"} {
+			r.propose(tallylog.CreateGroup(tallylog.GroupConfig{Name: name, Topic: topic, Members: []string{"*"}}, nil))
+			c := newer{&classic{wire: r.dial(name), group: name, id: "id"}}
+			if c.await(1); c.generation >= 1<<22 {
+				t.Errorf("the epoch is %#x, which leaves too little room to count in", c.generation)
+			}
+		}
+	})
+}

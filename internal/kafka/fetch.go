@@ -50,16 +50,19 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 		r.ErrorCode = kerr.FetchSessionIDNotFound.Code
 		return nil
 	}
-	wait := waitOf(q)
+	wait, source := waitOf(q), groups.Fetch{Connection: c.number, Newest: c.accepted.Load()}
 	if c.walk.underWay() {
 		wait = 0
 	}
 	waiting, stop := context.WithTimeout(ctx, wait)
 	defer stop()
 	lanes, failed := c.planFetch(ctx, q, r)
+	if c.turnBack(q, lanes) {
+		return nil
+	}
 	defer c.fetches.begin(lanes)()
 	for {
-		switch served, failure := c.gather(lanes, min(int(q.MaxBytes), maxFetchBytes)); {
+		switch served, failure := c.gather(source, lanes, min(int(q.MaxBytes), maxFetchBytes)); {
 		case served:
 			return nil
 		case failure || failed:
@@ -166,7 +169,7 @@ func (c call) claim(w wanted) consumer.Claim {
 }
 
 // gather puts what is at hand in the answers.
-func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
+func (c call) gather(source groups.Fetch, lanes []wanted, limit int) (served, failure bool) {
 	f := c.fetches
 	f.batches = f.batches[:0]
 	sent := map[*topic]int{}
@@ -200,7 +203,7 @@ func (c call) gather(lanes []wanted, limit int) (served, failure bool) {
 			sent[w.topic] += count
 			c.metrics.served.Add(float64(count))
 		}
-		claim.Send(c.number, count)
+		claim.Send(source, count)
 	}
 	for t, count := range sent {
 		c.consumers.Of(c.caller(), t.name).Served(count)
@@ -215,6 +218,12 @@ func (c call) permitted(w wanted, claim consumer.Claim, events []tallylog.Record
 		left, grouped = c.leftToStray(w)
 	}
 	events = events[:min(uint64(len(events)), left)]
+	for _, group := range claim.Behind {
+		var err error
+		if events, err = c.shortOfRejected(w, group, events); err != nil {
+			return nil, err
+		}
+	}
 	// A group leaves those to a member that can open them.
 	if i := slices.IndexFunc(events, func(r tallylog.Record) bool { return errors.Is(r.Err, tallylog.ErrForOthers) }); grouped && i >= 0 {
 		if i == 0 && claim.Standing == groups.Owner {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -63,7 +62,6 @@ func TestAPartitionsFirstBatchThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
 }
 
 func TestAFirstBatchFromBeforeTheSixthRulesThatIsRetriedAfterADayIsStoredOnce(t *testing.T) {
-	known.Bug(t)
 	retryFirstBatchAfterADay(t, appender.NewProducerID(7))
 }
 

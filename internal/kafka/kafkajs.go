@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/kafka/groups"
 )
 
 // mayBeKafkaJS goes by its newest versions, since it gives no name. Every client that gives one retries a batch as it was,
@@ -16,11 +17,13 @@ import (
 func (c call) mayBeKafkaJS(request kmsg.Request) bool {
 	switch version := request.GetVersion(); kmsg.Key(request.Key()) {
 	case kmsg.Produce:
-		return !c.named.Load() && version <= 7
+		return c.software == "" && version <= 7
+	case kmsg.Fetch:
+		return c.software == "" && version == 11
 	case kmsg.OffsetCommit:
-		return !c.named.Load() && version == 5
+		return c.software == "" && version == 5
 	case kmsg.DescribeGroups:
-		return !c.named.Load() && version == 2
+		return c.software == "" && version == 2
 	}
 	return false
 }
@@ -82,4 +85,18 @@ func (c call) survivable(q *kmsg.OffsetCommitRequest, err error) error {
 		return fmt.Errorf("%w: %w", kerr.NotCoordinator, err)
 	}
 	return err
+}
+
+// turnBack fails a connection's first fetch that is no known consumer's, and reports whether it has. KafkaJS reads only in groups,
+// and this error has it join again at once, and not after a commit has failed. Any other client just fetches again.
+func (c call) turnBack(q *kmsg.FetchRequest, lanes []wanted) bool {
+	if c.turnedBack || !c.mayBeKafkaJS(q) {
+		return false
+	}
+	for _, w := range lanes {
+		if c.claim(w).Standing == groups.Outside {
+			w.answer.ErrorCode, c.turnedBack = kerr.NotLeaderForPartition.Code, true
+		}
+	}
+	return c.turnedBack
 }

@@ -73,7 +73,7 @@ func (c call) oldestFor(topic string, p kmsg.ListOffsetsRequestTopicPartition) t
 	if p.Timestamp == earliest && c.walk.underWay() {
 		oldest = oldest.Add(-walkPause) // retention can overtake any answer
 	}
-	if c.member == nil || c.member.Topic != topic {
+	if c.member == nil || c.member.Topic != topic || !c.mayBeSarama() {
 		return oldest
 	}
 	c.member.Do(func(state *groups.Consumer, now time.Time) {

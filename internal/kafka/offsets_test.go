@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	protocol "github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
+	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -102,10 +103,14 @@ func TestOffsetsAreFoundByTime(t *testing.T) {
 	})
 }
 
-func (w *wire) listOffset(lane int32, millis int64) kmsg.ListOffsetsResponseTopicPartition {
-	answer := ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 6, Topics: []kmsg.ListOffsetsRequestTopic{
+func (w *wire) askOffset(lane int32, millis int64) kmsg.ListOffsetsResponseTopicPartition {
+	return ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 6, Topics: []kmsg.ListOffsetsRequestTopic{
 		{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: lane, Timestamp: millis}}},
 	}}).Topics[0].Partitions[0]
+}
+
+func (w *wire) listOffset(lane int32, millis int64) kmsg.ListOffsetsResponseTopicPartition {
+	answer := w.askOffset(lane, millis)
 	wantCode(w, answer.ErrorCode, nil)
 	return answer
 }
@@ -258,3 +263,47 @@ func TestConsumersQuestionsAboutItsNewLanesShareAnswersAndWaitForNoFetch(t *test
 		}
 	})
 }
+
+func TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged(t *testing.T) {
+	askEndsOfNewLanes(t, "kgo")
+}
+
+func askEndsOfNewLanes(t *testing.T, software string) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 8})
+		c := &classic{wire: r.dialWith(software, "1"), group: group}
+		c.awaitLanes()
+		for _, lane := range c.lanes {
+			r.fill(int(lane), tallylog.Event{})
+			if end := c.listOffset(lane, -1).Offset; end != 1 {
+				t.Errorf("lane %d ends at %d", lane, end)
+			}
+		}
+	})
+}
+
+// lookUpPastLost asks for the time of a lost event, which is dated so far ahead, and is followed by one that is dated earlier.
+func lookUpPastLost(t *testing.T, ahead time.Duration) {
+	skipIfShort(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 2, Settings: tallylog.Settings{CheckpointBytes: 1 << 20}}, quietly)
+		now := time.Now()
+		time.Sleep(time.Second)
+		r.fill(0, tallylog.Event{Timestamp: now.Add(ahead), Value: []byte("a doomed event")})
+		r.fill(0, tallylog.Event{Timestamp: now.Add(-time.Second)})
+		r.fill(1, slices.Repeat([]tallylog.Event{{Value: make([]byte, 512<<10)}}, 4)...) // for a checkpoint
+		time.Sleep(5 * time.Second)
+		recoverytest.Lose(t, r.cluster, "a doomed event")
+		w := r.dial("c")
+		for range 2 {
+			if got := w.askOffset(0, now.Add(ahead).UnixMilli()); got.ErrorCode == 0 && got.Offset != 0 || kerr.IsRetriable(kerr.ErrorForCode(got.ErrorCode)) {
+				t.Errorf("it got offset %d and %v", got.Offset, kerr.ErrorForCode(got.ErrorCode))
+			}
+		}
+		if got := w.listOffset(0, time.Now().UnixMilli()).Offset; got != -1 {
+			t.Errorf("a later time has offset %d", got)
+		}
+	})
+}
+
+func TestALookUpByTimePassesNoLostEventThatWasAppendedAfterIt(t *testing.T) { lookUpPastLost(t, 0) }

@@ -196,6 +196,8 @@ func (c call) decodeRun(q *kmsg.ProduceRequest, decoder *records.Decoder, r *app
 	if r.Events, err = decoder.Decode(raw); err != nil {
 		return err
 	}
+	r.Lanes = t.lanes()
+	r.MayHaveMoved = c.Partitions[t.name] == 0 && (!r.SoleConnection || !c.opened.Before(*t.unsplit.Load()))
 	var misplaced error
 	if !c.AnyLane {
 		misplaced = followKeys(r, *t.counts.Load())
@@ -310,10 +312,12 @@ var errOlderSarama = fmt.Errorf("sarama before 1.48 numbers its records anew aft
 // noteSoftware takes the name that most clients give in a connection's first request.
 func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
 	if q.Version >= 0 && q.Version <= q.MaxVersion() && c.decode(q, body) == nil {
-		c.software = cmp.Or(c.software, q.ClientSoftwareName)
-		c.named.Store(c.software != "")
+		c.givenName = cmp.Or(c.givenName, q.ClientSoftwareName)
 	}
 }
+
+// mayBeSarama allows for one that is set to give no name.
+func (c call) mayBeSarama() bool { return c.software == "" || c.software == "sarama" }
 
 // mayBeOlderSarama goes by the request's version too. Up to 1.46 sarama gives its program's version
 // for its own, so only a request that it cannot make shows a later one. By default, 1.45 is named only by its client id.

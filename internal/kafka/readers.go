@@ -23,7 +23,8 @@ type fetches struct {
 	idle     context.Context
 	stopIdle func()
 	ends     map[*topic]*ends
-	outside  map[topicLane]time.Time // since when each has been fetched for no known consumer
+	outside  map[topicLane]outing
+	rejected map[string]*cached[[]tallylog.Position] // by group
 	traces   map[*topic]*cached[bool]
 	readers  map[*topic]*reader
 	tickets  map[*topic]*ticket
@@ -74,7 +75,7 @@ func newFetches(clients *pool.Pool, room *backlogRoom) *fetches {
 	f := &fetches{
 		clients: clients, room: room, woken: make(chan struct{}, 1), idle: context.Background(), stopIdle: func() {},
 		ends: map[*topic]*ends{}, readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
-		outside: map[topicLane]time.Time{}, traces: map[*topic]*cached[bool]{},
+		outside: map[topicLane]outing{}, rejected: map[string]*cached[[]tallylog.Position]{}, traces: map[*topic]*cached[bool]{},
 	}
 	f.again = time.AfterFunc(0, f.wake)
 	return f

@@ -17,7 +17,6 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -55,6 +54,10 @@ func together(first *kmsg.ProduceRequest, others ...*kmsg.ProduceRequest) *kmsg.
 		first.Topics[0].Partitions = append(first.Topics[0].Partitions, other.Topics[0].Partitions...)
 	}
 	return first
+}
+
+func (r *rig) newProducerID() int64 {
+	return ask[*kmsg.InitProducerIDResponse](r.dial("p"), &kmsg.InitProducerIDRequest{Version: 4}).ProducerID
 }
 
 func (r *rig) wantLane(want ...string) {
@@ -190,9 +193,9 @@ func likeKafkaJS(request *kmsg.ProduceRequest) *kmsg.ProduceRequest {
 func TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored(t *testing.T) {
 	for _, version := range []int16{7, 9} {
 		madeup.Run(t, fmt.Sprint(version), func(t *testing.T) {
-			r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+			r, now := newRig(t, tallytest.Config{Lanes: 1}, quietly), time.Now().UnixMilli()
 			send := func(millis int64) kmsg.ProduceResponseTopicPartition {
-				request := dated(millis, inEpoch(0, 0, 0, "rent 900"))
+				request := dated(now+millis, inEpoch(0, 0, 0, "rent 900"))
 				request.Version = version
 				return r.dial("p").append(request)
 			}
@@ -203,6 +206,18 @@ func TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored(t *testi
 			}
 			r.wantLane("rent 900")
 		})
+	}
+}
+
+func TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) { payTwiceUnderOneSequence(t, 0) })
+}
+
+func payTwiceUnderOneSequence(t *testing.T, millis int64) {
+	r, payment := newRig(t, tallytest.Config{Lanes: 1}, quietly), likeKafkaJS(dated(millis, inEpoch(0, 0, 0, "rent 900")))
+	wantOffset(t, r.dial("p").append(payment), 0)
+	if r.dial("p").append(payment).ErrorCode == 0 {
+		r.wantLane("rent 900", "rent 900")
 	}
 }
 
@@ -232,8 +247,9 @@ func TestANewEpochsBatchFromInsideAStoredOneIsRefused(t *testing.T) {
 	} {
 		madeup.Run(t, name, func(t *testing.T) {
 			r, key := start(t), keyIn(1, 2)
+			id := r.newProducerID()
 			send := func(epoch int16, millis int64, values ...string) int16 {
-				request := edited(inEpoch(epoch, 0, 0, values...), func(b *kmsg.RecordBatch) { b.ProducerID = appender.NewProducerID(7) })
+				request := edited(inEpoch(epoch, 0, 0, values...), func(b *kmsg.RecordBatch) { b.ProducerID = id })
 				return r.dial("p").append(dated(millis, request)).ErrorCode
 			}
 			wantCode(t, send(1, 10, key+"2", key+"3", key+"4"), nil)

@@ -19,7 +19,7 @@ type undated struct{ millis int64 }
 
 func (u *undated) request(lane, sequence int32, values ...string) *kmsg.ProduceRequest {
 	u.millis++
-	return likeKafkaJS(dated(u.millis, inEpoch(0, lane, sequence, values...)))
+	return likeKafkaJS(dated(time.Now().UnixMilli()+u.millis, inEpoch(0, lane, sequence, values...)))
 }
 
 // KafkaJS gives a failed send's sequences to its next records.

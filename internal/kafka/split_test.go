@@ -280,7 +280,7 @@ func TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas(t
 		wantOffset(t, knows.produce(-1, 1, -1, many...), 2)
 		wantOffset(t, named.append(dated(9, produceRequest(-1, 0, -1, keyIn(1, 4)+"another client"))), -1)
 		wantOffset(t, other.append(dated(9, produceRequest(-1, 0, -1, keyIn(3, 4)+"another key"))), -1)
-		wantOffset(t, other.append(dated(11, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
+		wantOffset(t, named.append(dated(11, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
 	})
 }
 
@@ -294,5 +294,50 @@ func TestAnEqualSendAfterASplitIsStoredIfItsSequenceShowsThatItIsNew(t *testing.
 			wantOffset(t, w.append(together(u.request(1, sequence, moves), u.request(0, 2+sequence, stays))), int64(sequence))
 		}
 		r.wantStored(slices.Repeat([]string{"fee"}, 8)...)
+	})
+}
+
+func TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))
+		r.beside().dial("p").produce(-1, 0, -1, keyIn(1, 2)+"earlier")
+		r.wantLane("later")
+	})
+}
+
+// kafka-go dates a record as it leaves the queue.
+func TestAnOvertakenBatchIsRefusedWhateverItsDateAndHoweverManyKeysCameBetween(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		w, earlier := r.dial("p"), dated(11, produceRequest(-1, 0, -1, keyIn(1, 2)+"earlier"))
+		wantOffset(t, w.insist(dated(10, produceRequest(-1, 1, -1, keyIn(1, 2)+"later"))), 0)
+		wantCode(t, r.dial("p").append(earlier).ErrorCode, kerr.UnknownServerError)
+		skipIfShort(t)
+		var others []string
+		for n := 0; len(others) < 1<<16; n++ {
+			if key := fmt.Sprint("other", n); tallylog.LaneOfKey([]byte(key), 2) == 1 {
+				others = append(others, key+":")
+			}
+		}
+		wantOffset(t, w.produce(-1, 1, -1, others...), 1)
+		wantCode(t, r.dial("p").append(earlier).ErrorCode, kerr.UnknownServerError)
+	})
+}
+
+func TestAProducerThatStaysAtItsGatewayGoesOnWhileAnotherGatewaysLearnsOfASplit(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1})
+		stays := r.dial("p")
+		stays.greet()
+		time.Sleep(time.Millisecond)
+		ask[*kmsg.MetadataResponse](stays, &kmsg.MetadataRequest{Version: 4})
+		r.propose(tallylog.SplitTopic(topic, 2))
+		wantOffset(t, r.beside().dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"knows")), 0)
+		r.dial("tool").listGroups() // so that the gateway has heard
+		wantOffset(t, stays.produce(-1, 0, -1, keyIn(1, 2)+"does not"), -1)
+		wantOffset(t, r.dial("q").produce(-1, 0, -1, keyIn(1, 2)+"nor does this"), -1)
 	})
 }

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -86,7 +87,7 @@ func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
 }
 
 // firstStamped returns the first kept record of some lanes that is stamped at or after a time. A lane may have none.
-// Lost events count if they come just before that one, or end the lane.
+// Lost events count if they come just before that one, or end the lane. Any others must have been appended before that time.
 func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
 	for {
 		ranges, err := t.ranges.since(ctx, time.Now())
@@ -127,9 +128,9 @@ func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []ta
 	for width := uint64(16); ; width = min(16*width, maxSearchWidth) {
 		span := tallylog.Span{Topic: t.name, From: map[int]uint64{}, To: map[int]uint64{}}
 		for _, lane := range lanes {
-			from := t.stamps.skip(lane, max(next[lane], rangeOf(ranges, lane).Start), millis)
-			if _, ok := found[lane]; !ok && from > next[lane] {
-				delete(lostFrom, lane)
+			from := max(next[lane], rangeOf(ranges, lane).Start)
+			if _, amidLost := lostFrom[lane]; !amidLost {
+				from = t.stamps.skip(lane, from, millis)
 			}
 			if _, ok := found[lane]; !ok && from < rangeOf(ranges, lane).End {
 				span.From[lane], span.To[lane] = from, min(from+width, rangeOf(ranges, lane).End)
@@ -154,6 +155,9 @@ func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []ta
 				}
 			case record.Timestamp.UnixMilli() >= millis:
 				found[record.Lane] = stamped{int64(record.Offset), record.Timestamp.UnixMilli()}
+			case amidLost && record.Appended.UnixMilli() >= millis:
+				return nil, fmt.Errorf("offset %d of lane %d was voted lost, and may have had so late a timestamp: name an offset, or a time after %v: %w",
+					lostFrom[record.Lane].offset, record.Lane, record.Appended.UTC(), unreadable)
 			default:
 				delete(lostFrom, record.Lane)
 			}

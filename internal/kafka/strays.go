@@ -100,28 +100,33 @@ type callerLane struct {
 	topicLane
 }
 
-// watchForStray notes since when the connection has fetched a lane for no known consumer. One that
-// begins at an offset that it has just looked up is a reader, and gets the zero time.
+// outing is a connection's fetching of a lane for no known consumer.
+type outing struct {
+	since time.Time
+	// lookedUp says that it began at an offset that it had just looked up.
+	lookedUp bool
+}
+
+// watchForStray follows each fetch of a lane.
 func (c call) watchForStray(w wanted, standing groups.Standing, came time.Time) {
-	id, since := topicLane{w.topic, w.lane}, c.fetches.outside
-	if _, known := since[id]; known && standing == groups.Outside {
+	id, outings := topicLane{w.topic, w.lane}, c.fetches.outside
+	if _, known := outings[id]; known && standing == groups.Outside {
 		return
 	}
 	start, lookedUp := c.starts.Peek(callerLane{c.caller(), id})
 	if lookedUp {
 		c.starts.Remove(callerLane{c.caller(), id})
 	}
-	switch {
-	case standing != groups.Outside:
-		delete(since, id)
-	case lookedUp && start == w.offset:
-		since[id] = time.Time{}
-	default:
-		since[id] = came
+	if standing != groups.Outside {
+		delete(outings, id)
+	} else if outings[id] = (outing{came, lookedUp && start == w.offset}); !c.isReader(outings[id]) {
 		w.topic.fences.latest(came)
 		c.traceOf(w.topic).latest(came)
 	}
 }
+
+// isReader goes by a look-up, except for sarama and for kafka-go, which gives no name. Their consumers make one too.
+func (c call) isReader(o outing) bool { return o.lookedUp && !c.mayBeSarama() }
 
 // traceOf returns whether the connection's client id may be that of a consumer of a topic.
 func (c call) traceOf(t *topic) *cached[bool] {
@@ -135,17 +140,17 @@ func (c call) traceOf(t *topic) *cached[bool] {
 
 // leftToStray returns how many events a fetch that is no known consumer's may have now, and whether it may be a stray's.
 func (c call) leftToStray(w wanted) (left uint64, maybe bool) {
-	since, known := c.fetches.outside[topicLane{w.topic, w.lane}]
-	if left = math.MaxUint64; known && since.IsZero() {
+	o, known := c.fetches.outside[topicLane{w.topic, w.lane}]
+	if left = math.MaxUint64; c.isReader(o) {
 		return left, false
 	}
-	fences, asking := w.topic.fences.latest(since)
-	traced, tracing := c.traceOf(w.topic).latest(since)
+	fences, asking := w.topic.fences.latest(o.since)
+	traced, tracing := c.traceOf(w.topic).latest(o.since)
 	if asking != nil || tracing != nil || !known { // in which case its consumer ended as it waited
 		return 0, true
 	}
 	for _, one := range fences {
-		if time.Since(since) < one.lasts && (traced || since.Sub(c.started) < one.lasts) {
+		if time.Since(o.since) < one.lasts && (traced || !o.lookedUp && o.since.Sub(c.started) < one.lasts) {
 			left, maybe = min(left, one.left(w.lane, w.offset)), true
 		}
 	}

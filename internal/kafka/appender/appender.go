@@ -20,6 +20,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/kafka/trace"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -63,6 +64,8 @@ type port struct {
 	session *Session
 	open    context.Context // ends once no more runs will come
 	shut    func()
+
+	admitting sync.Mutex
 }
 
 func (a *Appender) newPort() *port {
@@ -106,11 +109,13 @@ type Conn struct {
 	moves     *moves
 	// direct has the lanes that splits made, and that unnumbered runs with keys have named.
 	direct map[lane.ID]bool
+	// elsewhere has the traces that it has asked for, and whether each was found.
+	elsewhere map[trace.Trace]bool
 }
 
 // NewConn costs nothing until it is used. The caller must close it.
 func (a *Appender) NewConn() *Conn {
-	return &Conn{appender: a, opened: time.Now(), moves: newMoves(), direct: map[lane.ID]bool{}}
+	return &Conn{appender: a, opened: time.Now(), moves: newMoves(), direct: map[lane.ID]bool{}, elsewhere: map[trace.Trace]bool{}}
 }
 
 // Close frees the connection's session once all its runs have their answers.
@@ -131,6 +136,7 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 	for _, r := range slices.SortedStableFunc(slices.Values(runs), func(a, b *Run) int { return cmp.Compare(a.Partition, b.Partition) }) {
 		if r.Numbered() {
 			c.appender.see(r)
+			r.mayRecur = r.Rebuilds && !slices.ContainsFunc(r.Events, datedLately)
 			numbered, events = append(numbered, r), append(events, r.Events)
 		} else if r.Err == nil {
 			others = append(others, r)
@@ -145,7 +151,9 @@ func (c *Conn) Append(ctx context.Context, runs []*Run, discard func(error)) (wa
 	}
 	if len(others) > 0 {
 		p := c.appender.portOf(others[0].Topic)
-		if others = c.prepare(ctx, p, others, discard); len(others) > 0 {
+		if others = c.prepare(ctx, p, others, discard); len(others) > 0 && discard == nil {
+			waits = append(waits, c.startUnnumbered(ctx, p, others))
+		} else if len(others) > 0 { // a refusal would lose them in silence
 			waits = append(waits, p.start(ctx, others))
 		}
 	}
@@ -204,7 +212,9 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 		return runs
 	}
 	topic, err := p.admit(runs[first])
-	unknown := func(r *Run) bool { return r.Err == nil && uint32(r.Partition) >= p.Cluster().Topic(topic).GetLanes() }
+	unknown := func(r *Run) bool {
+		return r.Err == nil && uint32(max(r.Partition+1, r.Lanes)) > p.Cluster().Topic(topic).GetLanes()
+	}
 	if err != nil || slices.ContainsFunc(runs, unknown) { // the configuration may have changed since the client last heard of it
 		if _, err = p.Describe(ctx); err == nil {
 			topic, err = p.admit(runs[first])
@@ -240,7 +250,7 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 		if r.Err = cmp.Or(r.Err, err); r.Err == nil && r.Numbered() {
 			r.Err = c.moves.admit(r, config, time.Now())
 		} else if r.Err == nil && discard == nil {
-			r.Err = c.admitUnnumbered(r, config)
+			r.Err = c.checkOtherGateways(ctx, p, r, config)
 		}
 		r.pack(p)
 	}

@@ -14,8 +14,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/kafka/trace"
 )
 
 // A writer with no entry in a lane may have stored runs there all the same. The cluster may have forgotten
@@ -33,17 +35,21 @@ const (
 
 // memory is what a gateway has seen of producers' partitions. It is safe for concurrent use.
 type memory struct {
-	forgotten  *lru.Cache[partition, struct{}]  // by the cluster
-	begun      *lru.Cache[partition, time.Time] // with sequence 0
-	debuts     *lru.Cache[senderLane, debut]
-	directKeys *lru.Cache[senderKey, struct{}] // that were sent soon after those
+	forgotten  *lru.Cache[partition, struct{}]   // by the cluster
+	begun      *lru.Cache[partition, time.Time]  // with sequence 0
+	debuts     *lru.Cache[senderLane, time.Time] // when a sender first named a lane that a split made
+	directKeys *lru.Cache[senderKey, struct{}]   // that were sent soon after those
+	overflows  *lru.Cache[senderLane, time.Time] // when one of those keys was last dropped
+	traced     *lru.Cache[trace.Trace, *ownTrace]
 }
 
 func newMemory() (m memory) {
 	m.forgotten, _ = lru.New[partition, struct{}](maxRecalled) // they fail only for no size
 	m.begun, _ = lru.New[partition, time.Time](maxRecalled)
-	m.debuts, _ = lru.New[senderLane, debut](maxRecalled)
-	m.directKeys, _ = lru.New[senderKey, struct{}](maxRecalled)
+	m.debuts, _ = lru.New[senderLane, time.Time](maxRecalled)
+	m.overflows, _ = lru.New[senderLane, time.Time](maxRecalled)
+	m.directKeys, _ = lru.NewWithEvict(maxRecalled, func(k senderKey, _ struct{}) { m.overflows.Add(k.senderLane, time.Now()) })
+	m.traced, _ = lru.New[trace.Trace, *ownTrace](maxRecalled)
 	return m
 }
 
@@ -54,13 +60,17 @@ func (m memory) see(r *Run) {
 	}
 }
 
+func datedLately(e lane.Fields) bool {
+	return time.Since(time.UnixMilli(records.Millis(&e))).Abs() < lately
+}
+
 // mayBeForgotten reports whether a run, if it meets no entry, may have been stored so long ago that the cluster has forgotten it.
 func (m memory) mayBeForgotten(r *Run) bool {
-	if time.Since(time.UnixMilli(records.Millis(&r.Events[0]))).Abs() < lately {
+	if datedLately(r.Events[0]) {
 		return false
 	}
-	if r.ProducerID&randomBit == 0 {
-		return true // it was enrolled, so the cluster will say
+	if r.ProducerID&randomBit == 0 || r.writer.rules >= identity.SixthRules {
+		return true // the cluster will say if it is enrolled, and any other can be replaced by one that is
 	}
 	// A client that is refused sends its other unanswered records again from sequence 0.
 	began, _ := m.begun.Peek(r.partition())

@@ -32,6 +32,10 @@ type Run struct {
 	Topic     string
 	Partition int32
 	Events    []lane.Fields
+	// Lanes is how many the topic is known to have.
+	Lanes int32
+	// MayHaveMoved says that its client may have used another gateway since the last split.
+	MayHaveMoved bool
 	// SoleConnection says that its client produces on one connection at a time.
 	SoleConnection bool
 	// Rebuilds says that its client makes each retry anew, as KafkaJS does, and so may give it other dates and partitions.
@@ -51,6 +55,8 @@ type Run struct {
 	turnsBack int
 	// needsEntry says that it may have been stored before, even if its writer has no entry.
 	needsEntry bool
+	// mayRecur says that its timestamps do not tell when it was sent, so a later send may equal it in all, sequences included.
+	mayRecur bool
 	// mayRival says that it may be appended under the sequence of its partition's last run.
 	mayRival bool
 	keyed    uint32 // the sum of its keyed records, if it Rebuilds

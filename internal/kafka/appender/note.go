@@ -42,9 +42,9 @@ func (w *Writer) Claim(r *Run, private bool) {
 	}
 }
 
-// sameAs reports whether a kept run has this one's numbers, records and timestamps. It takes an empty note for any.
+// sameAs reports whether this is a kept run's retry, by its numbers, records and timestamps. It takes an empty note for any.
 func (r *Run) sameAs(k batch.KeptRun) bool {
-	return r.numberedAs(k) && (k.Note == r.note || k.Note == batch.Note{} || r.note == batch.Note{} ||
+	return !r.mayRecur && r.numberedAs(k) && (k.Note == r.note || k.Note == batch.Note{} || r.note == batch.Note{} ||
 		k.Note == noteOf(r.writer.digest(r, false), r.writer.mark(&r.Events[len(r.Events)-1])))
 }
 

@@ -22,6 +22,8 @@ type Claim struct {
 	Epochs uint64
 	// Uncommitted says that an owner has yet to commit the offset.
 	Uncommitted bool
+	// Behind has the owners' groups that have committed it.
+	Behind []string
 	// Left is how many events from the offset on all who may take the lane for their own may be given.
 	Left uint64
 	// Portion is how many records its owners may have in a whole answer.
@@ -77,7 +79,9 @@ func (claim *Claim) add(c *Consumer, l *tallylog.HeldLane) {
 		claim.Portion = min(claim.Portion, c.portion.most)
 	}
 	uncommitted := claim.offset >= l.Committed()
-	claim.Uncommitted = claim.Uncommitted || uncommitted
+	if claim.Uncommitted = claim.Uncommitted || uncommitted; !uncommitted {
+		claim.Behind = append(claim.Behind, c.GroupName)
+	}
 	switch start := l.Start(); {
 	case start > claim.offset && uncommitted:
 		claim.Passed = l
@@ -94,10 +98,10 @@ func (claim *Claim) SendBack() {
 }
 
 // Send must come before the caller is sent so many events from the offset. They may be none, if the lane reaches that far.
-func (claim *Claim) Send(connection uint64, count int) {
+func (claim *Claim) Send(f groups.Fetch, count int) {
 	for _, c := range claim.owners {
 		c.mu.Lock()
-		c.state.SentOn(connection, claim.lane, claim.offset, claim.offset+uint64(count))
+		c.state.SentOn(f, claim.lane, claim.offset, claim.offset+uint64(count))
 		c.mu.Unlock()
 	}
 }

@@ -60,17 +60,17 @@ func (c *Consumer) work(ctx context.Context, client *tallylog.Client) {
 }
 
 func (c *Consumer) hold(ctx context.Context, client *tallylog.Client) (*tallylog.Holder, error) {
-	var tracing sync.WaitGroup
-	tracing.Go(func() { c.leaveTrace(ctx, client) })
 	info, err := client.DescribeGroup(ctx, c.GroupName)
-	if tracing.Wait(); err == nil {
-		err = c.registry.admit(c.Key, info.ID)
+	if err == nil {
+		err = c.registry.admit(ctx, client, c.Spec, info.ID)
 	}
 	if err != nil {
 		return nil, err
 	}
+	keepTraces(ctx, client, topicTrace(c.Topic, c.ClientID), c.groupTrace(info.ID))
+	keepTraces(ctx, client, c.nameTrace()) // last, since by itself it tells of an earlier group
 	c.groupID = info.ID
-	c.Do(func(state *groups.Consumer, _ time.Time) { state.CountFrom(firstEpoch(info.ID)) })
+	c.Do(func(state *groups.Consumer, _ time.Time) { state.CountFrom(firstEpoch(info.ID), epochTags) })
 	name := strings.ToValidUTF8(c.ClientID[:min(len(c.ClientID), tallylog.MaxWorkerName)], "?")
 	return client.Hold(ctx, tallylog.HolderConfig{Group: c.GroupName, Topic: c.Topic, Name: name, OnChange: c.follow, OnEvents: c.bell.ring})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/account"
 	"github.com/tallyway/tallylog/internal/kafka/groups"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
+	"github.com/tallyway/tallylog/internal/kafka/trace"
 )
 
 const maxConsumers = 1024
@@ -54,6 +55,8 @@ type Registry struct {
 	clients *pool.Pool
 	workers sync.WaitGroup
 	formers *lru.Cache[Key, former] // by keys with no ID
+	// met has the client ids that have asked to join under each name, and when their traces last had them refused.
+	met *lru.Cache[trace.Trace, time.Time]
 
 	mu        sync.RWMutex
 	consumers map[Key]*Consumer
@@ -62,8 +65,9 @@ type Registry struct {
 
 // NewRegistry returns an empty registry.
 func NewRegistry(clients *pool.Pool) *Registry {
-	formers, _ := lru.New[Key, former](4 * maxConsumers) // it fails only for no size
-	return &Registry{clients: clients, formers: formers, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
+	formers, _ := lru.New[Key, former](4 * maxConsumers) // they fail only for no size
+	met, _ := lru.New[trace.Trace, time.Time](4 * maxConsumers)
+	return &Registry{clients: clients, formers: formers, met: met, consumers: map[Key]*Consumer{}, alike: map[reading]Alike{}}
 }
 
 // Join adds a consumer, in place of any with its key. It does not wait for the cluster to let its worker in.

@@ -4,49 +4,51 @@ import (
 	"context"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/core/state"
-	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/kafka/trace"
 )
 
-// A consumer leaves a trace of its topic and client id in the cluster, as a writer with no entry. So
-// each of the member's gateways can tell whether a fetch may be that of a consumer which it does not know.
+// A consumer leaves traces of its client id. So each of the member's gateways can tell whether a fetch
+// may be that of a consumer which it does not know, and a join that of one whose group was deleted.
 
 const (
 	traceRenewal = state.WriterGrace / 3
 	traceRetry   = time.Second
 )
 
-func askTrace(ctx context.Context, client *tallylog.Client, topic, clientID string, leave bool) (*wire.WriterInfo, error) {
-	return blocking.Of(client).Writer(ctx, &wire.WriterRequest{Id: xxhash.Sum64String(topic + "\x00" + clientID), Enrol: leave})
+func topicTrace(topic, clientID string) trace.Trace {
+	return trace.Of("%q consumed topic %q", clientID, topic)
 }
 
-func keepsTraces(client *tallylog.Client) bool {
-	return blocking.Of(client).Cluster().Rules() >= identity.SixthRules
+func (s Spec) nameTrace() trace.Trace { return trace.Of("%q worked in %q", s.ClientID, s.GroupName) }
+
+func (s Spec) groupTrace(id uint64) trace.Trace {
+	return trace.Of("%q worked in group %d", s.ClientID, id)
 }
 
 // MayHaveConsumed is false if no consumer of a topic has had a client id for as long as the cluster remembers.
 func MayHaveConsumed(ctx context.Context, client *tallylog.Client, topic, clientID string) (bool, error) {
-	if !keepsTraces(client) {
+	if !trace.Kept(client) {
 		return true, nil
 	}
-	info, err := askTrace(ctx, client, topic, clientID, false)
-	return info.GetEnrolled(), err
+	return topicTrace(topic, clientID).Found(ctx, client)
 }
 
-// leaveTrace tries once, and then keeps the trace there until ctx ends.
-func (c *Consumer) leaveTrace(ctx context.Context, client *tallylog.Client) {
-	next := traceRetry
+// keepTraces tries once, and then keeps them there until ctx ends.
+func keepTraces(ctx context.Context, client *tallylog.Client, traces ...trace.Trace) {
 	if ctx.Err() != nil {
 		return
-	} else if keepsTraces(client) {
-		if _, err := askTrace(ctx, client, c.Topic, c.ClientID, true); err == nil {
-			next = traceRenewal
-		}
 	}
-	time.AfterFunc(next, func() { c.leaveTrace(ctx, client) })
+	next, kept := traceRetry, trace.Kept(client)
+	var leaving errgroup.Group
+	for _, t := range traces {
+		leaving.Go(func() error { return t.Leave(ctx, client) })
+	}
+	if leaving.Wait() == nil && kept {
+		next = traceRenewal
+	}
+	time.AfterFunc(next, func() { keepTraces(ctx, client, traces...) })
 }

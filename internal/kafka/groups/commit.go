@@ -42,6 +42,7 @@ type trail struct {
 	sent   spans  // all that is committed counts as sent
 	leaps  []leap // since the grant, and those that were judged
 	places []place
+	own    uint64 // the last connection that a commit has shown to be the consumer's
 	// doubted says that a leap has cost a commit. Readers amid what was sent then cost no more, or they could stall the lane.
 	doubted bool
 	fetched bool
@@ -100,6 +101,7 @@ func (c *Consumer) Commit(now time.Time, generation, number int32, offset uint64
 		// Only a tool does that. A consumer's commits may come out of order, and it may seek back.
 		return Order{}, fmt.Errorf("%w, and that of lane %d is %d", ErrRewind, number, l.Committed)
 	case offset <= missing:
+		c.vouch(l, offset)
 		return order, nil
 	case l.refusedAt == nil || *l.refusedAt < l.Committed:
 		// The client may have kept its position from before it was granted the lane. If it seeks, it will again.
