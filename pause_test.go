@@ -2,6 +2,7 @@ package tallylog_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,8 @@ func TestLanesPauseOnlyForEnoughMembersOrAVoteAndCostNoOwnerBlame(t *testing.T) 
 		applyChanges(t, cluster, tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.Members = g.Members[:2] }))
 		wantPaused(nil, 0, 2)
 		applyChanges(t, cluster, tallylog.ResumeGroup(tallytest.Group, 0))
+		wantPaused(nil)
+		applyChanges(t, cluster, tallylog.PauseGroup(tallytest.Group, 2))
 		wantPaused(nil, 2)
 		applyChanges(t, cluster, tallylog.ResumeGroup(tallytest.Group))
 		wantPaused(cluster.Client(1).Pause(ctx, tallytest.Group), 0, 1, 2, 3)
@@ -77,4 +80,40 @@ func TestAGroupsOnlyMemberPausesItAlone(t *testing.T) {
 			t.Error(info, err)
 		}
 	})
+}
+
+func TestToResumeALaneUndoesItsPauseThoughItWasSplitMeanwhile(t *testing.T) {
+	for _, vote := range []bool{false, true} {
+		madeup.Run(t, fmt.Sprint("vote ", vote), func(t *testing.T) {
+			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+			c, ctx := cluster.Client(0), t.Context()
+			applyChanges(t, cluster, tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.Members = g.Members[:1] }))
+			pause := func(lane int) { must(t, c.Pause(ctx, tallytest.Group, lane)) }
+			resume := func(lane int) { must(t, c.Resume(ctx, tallytest.Group, lane)) }
+			if vote {
+				pause = func(lane int) { applyChanges(t, cluster, tallylog.PauseGroup(tallytest.Group, lane)) }
+				resume = func(lane int) { applyChanges(t, cluster, tallylog.ResumeGroup(tallytest.Group, lane)) }
+			}
+			wantPaused := func(want ...int) {
+				t.Helper()
+				info, err := c.DescribeGroup(ctx, tallytest.Group)
+				must(t, err)
+				for i, l := range info.Lanes {
+					if l.Paused != slices.Contains(want, i) {
+						t.Fatalf("lanes %v should be paused, and that lane %d is, is %v", want, i, l.Paused)
+					}
+				}
+			}
+			pause(0)
+			applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 4))
+			applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 8))
+			wantPaused(0, 2, 4, 6)
+			resume(0)
+			wantPaused()
+			pause(0)
+			pause(2)
+			resume(0)
+			wantPaused(2)
+		})
+	}
 }

@@ -115,11 +115,11 @@ func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) in
 	return highest
 }
 
-// correct moves block time as far as the calendars of n-f brokers all say that it must go.
+// correct moves block time as far as the calendars of n-f brokers all say that it must go, or f+1 are sure.
 // So f liars and f wrong clocks together cannot move it that way.
 func (s *State) correct(next *clock, reports []*Report) {
 	last := s.withoutLead().time
-	if to := max(s.earliest(reports), s.earliestOfSound(reports)); to > next.time {
+	if to := max(s.earliest(reports), s.earliestOfSound(reports), s.earliestOfSure(reports)); to > next.time {
 		next.time, next.roseAt = to, s.height+1
 	} else if to := s.latest(reports, *next); last-to >= int64(maxStep) {
 		next.time, next.fellAt = to, s.height+1
@@ -149,6 +149,16 @@ func (s *State) earliestOfSound(reports []*Report) int64 {
 		return 0
 	}
 	return quorum.Reached(needed, readings)
+}
+
+// earliestOfSure returns a time that f+1 calendars have reached whose brokers are sure of them, or 0. One of those
+// brokers is honest, and has compared more calendars than a block need have. No leader owes this either.
+func (s *State) earliestOfSure(reports []*Report) int64 {
+	sure := slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return !r.Body.GetSureOfClock() })
+	if readings := highestOfEach(sure, s.fellAt, (*wire.Report).GetClock); len(readings) >= s.cluster.Witnesses() {
+		return quorum.Reached(s.cluster.Witnesses(), readings)
+	}
+	return 0
 }
 
 // latest returns the time of now, less what n-f calendars are behind it.

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 const day = 24 * time.Hour
@@ -324,22 +323,31 @@ func TestLiarsAndOneFastClockCannotGoOnPushingBlockTime(t *testing.T) {
 }
 
 // afterAnOutage wants a true date from a quorum of which one clock is slow, a minute after the last block.
-func afterAnOutage(t *testing.T, slow time.Duration) {
+func afterAnOutage(t *testing.T, slow time.Duration, reports func(*controltest.Chain) []*control.Report) {
 	c := newChain()
 	c.Advance(time.Minute)
-	right := c.Reports()[1:]
+	right := reports(c)[1:]
 	c.Skew = -int64(slow)
 	if got := c.State.Apply(c.Block(append(right, c.Report(0)))); got.Time != c.Now {
 		t.Errorf("the block is dated %v early", time.Duration(c.Now-got.Time))
 	}
 }
 
-func TestAClockThatIsBehindTheLastBlockHoldsNoDateBack(t *testing.T) { afterAnOutage(t, time.Hour) }
+func TestAClockThatIsBehindTheLastBlockHoldsNoDateBack(t *testing.T) {
+	afterAnOutage(t, time.Hour, func(c *controltest.Chain) []*control.Report { return c.Reports() })
+}
 
-// TestTwoLiarsAndTwoWrongClocksDoNotMoveBlockTime gives a block such reports, and needs the opposite.
+// sureReports are those of a quorum who have heard that most calendars agree with theirs.
+func sureReports(c *controltest.Chain) (reports []*control.Report) {
+	for _, r := range c.Reports() {
+		r.Body.SureOfClock = true
+		reports = append(reports, control.SignReport(c.Keys.Cluster, c.Keys.Notary(r.Broker()), r.Body))
+	}
+	return reports
+}
+
 func TestAClockThatIsSlowByLessThanAnOutageHoldsNoDateBack(t *testing.T) {
-	known.Bug(t)
-	afterAnOutage(t, 30*time.Second)
+	afterAnOutage(t, 30*time.Second, sureReports)
 }
 
 func TestLiarsThatSeemBothBehindAndAheadCountOnce(t *testing.T) {
@@ -350,5 +358,23 @@ func TestLiarsThatSeemBothBehindAndAheadCountOnce(t *testing.T) {
 	c.Skew = -int64(time.Hour)
 	if got := c.State.Apply(c.Block(append(reports, c.Report(1), c.Report(2)))); got.Time != c.Now {
 		t.Errorf("block time moved by %v", time.Duration(got.Time-c.Now))
+	}
+}
+
+// The leader fills the block with reports from before the outage, and so do the liars.
+func TestALyingLeaderCannotDateABlockBeforeAnOutage(t *testing.T) {
+	for fresh, moves := range map[int]bool{2: false, 3: true} {
+		c := newChain()
+		old := c.Reports()
+		c.Advance(time.Minute)
+		if got := c.State.Apply(c.Block(append(sureReports(c)[:fresh], old[fresh:]...))); (got.Time == c.Now) != moves {
+			t.Errorf("with %d brokers sure of the time, the block is dated %v early", fresh, time.Duration(c.Now-got.Time))
+		}
+	}
+}
+
+func TestASureReportCountsNoMoreUnderTheFifthRulesThanItDoesForTheirRelease(t *testing.T) {
+	if c := newChain(func(c *wire.Cluster) { c.Rules = uint32(identity.FifthRules) }); c.State.Counts(sureReports(c)[0]) {
+		t.Error("it counts")
 	}
 }

@@ -151,7 +151,8 @@ func (s *State) Counts(r *Report) bool {
 	height := r.Body.GetHeight()
 	fresh := height >= s.reportsFrom[r.Broker()] && s.height-min(height, s.height) < ReportLife
 	fresh = fresh && !s.recoveries.Outdate(r)
-	return !r.padded && (fresh || s.firstRules())
+	padded := r.padded || r.Body.GetSureOfClock() && s.cluster.Rules() < identity.SixthRules // as it is to their releases
+	return !padded && (fresh || s.firstRules())
 }
 
 // counting returns those of some reports that count.

@@ -27,9 +27,11 @@ func (gs *Groups) pause(env Env, peer identity.Peer, encoded []byte) (*wire.Grou
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "group %q has %d lanes, counted from 0", g.Name, len(g.Lanes))
 	}
 	slices.Sort(op.Lanes)
-	member, changed := uint32(peer.Member), []*wire.GroupLaneState(nil)
+	member, meant, changed := uint32(peer.Member), make([]bool, len(g.Lanes)), []*wire.GroupLaneState(nil)
 	for number, l := range g.Lanes {
-		if _, named := slices.BinarySearch(op.Lanes, uint32(number)); (named || len(op.Lanes) == 0) && slices.Contains(l.Pausers, member) == op.Resume {
+		_, named := slices.BinarySearch(op.Lanes, uint32(number))
+		withParent := op.Resume && slices.Contains(l.InheritedPausers, member) && meant[env.birth(g.laneID(number)).GetParent()]
+		if meant[number] = named || len(op.Lanes) == 0 || withParent; meant[number] && slices.Contains(l.Pausers, member) == op.Resume {
 			changed = append(changed, l)
 		}
 	}
@@ -46,8 +48,21 @@ func (gs *Groups) pause(env Env, peer identity.Peer, encoded []byte) (*wire.Grou
 			l.Pausers = slices.Insert(l.Pausers, at, member)
 		}
 	}
+	for number, l := range g.Lanes {
+		l.InheritedPausers = slices.DeleteFunc(l.InheritedPausers, func(m uint32) bool { return m == member && meant[number] })
+	}
 	g.reviewPauses(env)
 	return &wire.GroupResult{}, nil
+}
+
+// inheritPause keeps a paused lane's keys paused in a new child. Whoever asked for only some lanes cannot have named that one.
+func (g *group) inheritPause(env Env, child, parent *wire.GroupLaneState) {
+	child.Pausers = slices.Clone(parent.Pausers)
+	for _, member := range parent.Pausers {
+		if env.sixthRules() && slices.ContainsFunc(g.Lanes, func(l *wire.GroupLaneState) bool { return !slices.Contains(l.Pausers, member) }) {
+			child.InheritedPausers = append(child.InheritedPausers, member)
+		}
+	}
 }
 
 // reviewPauses pauses the lanes that a vote names, and those for which f+1 of the group's members ask, or all of them.

@@ -34,7 +34,9 @@ func (g *group) followSplit(env Env) {
 	}
 	for len(g.Lanes) < lanes {
 		birth := env.birth(g.laneID(len(g.Lanes)))
-		g.Lanes = append(g.Lanes, &wire.GroupLaneState{Birth: birth, Pausers: slices.Clone(g.Lanes[birth.Parent].Pausers)})
+		child := &wire.GroupLaneState{Birth: birth}
+		g.inheritPause(env, child, g.Lanes[birth.Parent])
+		g.Lanes = append(g.Lanes, child)
 		g.noteBirths(g.Lanes[birth.Parent])
 	}
 	g.sortLanes()

@@ -14,10 +14,12 @@ type Set []byte
 func (s Set) Has(number int) bool { return len(s) > 0 && s[number%len(s)] != 0 }
 
 // With puts some of so many lanes in, or takes them out. No numbers stand for all.
+// A lane takes out with it those that are in only as its children.
 func (s Set) With(lanes int, numbers []int, in bool) Set {
 	next := make(Set, lanes)
 	for number := range next {
-		if named := len(numbers) == 0 || slices.Contains(numbers, number); named && in || !named && s.Has(number) {
+		named := len(numbers) == 0 || slices.Contains(numbers, number) || !in && len(s) > 1 && slices.Contains(numbers, number%len(s))
+		if named && in || !named && s.Has(number) {
 			next[number] = 1
 		}
 	}

@@ -8,12 +8,16 @@
 
 **A wrong guess.** I first argued that no fix was possible. Another tester broke the argument, and gave this rule.
 
-**What is open.** A clock that is slow by less than the outage looks like the one right clock beside f liars and f fast ones, so dates stay as slow as it is until another broker reports. Three slow clocks of seven do the same. An untried remedy is to mark such blocks' dates as doubtful, and refuse cuts that fall among them.
+**A second fix.** A clock that is slow by less than the outage still held dates back, and so could liars that reported the time of its start. No rule over a block's five calendars can tell that from two liars beside two fast clocks. But each broker has heard more: every other's calendar, which it carries forward by its monotonic clock, even for those that are down. So a report now says if its broker is *sure*: most of all brokers' calendars have reached its own, and at most f are behind. Block time steps forward to what f+1 sure ones have reached.
 
-**An argument that no fix can exist** for the dates themselves. Take five reports after an outage, of which one says that 30 s have passed and four say 60 s. Either one clock is slow, or two are fast and two brokers lie. The blocks are the same, and the promise that f liars and f wrong clocks cannot move block time needs the earlier date. To order nothing until more brokers report would let one slow clock stop payments while f brokers are down.
+Two more ways to an early date were closed with it, by reasoning alone. A broker whose calendar is past block time reports no bundles until it has heard a quorum's calendars. And a sure follower counts for no eager bundle while block time is 3 s behind, since reports from before the outage could date that.
 
-An independent reviewer (a model) broke this for the wrong cut: on paper, a block could carry the earliest and latest date that its reports allow, and a cut between them could be refused. So it is open. An independent reviewer (a model) tried producers' dates and monotonic clocks to get one exact date, and found no fix.
+**Rejected on paper.** To step to any f+1 calendars after an outage would let three machines that start with fast clocks misdate everything. To order nothing while calendars differ would let slow clocks stop payments. To refuse the cuts that fall among doubtful blocks could leave a day with no end.
 
-**Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. The marked `TestAClockThatIsSlowByLessThanAnOutageHoldsNoDateBack` shows what is open.
+**What is open.** Dates still stay behind if over f clocks are slow or lying, or if all brokers restart and no more than half come back with right clocks. The second looks just like three fast clocks beside two right ones. An independent reviewer (a model) showed on paper that cuts among such blocks could be refused, which is untried.
+
+**Cost.** Reports have one more field. Block time can now follow a fast clock if most of all brokers are fast or lying, and a fast one has just started and has yet to hear f+1 right ones.
+
+**Tests.** `TestAClockThatIsBehindTheLastBlockHoldsNoDateBack` failed before the fix, and `TestLiarsThatSeemBothBehindAndAheadCountOnce` guards it. `TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack` failed before the second, by 9.5 s. `TestFourFastClocksOfSevenMoveNoDate` and `TestThreeBrokersThatComeBackWithFastClocksMoveNoDate` guard that. The marked `TestAfterAllRestartTwoSlowClocksInABareQuorumHoldNoDateBack` shows what is open.
 
 **Found by** an independent tester of the core (a model), on real processes. It is the second part of row B10 of the list of known faults.

@@ -18,7 +18,13 @@ type timekeeper struct {
 
 	behind [identity.MaxSeats]int64 // how far each broker's calendar was behind this one's at its last report
 	ahead  atomic.Int64
+	// atStart is what each broker's calendar showed as this one began, going by its last report, or 0.
+	// Unlike behind, it shows a step of this broker's own calendar at once.
+	atStart [identity.MaxSeats]int64
 }
+
+// Calendars that differ by less than clockMargin agree.
+const clockMargin = int64(time.Second)
 
 func (o *Order) startClock() {
 	o.time.began = o.cfg.Loop.Now()
@@ -51,7 +57,28 @@ func (o *Order) dropAbandoned() {
 // compareClocks notes the calendar in another broker's report.
 func (o *Order) compareClocks(r *control.Report) {
 	o.time.behind[r.Broker()] = wire.Time(o.cfg.Loop.Wall()) - max(r.Body.GetClock(), 0)
+	o.time.atStart[r.Broker()] = max(r.Body.GetClock(), 0) - int64(o.uptime())
 	o.time.ahead.Store(quorum.Median(identity.Counted(o.seating, o.time.behind[:o.seating.Seats()])))
+}
+
+// weighCalendar judges a reading that is well past block time, as after an outage. It has heard enough once a quorum have
+// shown theirs. It is sure if most of all brokers' have reached it, and those behind could all be liars.
+func (o *Order) weighCalendar(calendar int64) (heard, sure bool) {
+	cluster := o.state.Cluster()
+	if cluster.Rules() < identity.SixthRules || calendar-o.state.Time() <= clockMargin {
+		return true, false
+	}
+	reached, behind := 1, 0
+	for _, p := range o.voters {
+		switch theirs := o.time.atStart[p.id]; {
+		case p.id == o.self || theirs == 0:
+		case theirs > calendar-int64(o.uptime())-clockMargin:
+			reached++
+		default:
+			behind++
+		}
+	}
+	return reached+behind >= cluster.Quorum(), 2*reached > len(o.voters) && behind <= cluster.Faulty()
 }
 
 // ClockAhead is how far this broker's calendar is ahead of the middle one of all brokers.

@@ -3,6 +3,8 @@ package order_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // A leader whose clock is fast stands for one that lies about it.
@@ -41,4 +43,71 @@ func TestALeaderWhoseClockIsFarOffHoldsNoBundleUp(t *testing.T) {
 	c.hold(0, c.brokers...)
 	c.await(200*time.Millisecond, "the bundle", func() bool { return c.bundles > 0 })
 	c.wantTerm(c.brokers[1], 0)
+}
+
+func (c *cluster) wantTrueDate(number int, holders ...*broker) {
+	c.t.Helper()
+	arrived := c.Now()
+	c.hold(uint64(number), holders...)
+	c.await(10*time.Second, "the bundle", func() bool { return c.bundles > number })
+	if date := time.Unix(0, c.tip.Time); date.Before(arrived) || date.After(c.Now()) {
+		c.t.Errorf("a bundle was dated %v after its arrival", date.Sub(arrived))
+	}
+}
+
+// wantTrueDateAfterAnOutage has five of seven brokers go on. Some of them last through the outage, and some come back slow.
+func wantTrueDateAfterAnOutage(t *testing.T, lasting, slow int) {
+	c := running(t, 7, 1)
+	c.openStream()
+	for _, b := range c.brokers[lasting:] {
+		b.process.Kill()
+	}
+	c.RunFor(20 * time.Second)
+	for _, b := range c.brokers[5-slow:] {
+		b.Skew = -10 * time.Second
+	}
+	c.start(c.brokers[lasting:5]...)
+	c.wantTrueDate(0, c.brokers[:5]...)
+}
+
+func TestAfterAnOutageSlowClocksInABareQuorumHoldNoDateBack(t *testing.T) {
+	t.Parallel()
+	wantTrueDateAfterAnOutage(t, 0, 1)
+	wantTrueDateAfterAnOutage(t, 4, 1)
+	wantTrueDateAfterAnOutage(t, 3, 2)
+}
+
+func TestFourFastClocksOfSevenMoveNoDate(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.openStream()
+	for _, b := range c.brokers[:4] {
+		b.Skew = time.Hour
+	}
+	for range 30 {
+		if c.RunFor(100 * time.Millisecond); time.Unix(0, c.tip.Time).After(c.Now()) {
+			t.Fatal("block time has followed them")
+		}
+	}
+}
+
+func TestThreeBrokersThatComeBackWithFastClocksMoveNoDate(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	for _, b := range c.brokers[2:] {
+		b.process.Kill()
+		b.Skew = time.Hour
+	}
+	c.RunFor(5 * time.Second)
+	c.start(c.brokers[2:5]...)
+	c.awaitProgress(10*time.Second, c.brokers[:5]...)
+	if c.RunFor(3 * time.Second); c.Now().Sub(time.Unix(0, c.tip.Time)).Abs() > time.Second {
+		t.Error("block time is wrong")
+	}
+}
+
+// They look like the two right clocks beside three fast ones.
+func TestAfterAllRestartTwoSlowClocksInABareQuorumHoldNoDateBack(t *testing.T) {
+	known.Bug(t)
+	wantTrueDateAfterAnOutage(t, 0, 2)
 }

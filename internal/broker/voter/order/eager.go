@@ -56,7 +56,8 @@ func (o *Order) eagerHoldings() []*wire.Holding {
 		return p.id == o.self || o.isVoting(p) && !p.full && !p.cannotStore && now-p.reportedAt < beatPeriod+2*tickPeriod &&
 			time.Duration(o.time.behind[p.id]).Abs() < beatPeriod+o.distance()/2
 	})
-	if o.distance() <= farApart || fit < o.state.Cluster().Quorum() || now-o.succession.since < eagerAfter {
+	late := wire.Time(o.cfg.Loop.Wall())-o.state.Time() > clockMargin
+	if o.distance() <= farApart || late || fit < o.state.Cluster().Quorum() || now-o.succession.since < eagerAfter {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(o.reporter.holdings), func(h *wire.Holding) bool {
@@ -67,9 +68,11 @@ func (o *Order) eagerHoldings() []*wire.Holding {
 
 // lacks returns the eager bundles of a block that are not synced here, or all until its date, and has the core told when they are held.
 func (o *Order) lacks(b *agree.Block) agree.Bits {
-	date := controlBlock(b).EagerDate(o.state.Cluster())
-	if wait := time.Duration(date - wire.Time(o.cfg.Loop.Wall())); wait > 0 && wait < farAhead {
-		all := agree.Bits(1)<<len(controlBlock(b).Eager) - 1
+	calendar, all := wire.Time(o.cfg.Loop.Wall()), agree.Bits(1)<<len(controlBlock(b).Eager)-1
+	if _, sure := o.weighCalendar(calendar - int64(farAhead)); sure { // reports from before an outage may date the block
+		return all
+	}
+	if wait := time.Duration(controlBlock(b).EagerDate(o.state.Cluster()) - calendar); wait > 0 && wait < farAhead {
 		o.cfg.Loop.After(wait, func() {
 			o.core.Held(b, all&^o.lacks(b))
 			o.settle()
