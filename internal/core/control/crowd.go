@@ -130,7 +130,7 @@ func (p *Pool) crowdByTurn(s *State, forwarded []evidence) (requests []*identity
 	for _, e := range forwarded {
 		add(e.requests)
 	}
-	for _, q := range p.crowd.Values() {
+	for _, q := range p.crowdsQueues() {
 		add(q.requests)
 	}
 	slices.SortFunc(turns, func(a, b turn) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.place, b.place)) })
@@ -138,6 +138,10 @@ func (p *Pool) crowdByTurn(s *State, forwarded []evidence) (requests []*identity
 		requests = append(requests, t.request)
 	}
 	return requests
+}
+
+func (p *Pool) crowdsQueues() []*queue {
+	return slices.Concat(p.crowd[0].Values(), p.crowd[1].Values())
 }
 
 // ofBrokers leaves participants' requests out.

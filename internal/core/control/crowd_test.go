@@ -79,6 +79,18 @@ func TestADescriptionCountsOnceAgainstAParticipantsAllowance(t *testing.T) {
 	}
 }
 
+func TestAParticipantsHeavyRequestsLeaveRoomInThePoolForItsCommits(t *testing.T) {
+	c := newCrowded()
+	pool := poolOf(c.Reports()...)
+	for range 100 {
+		_ = pool.AddRequest(c.State, c.heavy(c.honest))
+	}
+	commit := &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: &wire.Commit{}}}}}
+	if err := pool.AddRequest(c.State, c.Sign(c.honest, commit)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnHonestLeaderServesAQuietParticipantFirstAndIsNeverLate(t *testing.T) {
 	c := newCrowded()
 	leader, follower := poolOf(), poolOf()
