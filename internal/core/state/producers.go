@@ -278,8 +278,25 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	}
 }
 
+// endRevoked ends the sessions of revoked certificates, for the members that have no place left.
+func (p *producers) endRevoked(env group.Env) {
+	var revoked []*session
+	for _, s := range p.sessions {
+		if member := s.holder.Member; s.ended == nil && p.members.Of(member).live() >= env.Cluster.MaxProducers(member) && env.Cluster.Revoked(*s.holder) {
+			revoked = append(revoked, s)
+		}
+	}
+	slices.SortFunc(revoked, byEnd)
+	for _, s := range revoked {
+		p.end(env, s, wire.Refuse(wire.Refusal_DENIED, "the producer's certificate is revoked"))
+	}
+}
+
 // sweep finds idle sessions and frees old windows. The order of visits changes nothing.
 func (p *producers) sweep(env group.Env) {
+	if env.Cluster.Rules() >= identity.SixthRules {
+		p.endRevoked(env)
+	}
 	for _, s := range p.sessions {
 		quiet := time.Duration(env.Elapsed - s.active)
 		switch {

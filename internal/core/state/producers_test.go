@@ -91,6 +91,17 @@ func TestAppendedBatchIsNeverCalledRefused(t *testing.T) {
 	wantStatuses(t, l.Send(second), forgotten)
 }
 
+func TestARevokedCertificatesSessionsGiveUpTheirPlaces(t *testing.T) {
+	l := newLog(func(c *wire.Cluster) { c.Settings.MaxProducers = 3 })
+	stolen, sound := l.Keys.Credential(0, identity.Producer), l.OpenProducer(0, "")
+	l.OpenProducerAs(stolen, "")
+	l.OpenProducerAs(stolen, "")
+	l.Do(l.Keys.Credential(0, identity.Admin), &wire.Request{Op: &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: [][]byte{stolen.Peer.Serial[:]}}}})
+	idle(l, 2*time.Second)
+	restart(t, l)
+	wantStatuses(t, l.Send(l.OpenProducer(0, "").Next(event(0, "a")), l.OpenProducer(0, "").Next(event(0, "b")), sound.Next(event(0, "c"))), appended, appended, appended)
+}
+
 func TestSessionWindowIsBounded(t *testing.T) {
 	l := newLog()
 	p := l.OpenProducer(0, "")
