@@ -21,6 +21,8 @@ const (
 	rememberedHosts     = 4096
 	// An honest caller has ended its handshake by now, even if it had to wait for its host's rate.
 	stalledAfter = 2 * time.Second
+	// A stranger also answers for one in hostsPerSite of its site's places, since a site has thousands of networks.
+	hostsPerSite = 16
 )
 
 // errand is what a caller says that it has come for. Agreement and workers have deadlines,
@@ -56,7 +58,8 @@ func (ch Channel) errand(works bool) errand {
 type line struct {
 	host     string
 	errand   errand
-	stranger bool // no caller or server at the host had been admitted
+	stranger bool         // no caller or server at the host had been admitted
+	site     netip.Prefix // of a stranger
 }
 
 // arrival is a socket whose handshake has not ended.
@@ -69,7 +72,8 @@ type arrival struct {
 type handshakeQueue struct {
 	mu              sync.Mutex
 	size, strangers int
-	waiting         map[line][]arrival // oldest first
+	waiting         map[line][]arrival   // oldest first
+	sites           map[netip.Prefix]int // how many of those each has
 	rates           *simplelru.LRU[line, *rate.Limiter]
 	known           *simplelru.LRU[string, struct{}] // hosts
 	turns           turns
@@ -80,7 +84,7 @@ func newHandshakeQueue() *handshakeQueue {
 	// These fail only for a size below 1.
 	rates, _ := simplelru.NewLRU[line, *rate.Limiter](rememberedHosts, nil)
 	known, _ := simplelru.NewLRU[string, struct{}](rememberedHosts, nil)
-	return &handshakeQueue{waiting: map[line][]arrival{}, rates: rates, known: known, turns: newTurns(), limit: noLimit}
+	return &handshakeQueue{waiting: map[line][]arrival{}, sites: map[netip.Prefix]int{}, rates: rates, known: known, turns: newTurns(), limit: noLimit}
 }
 
 func handshakesWithin(limit func() Descriptors) *handshakeQueue {
@@ -100,6 +104,15 @@ func linkOf(host string) string {
 		return netip.PrefixFrom(address, 64).Masked().String()
 	}
 	return host
+}
+
+// siteOf returns the block of addresses that one customer of a network usually gets.
+func siteOf(host string) netip.Prefix {
+	address, _ := netip.ParseAddr(host) // those that are none share one site
+	if address.Is6() {
+		return netip.PrefixFrom(address, 48).Masked()
+	}
+	return netip.PrefixFrom(address, 24).Masked()
 }
 
 // enter returns how long the handshake must wait, and what to call when it ends.
@@ -126,7 +139,9 @@ func (l *handshakeQueue) enter(s *socket, e errand) (delay time.Duration, leave 
 	for places := l.limit().handshakes(); l.size >= places; {
 		l.evict(places)
 	}
-	at.stranger = stranger
+	if at.stranger = stranger; stranger {
+		at.site = siteOf(hostOf(s))
+	}
 	l.waiting[at] = append(l.waiting[at], arrival{s, time.Now()})
 	l.count(at, 1)
 	return delay, func() {
@@ -170,7 +185,8 @@ func (l *handshakeQueue) evict(places int) {
 			c = &silent
 		}
 		c.sockets += len(sockets)
-		if weight := time.Duration(len(sockets)) * max(now.Sub(sockets[0].at), 1); weight > c.weight {
+		held := len(sockets) + l.sites[at.site]/hostsPerSite
+		if weight := time.Duration(held) * max(now.Sub(sockets[0].at), 1); weight > c.weight {
 			c.heaviest, c.weight = at, weight
 		}
 	}
@@ -201,6 +217,9 @@ func (l *handshakeQueue) remove(at line, s *socket) {
 func (l *handshakeQueue) count(at line, sockets int) {
 	if l.size += sockets; at.stranger {
 		l.strangers += sockets
+		if l.sites[at.site] += sockets; l.sites[at.site] == 0 {
+			delete(l.sites, at.site)
+		}
 	}
 }
 

@@ -62,13 +62,13 @@ func TestTheAddressesOfManyNetworksCrowdOutNoNewHost(t *testing.T) {
 
 // newHostBesideHellos reports whether a host that has never been admitted loses a handshake of 200 ms,
 // beside an outsider that sends a hello from another network at every interval.
-func newHostBesideHellos(t *testing.T, interval time.Duration) (lost bool) {
+func newHostBesideHellos(t *testing.T, interval time.Duration, networks string) (lost bool) {
 	synctest.Test(t, func(*testing.T) {
 		l, network := newHandshakeQueue(), 0
 		flood := func(hellos int) {
 			for range hellos {
 				network++
-				l.enter(&socket{Conn: &connFrom{from: netip.MustParseAddr(fmt.Sprintf("2001:db8:2:%x::1", network))}}, ordinary)
+				l.enter(&socket{Conn: &connFrom{from: netip.MustParseAddr(fmt.Sprintf(networks, network))}}, ordinary)
 				time.Sleep(interval)
 			}
 		}
@@ -84,16 +84,24 @@ func newHostBesideHellos(t *testing.T, interval time.Duration) (lost bool) {
 	return lost
 }
 
+const ofOneSite, ofManySites = "2001:db8:2:%x::1", "3fff:0:%x::1"
+
 func TestHellosThatKeepEveryPlaceTakenCrowdOutNoNewHost(t *testing.T) {
-	if newHostBesideHellos(t, time.Millisecond) {
+	if newHostBesideHellos(t, time.Millisecond, ofOneSite) || newHostBesideHellos(t, time.Millisecond, ofManySites) {
 		t.Error("the new host lost a handshake")
 	}
 }
 
-// Until a handshake ends, nothing tells it from those of a flood that takes every place meanwhile.
 func TestHellosThatTakeEveryPlaceWithinAHandshakeCrowdOutNoNewHost(t *testing.T) {
+	if newHostBesideHellos(t, 50*time.Microsecond, ofOneSite) {
+		t.Error("the new host lost a handshake")
+	}
+}
+
+// Until a handshake ends, nothing tells it from those of such a flood.
+func TestHellosFromThousandsOfSitesCrowdOutNoNewHost(t *testing.T) {
 	known.Bug(t)
-	if newHostBesideHellos(t, 50*time.Microsecond) {
+	if newHostBesideHellos(t, 50*time.Microsecond, ofManySites) {
 		t.Error("the new host lost a handshake")
 	}
 }
