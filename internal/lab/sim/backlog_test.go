@@ -16,6 +16,9 @@ var manyQuietLanes = site{stores: 2, relays: 1, lanes: 4096, producers: 4, worke
 // slowRounds has steps of 70 ms, so that a backlog that is read a few lanes at a time grows faster than it is read.
 var slowRounds = site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 256, roundTrip: 140 * time.Millisecond, lateAfter: time.Second}
 
+// fullCores has a p99 of over a second at 4,000 events a second, with no fault.
+var fullCores = site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 1 << 10, roundTrip: 4 * time.Millisecond, lateAfter: time.Second, slower: 30, sharedCores: 4}
+
 // backlogOnEveryLane has workers come and go just after a loss of power, while the load goes on.
 func backlogOnEveryLane(l *load, rate int) []figure {
 	g := l.groups[0]
@@ -54,8 +57,7 @@ func (l *load) readByWorkers() (bytes int) {
 func TestWorkersKeepTheirLanesThroughABacklogOnCoresThatWereAlreadyFull(t *testing.T) {
 	known.Race(t) // six seeds of seven show it
 	t.Parallel()
-	full := site{stores: 2, relays: 1, lanes: 4096, producers: 4, workers: 12, eventBytes: 1 << 10, roundTrip: 4 * time.Millisecond, lateAfter: time.Second, slower: 30, sharedCores: 4}
-	for _, f := range (overload{script: backlogOnEveryLane, rate: 4000, site: full}).measure(t, 3) {
+	for _, f := range (overload{script: backlogOnEveryLane, rate: 4000, site: fullCores}).measure(t, 3) {
 		if f.unit != "s-to-normal" && !f.met() { // events were late from the start
 			t.Error(f)
 		}

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/grow"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -112,6 +114,40 @@ func worstDay(l *load, rate int) []figure {
 		atMost("s-to-usual-once-healed", (usualAgain(seconds, healedAt) - healedAt).Seconds(), afterOutage.Seconds()),
 		atMost("s-to-ack-once-powered", ackOncePowered.Seconds(), 2),
 		atMost("s-to-usual-once-powered", (usualAgain(seconds, poweredAt) - poweredAt).Seconds(), afterOutage.Seconds()),
+	}
+}
+
+// The rogues come as they do on the worst day, to cores that are full but carry the load. Only events that waited for them count.
+func TestRoguesAreContainedInTimeOnFullCores(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	script := func(l *load, rate int) []figure {
+		g := l.groups[0]
+		l.phase(rate, 3*time.Second)
+		began, healthy := l.Elapsed(), len(g.workers)
+		for range healthy / 3 {
+			l.addWorker(g, 3, 4*time.Second) // a quarter of what a lane gets
+		}
+		l.phase(rate, 25*time.Second)
+		for _, rogue := range g.workers[healthy:] {
+			rogue.gone = true
+			rogue.kill()
+		}
+		clearAt := make([]time.Duration, l.lanes)
+		for _, h := range g.handled {
+			if h.harmed {
+				clearAt[h.lane] = h.at - began
+			}
+		}
+		slices.Sort(clearAt)
+		return []figure{atMost("s-to-contain", clearAt[len(clearAt)*19/20].Seconds(), 15)}
+	}
+	full := fullCores
+	full.characters = []character{sound, sound, sound, lying}
+	for _, f := range (overload{script: script, rate: 4000, site: full}).measure(t, 1) {
+		if f.unit == "s-to-contain" && !f.met() {
+			t.Error(f)
+		}
 	}
 }
 
