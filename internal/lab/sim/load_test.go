@@ -33,6 +33,7 @@ type site struct {
 	lanes              uint32
 	producers, workers int
 	eventBytes         int
+	checkpointBytes    uint64 // if not 16 MiB
 	roundTrip          time.Duration
 	// betweenMembers is added to the round trip, so that only a member's own machines are close.
 	betweenMembers time.Duration
@@ -107,7 +108,7 @@ func (l *load) build() {
 	}
 	r.upgrade, r.registers = &upgrade{run: r, done: true}, &registers{run: r}
 	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {
-		c.Topics[0].Lanes, c.Settings.CheckpointBytes = l.lanes, 16<<20
+		c.Topics[0].Lanes, c.Settings.CheckpointBytes = l.lanes, cmp.Or(l.checkpointBytes, 16<<20)
 		c.Groups = append(c.Groups, &wire.Group{Name: secondGroup, Topic: c.Groups[0].Topic, Members: c.Groups[0].Members})
 	}, identitytest.Stores(slices.Repeat([]int{l.stores}, members)...)))
 	for m := range members {
