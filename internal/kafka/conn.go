@@ -56,7 +56,8 @@ type conn struct {
 	// These belong to the reading goroutine.
 	appends       *appender.Conn
 	givenName     string // of its library, if any
-	warned        bool   // of keys with acks=0
+	givenVersion  string
+	warned        bool // of keys with acks=0
 	askedMetadata bool
 	turnedAway    bool // it has failed to sign in
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,7 +131,8 @@ func (c call) runsOf(ctx context.Context, q *kmsg.ProduceRequest) (topics [][]*a
 		for _, p := range t.Partitions {
 			r := &appender.Run{
 				Numbering: records.NumberingOf(p.Records), Topic: t.Topic, Partition: p.Partition, Err: refusal,
-				Sender: sender, Rebuilds: c.mayBeKafkaJS(q), SoleConnection: c.software != "" || c.askedMetadata, // kafka-go's pooled ones do neither
+				Sender: sender, Rebuilds: c.mayBeKafkaJS(q), Renumbers: c.isLibrdkafka(),
+				SoleConnection: c.software != "" || c.askedMetadata, // kafka-go's pooled ones do neither
 			}
 			if q.Acks == 0 {
 				r.Numbering = records.Unnumbered
@@ -312,8 +314,13 @@ var errOlderSarama = fmt.Errorf("sarama before 1.48 numbers its records anew aft
 // noteSoftware takes the name that most clients give in a connection's first request.
 func (c *conn) noteSoftware(q *kmsg.ApiVersionsRequest, body []byte) {
 	if q.Version >= 0 && q.Version <= q.MaxVersion() && c.decode(q, body) == nil {
-		c.givenName = cmp.Or(c.givenName, q.ClientSoftwareName)
+		c.givenName, c.givenVersion = cmp.Or(c.givenName, q.ClientSoftwareName), cmp.Or(c.givenVersion, q.ClientSoftwareVersion)
 	}
+}
+
+// isLibrdkafka allows for its bindings, which give their own names, and put its own in their versions.
+func (c call) isLibrdkafka() bool {
+	return strings.Contains(c.software+c.givenVersion, "rdkafka") || strings.HasPrefix(c.software, "confluent-kafka")
 }
 
 // mayBeSarama allows for one that is set to give no name.

@@ -400,6 +400,19 @@ func TestBatchBehindOneThatMustBeRetriedIsRetriedToo(t *testing.T) {
 	})
 }
 
+// librdkafka counts a batch whose connection broke as stored. If its retry is refused, word of a gap is then fatal.
+func TestLibrdkafkaIsToldOfNoGapBehindARefusedBatch(t *testing.T) {
+	for software, version := range map[string]string{"librdkafka": "2.0.2", "a binding": "1.7.0-rdkafka-2.0.2", "confluent-kafka-go": "2.3.0"} {
+		madeup.Run(t, software, func(t *testing.T) {
+			w := newRig(t, tallytest.Config{Lanes: 2}, quietly).dialWith(software, version)
+			wantOffset(t, w.append(inEpoch(0, 0, 0, "a")), 0)
+			wantCode(t, w.append(inEpoch(0, 0, 1, keyIn(1, 2)+"astray")).ErrorCode, kerr.InvalidRecord)
+			wantCode(t, w.append(inEpoch(0, 0, 2, "b")).ErrorCode, kerr.NotEnoughReplicas)
+			wantOffset(t, w.append(inEpoch(1, 0, 0, "b")), 1)
+		})
+	}
+}
+
 func TestProducerThatAsksForANewEpochKeepsItsID(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {
 		w := newRig(t, tallytest.Config{}).dial("p")

@@ -14,7 +14,7 @@ import (
 
 var (
 	// Every client retries NOT_ENOUGH_REPLICAS, which says truly that this try stored nothing.
-	errBehindRetry = fmt.Errorf("an earlier batch of the partition must be sent again first: %w", kerr.NotEnoughReplicas)
+	errBehindRetry = fmt.Errorf("an earlier batch of the partition has failed, so this one must be sent again: %w", kerr.NotEnoughReplicas)
 	errNoRoom      = fmt.Errorf("the member's producers have written to %d partitions in the last %v, which is the limit: %w",
 		state.MaxEntries, state.WriterGrace, kerr.NotEnoughReplicas)
 

@@ -38,6 +38,8 @@ type Run struct {
 	MayHaveMoved bool
 	// SoleConnection says that its client produces on one connection at a time.
 	SoleConnection bool
+	// Renumbers says that its client opens an epoch after any refusal, as librdkafka does. It may stop for good if it is told of the gap.
+	Renumbers bool
 	// Rebuilds says that its client makes each retry anew, as KafkaJS does, and so may give it other dates and partitions.
 	Rebuilds bool
 	packed   []lane.Fields // the same, if the topic has a dictionary
@@ -115,7 +117,7 @@ type Line struct {
 	unanswered int
 	// queues has the numbered runs that are waiting or in flight.
 	queues map[partition][]*Run
-	// owed has those that the client has been told to retry.
+	// owed has those that the client has been told to retry, or will open an epoch for.
 	owed   *simplelru.LRU[partition, []records.Numbering]
 	warned *simplelru.LRU[partition, warning]
 }
@@ -280,7 +282,7 @@ func (l *Line) noteOwed(r *Run) {
 	owed = slices.DeleteFunc(owed, func(n records.Numbering) bool {
 		return n == r.Numbering || r.Err == nil && (n.ProducerEpoch < r.ProducerEpoch || n.Precedes(r.Numbering))
 	})
-	if r.Err != nil && retried(r.Err) {
+	if r.Err != nil && (retried(r.Err) || r.Renumbers) {
 		owed = append(owed[max(len(owed)+1-maxOwedRuns, 0):], r.Numbering)
 	}
 	if len(owed) == 0 {
