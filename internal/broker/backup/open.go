@@ -66,12 +66,9 @@ func (o Opening) Open(folder disk.FS) (*datadir.Dir, error) {
 	if err = o.unlessTrusted(err); err != nil {
 		return nil, err
 	}
-	doubt, err := dir.DoubtUnproved(voted)
+	doubt, err := dir.DoubtUnproved(voted, own) // a broker's folder may have gaps, and a backup none
 	if doubt != "" {
 		o.Log.Warn("some of the copy's history has been changed, so that is fetched again", "such as", doubt)
-	}
-	if own && errors.Is(err, datadir.ErrUnproved) { // a broker's folder may have gaps, and a backup none
-		return dir, nil
 	}
 	return dir, o.unlessTrusted(err)
 }

@@ -21,6 +21,7 @@ type Disk interface {
 	File(payloads.Chapter, chapter.Table) (held []bool, err error)
 	Trim(floor uint64) error
 	SpareGivenUp(era *identity.Era, floor uint64) (uint64, error)
+	ClearGivenUp(*identity.Era) (cleared bool, _ error)
 	Tend() error
 
 	// These do not block.

@@ -893,6 +893,7 @@ type StoreCondition struct {
 	Unreached          []uint32 `protobuf:"varint,12,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                                      // as in BrokerStatus
 	CertificateExpires int64    `protobuf:"varint,13,opt,name=certificate_expires,json=certificateExpires,proto3" json:"certificate_expires,omitempty"` // 0 from a store of an earlier release
 	NewestRules        uint32   `protobuf:"varint,20,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`                      // 0 unless it is connected
+	HasGivenUp         bool     `protobuf:"varint,21,opt,name=has_given_up,json=hasGivenUp,proto3" json:"has_given_up,omitempty"`                       // it is unlisted, and may have bundles that a recovery gave up
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1023,6 +1024,13 @@ func (x *StoreCondition) GetNewestRules() uint32 {
 		return x.NewestRules
 	}
 	return 0
+}
+
+func (x *StoreCondition) GetHasGivenUp() bool {
+	if x != nil {
+		return x.HasGivenUp
+	}
+	return false
 }
 
 // LateGroup has lanes whose oldest uncommitted event is past its stall age.
@@ -1249,7 +1257,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\x8d\x04\n" +
+	"\x06VOTING\x10\x02\"\xaf\x04\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1266,7 +1274,9 @@ const file_front_proto_rawDesc = "" +
 	"\astalled\x18\v \x01(\bR\astalled\x12\x1c\n" +
 	"\tunreached\x18\f \x03(\rR\tunreached\x12/\n" +
 	"\x13certificate_expires\x18\r \x01(\x03R\x12certificateExpires\x12!\n" +
-	"\fnewest_rules\x18\x14 \x01(\rR\vnewestRules\"G\n" +
+	"\fnewest_rules\x18\x14 \x01(\rR\vnewestRules\x12 \n" +
+	"\fhas_given_up\x18\x15 \x01(\bR\n" +
+	"hasGivenUp\"G\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\b\n" +

@@ -38,7 +38,7 @@ func (s *Report) SafeToStopStore(broker int, address string, spare int) (left in
 	case i < 0:
 		return s.Spare, fmt.Errorf("store %q of %s %w: it is neither listed nor connected", address, b.Member, client.ErrNotFound)
 	case !listed(b.Stores[i]):
-		return s.Spare, cmp.Or(s.doubt, b.drained())
+		return s.Spare, cmp.Or(s.doubt, b.drained(b.Stores[i]))
 	case !slices.ContainsFunc(b.Stores, func(other *wire.StoreCondition) bool { return other.Address != address && takesEvents(other) }):
 		return s.SpareWithout(broker), s.SafeToStop(broker, spare)
 	}
@@ -68,8 +68,8 @@ func (s *Report) readableWithout(broker, spare int) error {
 	return nil
 }
 
-// drained says why the broker may still need its unlisted stores.
-func (b Broker) drained() error {
+// drained says why the broker may still need an unlisted store.
+func (b Broker) drained(store *wire.StoreCondition) error {
 	switch {
 	case !b.votes():
 		return fmt.Errorf("its broker is not ready: %s", b.Problem)
@@ -77,6 +77,8 @@ func (b Broker) drained() error {
 		return errors.New("none of the listed stores is connected to take its history")
 	case b.MissingBlocks > 0:
 		return fmt.Errorf("it is being drained, and %d blocks of history have yet to be copied", b.MissingBlocks)
+	case store.HasGivenUp:
+		return errors.New("it may have the only copy of events that a recovery gave up: its broker copies them within minutes, if that has room and the store runs this release")
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ func TestAStoreMayStopOnlyIfItsEventsAreElsewhere(t *testing.T) {
 		"the last that is listed":       {serving, unlisted, twoDown, -1, "4 other brokers are sound"},
 		"drained":                       {unlisted, serving, twoDown, 0, ""},
 		"being drained":                 {unlisted, serving, func(a answers) { a[1].MissingBlocks = 9 }, 2, "9 blocks of history"},
+		"it has given-up events":        {unlisted, serving, func(a answers) { a[1].Stores[0].HasGivenUp = true }, 2, "a recovery gave up"},
 		"its broker is starting":        {unlisted, serving, func(a answers) { a[1].State = wire.BrokerStatus_RECOVERING }, 1, "not ready"},
 		"its siblings are away":         {unlisted, away, nothing, 1, "none of the listed stores"},
 	} {

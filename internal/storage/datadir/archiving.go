@@ -72,7 +72,9 @@ func (s *Store) PeekBundle(n payloads.Name) []byte {
 // SealAt returns a topic's seal, if it has one, as of a checkpoint at which a kept chapter or extract ends, and gives the checkpoint's time.
 func (h *History) SealAt(topic wire.TopicID, height uint64) (_ *wire.ExtractSeal, time int64, _ error) {
 	for _, from := range []*catalog{h.catalog, h.extracts.catalog(topic)} {
-		if k, ok := from.present().at(height); ok {
+		if k, ok := from.present().at(height); ok && h.withholds(k.after) {
+			return nil, 0, ErrMissing
+		} else if ok {
 			f, err := from.summary(k)
 			if err != nil {
 				return nil, 0, err

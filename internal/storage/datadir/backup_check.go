@@ -53,7 +53,7 @@ func (s *Dir) SignCheckpoints(sign func(control.Checkpoint) []byte) { s.sign = s
 // Signature returns that of the checkpoint with which the folder was opened, or nil.
 func (s *Dir) Signature() []byte { return s.signature }
 
-// IsUnproved reports whether DoubtUnproved made any gap in the last run, and so must be called again.
+// IsUnproved reports whether DoubtUnproved made any gap or withheld any file in the last run, and so must be called again.
 func (s *Dir) IsUnproved() bool { return s.unproved }
 
 // findings is what does not lead by hashes to a folder's checkpoint, though its checksums hold.
@@ -90,15 +90,18 @@ func (f *findings) unproved() error {
 }
 
 // DoubtUnproved makes gaps of what has been changed and of the files behind it, and names one if there is any. Files that
-// are only cut off stay, since they would be voted lost if they were gaps everywhere. It gives ErrUnproved for those.
-func (s *Dir) DoubtUnproved(voted lost.Set) (first string, _ error) {
+// are only cut off are withheld, if the folder may have had gaps. Otherwise it gives ErrUnproved for those.
+func (s *Dir) DoubtUnproved(voted lost.Set, mayHaveGaps bool) (first string, _ error) {
 	found, err := s.prove(voted)
 	if first, err = found.firstChanged(), cmp.Or(err, s.CheckPieces()); err != nil {
 		return "", err
-	} else if first == "" {
+	} else if first == "" && (!mayHaveGaps || len(found.cutOff) == 0) {
 		return "", cmp.Or(disk.Discard(s.reserve, unprovedName), found.unproved())
 	} else if len(found.changed) > 0 {
 		found.changed, found.cutOff = append(found.changed, found.cutOff...), nil
+	}
+	for ; mayHaveGaps && len(found.cutOff) > 0; found.cutOff = found.cutOff[1:] {
+		s.History.withheld.Store(max(s.History.withheld.Load(), found.cutOff[0].height))
 	}
 	for _, k := range found.changed {
 		_ = s.catalogOf(k.topic).noteChapter(k, ErrDamaged)

@@ -24,6 +24,7 @@ type History struct {
 	catalog  *catalog
 	extracts *extracts
 	floor    atomic.Uint64 // of the chapters here; raised with mu held
+	withheld atomic.Uint64 // the height up to which nothing proves the files yet
 
 	cluster atomic.Pointer[identity.Cluster] // nil until a block is added
 	voted   atomic.Pointer[lost.Set]
@@ -177,6 +178,8 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 	})
 	if found {
 		return span, through, nil
+	} else if h.withholds(height) {
+		return nil, 0, ErrMissing
 	}
 	floor, from, among := h.Floor(), h.catalog, h.catalog.present()
 	if run, voted := h.lostAround(height + 1); voted && height >= floor {

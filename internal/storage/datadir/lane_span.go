@@ -27,10 +27,22 @@ func (g Goal) Holds(e chapter.Extent) bool {
 // find returns the laneSpan in which a goal is first met, or the latest if it never is.
 // With ErrTrimmed comes the extent of the oldest laneSpan that is kept.
 func (h *History) find(id lane.ID, met Goal) (laneSpan, error) {
-	return h.findWith(id, met, func(f *filed) (*payloadIndex, error) { return h.catalog.open(keyOf(f.Summary)) })
+	return h.findWith(id, met, h.openWhole)
 }
 
-func (h *History) findWith(id lane.ID, met Goal, open func(*filed) (*payloadIndex, error)) (p laneSpan, err error) {
+func (h *History) openWhole(f *filed) (*payloadIndex, error) { return h.catalog.open(keyOf(f.Summary)) }
+
+func (h *History) findWith(id lane.ID, met Goal, open func(*filed) (*payloadIndex, error)) (laneSpan, error) {
+	withheld := h.withheld.Load() // first, since a forged file may be found out meanwhile
+	p, err := h.findAmongAll(id, met, open)
+	if p.After < withheld && (err == nil || errors.Is(err, ErrTrimmed) || errors.Is(err, ErrLost)) {
+		return laneSpan{}, ErrMissing
+	}
+	return p, err
+}
+
+// findAmongAll believes even the files that are withheld.
+func (h *History) findAmongAll(id lane.ID, met Goal, open func(*filed) (*payloadIndex, error)) (p laneSpan, err error) {
 	h.inMemory(func(d *chapter.Draft) bool {
 		extent, _ := d.Lane(id)
 		return met(extent.End, extent.Height, extent.Time)

@@ -216,7 +216,7 @@ func (s *Dir) lackedBetween(topic wire.TopicID, bottom, top uint64) (lost.Set, e
 	for number := range h.cluster.Load().Topic(topic).GetLanes() {
 		id := lane.ID{Topic: topic, Number: number}
 		from, fromErr := x.endAt(id, bottom)
-		newer, err := h.find(id, Reaching(func(height uint64, _ int64) bool { return height > next }))
+		newer, err := h.findAmongAll(id, Reaching(func(height uint64, _ int64) bool { return height > next }), h.openWhole)
 		if err = errors.Join(fromErr, err); err != nil {
 			return lost.Set{}, err
 		}

@@ -146,7 +146,7 @@ func (r *reserve) tend(votes, bundles int64) error {
 func (s *Dir) Tend() error {
 	s.reserve.topics.Store(int64(min(len(s.latest().floors.GetTopics()), identity.MaxTopics)))
 	s.reserve.extracts.Store(s.extractsToCome())
-	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.compact(), s.Bundles.log.Tend())
+	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.compact(), s.Bundles.log.Tend(), s.proveWithheld())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()
 		err = errors.Join(err, shedErr)

@@ -38,10 +38,11 @@ type Store struct {
 
 	unwritten *Label // until there is room for it
 
-	filing  sync.Mutex               // held while places are written or removed
-	forked  bool                     // under filing: the chapters ahead of the voter followed one that a recovery gave up
-	named   map[key]bool             // under filing: the chapters that the present voter has named by their hashes
-	namedBy uint64                   // as ahead.voters counts it
+	filing  sync.Mutex   // held while places are written or removed
+	forked  bool         // under filing: the chapters ahead of the voter followed one that a recovery gave up
+	named   map[key]bool // under filing: the chapters that the present voter has named by their hashes
+	namedBy uint64       // as ahead.voters counts it
+	cleared clearing
 	newest  atomic.Pointer[contents] // for readers that name a bundle just as its chapter is written
 
 	mu      sync.Mutex

@@ -154,14 +154,49 @@ func (s *Store) SpareGivenUp(era *identity.Era, floor uint64) (uint64, error) {
 		if named[k] = named[k] || !s.givenUp(era, k); named[k] {
 			continue
 		}
-		if delete(named, k); len(s.Loose()) > maxLooseAhead {
-			return k.after, nil
-		} else if err := asFull(s.unfile(k)); !errors.Is(err, ErrFull) {
-			return k.after, err
-		}
-		return k.after, nil
+		delete(named, k)
+		return k.after, s.unfileIfRoom(k)
 	}
 	return floor, nil
+}
+
+// clearStep bounds the chapters that ClearGivenUp looks into at once, since the voter's questions wait for it.
+const clearStep = 64
+
+// clearing says that no chapter up to a height was given up by the recovery with some serial, or by an earlier one.
+type clearing struct{ serial, height uint64 }
+
+// ClearGivenUp is for a store whose folder is to be deleted. It undoes the next chapter that an era or its ancestors
+// gave up, and reports whether the voter has taken every bundle of those. Call it again and again.
+func (s *Store) ClearGivenUp(era *identity.Era) (cleared bool, _ error) {
+	recovery := era.LastRecovery()
+	if recovery.Parent == nil {
+		return true, nil
+	}
+	s.filing.Lock()
+	defer s.filing.Unlock()
+	if s.cleared.serial != recovery.Serial {
+		s.cleared = clearing{serial: recovery.Serial}
+	}
+	named, present := s.namedByVoter(), s.places.present()
+	for i, k := range present[present.above(s.cleared.height):] {
+		if i == clearStep {
+			return false, nil
+		} else if !named[k] && s.givenUp(era, k) {
+			return false, s.unfileIfRoom(k)
+		}
+		s.cleared.height = k.height
+	}
+	return !slices.ContainsFunc(s.Loose(), func(ref batch.Ref) bool { return uint64(ref.Stream) <= recovery.Serial }), nil
+}
+
+func (s *Store) unfileIfRoom(k key) error {
+	if len(s.Loose()) > maxLooseAhead {
+		return nil
+	} else if err := asFull(s.unfile(k)); !errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil
 }
 
 // givenUp reports whether a chapter ends above a recovery's cut, with a bundle from before that recovery.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,9 +17,12 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	taking "github.com/tallyway/tallylog/internal/broker/backup"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 )
@@ -204,5 +208,96 @@ func TestAForgedChapterBehindAGapIsFetchedAgainOnceThatIsFilled(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	if s.Nodes[0].Kill(); s.problems(s.disk(0)) != "" {
 		t.Error(s.problems(s.disk(0)))
+	}
+}
+
+// openCopy opens broker 0's folder as its broker would a copy, but with no peer to fill any gap.
+func (s *stopped) openCopy(folder disk.FS) (*datadir.Dir, error) {
+	return taking.Opening{
+		Genesis: s.Keys.Cluster, Known: identity.NewChain(s.Keys.Cluster), Notary: s.Keys.Notary(0), Records: order.Certified,
+		Birth: func(string) (uint64, error) { return 1, nil }, Log: slog.New(slog.DiscardHandler),
+	}.Open(folder)
+}
+
+func TestHistoryBehindAGapInACopyAnswersNobodyUntilItIsProved(t *testing.T) {
+	t.Parallel()
+	s := start(t, newest, twoTopics)
+	add, brief := s.produce("a", firstLane), s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
+	for range 60 {
+		add(10)
+		brief(100_000)
+		s.RunFor(100 * time.Millisecond)
+	}
+	s.RunFor(5 * time.Second)
+	repeat(30, add, 40_000)
+	s.Nodes[0].Kill()
+	for _, kind := range []string{"chapter-", "extract-1-"} {
+		for _, forged := range []bool{false, true} {
+			d := simhost.NewDisk(0)
+			d.Restore(s.disk(0).Snapshot())
+			folder := d.Mount()
+			sound, err := s.openCopy(folder)
+			if err != nil {
+				t.Fatal(err)
+			}
+			names, _ := folder.List()
+			names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, kind) })
+			var topic wire.TopicID
+			if kind == "chapter-" {
+				names = names[len(names)-4:]
+			} else if topic = 1; forged { // the start finds such a change, since it builds each extract again
+				continue
+			}
+			var after, height uint64
+			_, _ = fmt.Sscanf(names[1], kind+"%d-%d", &after, &height)
+			if forged {
+				err = rewrite(names[0], &wire.ChapterSummary{}, func(c *wire.ChapterSummary) { c.Time++ })(folder)
+			}
+			gap, unread := sound.Summary(topic, height)
+			body, unreadBody := sound.ReadPiece(topic, height, 0)
+			unremoved := folder.Remove(names[1])
+			dir, unopened := s.openCopy(folder)
+			if err = errors.Join(err, unread, unreadBody, unremoved, unopened, dir.Tend()); err != nil {
+				t.Fatal(err)
+			}
+			extent, _ := gap.Lane(firstLane)
+			read := func(offset uint64) error {
+				_, err := dir.History.ReadLane(firstLane, offset, 1)
+				return err
+			}
+			if behind, past := read(extent.Start.End-1), read(extent.End.End); !datadir.IsAbsent(behind) || past != nil {
+				t.Errorf("without %s, a read behind it gives %v, and one past it %v", names[1], behind, past)
+			}
+			put := dir.PutChapter
+			if topic != 0 {
+				put = dir.PutExtract
+			}
+			if err := errors.Join(put(gap, body), dir.Tend(), read(extent.Start.End-1), read(0)); datadir.IsAbsent(err) != forged || !forged && err != nil {
+				t.Errorf("with %s back, and a forgery before it (%t), reads give %v", names[1], forged, err)
+			}
+		}
+	}
+}
+
+// Those releases signed no checkpoint and kept no anchor, so their originals look like copies.
+func TestACopyThatPosesAsAFolderOfTheThirdRulesIsCheckedToo(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	s := start(t, uint32(identity.ThirdRules))
+	s.RunFor(3 * time.Minute)
+	s.Nodes[0].Kill()
+	folder := s.disk(0).Mount()
+	names, _ := folder.List()
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "checkpoint-") })
+	for _, older := range names[:len(names)-1] {
+		if err := folder.Remove(older); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := rewriteCheckpoint(folder); err != nil {
+		t.Fatal(err)
+	}
+	if dir, err := s.openCopy(folder); err == nil && dir.Latest().Height > 0 {
+		t.Error("its changed checkpoint is believed")
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -286,6 +288,33 @@ func TestStoresThatWentOnBesideRestoredVotersLoseNoBundle(t *testing.T) {
 		t.Errorf("got %d events of %d: %.8q", len(got), len(givenUp), got)
 	}
 	s.expectAll(s.disks(3)...)
+}
+
+func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfGivenUpEvents(t *testing.T) {
+	t.Parallel()
+	s, restore, givenUp := pastBackup(t, 1)
+	for id := range s.Nodes {
+		restore(id, false)
+	}
+	s.restartWithStores(0, 1, 2, 3)
+	s.RunFor(10 * time.Second)
+	plan := s.plan()
+	s.Nodes[3].Stores[0].Kill()
+	s.apply(plan)
+	s.RunFor(10 * time.Second)
+	next := proto.CloneOf(s.Keys.Cluster.Config)
+	next.Version, next.Members[3].Stores = next.Version+1, nil
+	s.Carry(next, 0, 1, 3)
+	s.RunFor(2 * time.Minute)
+	s.RestartStore(3, 0)
+	s.Await("it is drained", 5*time.Minute, func() bool {
+		status := s.Nodes[3].Broker.Status()
+		return len(status.Stores) > 0 && status.Stores[0].State == wire.StoreCondition_UNLISTED && !status.Stores[0].HasGivenUp && status.MissingBlocks == 0
+	})
+	s.stopWithStores()
+	if got := s.setAside(s.disk(3)); !slices.Equal(got, givenUp) {
+		t.Errorf("got %d events of %d", len(got), len(givenUp))
+	}
 }
 
 // An empty broker has its store pull bundles that are filed there already. It then jumps, so nothing files the new copies.

@@ -28,6 +28,8 @@ This is row A2 of the list of known faults.
 
 **A bug that this caused.** An independent tester of the record (a model) once saw a broker refuse a fresh copy of a backup after a power loss. We take it that the copy had lost its label, which gives the same refusal, since it then counted as an own folder with no votes. A folder with a manifest, no votes and no readable label is now a backup. `TestABackupWithAnEmptyLabelIsStillRestoredAsOne` shows it.
 
-**Another.** At first, files behind a missing one became gaps too. An independent tester of the fix (a model) copied all folders while one chapter was missing everywhere, and the advised vote then lost the older, sound chapters as well. They now stay, as `TestACopyOfABrokersFolderKeepsTheChaptersBeforeAMissingOne` shows. So whoever can change a true copy of a broker's own folder can still hide forged files behind a gap. They are found out once the gap is filled, as `TestAForgedChapterBehindAGapIsFetchedAgainOnceThatIsFilled` shows.
+**Another.** At first, files behind a missing one became gaps too. An independent tester of the fix (a model) copied all folders while one chapter was missing everywhere, and the advised vote then lost the older, sound chapters as well. They now stay, as `TestACopyOfABrokersFolderKeepsTheChaptersBeforeAMissingOne` shows.
 
-**A third.** The script `previous-retired` found that a folder of the first three releases could be refused at its upgrade. Those have no anchor, and so counted as copies. A checkpoint from before the fourth rules is now believed, if the cluster was founded before them too. In such a cluster, a forged folder can pose as one.
+That let forged files hide behind a gap until it was filled. They now stay on the disk, and count as present, but answer no reader. Once a proved file or a vote of loss names the topmost, the broker goes down the chain, and makes a gap of any that it contradicts. `TestHistoryBehindAGapInACopyAnswersNobodyUntilItIsProved` fails without this. The cost is that a copied broker serves nothing older than such a gap, in any topic, until that is filled or voted lost.
+
+**A third.** The script `previous-retired` found that a folder of the first three releases could be refused at its upgrade. Those have no anchor, and so counted as copies. A checkpoint from before the fourth rules is now believed, if the cluster was founded before them too. In such a cluster, a forged folder can pose as one. **That is open,** and `TestACopyThatPosesAsAFolderOfTheThirdRulesIsCheckedToo` is marked. Checking those folders like any other was the attempt that failed. Asking peers for the checkpoint's hash before serving was not tried.
