@@ -86,6 +86,12 @@ func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.
 		return nil, invalid(errors.New("the note must be UTF-8"))
 	}
 	result, err := a.client.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Propose{Propose: op}})
+	if errors.Is(err, ErrConflict) {
+		if now := a.pastPublications(ctx, current); now != nil {
+			op.Next.Version = now.Version() + 1
+			return a.propose(ctx, now, op)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +102,17 @@ func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.
 		return nil, err
 	}
 	return p, a.approveForOthers(ctx, p)
+}
+
+// pastPublications returns the configuration in force if only publications of keys have led to it, and otherwise nil.
+// Those take a version with no vote, so a hostile leader could put one ahead of each proposal.
+func (a Admin) pastPublications(ctx context.Context, then *identity.Cluster) *identity.Cluster {
+	_, err := a.client.conn.Describe(ctx)
+	now, voted := a.client.conn.Cluster(), then.Voted()
+	if voted.Version = now.Version(); err != nil || now.Version() <= then.Version() || now.Era().ID != then.Era().ID || !proto.Equal(voted, now.Voted()) {
+		return nil
+	}
+	return now
 }
 
 func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/madeup"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
@@ -628,5 +629,31 @@ func wantRevocationKept(t *testing.T, noted bool) {
 			t.Errorf("the revoked key got %v", err)
 		}
 		backup.Send(tallytest.Topic, "pay 10")
+	})
+}
+
+// A hostile leader can order its own publication just ahead of each proposal to expel it.
+func TestAPublicationJustAheadOfAProposalDoesNotVoidIt(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		cluster := madeup.Cluster(t, tallytest.Config{Lanes: 1})
+		admin, hostile := madeup.Dial(t, cluster.AdminProfile()).Admin(), sdk.Of(cluster.Client(3))
+		ca, err := config.ReadKey(filepath.Join(filepath.Dir(cluster.Profile(3)), "ca.key"))
+		must(t, err)
+		proposeBehind := func(overtake func()) error {
+			_, err := admin.Propose(t.Context(), "", tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) {
+				g.HandoffDeadline.Duration += time.Second
+				overtake()
+			}))
+			return err
+		}
+		must(t, proposeBehind(func() {
+			publication, err := hostile.Cluster().Publish(ca, 3, nil)
+			must(t, err)
+			_, err = hostile.Submit(t.Context(), publication)
+			must(t, err)
+		}))
+		if err := proposeBehind(func() { replaceMember(t, cluster, "bank-3") }); !errors.Is(err, tallylog.ErrConflict) {
+			t.Errorf("a proposal that would undo a vote gave %v", err)
+		}
 	})
 }
