@@ -211,6 +211,7 @@ func (p *planner) next(why Purpose) ([]identity.TopicKey, error) {
 	}
 	own := identity.TopicKey{Public: base.PublicKey().Bytes()}
 	next, due := []identity.TopicKey{own}, !bytes.Equal(own.Public, p.inForce("").Public)
+	due = due || why.Newcomer == nil && slices.ContainsFunc(identity.TopicKeys(p.cluster.Member(p.self)), p.leaks) // even one that is to be dropped
 	for _, topic := range p.topics() {
 		k := p.inForce(topic)
 		leaks := why.Newcomer == nil && p.leaks(k)
