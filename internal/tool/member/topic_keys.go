@@ -91,7 +91,8 @@ func (f *Folder) PlanKeys(c *identity.Cluster, history []*wire.AppliedChange, wh
 			plan.Holders = append(plan.Holders, holder)
 		}
 	}
-	if plan.Note, err = p.note(history, plan.New != nil, next); err == nil && plan.New != nil {
+	publishing := next != nil // even if it only drops a key
+	if plan.Note, err = p.note(history, publishing, next); err == nil && publishing {
 		plan.Publication, err = c.Publish(f.authority.Signer, p.self, identity.EncodeTopicKeys(next))
 	}
 	return plan, err
