@@ -124,7 +124,16 @@ func CreateData(cfg *config.Broker) error {
 
 // FoundData makes that of a broker which may have had one. Once it is made, isSole says whether it is known to be the first.
 func FoundData(cfg *config.Broker, isSole func() (bool, error)) error {
-	return withData(cfg, func(dir *disk.Dir) error {
+	return withData(cfg, func(dir *disk.Dir) (err error) {
+		had, err := dir.List()
+		if err != nil {
+			return err
+		}
+		defer func() {
+			if err != nil { // nothing has voted from it yet, and a part would be refused as a folder in use
+				err = errors.Join(err, removeAllBut(dir, had))
+			}
+		}()
 		if err := datadir.Create(dir, cfg.Cluster.ID, cfg.Credential.Member); err != nil {
 			return err
 		}
@@ -133,6 +142,16 @@ func FoundData(cfg *config.Broker, isSole func() (bool, error)) error {
 		}
 		return datadir.Vouch(dir, dir.Birth)
 	})
+}
+
+func removeAllBut(dir *disk.Dir, kept []string) error {
+	names, err := dir.List()
+	for _, name := range names {
+		if !slices.Contains(kept, name) {
+			err = errors.Join(err, dir.Remove(name))
+		}
+	}
+	return err
 }
 
 // JoinData makes that of a candidate. It is marked, as an empty one is, so its broker votes only after an ordered rejoin.

@@ -202,7 +202,9 @@ func found(dir string, file *config.ClusterFile) (*identity.Cluster, error) {
 // install writes a folder's cluster file, and takes it away again unless the data folder can be made.
 func install(dir string, file *config.ClusterFile, makeData func(*config.Broker) error) error {
 	path := filepath.Join(dir, member.ClusterFile)
-	if err := config.Create(path, config.Encode(file), config.Public); err != nil {
+	if err := config.Create(path, config.Encode(file), config.Public); errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%w. If this step was run before, even in part, just start the broker", err)
+	} else if err != nil {
 		return err
 	}
 	cfg, err := config.LoadBroker(filepath.Join(dir, member.BrokerFile))

@@ -40,7 +40,7 @@ func holderFiles(member, name, fingerprint string) config.IdentityFile {
 
 // Issue writes NAME.key, NAME.crt, and the holder's settings as NAME.toml.
 // Of the holder it takes the name, roles and limits.
-func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings config.HolderFile) (identity.Peer, error) {
+func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings config.HolderFile) (_ identity.Peer, err error) {
 	name := holder.Name
 	if err := cmp.Or(f.checkFree(name), checkValidity(validity)); err != nil {
 		return identity.Peer{}, err
@@ -50,12 +50,13 @@ func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings co
 	if err != nil {
 		return identity.Peer{}, err
 	}
+	defer undoing(f.Dir, files.Key, name+".toml", files.Certificate)(&err)
 	if holder.Key, err = identity.KeyOf(signer); err != nil {
 		return identity.Peer{}, err
 	}
 	peer, err := f.certify(f.Path(files.Certificate), holder, validity)
 	if err != nil {
-		return identity.Peer{}, errors.Join(err, os.Remove(f.Path(files.Key)))
+		return identity.Peer{}, err
 	}
 	if err := f.welcome(peer); err != nil {
 		return identity.Peer{}, err
@@ -171,21 +172,22 @@ func Holder(dir, member string) *Folder { return &Folder{Dir: dir, Card: config.
 func RequestFile(name string) string { return name + ".csr" }
 
 // Request writes NAME.key, NAME.toml, and a PKCS #10 request for NAME.crt. For sshKey, see config.CreateKey.
-func (f *Folder) Request(name, sshKey string, settings config.HolderFile) (identity.PublicKey, error) {
+func (f *Folder) Request(name, sshKey string, settings config.HolderFile) (_ identity.PublicKey, err error) {
 	if err := cmp.Or(identity.CheckName("member", f.Card.Name), f.checkFree(name), disk.MakeDir(f.Dir, 0o700)); err != nil {
 		return identity.PublicKey{}, err
 	}
-	keyPath := f.Path(f.Identity(name).Key)
-	signer, err := config.CreateKey(keyPath, sshKey)
+	keyFile := f.Identity(name).Key
+	signer, err := config.CreateKey(f.Path(keyFile), sshKey)
 	if err != nil {
 		return identity.PublicKey{}, err
 	}
+	defer undoing(f.Dir, keyFile, name+".toml", RequestFile(name))(&err)
 	der, err := x509.CreateCertificateRequest(nil, &x509.CertificateRequest{Subject: pkix.Name{CommonName: name}}, signer)
 	if err == nil {
 		err = config.Create(f.Path(RequestFile(name)), config.EncodeRequest(der), config.Public)
 	}
 	if err != nil {
-		return identity.PublicKey{}, errors.Join(err, os.Remove(keyPath))
+		return identity.PublicKey{}, err
 	}
 	key, err := identity.KeyOf(signer)
 	return key, cmp.Or(err, config.Create(f.Path(name+".toml"), config.Encode(settings), config.Public))

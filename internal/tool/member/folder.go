@@ -48,7 +48,7 @@ type Folder struct {
 // Create makes a member's CA, its broker's key, certificate and settings, its reading key, and its card.
 // For sshKey, which is the CA's, see config.CreateKey. Of the card it takes the name, address and stores.
 // A member of a cluster that is already founded gives its fingerprint. With no address, it is a participant, and gets nothing for a broker.
-func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) (*Folder, error) {
+func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) (_ *Folder, err error) {
 	f, name, address := &Folder{Dir: dir, Card: card}, card.Name, card.Address
 	participant, unreachable := address == "" && len(founded) > 0 && len(card.Stores) == 0, error(nil)
 	if !participant {
@@ -61,11 +61,15 @@ func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) 
 		return nil, err
 	}
 	key, err := config.CreateKey(f.Path(caKeyFile), sshKey)
-	if err != nil {
+	if _, noCard := os.Lstat(f.Path(CardFile)); errors.Is(err, fs.ErrExist) && noCard != nil {
+		return nil, fmt.Errorf("%w. If an earlier setup init was cut short there, use an empty folder", err)
+	} else if err != nil {
 		return nil, err
 	}
+	broker := f.Identity(brokerName)
+	defer undoing(dir, caKeyFile, CardFile, readingKeyFile, originFile, BrokerFile, broker.Certificate, broker.Key)(&err)
 	if f.authority, err = identity.NewAuthority(name, key, founded...); err != nil {
-		return nil, errors.Join(err, os.Remove(f.Path(caKeyFile)))
+		return nil, err
 	}
 	if f.Card.CA = f.authority.Certificate; participant {
 		f.fingerprint = founded[0].String()

@@ -26,7 +26,7 @@ func (f *Folder) CreateStore(k int, file config.StoreFile) error {
 
 // ExportStore makes a folder with all that a store of the given broker needs, and nothing else.
 // It returns the path of the store's settings.
-func ExportStore(brokerFile, address, dir string) (string, error) {
+func ExportStore(brokerFile, address, dir string) (_ string, err error) {
 	broker, err := config.LoadBroker(brokerFile)
 	if err != nil {
 		return "", err
@@ -39,6 +39,7 @@ func ExportStore(brokerFile, address, dir string) (string, error) {
 	if err := createStore(dir, config.StoreFile{BrokerFile: config.BrokerFile{IdentityFile: to}, Advertise: address}); err != nil {
 		return "", err
 	}
+	defer undoing(dir, StoreFile, to.Cluster, to.Certificate, to.Key)(&err)
 	for _, file := range []struct {
 		from, to string
 		mode     fs.FileMode
