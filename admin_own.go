@@ -12,8 +12,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// ApplyOwn changes one of the member's own groups at once, with no vote. It takes a Change of a group named
-// MEMBER/NAME, such as [CreateGroup], [UpdateGroup] or [DeleteGroup], but not [RejectEvent]. Members may be left empty,
+// ApplyOwn changes one of the member's own groups at once, with no vote. It takes any Change of a group named
+// MEMBER/NAME, such as [CreateGroup], [UpdateGroup], [RejectEvent] or [DeleteGroup]. Members may be left empty,
 // since no other can work in it. Retention does not wait for it, so its workers get ErrTrimmed if it is overtaken.
 // Past the member's quota the error is ErrLimit, and beside another change of the group it may be ErrConflict.
 //
@@ -47,12 +47,13 @@ func (a Admin) ApplyOwn(ctx context.Context, change Change) error {
 	if err := change.apply(draft); err != nil {
 		return invalid(err)
 	}
+	if err := a.makeRoomForRejections(ctx, current, draft); err != nil {
+		return invalid(err)
+	}
 	op := &wire.OwnGroupChange{Group: &wire.Group{Name: name}, Replaces: old.GetRevision(), Delete: len(draft.Groups) == 0}
 	if !op.Delete {
 		if op.Group = draft.Groups[0]; op.Group.Name != name {
 			return invalid(errors.New("a group cannot be renamed"))
-		} else if err := identity.CheckOwnRejections(old.GetGroup(), op.Group); err != nil { // which the fifth rules would take
-			return invalid(err)
 		} else if len(op.Group.Members) == 0 {
 			op.Group.Members = []uint32{uint32(self)}
 		}

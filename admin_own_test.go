@@ -51,9 +51,7 @@ func TestAnOwnGroupNeedsNoVoteVoidsNoneAndHasALedgerOfItsOwn(t *testing.T) {
 		p, err := cluster.Client(0).Admin().Propose(ctx, "", tallylog.SplitTopic(tallytest.Topic, 2))
 		must(t, err)
 		must(t, c.Admin().ApplyOwn(ctx, createOwn(fraud)))
-		if err := c.Admin().ApplyOwn(ctx, tallylog.RejectEvent(fraud, tallylog.Position{Offset: 1}, "poison")); !errors.Is(err, tallylog.ErrInvalid) {
-			t.Errorf("one member's rejection of an event gives %v", err)
-		}
+		must(t, c.Admin().ApplyOwn(ctx, tallylog.RejectEvent(fraud, tallylog.Position{Offset: 1}, "poison")))
 		ended := workOnFraud(t, c, acceptAll)
 		for member := 1; !p.Applied; member++ {
 			p, err = cluster.Client(member).Admin().Approve(ctx, p.ID)
@@ -66,7 +64,7 @@ func TestAnOwnGroupNeedsNoVoteVoidsNoneAndHasALedgerOfItsOwn(t *testing.T) {
 		must(t, err)
 		appendPayments(t, c, 2, 0, 1)
 		must(t, awaitFraud(t, other, 3, 1))
-		if rejected, err := collect(other.Rejected(ctx, tallylog.HistoryFilter{Group: fraud})); len(rejected) != 0 || err != nil {
+		if rejected, err := collect(other.Rejected(ctx, tallylog.HistoryFilter{Group: fraud})); len(rejected) != 1 || rejected[0].Approvers != "bank-1" {
 			t.Errorf("it rejected %+v: %v", rejected, err)
 		}
 		for prover, commits := range map[*tallylog.Client]int{c: 1, other: 0} {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // edited returns a block with other fields, or nil if that does not parse.
@@ -62,5 +63,16 @@ func TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader(t *testing.T) {
 	})
 	if got := c.State.Apply(block); got.Time < c.Now {
 		t.Errorf("it is dated %v early", time.Duration(c.Now-got.Time))
+	}
+}
+
+func TestALyingLeaderCannotDateAnEagerBundleEarly(t *testing.T) {
+	known.Bug(t)
+	c := newChain()
+	old := c.Reports()
+	c.Advance(500 * time.Millisecond)
+	block := edited(c.State, c.Block(old), func(b *wire.Block) { b.Eager = []*wire.Holding{{Stream: 1, Hashes: make([]byte, proof.Size)}} })
+	if c.State.Check(block) == nil && c.State.Apply(block).Time < c.Now {
+		t.Error("it is dated before it was sent")
 	}
 }

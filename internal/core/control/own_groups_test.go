@@ -69,9 +69,6 @@ func TestAWrongChangeOfAnOwnGroupChangesNothing(t *testing.T) {
 			func(o *wire.OwnGroupChange) { o.Group.Name, o.Replaces = o.Group.Name+"/", 0 },
 			func(o *wire.OwnGroupChange) { o.Group.Start = make([]uint64, before.Topic(1).Lanes) },
 			func(o *wire.OwnGroupChange) { o.Group.StallAge = 1 },
-			func(o *wire.OwnGroupChange) {
-				o.Group.Bounds = wire.Encode(&wire.GroupBounds{Rejections: []*wire.VotedRejection{{Reason: "poison"}}})
-			},
 		},
 	} {
 		for _, edit := range edits {

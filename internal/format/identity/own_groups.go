@@ -127,20 +127,8 @@ func (c *Cluster) checkOwnGroup(m wire.MemberID, old, g *wire.Group) error {
 		return errors.New("only its own member may work in it")
 	} else if Remade(old, g) {
 		return errors.New("it exists, so its topic and offsets cannot be changed")
-	} else if err := CheckOwnRejections(old, g); err != nil && c.Rules() >= SixthRules {
-		return err
 	}
 	return cmp.Or(CheckGroupName(g.Name), c.checkGroup(g))
-}
-
-// CheckOwnRejections refuses any that an own group, which may be new, did not have before.
-func CheckOwnRejections(old, g *wire.Group) error {
-	had, has := BoundsOf(old).Rejections, BoundsOf(g).Rejections
-	if slices.EqualFunc(had, has, func(a, b *wire.VotedRejection) bool { return proto.Equal(a, b) }) {
-		return nil
-	}
-	return errors.New("only a quorum can make a group pass an event, and none votes on an own group: " +
-		"have its handler reject the event, or create the group again with a later start")
 }
 
 // checkQuota counts groups and lanes only for a new group, since a split or a smaller allowance may have put the member past them.

@@ -14,7 +14,7 @@
 
 A lying leader can still date an eager bundle about a second early, since no follower can know when it had that bundle. To give eager bundles up would end that, but [they are what meets](../../decisions/eager-bundles.md#the-gain) the goal of 150 ms at four sites. A date that the relay signs into each bundle would too, and is untried.
 
-**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. `TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader` and `TestAnEagerBundleIsDatedBetweenItsArrivalAndItsDecision` fail without the fix across sites, and the second also without the followers' wait. The audit no longer allows anything for distance.
+**Tests.** `TestALateLeaderAndLiarsCannotDateABlockBeforeItsHonestReports` fails without the fix, and `TestLiarsAndOneFastClockCannotGoOnPushingBlockTime` shows the bound. `TestAnEagerBundleIsNotDatedBeforeItReachedTheLeader` and `TestAnEagerBundleIsDatedBetweenItsArrivalAndItsDecision` fail without the fix across sites, and the second also without the followers' wait. The audit no longer allows anything for distance. The marked `TestALyingLeaderCannotDateAnEagerBundleEarly` shows what is open.
 
 **Cost.** Clocks that are fast or lying at f+1 brokers can now date events up to a second late. Across sites, blocks wait for as long as the leader's clock is further ahead than a message takes, until [bundles need reports again](../../decisions/eager-bundles.md#what-it-can-cost).
 

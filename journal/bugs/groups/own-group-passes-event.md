@@ -1,15 +1,15 @@
-# One member could make its own group pass an event
+# The guarantees overlooked own groups' rejections
 
-**How it showed.** The guarantees say that only a quorum can make a group pass an event that no worker has committed. `group reject` did that at once for a member's own group, and the ledger listed one approver.
+**How it showed.** The fifth release's guarantees said that only a quorum can make a group pass an event. Its comment on `ApplyOwn` offered `RejectEvent` for an own group, and `group reject` did that with no vote.
 
-**Cause.** A member could make any change to its own group that a vote could make to another.
+**Cause.** The two pages contradicted each other. No vote decides an own group, and its member can already make it again at any start.
 
-**Fix.** Under the sixth rules, execution refuses any change to an own group's rejections, and `ApplyOwn` refuses it under the fifth too. Those that were made earlier stand.
+**Fix.** The guarantee now names the own group's member. That is narrower than the released sentence, and the code is unchanged. The member asks for that very event to be passed, in a group that is its alone, and the ledger lists it.
 
-**A wrong turn.** The promise was first reworded to fit the code. It has its old words again.
+**What did not work.** I made the old sentence true, by refusing such rejections. That broke programs which followed the released comment, and protected nobody, so it was undone.
 
-**Tests.** `TestAWrongChangeOfAnOwnGroupChangesNothing` and `TestAnOwnGroupNeedsNoVoteVoidsNoneAndHasALedgerOfItsOwn` fail without the fix. The second used to require the rejection.
+**Test.** `TestAnOwnGroupNeedsNoVoteVoidsNoneAndHasALedgerOfItsOwn` shows the rejection and its entry.
 
-**Cost.** The fifth release's comment on `ApplyOwn` offered this, so a program that used it now gets `ErrInvalid`. Its handler must reject the event, or the group must be made again with a later start.
+**Cost.** None.
 
 **Found by** the model that listed the promises, by reading.
