@@ -41,15 +41,6 @@ func TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection(t *te
 	})
 }
 
-func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch(t *testing.T) {
-	known.Bug(t)
-	madeup.Test(t, func(t *testing.T) {
-		r := newRig(t, writeOnly(1), quietly)
-		wantOffset(t, r.dial("p").append(dated(10, inEpoch(0, 0, 0, "a", "b"))), 0)
-		wantOffset(t, r.dial("p").append(dated(10, inEpoch(1, 0, 0, "new"))), 2)
-	})
-}
-
 // The program commits from an answer that it had kept. One that has handled the second copy sends the same.
 func TestCommitIsNotCreditedToAnEpochInWhichTheProgramHandledNothing(t *testing.T) {
 	known.Bug(t)
@@ -173,4 +164,9 @@ func TestAConsumerWhosePollOutlastsTheStallAgeHasNoRecordRepeated(t *testing.T) 
 func TestALookUpByTimePassesNoLostEventThatWasDatedAhead(t *testing.T) {
 	known.Bug(t)
 	lookUpPastLost(t, 10*time.Second)
+}
+
+func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochAfterARestart(t *testing.T) {
+	known.Bug(t)
+	openEpochWithoutReading(t, (*rig).crash)
 }

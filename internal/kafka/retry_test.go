@@ -261,6 +261,33 @@ func TestANewEpochsBatchFromInsideAStoredOneIsRefused(t *testing.T) {
 	}
 }
 
+func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch(t *testing.T) {
+	openEpochWithoutReading(t, func(*rig) {})
+}
+
+func openEpochWithoutReading(t *testing.T, between func(*rig)) {
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, writeOnly(1), quietly)
+		id, then := r.newProducerID(), time.UnixMilli(10)
+		wantCode(t, r.sendAs(id, 0, 0, 0, then, "a"), nil)
+		between(r)
+		wantCode(t, r.sendAs(id, 1, 0, 0, then, "a"), kerr.UnknownServerError)
+		wantCode(t, r.sendAs(id, 2, 0, 0, then, "new"), nil)
+		r.wantLane("a", "new")
+	})
+}
+
+func TestANewRecordOpensAnEpochAfterABatchThatASplitMoved(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		r, key := newRig(t, tallytest.Config{Lanes: 1}), keyIn(1, 2)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		r.dial("tool").listGroups() // so that the gateway has heard
+		wantOffset(t, r.dial("p").append(inEpoch(0, 0, 0, key+"a")), -1)
+		wantOffset(t, r.dial("p").append(inEpoch(1, 0, 0, key+"b")), -1)
+		r.wantLane("a", "b")
+	})
+}
+
 // KafkaJS sends those after a failed send that was stored.
 func TestOtherRecordsUnderAStoredSequenceAreRefused(t *testing.T) {
 	madeup.Test(t, func(t *testing.T) {

@@ -237,7 +237,9 @@ func (c *Conn) prepare(ctx context.Context, p *port, runs []*Run, discard func(e
 				c.writer, c.sightings, c.cursors = NewWriter(p.Cluster(), r.ProducerID), sightings{}, nil
 			}
 			c.writer.Claim(r, overhead > 0)
-			r.Err = c.doubt(ctx, r)
+			if r.Err = c.doubt(ctx, r); !p.mayRead(topic) || r.mustMove(p.Cluster().Topic(topic)) {
+				c.appender.prints.add(r)
+			}
 		}
 		ready = append(ready, r)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -12,7 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -34,7 +35,7 @@ func (a *Appender) compareOn(p *port) Compare {
 			defer cancel()
 			err := a.comparing.Acquire(ctx, 1)
 			if err == nil {
-				err = p.compare(ctx, topic, events, stored)
+				err = p.compare(ctx, a.prints, topic, events, stored)
 				a.comparing.Release(1)
 			}
 			if errors.Is(err, tallylog.ErrDenied) || errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, tallylog.ErrNoReadingKey) {
@@ -45,17 +46,26 @@ func (a *Appender) compareOn(p *port) Compare {
 	}
 }
 
-func (p *port) compare(ctx context.Context, topic string, events []lane.Fields, stored []batch.KeptRun) error {
-	id, own := events[0].Lane, p.Core.Credential
-	if !own.Peer.Roles.Has(identity.Reader) || !p.Cluster().MayRead(own.Member, id.Topic) {
-		return fmt.Errorf("its profile is %w to read the topic", tallylog.ErrDenied)
-	}
-	sent, number := make(map[string]bool, len(events)), int(id.Number)
+func (p *port) mayRead(topic wire.TopicID) bool {
+	own := p.Core.Credential
+	return own.Peer.Roles.Has(identity.Reader) && p.Cluster().MayRead(own.Member, topic)
+}
+
+func (p *port) compare(ctx context.Context, known *prints, topic string, events []lane.Fields, stored []batch.KeptRun) error {
+	id := events[0].Lane
+	sent, number := make(map[uint64]bool, len(events)), int(id.Number)
 	for i := range events {
-		sent[asSent(&events[i])] = true
+		sent[known.of(&events[i])] = true
 	}
 	for _, k := range stored {
-		if k.Offset == batch.Scattered {
+		switch printed := known.get(id, k); {
+		case slices.ContainsFunc(printed, func(hash uint64) bool { return sent[hash] }):
+			return errTwin
+		case printed != nil:
+			continue
+		case !p.mayRead(id.Topic):
+			return fmt.Errorf("its profile is %w to read the topic", tallylog.ErrDenied)
+		case k.Offset == batch.Scattered:
 			return cannotCompare(errors.New("a split moved it"))
 		}
 		span := tallylog.Span{Topic: topic, Lanes: []int{number}, From: map[int]uint64{number: k.Offset}, To: map[int]uint64{number: k.Offset + uint64(k.Events)}}
@@ -65,15 +75,10 @@ func (p *port) compare(ctx context.Context, topic string, events []lane.Fields, 
 				return err
 			case r.Err != nil:
 				return cannotCompare(r.Err)
-			case sent[asSent(&lane.Fields{Timestamp: r.Timestamp.UnixNano(), Key: r.Key, Value: r.Value, Headers: r.Headers})]:
+			case sent[known.of(&lane.Fields{Timestamp: r.Timestamp.UnixNano(), Key: r.Key, Value: r.Value, Headers: r.Headers})]:
 				return errTwin
 			}
 		}
 	}
 	return nil
-}
-
-// asSent is all that a client said of a record.
-func asSent(e *lane.Fields) string {
-	return string(e.AppendContents(le.AppendUint64(nil, uint64(records.Millis(e)))))
 }

@@ -41,6 +41,7 @@ type memory struct {
 	directKeys *lru.Cache[senderKey, struct{}]   // that were sent soon after those
 	overflows  *lru.Cache[senderLane, time.Time] // when one of those keys was last dropped
 	traced     *lru.Cache[trace.Trace, *ownTrace]
+	prints     *prints
 }
 
 func newMemory() (m memory) {
@@ -50,6 +51,7 @@ func newMemory() (m memory) {
 	m.overflows, _ = lru.New[senderLane, time.Time](maxRecalled)
 	m.directKeys, _ = lru.NewWithEvict(maxRecalled, func(k senderKey, _ struct{}) { m.overflows.Add(k.senderLane, time.Now()) })
 	m.traced, _ = lru.New[trace.Trace, *ownTrace](maxRecalled)
+	m.prints = newPrints()
 	return m
 }
 

@@ -2,6 +2,7 @@ package appender
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -46,6 +47,11 @@ type move struct {
 	until time.Time
 	// putOff is how many runs had been admitted when the lane's first was last put off, or 0.
 	putOff uint64
+}
+
+// mustMove reports whether a split has given any of a run's keys another lane.
+func (r *Run) mustMove(topic *wire.Topic) bool {
+	return lane.CountOf(topic) != 0 && slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return e.Choice.Among(topic.Lanes) > e.Lane.Number })
 }
 
 func newMoves() *moves {

@@ -111,7 +111,7 @@ func (c *Conn) checkOtherGateways(ctx context.Context, p *port, r *Run, topic *w
 		return nil
 	}
 	direct := r.isDirect(topic)
-	doubtful := r.MayHaveMoved && slices.ContainsFunc(r.Events, func(e lane.Fields) bool { return e.Choice.Among(topic.Lanes) > e.Lane.Number })
+	doubtful := r.MayHaveMoved && r.mustMove(topic)
 	if !direct && !doubtful {
 		return nil
 	}
