@@ -170,3 +170,29 @@ func TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochAfterARestart(t *test
 	known.Bug(t)
 	openEpochWithoutReading(t, (*rig).crash)
 }
+
+func TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.join("c", group)
+		r.whileDown(r.remakeGroup)
+		r.dial("c").joinAnew()
+		time.Sleep(61 * time.Second)
+		wantCode(t, r.dial("c").joinAnew(), kerr.InvalidGroupID)
+	})
+}
+
+// kafka-go does that behind a balancer.
+func TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		other := r.beside().dial("p")
+		other.produce(-1, 0, -1, keyIn(1, 2)+"first")
+		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 2)+"third"))
+		other.produce(-1, 0, -1, keyIn(1, 2)+"second")
+		r.wantLane("first", "third")
+	})
+}

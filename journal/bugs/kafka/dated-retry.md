@@ -10,7 +10,13 @@ This is row K1 of the list of known faults. An independent reviewer of the journ
 
 **Tests.** `TestEqualRecordsWithOtherTimestampsAreNeitherAcknowledgedNorStored` failed before. In the finder's script, the second send now fails.
 
-**Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever its answer is lost. [Its later sends are stored](failing-for-good.md). `TestRetryThatIsDatedAnewLearnsItsOffset` and `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` are marked for that. A record that equals the failed one even in its timestamp is still taken for its retry, for which `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked.
+**Cost, which is open.** A KafkaJS program that gives no timestamps has a send fail whenever its answer is lost. [Its later sends are stored](failing-for-good.md). `TestRetryThatIsDatedAnewLearnsItsOffset` and `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` are marked for that.
+
+**Equal timestamps.** Two payments can share a due date, so a repeat is now refused unless one of its records is dated within seven minutes of the present. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` failed before. The cost is that a KafkaJS program which backdates its records has a send fail when its answer is lost.
+
+**An attempt that failed.** Refusing every repeat was built. KafkaJS with the manual's settings then had a send fail at each of the three kills in `TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills`, and no setting could have spared it.
+
+**What is open.** A program that gives one timestamp of the present to two equal sends, and makes the second after the first has failed, still has it taken for a retry. The log is then what it would be had the failed send never arrived, so only a program that has seen that send stored is misled. `TestPaymentThatEqualsAFailedOneEvenInATimestampOfThePresentIsNotLost` is marked.
 
 ## An argument that no fix can exist
 
@@ -23,7 +29,7 @@ A batch is stored, its answer is lost, and the client reaches no gateway for som
 | Refuse | A send fails | A send fails |
 | Wait, or have it retry | The same request comes again | The same request comes again |
 
-The pauses between further retries tell nothing, since the program sets them, and a `multiplier` of 1 makes them equal. So no gateway spares both histories. With equal timestamps this one serves R, since to refuse would fail every retry of a stored batch. With others it refuses.
+The pauses between further retries tell nothing, since the program sets them, and a `multiplier` of 1 makes them equal. So no gateway spares both histories. With equal timestamps of the present this one serves R, since to refuse would fail every retry of a stored batch. With others it refuses.
 
 An independent reviewer (a model) broke this for the lost payment: on paper, refusing a possible KafkaJS client's repeat even when its timestamps are equal loses and doubles nothing, and the failed retries are only a cost. So it is open. An independent reviewer (a model) tried correlation ids, timing and a forced new epoch to spare the retry its failure, and found no fix.
 
@@ -43,7 +49,7 @@ An independent reviewer (a model) broke this for the lost payment: on paper, ref
 
 **Cost, which is open.** A KafkaJS program that gives its records no `timestamp` has a send fail whenever the answer to a stored batch is lost or times out, and must then replace its producer. `TestKafkaJSThatGivesNoTimestampHasNoSendFailThroughKills` is marked for that, and the other KafkaJS tests give timestamps, as the manual says. Any other client that dates a retry anew is refused in the same way, [as sarama 1.45 and 1.46 are](sarama-redated-retry.md).
 
-**What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once. `TestPaymentThatEqualsAFailedOneEvenInItsTimestampIsNotLost` is marked as a known bug.
+**What is left.** If the program gives two equal records one timestamp, and keeps its producer after the first has failed but was stored, the second gets the first one's offset. The log then has that record in every field, but once.
 
 **Why no gateway can mend that.** A record is stored, and the gateway is killed before it answers. In one history it is back before KafkaJS's last try. In the other it is back just after, and the program sends its equal record. The tries between reach nobody, and the program sets their number and pauses. So the new gateway gets the same connection, the same requests for versions and metadata, and the same batch, at the same time. Storing it doubles the first history's record, and acknowledging it loses the second's. A refusal harms neither log, but it fails every KafkaJS send whose answer was lost, which is the one case that `idempotent: true` is set for.
 

@@ -8,7 +8,11 @@ This is row K5 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** A join takes one more round trip.
 
-**What is open.** A client that never shows its old id, or has one from the last release, still joins as a new program would. A tester (a model) showed that of KafkaJS, which starts itself again if its gateway stays down. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` is marked.
+**A client that drops its id** still joined as a new program would. A tester (a model) showed that of KafkaJS, which starts itself again if its gateway stays down. Under the sixth rules each consumer now leaves traces in the cluster of its client id with its group's name, and with its id. A gateway that has not met a client id, and finds only the first, refuses it until it has not asked for a minute. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` failed before.
+
+A join takes two blocks more, and a client id's first up to four. A program that was stopped on purpose is refused too at a new gateway, for a day, and so is another with its client id.
+
+**What is open.** A consumer that is cut off for over a minute after it was refused looks like one that was stopped. `TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain` is marked.
 
 ## An argument that no fix can exist
 

@@ -56,3 +56,7 @@ The section above gives the two histories for kafka-go and for KafkaJS, and what
 sarama with its defaults fails a send after dialling for 750 ms. In the marked test no gateway runs for 5 s, so none has a part in that. Only a second gateway, or another program that holds the port, can prevent it.
 
 An independent reviewer (a model) broke this: on paper, kafka-go pools connections by broker, so metadata with a broker id for each partition should keep a lane on one connection while that lasts; the refusal that was built did stop KafkaJS's doubles, at a cost; and a parent process could hold the port for sarama. So it is open.
+
+## A broker for each partition
+
+That design was built and taken out again. The marked test of kafka-go passed in 20 runs of 20. But kafka-go's admin client asks every broker for its groups, and listed the one group 16 times. No request says which broker it is meant for, and the request for metadata comes before any shows `acks`. So every writer, even one that is set as the manual says, would also keep a connection for each lane, and nine on 512 lanes would pass the gateway's limit. By its source, kafka-go also wakes a lane's writer before it frees the connection, so a rare reordering would remain.

@@ -17,3 +17,5 @@ This is row 2.1 of the list of known faults. An independent tester of the gatewa
 One caller has consumers in a group that ends at offset 3 and in a live one at offset 3. A fetch from 3 comes on a new connection. It is the live consumer's in one history, and in the other the ending one's, which has dialled again. Serving it gives the second an event past its end. Refusing the fetch, or the second join, stops a sound consumer for good. The gateway waits until the ending group has let the lane go, which is the first moment at which the histories differ.
 
 An independent reviewer (a model) broke this: on paper, the gateway can itself make the histories differ, by leaving the lane out of the ending consumer's assignment while such a fetch waits, so that the groups take turns and the wait is one rebalance. So it is open.
+
+**An attempt that changed nothing.** The gateway left a lane out of the ending consumer's assignment once that had committed its end. Its test passed without it too, so the wait lasts only until then. Taking turns before that was not built, since each turn would cost both groups a rebalance.

@@ -16,9 +16,13 @@ This is row K3 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** Consumers on other machines must set `client.id`. A reader that starts ahead of a consumer of its own caller makes the lane start again once. A connection that reads under a default id costs one search of `/proc`, or one run of `lsof` on other systems.
 
-**A reader that came first** still covered the leap, as a tester (a model) showed on real processes. A connection now also leaps if it begins outside the last answer of each of its caller's connections, which is where a client goes on after one has broken. At first only an answer's two ends counted, and a tester (a model) showed that kafka-go goes on from its middle. `TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff` checks that. `TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps` failed before, and the script passes. Its reader now fetches once more, since a consumer that leaps into a reader's last answer still skips. `TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps` is marked for that. A sound reader that begins so costs the consumer one refused commit in that lane, once in its life. So does a lone consumer that drops what it had read ahead, and goes on from there on a new connection, as a tester (a model) showed of librdkafka's `pause`. Its requests are those of the leap, and a repeat is better than a skip. `TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused` is marked for that.
+**A reader that came first** still covered the leap, as a tester (a model) showed on real processes. A connection now also leaps if it begins outside the last answer of each of its caller's connections, which is where a client goes on after one has broken. At first only an answer's two ends counted, and a tester (a model) showed that kafka-go goes on from its middle. `TestAConsumerGoesOnFromAmidAnAnswerThatBrokeOff` checks that. `TestAReaderOfItsCallerThatCameFirstDoesNotFillTheGapThatAConsumerLeaps` failed before, and the script passes.
 
-**What is open.** A reader of the consumer's own caller still counts for it if the consumer begins within that reader's last answer, or it fetches the gap again after the refusal, or if the consumer commits without fetching. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked.
+**A leap into a reader's last answer** still passed. A connection now takes another's place only if it was opened after that one's last fetch, and that one fetches no more. `TestAReadersLastAnswerDoesNotFillTheGapThatAConsumerOfItsCallerLeaps` and `TestAReaderThatGoesOnTailingDoesNotFillTheGapThatANewConnectionLeaps` failed before. A client that moved its fetches to an older connection would have one commit refused, but none of the tested ones does that.
+
+**A bug in the rule about leaps.** librdkafka's `pause` drops what it has read ahead. If it then went on from there on a new connection, a sound commit was refused, as a tester (a model) showed. A commit that only one connection can have led to now shows that to be the consumer's own, and its successor may begin anywhere that it has been. `TestAConsumerThatHasCommittedMayGoBackOnANewConnection` failed before. Until such a commit its requests are those of a leap, and a repeat is better than a skip. `TestAConsumerThatGoesBackOnANewConnectionHasNoCommitRefused` is marked for that.
+
+**What is open.** A reader of the consumer's own caller still counts for it if it stops before the consumer dials, and the consumer begins within its last answer, or if it fetches the gap again after the refusal, or if the consumer commits without fetching. `TestAReaderInAConsumersOwnProgramWithItsClientIDLetsItSkipNothing` is marked.
 
 ## An argument that no fix can exist
 

@@ -6,7 +6,9 @@ This is row K6 of the list of known faults. An independent reviewer of the journ
 
 **An attempt that failed.** Going by the run of questions alone still gave old ends to a program that asked about one lane again and again.
 
-**What is open.** A program that asks about many new lanes in turn, on its heartbeats' connection, looks like sarama starting up. `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked.
+**Only sarama shares now,** or a client that gives no name, as sarama can be set to. franz-go also asks on its heartbeats' connection, and `TestEndsThatAConsumerAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` failed before for it. Each of its questions takes a block.
+
+**What is open.** A sarama program that asks about many new lanes in turn looks like its library starting up. `TestEndsThatASaramaProgramAsksOfManyNewLanesInTurnCoverWhatWasJustAcknowledged` is marked.
 
 **A lead, on paper.** A true end takes a round trip to a quorum, and sarama has one question under way for each broker. If it were shown the gateway as many brokers, its questions would come side by side, and could share blocks. That would also spread its producers over many connections, whose order at a split goes by one. It was not built.
 

@@ -10,7 +10,9 @@ This is row K2 of the list of known faults. An independent reviewer of the journ
 
 **A bug in the first attempt.** A batch that a split had let others overtake got `INVALID_RECORD` before any comparison, which says that it is not stored. A tester (a model) found that with librdkafka. It now gets `UNKNOWN_SERVER_ERROR`, as `TestAnOvertakenBatchThatMayRepeatAStoredOneIsNotCalledUnstored` checks.
 
-**Cost.** A gateway that cannot read back refuses a new record that is dated within a window. A batch that the last release stored has no window, so only its last record is sure to be found. That release in turn finds no copy of what this one stored, so a member's gateways should be replaced together.
+**A second bug in it.** A gateway that may not read refused new records for their timestamps alone, as did any after a split had moved a batch. Each now keeps a hash of the last four million such records that it has sent. `TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch` and `TestANewRecordOpensAnEpochAfterABatchThatASplitMoved` failed before. That takes up to 32 MiB for each user, and a hash of each such record, whose time was not measured.
+
+**Cost.** A gateway that can neither read a batch back nor remember it refuses a new record that is dated within a window. A batch that the last release stored has no window, so only its last record is sure to be found. That release in turn finds no copy of what this one stored, so a member's gateways should be replaced together.
 
 ## An argument that no fix can exist
 
@@ -18,7 +20,7 @@ Two refusals of sound batches stay marked.
 
 **`TestEqualOfAnAcknowledgedRecordIsStoredInANewEpochOnAnotherConnection`.** A connection breaks just before or just after the client has read an answer. librdkafka then opens an epoch with the same record in the first case, and with an equal one of the same millisecond in the second. Storing doubles the first, acknowledging loses the second, and waiting shows nothing.
 
-**`TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpoch`.** That gateway must decide whether a record is among up to 327,680 that it may not read, and that brokers cannot open. With no error either way, that takes a digest of each of them, for each of 131,072 pairs, which no checkpoint can hold. Any smaller note must refuse some new records or double some old ones. This assumes that the digests are not stored with the events, which would be a new format, and would let a writer test guesses at them.
+**`TestGatewayThatMayNotReadRefusesNoNewRecordInANewEpochAfterARestart`.** That gateway must decide whether a record is among up to 327,680 that it may not read, and that brokers cannot open. With no error either way, that takes a digest of each of them, for each of 131,072 pairs, which no checkpoint can hold. Any smaller note must refuse some new records or double some old ones. This assumes that the digests are not stored with the events, which would be a new format, and would let a writer test guesses at them.
 
 An independent reviewer (a model) broke this for the gateway that may not read: on paper, digests can be stored with the events in a new format, and keyed by the producer's secret id so that no other writer can test guesses. So it is open. An independent reviewer (a model) tried TCP's acknowledgements and the new epoch's sequences for the equal record, and found no fix.
 

@@ -23,3 +23,7 @@ An independent tester of the gateway (a model) showed that this held up every `k
 **Tests.** `TestAReaderFromAGivenOffsetDoesNotWaitBesideAPausedGroup` and `TestOnlyAConsumersClientIDWaitsBesideAPausedGroupAtAnotherGateway` failed before, and the script passes.
 
 **Cost.** Each consumer makes a request every five minutes. One that reaches no gateway for longer than its trace lasts, and then one that has long been running, is served as a reader until its next heartbeat. A reader with a consumer's client id still waits, as all do under the fifth rules.
+
+## A consumer that looks its start up
+
+An independent tester of clients (a model) showed on real processes that kafka-go was given a rejected or paused event after a quick restart, if it stood at its lane's start. It asks for the earliest offset on each connection, and so passed for a reader. A look-up now spares kafka-go and sarama only under a client id that no consumer has had. `TestOnlyAReaderThatLookedItsStartUpPassesAGroupsEndAtOnce` failed before, and the finder's script passes. Under the fifth rules, which keep no such ids, all their readers wait.

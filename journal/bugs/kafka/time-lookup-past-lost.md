@@ -12,4 +12,6 @@ An independent tester of reads (a model) found it on real processes. It has no r
 
 **Test.** `lost-events.txtar` failed before, and the finder's script passes.
 
-**What remains.** A lost event that its producer had dated later than the next kept one is still passed, since its timestamp is lost with it.
+**A later event with an earlier timestamp** still hid the lost one, as happens whenever two producers share a lane. A search now passes lost events only if the next kept one was also appended before its time. Otherwise it is refused, and the log names the offset. `TestALookUpByTimePassesNoLostEventThatWasAppendedAfterIt` failed before. In a lane of backdated records, most look-ups past a lost event are refused.
+
+**What is open.** A lost event that was dated later than its successor was appended is still passed. To allow for that, every look-up past a lost event would have to fail for as long as any archive keeps its place. `TestALookUpByTimePassesNoLostEventThatWasDatedAhead` is marked.

@@ -12,8 +12,12 @@ This is row K7 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** Such a producer with a backlog has sends fail as it learns of a split.
 
-**Across connections.** Batches on two connections may be two producers', of which one has yet to learn of the split. So the gateway refuses one only if it has a key that the same host and client id has sent to the new lane, and is dated no later than the first batch there. It may be a stored batch's retry, so the error is `UNKNOWN_SERVER_ERROR`. `TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit` failed before.
+**Across connections.** Batches on two connections may be two producers', of which one has yet to learn of the split. So the gateway refuses one only if it has a key that the same host and client id has sent to the new lane. It may be a stored batch's retry, so the error is `UNKNOWN_SERVER_ERROR`. `TestUnnumberedBatchesOnTwoConnectionsKeepTheirOrderAcrossASplit` failed before.
 
 **A bug in that fix.** It kept 512 bits for a lane's keys, so a second librdkafka producer on the host was refused though it shared none, as a tester (a model) showed. The gateway now keeps the last 65,536 keys' hashes. It also spares a connection that was open before, if its client is of a kind that uses only one. `TestAProducerThatHasYetToLearnOfASplitGoesOnBesideOneOfItsClientIDThatHas` checks both. Two kafka-go writers on one host that share keys can still have a batch refused.
 
-**What is open.** Another gateway, or one that has restarted, knows nothing of the later batch. `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` is marked. A program's own timestamps may also fall, and with `acks=0` a refusal would be a silent loss.
+**Three more bugs in it.** It spared a batch that was dated after the first in the new lane, but kafka-go dates a record as it leaves the queue. An independent tester of clients (a model) so had up to 9,398 of 101,000 records reordered with no fault, and a few of sarama's after a broken connection. Timestamps no longer count. The same tester saw that the 65,537th key made the gateway forget the first, so for five minutes after that it now takes any key of that lane for sent. `TestAnOvertakenBatchIsRefusedWhateverItsDateAndHoweverManyKeysCameBetween` failed before, and both scripts pass. In the first, the writer's whole backlog of about 90,000 records is now refused. Lastly, a batch could be overtaken between its admission and its sending, which are now one step. That was found by reading, and has no test.
+
+**Across gateways.** Under the sixth rules, a gateway leaves a trace in the cluster before it stores a sender's first batch in a new lane. Any other gateway then refuses that sender's batches for the old count, unless their client has kept one connection to it since before the split. `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` failed before. A kafka-go writer can so have sends fail until it learns of a split, if one with its address and client id has shown that it knows at another gateway.
+
+**What is open.** A connection asks for that trace once, so a client that uses two gateways at the same time can still be reordered. `TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit` is marked. With `acks=0` a refusal would be a silent loss.
