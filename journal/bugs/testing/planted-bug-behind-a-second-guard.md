@@ -8,4 +8,6 @@ This belongs to row T12 of the list of known faults.
 
 **Fix.** The entry now names `TestFloodingAFewLanesOfOtherMembersIsNoCover`, one of seven tests of the stall rules that the planted bug fails. The product was sound, so the fix costs nothing.
 
+**A second case.** `secret-outlives-its-readers` passed 487 seeds. By a reading of the code, brokers turn back an event that is sealed for former readers, and the writer then draws a new secret anyway. No run has confirmed that cause. That entry now names `TestAChangeOfReadersClosesLaterEventsEvenToAKeptSecret`, which it fails.
+
 **Found by** the model that ran the long checks.
