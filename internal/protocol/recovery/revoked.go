@@ -55,7 +55,12 @@ func (s *Sitting) keepRevocations(kept *identity.Cluster, opening *wire.Opening)
 		for _, signature := range goodSignatures(signers, plan, time.Unix(0, s.Plan.GetTime())) {
 			id := wire.MemberID(signature.Member)
 			m, listed := opening.Members[id], signers.Member(id).Revoked
-			if stage, keys := openKeyNote(signers, id, signature.ReadingKey); stage.Compare(kept.Stage()) > 0 && stage.Compare(noted[id]) > 0 {
+			stage, keys := openKeyNote(signers, id, signature.ReadingKey)
+			// A CA that was retired in good order may have signed it. Only that way leaves the member's other keys as they were.
+			if then, now := kept.Member(id), signers.Member(id); keys == nil && bytes.Equal(then.GetBrokerKey(), now.BrokerKey) && bytes.Equal(then.GetReadingKey(), now.ReadingKey) {
+				stage, keys = openKeyNote(kept, id, signature.ReadingKey)
+			}
+			if stage.Compare(kept.Stage()) > 0 && stage.Compare(noted[id]) > 0 {
 				if _, unfit := signers.Publishing(kept.Version()+1, id, keys); unfit == nil {
 					noted[id], m.TopicKeys = stage, keys
 				}

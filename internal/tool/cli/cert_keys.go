@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -228,6 +229,34 @@ func (a *app) revokeAsCA(ctx context.Context, conn *blocking.Conn, arg, dir stri
 	return nil
 }
 
+// checkOpenVotes fails if a proposal has a reading key that the member has since given up. It asks under
+// a new certificate, since the admin may be the holder that was revoked.
+func (a *app) checkOpenVotes(ctx context.Context, f *member.Folder) error {
+	c, err := dialBriefly(ctx, f.BriefAdmin)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = c.Close() }()
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	proposals, err := c.Admin().Proposals(ctx)
+	if err != nil {
+		return fmt.Errorf("an open proposal might bring back its reading key, so run this again: %w", err)
+	}
+	for _, p := range proposals {
+		wanted := map[string]string{}
+		for _, d := range p.Changes {
+			if d.Subject == "member "+f.Card.Name {
+				wanted[d.Setting] = d.New
+			}
+		}
+		if key := wanted["reading_key"]; key != "" && wanted["ca"] == "" && !strings.Contains(key, base64.StdEncoding.EncodeToString(f.Card.ReadingKey)) {
+			return fmt.Errorf("proposal %s would bring back a reading key that it may have. Have that withdrawn, and run this again", p.ID)
+		}
+	}
+	return nil
+}
+
 // shutOut closes later events to a holder that has been revoked. It has only a number unless the certificate was given.
 func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.Peer, arg, dir string) error {
 	byNumber := holder.Roles == 0
@@ -287,6 +316,10 @@ func (a *app) shutOut(ctx context.Context, conn *blocking.Conn, holder identity.
 		} else if slices.Contains(privateTopics(done.cluster, f.Card.Name, ""), k.Topic) {
 			note("topic %s has moved to generation %d of its key", k.Topic, k.Generation)
 		}
+	}
+	if err := a.checkOpenVotes(ctx, f); err != nil {
+		done.noteHolders(f)
+		return exitWith(exitFailed, fmt.Errorf("it is revoked, but %w", err))
 	}
 	note("later events of private topics are closed to it. Earlier ones stay open to it if it gets a copy of them, as from a broker's disk")
 	done.noteHolders(f)

@@ -158,10 +158,13 @@ func (f *Folder) NewReadingKey(spare func(identity.Peer) bool) (updated []string
 	if err != nil {
 		return nil, err
 	}
+	revoked := map[identity.PublicKey]bool{}
 	for _, holder := range holders {
-		if _, err := f.record(holder); err != nil {
+		had, err := f.record(holder)
+		if err != nil {
 			return nil, err
 		}
+		revoked[holder.Key] = had.Revoked
 	}
 	if _, err := f.drawReadingKey(); err != nil {
 		return nil, err
@@ -170,7 +173,7 @@ func (f *Folder) NewReadingKey(spare func(identity.Peer) bool) (updated []string
 	if err != nil {
 		return nil, err
 	}
-	for _, holder := range slices.DeleteFunc(holders, func(p identity.Peer) bool { return p.Limits != "" || spare(p) }) {
+	for _, holder := range slices.DeleteFunc(holders, func(p identity.Peer) bool { return p.Limits != "" || revoked[p.Key] || spare(p) }) {
 		if _, err := f.give(holder, keys); err != nil {
 			return nil, err
 		}

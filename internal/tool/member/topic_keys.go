@@ -157,7 +157,7 @@ func (p *planner) load(history []*wire.AppliedChange, why Purpose) (err error) {
 		if err != nil {
 			return err
 		}
-		if holder.Member = p.self; holder.Name == "" || p.cluster.KeyRevoked(holder) {
+		if holder.Member = p.self; holder.Name == "" || had.Revoked || p.cluster.KeyRevoked(holder) { // a recovery may have lost the revocation
 			p.leaked.Keys = append(p.leaked.Keys, had.Keys...)
 		} else {
 			p.live = append(p.live, holder)
