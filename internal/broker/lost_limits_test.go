@@ -149,14 +149,49 @@ func TestCompactionSparesDamagedBundlesUntilTheyAreSpliced(t *testing.T) {
 	l.awaitNoGaps()
 }
 
-// A start passes over a damaged frame, so nothing knows where its remains are.
 func TestABundleThatIsInNoChapterYetIsSplicedToo(t *testing.T) {
-	known.Bug(t)
 	l, want := withOneChapter(t)
 	want = append(want, "the newest event")
 	l.appendOthers(want[3:])
 	l.RunFor(100 * time.Millisecond)
 	l.flipAnotherBitInEach(want[3])
+	l.expectOther(want)
+}
+
+func TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone(t *testing.T) {
+	t.Parallel()
+	l, want := startTwoTopics(t, func(config *wire.Cluster) {
+		config.Groups = nil
+		identitytest.Stores(1)(config)
+	}), numbered(3)
+	l.appendOthers(want)
+	l.RunFor(100 * time.Millisecond)
+	stop := func(id int) {
+		l.Nodes[id].Kill()
+		l.Nodes[id].Stores[0].Kill()
+	}
+	start := func(id int) {
+		l.Restart(wire.Seat(id))
+		l.RestartStore(wire.Seat(id), 0)
+	}
+	for id, n := range l.Nodes {
+		stop(id)
+		for _, value := range want[1:] {
+			d := n.Stores[0].Machine.Disk
+			name := d.Find([]byte(value))
+			data, _ := disk.ReadFile(d.Mount(), name)
+			d.FlipBit(name, int64(bytes.Index(data, []byte(value))+id))
+		}
+	}
+	for id := range l.Nodes {
+		start(id)
+		l.RunFor(20 * time.Second)
+		stop(id)
+	}
+	for id := range l.Nodes {
+		start(id)
+	}
+	l.RunFor(time.Minute)
 	l.expectOther(want)
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -143,6 +144,31 @@ func (m *mending) spliceBundles(d *bundlesDownload, names []payloads.Name, done 
 					}
 				}
 			}, func() { m.spliceBundles(d, names[count:], done) })
+		})
+	})
+}
+
+// spliceLoose looks, time after time, for a mixture of the copies of any bundle that execution has long waited for.
+func (k *keeper) spliceLoose() {
+	l, ref := k.cfg.Loop, k.cfg.Awaited()
+	if ref == nil {
+		l.After(time.Second, k.spliceLoose)
+		return
+	}
+	g := &gathering{ask: &wire.RepairAsk{Kind: wire.RepairAsk_LOOSE_REMAINS, Ref: chapter.AppendRef(nil, *ref)}}
+	d := &bundlesDownload{cluster: k.cfg.Trust.Cluster()}
+	fetch(l, g, k.peers, func(bool) {
+		payloads.LooseRemains(l, k.stores, *ref, func(own []byte) {
+			l.Go(func() {
+				splice.Find(append(g.bodies(), own), func(guess []byte) bool { return d.keepOne(payloads.Name{Ref: *ref}, guess) })
+			}, func() {
+				pause := maxRetry
+				for _, b := range d.got {
+					pause = minRetry
+					k.cfg.Spliced(b)
+				}
+				l.After(pause, k.spliceLoose)
+			})
 		})
 	})
 }

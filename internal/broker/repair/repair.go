@@ -78,6 +78,9 @@ type Config struct {
 	Delay func() time.Duration
 	// Trailing, if set, says whether new blocks are queueing for their bundles. It is called on Loop.
 	Trailing func() bool
+	// Awaited, if set, returns a decided bundle that no store or peer has supplied for long, or nil. Spliced gets it, if it can be put together.
+	Awaited func() *batch.Ref
+	Spliced func(*batch.Bundle)
 	// Spare is what may be served beyond members' allowances.
 	Spare *pull.Spare
 	// Decisions gives done, on any loop, some decided blocks from a height on.
@@ -122,6 +125,9 @@ func New(cfg Config) *Repair {
 	})
 	r.transfer.keeper = r.keeper
 	r.countDown()
+	if cfg.Awaited != nil {
+		cfg.Loop.After(time.Second, r.keeper.spliceLoose)
+	}
 	r.skipped = startSkipped(&r.cfg, r.keeper.scrubber.startOver)
 	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.keeper.storesChanged() }, r.damaged)
 	serve(&r.cfg, Channel, 1)

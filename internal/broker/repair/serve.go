@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
 	"github.com/tallyway/tallylog/internal/storage/datadir"
 	"github.com/tallyway/tallylog/internal/storage/payloads"
 )
@@ -109,6 +110,11 @@ func (s *server) next() {
 		s.readBundles(m, payloads.Wholes, r, send)
 	case m.Kind == wire.RepairAsk_BUNDLE_REMAINS:
 		s.readBundles(m, payloads.Remains, r, send)
+	case m.Kind == wire.RepairAsk_LOOSE_REMAINS && len(m.Ref) == chapter.RefSize:
+		payloads.LooseRemains(l, s.cfg.Stores, chapter.RefAt(m.Ref), func(remains []byte) {
+			r.add(remains, nil)
+			send()
+		})
 	case m.Kind == wire.RepairAsk_DECISIONS && s.cfg.Decisions != nil:
 		s.cfg.Decisions(m.Height, func(decisions []*wire.Agreement) {
 			l.Post(func() {

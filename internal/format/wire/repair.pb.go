@@ -30,9 +30,10 @@ const (
 	RepairAsk_PIECE      RepairAsk_Kind = 3 // one piece of a chapter's body
 	RepairAsk_BUNDLES    RepairAsk_Kind = 4 // some bundles of a chapter
 	RepairAsk_DECISIONS  RepairAsk_Kind = 5 // an OrderDecisions from a height on; only followers ask
-	// These two are answered only with what the peer knows to be damaged.
+	// These are answered only with what the peer knows to be damaged.
 	RepairAsk_INDEX_REMAINS  RepairAsk_Kind = 6 // a range of a chapter's file, or with no length, its header and summary
 	RepairAsk_BUNDLE_REMAINS RepairAsk_Kind = 7 // as BUNDLES
+	RepairAsk_LOOSE_REMAINS  RepairAsk_Kind = 8 // one bundle that is in no chapter yet
 )
 
 // Enum value maps for RepairAsk_Kind.
@@ -46,6 +47,7 @@ var (
 		5: "DECISIONS",
 		6: "INDEX_REMAINS",
 		7: "BUNDLE_REMAINS",
+		8: "LOOSE_REMAINS",
 	}
 	RepairAsk_Kind_value = map[string]int32{
 		"OFFER":          0,
@@ -56,6 +58,7 @@ var (
 		"DECISIONS":      5,
 		"INDEX_REMAINS":  6,
 		"BUNDLE_REMAINS": 7,
+		"LOOSE_REMAINS":  8,
 	}
 )
 
@@ -97,6 +100,7 @@ type RepairAsk struct {
 	Topic         uint32                 `protobuf:"varint,6,opt,name=topic,proto3" json:"topic,omitempty"`            // for a summary or piece of that topic's extract of the chapter
 	Offset        int64                  `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        uint32                 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
+	Ref           []byte                 `protobuf:"bytes,9,opt,name=ref,proto3" json:"ref,omitempty"` // of a loose bundle
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +189,13 @@ func (x *RepairAsk) GetLength() uint32 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *RepairAsk) GetRef() []byte {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
 }
 
 // RepairAnswer heads a frame whose body is the data, or empty if the peer lacks it.
@@ -366,7 +377,7 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xdf\x02\n" +
+	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x85\x03\n" +
 	"\tRepairAsk\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tallylog.RepairAsk.KindR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
@@ -375,7 +386,8 @@ const file_repair_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05topic\x18\x06 \x01(\rR\x05topic\x12\x16\n" +
 	"\x06offset\x18\a \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\b \x01(\rR\x06length\"|\n" +
+	"\x06length\x18\b \x01(\rR\x06length\x12\x10\n" +
+	"\x03ref\x18\t \x01(\fR\x03ref\"\x8f\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -385,7 +397,8 @@ const file_repair_proto_rawDesc = "" +
 	"\aBUNDLES\x10\x04\x12\r\n" +
 	"\tDECISIONS\x10\x05\x12\x11\n" +
 	"\rINDEX_REMAINS\x10\x06\x12\x12\n" +
-	"\x0eBUNDLE_REMAINS\x10\a\"}\n" +
+	"\x0eBUNDLE_REMAINS\x10\a\x12\x11\n" +
+	"\rLOOSE_REMAINS\x10\b\"}\n" +
 	"\fRepairAnswer\x12&\n" +
 	"\x05offer\x18\x01 \x01(\v2\x10.tallylog.SignedR\x05offer\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12/\n" +

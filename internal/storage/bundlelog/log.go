@@ -83,12 +83,13 @@ type Log struct {
 
 	mu      sync.Mutex // never held during a disk call
 	loose   map[batch.Ref]Place
-	warm    map[Place][]byte // loose bundles that Open read, until a replay takes them
-	uses    map[uint64]use   // by segment
-	writing []Place          // where each unfinished write starts
-	tail    Place            // where the next write may start
-	expired uint64           // the last segment whose chapters have all gone
-	sparse  uint64           // one that only a few loose bundles keep, or 0
+	remains map[batch.Ref]Place // of those that were loose, and are damaged
+	warm    map[Place][]byte    // loose bundles that Open read, until a replay takes them
+	uses    map[uint64]use      // by segment
+	writing []Place             // where each unfinished write starts
+	tail    Place               // where the next write may start
+	expired uint64              // the last segment whose chapters have all gone
+	sparse  uint64              // one that only a few loose bundles keep, or 0
 	failed  error
 }
 
@@ -101,6 +102,7 @@ type use struct {
 
 func (l *Log) hold(ref batch.Ref, p Place) {
 	l.drop(ref)
+	delete(l.remains, ref)
 	l.loose[ref] = p
 	l.count(p, 1)
 }

@@ -31,6 +31,9 @@ func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {
 	bundle, err := l.read(p, func(stored batch.Ref) bool { return stored == ref })
 	if errors.Is(err, disk.ErrDamaged) && l.Find(ref) == p {
 		l.Discard(ref)
+		l.mu.Lock()
+		l.remains[ref] = p
+		l.mu.Unlock()
 	}
 	return bundle, err
 }

@@ -46,7 +46,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, err
 	}
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
-	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
+	l := &Log{excerpts: newTurns(), wholes: newTurns(), fs: cfg.FS, loose: map[batch.Ref]Place{}, remains: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)
@@ -106,6 +106,7 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 			}
 			if frame.Offset != end && frame.Offset != disk.RoundUp(end) {
 				l.holes++
+				l.noteRemains(seg, f, end, frame.Offset)
 			}
 			end = frame.End()
 			l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(frame.End()))}
@@ -119,6 +120,9 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 		}
 		if seg.Begun(f, end) || seg.Begun(f, disk.RoundUp(end)) {
 			l.holes++
+			if past := l.noteRemains(seg, f, end, min(end+maxSpared, seg.Size)); past > end { // so that no write destroys them
+				l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(past))}
+			}
 		}
 		if l.tail.Segment == seg.Number {
 			l.scanned = append(l.scanned, stretch{seg, from, int64(l.tail.Offset)})

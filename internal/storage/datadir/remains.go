@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -31,8 +32,13 @@ func (s *Dir) Remains(topic wire.TopicID, height uint64, offset, length int64) (
 	return b
 }
 
-// remains returns those of a filed bundle, or nil.
+// remains returns those of a bundle, or nil.
 func (s *Store) remains(n payloads.Name) []byte {
+	if p := s.log.Remains(n.Ref); p.Exists() && n.Size == payloads.SizeOnly {
+		return binary.LittleEndian.AppendUint32(nil, p.Size)
+	} else if p.Exists() && n.Size == p.Size && n.Chapter.Height == 0 {
+		return s.log.ReadUnchecked(p)
+	}
 	file, _ := s.places.fileOf(n.Chapter)
 	if file == nil || int(n.Index) >= len(file.places) {
 		return nil

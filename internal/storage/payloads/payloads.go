@@ -4,6 +4,7 @@
 package payloads
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -61,6 +62,20 @@ func Remains(names []Name) []Part {
 		parts[i].Index |= remainsBit
 	}
 	return parts
+}
+
+// SizeOnly is a size that no bundle has. It asks for that of a loose bundle's remains, since no chapter says it.
+const SizeOnly = 4
+
+// LooseRemains gives done a copy of a loose bundle that a store knows to be damaged, or nil. Call it on l, where done runs.
+func LooseRemains(l loop.Loop, stores Reader, ref batch.Ref, done func([]byte)) {
+	stores.Read(l, Remains([]Name{{Ref: ref, Size: SizeOnly}}), func(size [][]byte) {
+		if len(size[0]) != SizeOnly {
+			done(nil)
+			return
+		}
+		stores.Read(l, Remains([]Name{{Ref: ref, Size: binary.LittleEndian.Uint32(size[0])}}), func(found [][]byte) { done(found[0]) })
+	})
 }
 
 // RemainsOf returns the name that Remains was given, if the part came from there.

@@ -30,8 +30,8 @@ const (
 	MaxBody = 64 << 20
 
 	tagSize = 8
-	// maxGap is how far past a frame Scan looks for the next.
-	maxGap = 32 << 20
+	// MaxGap is how far past a frame Scan looks for the next.
+	MaxGap = 32 << 20
 	// A scan's reads double in size between these, for as long as they find frames.
 	scanStep, maxScanStep = 256 << 10, 8 << 20
 )
@@ -70,6 +70,17 @@ func (s Segment) Begun(f io.ReaderAt, offset int64) bool {
 	return le.Uint64(w.from(offset, tagSize)) == s.tag
 }
 
+// Claimed returns what the header at an offset says: the length of its body, and that body's first bytes. They are nil if there is no such header.
+func (s Segment) Claimed(f io.ReaderAt, offset int64, first int) (length int64, start []byte) {
+	w := openWindow(f, offset+Overhead+int64(first))
+	defer w.close()
+	b := w.from(offset, Overhead+int64(first))
+	if length = int64(le.Uint32(b[tagSize:])); le.Uint64(b) != s.tag || length <= int64(first) || length > min(MaxBody, s.Size-offset-Overhead) {
+		return 0, nil
+	}
+	return length, bytes.Clone(b[Overhead:][:first])
+}
+
 // Frame is a sound frame's place and body.
 type Frame struct {
 	Offset int64
@@ -86,7 +97,7 @@ func (s Segment) Scan(f io.ReaderAt, from, to int64) iter.Seq2[Frame, error] {
 		w := openWindow(f, to)
 		defer w.close()
 		tag := le.AppendUint64(nil, s.tag)
-		for at, last := from, from; at+Overhead <= to && at-last < maxGap && w.err == nil; {
+		for at, last := from, from; at+Overhead <= to && at-last < MaxGap && w.err == nil; {
 			ahead := w.from(at, Overhead)
 			if skip := bytes.Index(ahead, tag); skip != 0 {
 				if skip < 0 {

@@ -20,6 +20,20 @@ At first a damaged bundle counted as dead, so compaction could free it before th
 
 **What it does not cover.** A copy on a disk that is too full to mend anything. Two copies alone, with more than eight alternating faults, are not mixed either.
 
+## The same in a bundle that is in no chapter yet
+
+**How it showed.** If all brokers restarted, such a bundle stopped the cluster until a recovery gave up its block and all later ones.
+
+**Cause.** A start passed over damaged frames, and wrote over any at the log's end. And remains could be asked for only by their place in a chapter.
+
+**Fix.** A start notes each damaged frame by its label, and writes after it. A broker whose execution has waited two seconds for a bundle asks every peer for its remains by that name, and splices them as above.
+
+**Tests.** `TestABundleThatIsInNoChapterYetIsSplicedToo`, which was marked, and `TestSuchABundleIsSplicedFromStoresThatHaveEachStartedAlone`.
+
+**Cost.** A frame that a power loss tore keeps its space, and `inspect` names it until the next checkpoint. Bundles are spliced one at a time, a few seconds apart.
+
+**What it does not cover.** A copy whose frame is damaged in its first 65 bytes is not found.
+
 ## A chapter that is lost everywhere
 
 **How it showed.** Its events could be neither read nor voted lost, so groups, backups and retention stopped there.
@@ -44,7 +58,6 @@ No fix of these was built.
 
 | What happens | Marked test | What a fix would take |
 |---|---|---|
-| A bundle that is in no chapter yet is not spliced, if all its copies are damaged and all brokers restart | `TestABundleThatIsInNoChapterYetIsSplicedToo` | Finding damaged frames at a start, and asking for remains by their refs |
 | At most 6,000 ranges can be voted lost, and a lost chapter takes one for each lane that grew in it | `TestAnyNumberOfRangesCanBeVotedLost` | A list outside the configuration, which every proposal, checkpoint and archive's head carries whole |
 | After a restore from one backup, an extract of earlier rules with lost events stays at that broker | `TestAnEarlierRulesExtractWithLostEventsSpreadsFromTheOnlyBackup` | A second vote, on its hash. Running hashes prove its events, but not their heights or signatures, so a liar that claimed the only copy could forge those |
 

@@ -107,10 +107,15 @@ func (in *Intake) tendSeeker() {
 		k.gained = now
 	}
 	var stuck uint64
+	var awaited *batch.Ref
 	if height, settled := in.gathered(); settled && height < in.decided {
 		stuck = height + 1
+		if wants := in.backlog.firstWants(); len(wants) > 0 {
+			awaited = &wants[0]
+		}
 	}
 	in.stuckAt.Store(stuck)
+	in.stuckOn.Store(awaited)
 	if now.Sub(k.surveyed) > seekFor {
 		for _, ref := range slices.SortedFunc(maps.Keys(k.sought), batch.Ref.Compare) {
 			if delete(k.sought, ref); in.backlog.wanted[ref] == nil {
@@ -122,6 +127,18 @@ func (in *Intake) tendSeeker() {
 
 // StuckAt returns a decided block with a bundle that has long been sought at every store and peer, or 0.
 func (in *Intake) StuckAt() uint64 { return in.stuckAt.Load() }
+
+// Awaited returns the first such bundle, or nil.
+func (in *Intake) Awaited() *batch.Ref { return in.stuckOn.Load() }
+
+// Supply takes a whole, verified bundle that Awaited has named.
+func (in *Intake) Supply(b *batch.Bundle) {
+	in.cfg.Loop.Post(func() {
+		if in.backlog.wants(b.Ref) {
+			in.arrived(payloads.Own, b)
+		}
+	})
+}
 
 // Limit is that of order.Bundles.
 func (in *Intake) Limit(l loop.Loop, height uint64, done func(passed uint64)) {

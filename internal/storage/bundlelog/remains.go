@@ -1,0 +1,34 @@
+package bundlelog
+
+import (
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/storage/chapter"
+	"github.com/tallyway/tallylog/internal/storage/segment"
+)
+
+// maxSpared bounds the damaged frames at the log's end that new ones do not overwrite. A scan must find those beyond them.
+const maxSpared = segment.MaxGap / 2
+
+// noteRemains follows the damaged frames between two offsets by their headers, and returns where the last ends.
+func (l *Log) noteRemains(seg segment.Segment, f disk.File, end, to int64) int64 {
+	for at := end; ; {
+		length, label := seg.Claimed(f, at, labelSize)
+		if label != nil && at+segment.Overhead+length <= to {
+			l.remains[chapter.RefAt(label[1:])] = Place{seg.Number, uint32(at), uint32(length - labelSize)}
+			end = at + segment.Overhead + length
+			at = end
+		} else if at < disk.RoundUp(at) {
+			at = disk.RoundUp(at)
+		} else {
+			return end
+		}
+	}
+}
+
+// Remains returns where a loose bundle was found damaged, or the zero Place. It does not block.
+func (l *Log) Remains(ref batch.Ref) Place {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.remains[ref]
+}
