@@ -85,27 +85,34 @@ func (b backups) verify(ctx context.Context) error {
 
 // Restore writes a bucket's backup into a folder that it makes, and returns once that is durable. The backup must be signed for a member that the caller names.
 func Restore(ctx context.Context, b bucket.Bucket, chain *identity.Chain, member wire.MemberID, path string, progress func(done, total uint64)) error {
-	temp, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	temp := filepath.Clean(path) + partialSuffix
+	dir, err := disk.OpenDir(temp) // whose lock shows that any earlier run has ended
 	if err != nil {
 		return err
 	}
-	dir, err := disk.OpenDir(temp)
-	if err == nil {
-		err = errors.Join(backupsIn(b, chain).restore(ctx, member, dir, progress), dir.Close())
-	}
-	if err == nil {
+	if err = backupsIn(b, chain).restore(ctx, member, dir, progress); err == nil {
 		err = os.Rename(temp, path)
 	}
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(temp))
+		return errors.Join(err, os.RemoveAll(temp), dir.Close())
 	}
-	return disk.SyncName(path)
+	return errors.Join(disk.SyncName(path), dir.Close())
 }
 
-// restore fills an empty folder. If the backup is replaced meanwhile, it fetches only what has changed.
+// partialSuffix names the folder that is being filled. It is the same for each run, so that a killed one's takes no room from the next.
+const partialSuffix = ".partial-restore"
+
+// restore fills a folder, in place of any files that it has. If the backup is replaced meanwhile, it fetches only what has changed.
 func (b backups) restore(ctx context.Context, member wire.MemberID, dir disk.FS, progress func(done, total uint64)) error {
 	r := restoration{dir, map[string][]string{}}
-	err := b.follow(ctx, func(list backupList) error {
+	left, err := dir.List()
+	for _, name := range left {
+		err = errors.Join(err, dir.Remove(name))
+	}
+	if err != nil {
+		return err
+	}
+	err = b.follow(ctx, func(list backupList) error {
 		if list.signer != member {
 			return fmt.Errorf("the backup was stored by %s: give that as --archived-by if you trust it", b.chain.Cluster().Member(list.signer).GetName())
 		} else if !list.current {

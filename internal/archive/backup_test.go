@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/archive/bucket"
@@ -89,6 +91,57 @@ func TestABackupComesBackWholeOrNotAtAll(t *testing.T) {
 	if wantError(t, restore(0, "damaged"), b.pieces()[0]); func() int { all, _ := os.ReadDir(dir); return len(all) }() != 1 {
 		t.Error("part of a backup is left")
 	}
+}
+
+func TestARestoreRemovesWhatAKilledOneLeftAndSparesOneThatRuns(t *testing.T) {
+	t.Parallel()
+	c, b, dir := newCluster(t, 1), newMemory(), t.TempDir()
+	must(t, c.upload(b, stagedAt(1)))
+	killed := t.TempDir()
+	must(t, Restore(t.Context(), b, c.chain(), 0, filepath.Join(dir, "data"), func(done, total uint64) {
+		if done == total {
+			must(t, os.CopyFS(killed, os.DirFS(dir)))
+			if Restore(t.Context(), b, c.chain(), 0, filepath.Join(dir, "data"), func(_, _ uint64) {}) == nil {
+				t.Error("two runs fill one folder")
+			}
+		}
+	}))
+	must(t, errors.Join(c.upload(b, stagedAt(2)), Restore(t.Context(), b, c.chain(), 0, filepath.Join(killed, "data"), func(_, _ uint64) {})))
+	if left, _ := filepath.Glob(killed + "/*/*"); len(left) != len(stagedAt(2).files) {
+		t.Errorf("it leaves %v", left)
+	}
+}
+
+// sending notes the names that are put.
+type sending struct {
+	bucket.Bucket
+	names sync.Map
+}
+
+func (s *sending) Put(ctx context.Context, name string, data []byte) error {
+	s.names.Store(name, nil)
+	return s.Bucket.Put(ctx, name, data)
+}
+
+func TestAnUploadThatWasCutOffGoesOnWithoutSendingAnyPieceAgain(t *testing.T) {
+	inMadeUpTime(t, func(c *cluster) {
+		before := newMemory()
+		for height := 1; height <= 2; height++ {
+			cutAtEachRequest(before, func(w *tripwire) {
+				_ = c.upload(w, stagedAt(height))
+				there, next := w.pieces(), &sending{Bucket: w.memory}
+				if must(c, c.upload(next, stagedAt(height))); c.heightIn(next) != height {
+					c.Fatalf("the bucket has backup %d, not %d", c.heightIn(next), height)
+				}
+				for _, name := range there {
+					if _, again := next.names.Load(name); again {
+						c.Fatalf("%s is sent again", name)
+					}
+				}
+			})
+			must(c, c.upload(before, stagedAt(height)))
+		}
+	})
 }
 
 func (m *memory) pieces() []string {
