@@ -85,6 +85,20 @@ func TestUnderTheFifthRulesStepsGoAtTheirAgeAndNotAtAJumpOfClocks(t *testing.T) 
 	})
 }
 
+func TestUnderTheFifthRulesNoStepGoesThatAGroupMayReplay(t *testing.T) {
+	madeup.Test(t, func(t *testing.T) {
+		const age = 10 * time.Second
+		c := dialAll(t, serveFoundedWithClocks(t, identity.FifthRules, new(atomic.Int64)))
+		r := newArchiveRig(t, c)
+		replay := tallylog.CreateGroup(tallylog.GroupConfig{Name: "replay", Topic: tallytest.Topic, Members: []string{"*"}}, []uint64{0, 0})
+		must(t, errorOf(c.Admin().Propose(t.Context(), "", archiveFor(age, "*"), briefRetention, replay)))
+		r.addSteps(c, 1)
+		if r.catchUpFor(c, 3*age); r.verify().Events != 40 {
+			t.Errorf("it has %+v", r.verify())
+		}
+	})
+}
+
 func TestAnIdleOrUnlistedTopicsLastStepsGoAtTheirAge(t *testing.T) {
 	for name, members := range map[string][]string{"idle": {"bank-0"}, "unlisted": {}} {
 		madeup.Run(t, name, func(t *testing.T) {

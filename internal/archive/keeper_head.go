@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/archive/bucket"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
@@ -122,7 +123,7 @@ func (k *keeper) votedAge(ctx context.Context, age int64) int64 {
 // It stops at the first that a group has yet to replay.
 func (k *keeper) expire(ctx context.Context, age int64, now *wire.TopicRetention) error {
 	t, h := k.draft, k.draft.head
-	if age == 0 || h.First == h.End || h.Attested == nil {
+	if age == 0 || h.First == h.End || h.Attested == nil || t.mayBeReplayedUnseen() {
 		return nil
 	}
 	steady := t.dates
@@ -159,6 +160,12 @@ func (k *keeper) expire(ctx context.Context, age int64, now *wire.TopicRetention
 		return nil
 	}
 	return err
+}
+
+// mayBeReplayedUnseen is for the fifth rules, which do not say what groups need. Only one that was given a start can be in an archive.
+func (t *Topic) mayBeReplayedUnseen() bool {
+	return t.Cluster.Rules() < identity.SixthRules &&
+		slices.ContainsFunc(t.Cluster.Config.Groups, func(g *wire.Group) bool { return g.Topic == t.Config.Id && len(g.Start) > 0 })
 }
 
 // publish has the draft attested, stores it, and claims it.

@@ -23,6 +23,9 @@ import (
 // A head stands for reopenAfter even though reads under it fail, and for headLife at most, since the archive's start moves too.
 const reopenAfter, headLife = time.Second, time.Minute
 
+// StartLife is how old an answer can be that says where an expiring archive begins.
+const StartLife = reopenAfter
+
 var errBehind = errors.New("the archive has not yet come so far")
 
 type topic struct {
@@ -90,7 +93,7 @@ func (a *Archive) head(ctx context.Context, b *blocks, id wire.TopicID) (*head, 
 
 // mayStartLater reports whether the archive's first steps may have expired by some moment.
 func (h *head) mayStartLater(at time.Time) bool {
-	return h.Config.ArchiveAge > 0 && at.Sub(h.opened) > reopenAfter
+	return h.Config.ArchiveAge > 0 && at.Sub(h.opened) > StartLife
 }
 
 // starts returns each lane's first offset, unless another archive should have earlier ones.

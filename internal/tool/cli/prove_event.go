@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/archive/replay"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/tool/operator"
 )
@@ -92,6 +96,8 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 	trimmed := !at.hasOffset && at.since.IsZero() && slices.ContainsFunc(ranges, func(l tallylog.LaneRange) bool { return l.Start > 0 })
 	if client, live := c.(*tallylog.Client); trimmed && live && operator.Archived(client, name) {
 		return at.searchArchived(ctx, client, span, len(ranges))
+	} else if trimmed {
+		return at.noteUnsearched(at.search(ctx, c, span))
 	}
 	asked := *at
 	err = at.search(ctx, c, span)
@@ -106,31 +112,43 @@ func (at *eventPlace) find(ctx context.Context, c eventSource, name string) erro
 			return nil
 		}
 	}
-	if trimmed {
-		const unsearched = "events that retention has removed were not searched"
-		if errors.Is(err, errNoSuchEvent) {
-			return fmt.Errorf("%w; %s", err, unsearched)
-		} else if err == nil {
-			note("offset %d of lane %d is the only kept event with that key; %s", at.offset, at.lane, unsearched)
-		}
+	return err
+}
+
+// noteUnsearched takes the outcome of a search that began after events which are gone.
+func (at *eventPlace) noteUnsearched(err error) error {
+	const unsearched = "events that retention has removed were not searched"
+	if errors.Is(err, errNoSuchEvent) {
+		return fmt.Errorf("%w; %s", err, unsearched)
+	} else if err == nil {
+		note("offset %d of lane %d is the only kept event with that key; %s", at.offset, at.lane, unsearched)
 	}
 	return err
 }
 
 // searchArchived is search from the oldest archived events on, since a key's only kept event may not be its only one.
+// It begins again if those expire under it.
 func (at *eventPlace) searchArchived(ctx context.Context, c *tallylog.Client, span tallylog.Span, lanes int) error {
-	// If brokers cannot tell where the archives begin, only a lane that they serve whole can be searched.
-	oldest, err := operator.OldestOffsets(ctx, c, span.Topic)
-	if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
-		return fmt.Errorf("searching the brokers' archives, which --since leaves out: %w", err)
+	for tried := []uint64{math.MaxUint64}; ; time.Sleep(replay.StartLife) {
+		// If brokers cannot tell where the archives begin, only a lane that they serve whole can be searched.
+		oldest, err := operator.OldestOffsets(ctx, c, span.Topic)
+		if err != nil && !errors.Is(err, tallylog.ErrTrimmed) {
+			return fmt.Errorf("searching the brokers' archives, which --since leaves out: %w", err)
+		}
+		for number := range lanes {
+			span.From[number] = lane.At(oldest, number)
+		}
+		switch err = at.search(ctx, c, span); {
+		case errors.Is(err, tallylog.ErrTrimmed) && slices.Equal(oldest, tried):
+			return fmt.Errorf("%w; an archive that too few brokers read may have events with that key, so give --since or --offset", err)
+		case errors.Is(err, tallylog.ErrTrimmed):
+			tried = oldest
+		case cmp.Or(oldest...) > 0:
+			return at.noteUnsearched(err)
+		default:
+			return err
+		}
 	}
-	for number := range lanes {
-		span.From[number] = lane.At(oldest, number)
-	}
-	if err = at.search(ctx, c, span); errors.Is(err, tallylog.ErrTrimmed) {
-		return fmt.Errorf("%w; an archive that too few brokers read may have events with that key, so give --since or --offset", err)
-	}
-	return err
 }
 
 var errNoSuchEvent = errors.New("found no such event")

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -20,8 +19,7 @@ func OldestOffsets(ctx context.Context, client *tallylog.Client, name string) ([
 	c := blocking.Of(client)
 	o, err := c.CurrentOutline(ctx, name)
 	info := o.Lanes.GetTopic()
-	begun := func(s *wire.ArchiveStanding) bool { return s.Claim != nil || s.From < o.Lanes.Floor }
-	if err != nil || !slices.ContainsFunc(info.GetRetention().GetArchives(), begun) {
+	if err != nil || !o.Archived() {
 		return info.GetStarts(), err
 	}
 	q := &wire.OffsetsQuery{Topic: o.Topic.Id, Archived: true, Exact: true}

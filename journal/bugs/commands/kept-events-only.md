@@ -12,4 +12,6 @@
 
 **Cost.** On an archived topic, `--key` alone reads the key's lanes from the archive's start, so a long one needs `--since`. Where archives are only read offline, it needs that always, and `--offset -N` fails for a lane that keeps fewer than N. Brokers of the fifth release answer for their own archive, even if it is a shorter one.
 
+**Two bugs that this caused.** An independent tester of the fix (a model) found both. The client did not ask while no listed archive had claimed anything, so it hid an archive that had just been listed again. It now always asks, which `until-in-archive` shows. And a search failed if `archive_age` passed its start meanwhile. It now begins again, which only that tester's run shows.
+
 **Found by** an independent tester of reads (a model), on real processes.
