@@ -10,4 +10,6 @@ This belongs to row T12 of the list of known faults.
 
 **Test.** `TestPlantedBugs/many-keys-replaced-at-once`, with `-planted 3000`, failed before the change.
 
+**A second case.** `chapter-filed-before-its-checkpoint` no longer compiled, since it named a variable that had moved. It does now, and seed 7 catches it.
+
 **Found by** the model that ran the long checks.
