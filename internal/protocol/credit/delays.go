@@ -29,6 +29,7 @@ type memberDelays struct {
 	since   time.Duration // that tick
 	least   time.Duration // of those means, in this span
 	earlier time.Duration // and in the one before
+	shown   time.Duration // by a probe since that tick, so the next counts as the latest did
 }
 
 // current returns the latest delay, or 0 if it is over a trip old, as an idle member's mostly is.
@@ -55,9 +56,16 @@ func (d *delays) forget(shown time.Duration) {
 	for _, m := range d.members.All() {
 		if m.current() > 0 {
 			m.earlier, m.least = m.latest, m.latest
-		} else if least := min(m.latest, shown); least > min(m.least, m.earlier) {
-			m.earlier, m.least = least, least
+		} else {
+			m.raise(shown)
+			m.shown = shown
 		}
+	}
+}
+
+func (m *memberDelays) raise(shown time.Duration) {
+	if least := min(m.latest, shown); least > min(m.least, m.earlier) {
+		m.earlier, m.least = least, least
 	}
 }
 
@@ -66,6 +74,8 @@ func (d *delays) tick() {
 		if m.since += TickEvery; m.count > 0 {
 			m.latest, m.sum, m.count, m.since = m.sum/time.Duration(m.count), 0, 0, 0
 			m.least, m.earlier = min(cmp.Or(m.least, m.latest), m.latest), cmp.Or(m.earlier, m.latest)
+			m.raise(m.shown)
+			m.shown = 0
 		}
 		if d.calm >= forgetAfter {
 			m.earlier, m.least = m.least, m.latest

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,11 @@ func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longe
 
 // runChanging is runSpaced for a cluster that may change at each step.
 func (m model) runChanging(length, blockGap time.Duration, change func(m *model, now time.Duration)) (rates []float64, longest, latest time.Duration) {
+	return m.runInBlocks(length, blockGap, 0, change)
+}
+
+// runInBlocks is runChanging, but after 5 s executes bundles only at an interval, if that is not zero.
+func (m model) runInBlocks(length, blockGap, interval time.Duration, change func(m *model, now time.Duration)) (rates []float64, longest, latest time.Duration) {
 	type bundle struct {
 		stream              wire.StreamID
 		number              uint64
@@ -68,13 +74,17 @@ func (m model) runChanging(length, blockGap time.Duration, change func(m *model,
 	w, start, payload := NewWindow(2), time.Unix(0, 0), make([]byte, size)
 	sent, outstanding, rates := make([]uint64, n), make([]int64, n), make([]float64, n)
 	var coming, executing []bundle
-	var linkFree, free time.Duration
+	var linkFree, free, block time.Duration
+	jitter := rand.New(rand.NewPCG(1, 1))
 	takes := func(rate float64) time.Duration { return seconds(size / (rate * mib)) }
 	for now := step; now <= length; now += step {
 		change(&m, now)
-		least := m.first
+		least, executes := m.first, now
 		if now > 5*time.Second {
-			least = m.then
+			if least = m.then; now >= block+interval/2+time.Duration(jitter.Int64N(int64(interval)+1)) {
+				block = now
+			}
+			executes = block
 		}
 		for i := range n {
 			id := wire.StreamID((i + int(now/step)) % n)
@@ -96,7 +106,7 @@ func (m model) runChanging(length, blockGap time.Duration, change func(m *model,
 				add(coming[0], now)
 			}
 		}
-		for ; len(executing) > 0 && executing[0].ends <= now; executing = executing[1:] {
+		for ; len(executing) > 0 && executing[0].ends <= executes; executing = executing[1:] {
 			b := executing[0]
 			if int(b.stream) >= n-m.hasty {
 				add(b, now-ms)
@@ -178,6 +188,22 @@ func TestAFewBusyMembersAreNotHeldBackForGoodEither(t *testing.T) {
 	for _, offered := range [][]float64{{100, idle, idle, idle, idle, idle, idle}, {100, 50, idle, idle, idle, idle, idle}, {100, 50, 25, idle, idle, idle, idle}} {
 		if rates, _ := (model{offered, 2000, 0, 20 * ms, 75 * ms, 0}).run(40 * time.Second); rates[0] < 0.9*offered[0] {
 			t.Errorf("members get %.0f of %.0f MiB a second", rates, offered)
+		}
+	}
+}
+
+// Uneven blocks make each tick's delay uneven too, and one can execute all that is in flight.
+func TestUnevenBlocksDoNotPutOffTheProbeForGood(t *testing.T) {
+	t.Parallel()
+	const idle = 0.125 / 5
+	for _, offered := range [][]float64{{45, idle, idle, idle, idle, idle, idle}, {100, 50, idle, idle, idle, idle, idle}} {
+		for _, then := range []time.Duration{30 * ms, 60 * ms, 120 * ms} {
+			for _, length := range []time.Duration{18 * time.Second, 40 * time.Second} {
+				rates, _, _ := model{offered, 2000, 0, 8 * ms, then, 0}.runInBlocks(length, 0, 50*ms, func(*model, time.Duration) {})
+				if rates[0] < 0.9*offered[0] {
+					t.Errorf("after %v with trips of %v, members get %.0f of %.0f MiB a second", length, then, rates, offered)
+				}
+			}
 		}
 	}
 }
