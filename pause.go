@@ -74,7 +74,7 @@ func changePaused(name string, lanes []int, paused bool) Change {
 				return err
 			}
 		}
-		g.Paused = lane.Set(g.Paused).With(int(topic.Lanes), lanes, paused)
+		g.Paused = lane.Set(g.Paused).With(topic, lanes, paused)
 		return nil
 	})
 }

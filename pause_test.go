@@ -85,7 +85,7 @@ func TestAGroupsOnlyMemberPausesItAlone(t *testing.T) {
 func TestToResumeALaneUndoesItsPauseThoughItWasSplitMeanwhile(t *testing.T) {
 	for _, vote := range []bool{false, true} {
 		madeup.Run(t, fmt.Sprint("vote ", vote), func(t *testing.T) {
-			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 2})
+			cluster := madeup.Cluster(t, tallytest.Config{Lanes: 3})
 			c, ctx := cluster.Client(0), t.Context()
 			applyChanges(t, cluster, tallylog.UpdateGroup(tallytest.Group, func(g *tallylog.GroupConfig) { g.Members = g.Members[:1] }))
 			pause := func(lane int) { must(t, c.Pause(ctx, tallytest.Group, lane)) }
@@ -105,15 +105,19 @@ func TestToResumeALaneUndoesItsPauseThoughItWasSplitMeanwhile(t *testing.T) {
 				}
 			}
 			pause(0)
-			applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 4))
-			applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 8))
-			wantPaused(0, 2, 4, 6)
+			pause(1)
+			applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 6))
+			applyChanges(t, cluster, tallylog.SplitTopic(tallytest.Topic, 12))
+			wantPaused(0, 1, 3, 4, 6, 7, 9, 10)
 			resume(0)
-			wantPaused()
+			wantPaused(1, 4, 7, 10)
+			pause(7)
+			resume(1)
+			wantPaused(7)
 			pause(0)
-			pause(2)
+			pause(3)
 			resume(0)
-			wantPaused(2)
+			wantPaused(3, 7)
 		})
 	}
 }

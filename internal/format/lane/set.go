@@ -13,37 +13,61 @@ type Set []byte
 // Has reports whether a lane is in the set.
 func (s Set) Has(number int) bool { return len(s) > 0 && s[number%len(s)] != 0 }
 
-// With puts some of so many lanes in, or takes them out. No numbers stand for all.
+// A lane is in a set by its own name, or only since it was split from one that is.
+const byName, asChild = 1, 2
+
+// With puts some of a topic's lanes in, or takes them out. No numbers stand for all.
 // A lane takes out with it those that are in only as its children.
-func (s Set) With(lanes int, numbers []int, in bool) Set {
-	next := make(Set, lanes)
+func (s Set) With(topic *wire.Topic, numbers []int, in bool) Set {
+	next := make(Set, topic.Lanes)
 	for number := range next {
-		named := len(numbers) == 0 || slices.Contains(numbers, number) || !in && len(s) > 1 && slices.Contains(numbers, number%len(s))
-		if named && in || !named && s.Has(number) {
-			next[number] = 1
+		switch named := len(numbers) == 0 || slices.Contains(numbers, number); {
+		case named && in:
+			next[number] = byName
+		case named || !s.Has(number):
+		case len(s) == 1 || number < len(s) && s[number] != asChild:
+			next[number] = byName
+		case in || !s.followsAny(topic, number, numbers):
+			next[number] = asChild
 		}
 	}
-	if !slices.Contains(next, 1) {
+	if slices.Max(next) == 0 {
 		return nil
-	} else if !slices.Contains(next, 0) {
+	} else if slices.Min(next) == slices.Max(next) {
 		return next[:1]
 	}
 	return next
 }
 
+// followsAny reports whether one of some lanes is a child's forebear, with none between them that is in by name.
+func (s Set) followsAny(topic *wire.Topic, child int, numbers []int) bool {
+	for _, forebear := range slices.Backward(Forebears(topic, uint32(child))) {
+		if number := int(forebear); slices.Contains(numbers, number) && s.Has(number) {
+			return true
+		} else if number < len(s) && s[number] == byName {
+			break
+		}
+	}
+	return false
+}
+
 // String is empty for no set.
 func (s Set) String() string {
-	var numbers []int
-	for number := range s {
-		if s.Has(number) {
+	var numbers, children []int
+	for number, how := range s {
+		if how == asChild {
+			children = append(children, number)
+		} else if how != 0 {
 			numbers = append(numbers, number)
 		}
 	}
-	switch len(s) {
-	case 0:
+	switch {
+	case len(s) == 0:
 		return ""
-	case len(numbers):
+	case len(s) == len(numbers):
 		return "all lanes"
+	case len(children) > 0:
+		return fmt.Sprintf("lanes %v of %d, and their children %v", numbers, len(s), children)
 	}
 	return fmt.Sprintf("lanes %v of %d", numbers, len(s))
 }

@@ -33,3 +33,7 @@ Under the sixth rules, the results of a held topic's voted groups go in until a 
 A group still waits for a vote or more disk if its results need more room than there is before they free any. `TestAGroupGoesOnThoughItsResultsOutgrowTheRoomForThem` is marked for that. A commit counts only if its results are stored, and no input may go until it is committed. So for any disk there are results, or a lane that is late enough, for which the group can go on only by dropping results, removing events early, or taking other topics' room. To wait loses nothing, and to refuse would only end the workers as well.
 
 An independent reviewer (a model) broke this: on paper, a group's vote could bound its results for each event, and a topic could be held back as soon as its waiting events' results would not fit, so that the room is there before the input is acknowledged. So it is open.
+
+That would take a new setting for every emitting group, and is untried.
+
+**Found by** models that worked on the project, in the simulator. Which of them first saw it was not recorded.

@@ -20,6 +20,10 @@ Moving the lanes is also the only thing that gets their events handled.
 
 An independent reviewer (a model) broke this: on paper, one broker's events still reach the worker, and it could pass on the others' signatures with them, so the argument holds only where no honest broker's do. So it is open.
 
+## When the worker is short of processors
+
+In the marked `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes`, a worker's timers are 4 s late for 10 s, and it loses its lanes. No fix was tried, since brokers see what they would of a worker that stalls on purpose.
+
 ## When its sources are short of processors
 
 That argument does not cover sources that know that they are late.

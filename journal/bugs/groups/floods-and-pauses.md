@@ -45,4 +45,17 @@ After [three earlier attempts](../private-topics/hostile-writer.md) on wide floo
 
 An independent reviewer (a model) broke this for the last three rows: on paper, blame could wait until f+1 other members have kept up with the very lanes that were moved, a paused worker could keep its session and get its lanes back, and commits could travel with the heartbeats that do arrive. So it is open. An independent reviewer (a model) tried stated speeds and slowing the writer for the first row, and found no fix.
 
+## Attempts at putting blame off
+
+Each of these spared some owners the blame for a lane that was taken. None was kept.
+
+| Who was spared | Seeds of the three that still fail |
+|---|---|
+| A lane's first owner, if the lane got over twice what it committed and was not neglected | 132 |
+| Any such owner | 132 |
+| An owner that committed over twice what f+1 members kept up with in any lane | 132 |
+| Any owner that did not neglect the lane | None |
+
+All four failed `TestAMemberThatFallsBehindWhereMostLanesAreBusyIsHeldBack`, in which 158 lanes then stalled in three minutes. That group has three members, so f+1 others can never keep up with anything, and the reviewer's rule would never blame the slow one. The reviewer's other two remedies are untried.
+
 **Found by** the models that reviewed the fifth release.

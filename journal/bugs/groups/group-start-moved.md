@@ -78,10 +78,12 @@ That is row R4 of the list of known faults, and stays open, with the marked `Tes
 
 This concerns a group that a release with the third rules or earlier began at a moved start, and that had a worker then.
 
-- **The join** was executed under those rules. Every broker must replay it to the same root, so no build can refuse it.
+- **The join** was executed under those rules. Every broker must replay it to the same root, so no build can refuse it. The marked `TestBeforeTheVoteAnOrderedJoinDoesNotBeginAGroupWhoseStartWasMoved` shows it.
 - **A start that was moved forward** passed only events that retention had already removed. No archive existed under those rules, so nothing has them, and neither waiting nor refusing brings them back. Its state is also exactly that of a sound group which has committed up to there, once the ledger of that time has gone. So a refusal would have to stop every sound group with a start too. While the ledger is whole and has no commit, workers do refuse it.
 - **A start that was moved back** to a lane's end has had its events handled, which cannot be undone. If the lane is still below the approved start, that can be seen. But to jump there would commit events that no owner received. And since a start far past the end was the way to ask for the end, a refusal would stop such groups, which skip nothing, at the vote.
 
 An independent reviewer (a model) broke this for the silence about a moved start: on paper, every group with a start from the old rules whose ledger cannot clear it could be refused until a vote confirms it, which costs sound groups one vote. So it is open. An independent reviewer (a model) tried new rules and refusal at replay for the old join and its skipped events, and found no fix.
+
+That refusal was weighed and not built. It would stop every old group with a start at the upgrade, nearly all of them sound, and bring no event back.
 
 **Found by** the models that reviewed the third release.

@@ -4,7 +4,9 @@
 
 **Cause.** A split's new lanes take over their parent's pause, and a resumption cleared only the lanes that it named.
 
-**Fix.** Under the sixth rules, a new lane notes who asked only for its parent, and resumes with that parent. A voted pause already names the number of lanes of its time, so a proposal to resume a lane now takes out its children too. A pause of all lanes still ends lane by lane. So does a voted one that another vote has changed since the split, since that vote listed the children.
+**Fix.** Under the sixth rules, a new lane notes who asked only for its parent, and resumes with that parent. A voted pause likewise marks the lanes that are in it only as children, in a way that earlier releases read as paused. A pause of all lanes still ends lane by lane.
+
+**What did not work.** At first a vote went by the number of lanes that the pause was made for. Any later vote replaced that, so a second resumption left its children paused, as an independent tester of the fix (a model) showed.
 
 **Test.** `TestToResumeALaneUndoesItsPauseThoughItWasSplitMeanwhile` fails without the fix. An earlier test had required the child to stay paused, and now requires that of the parent of a resumed child.
 
