@@ -13,14 +13,14 @@ const maxSpared = segment.MaxGap / 2
 // noteRemains follows the damaged frames between two offsets by their headers, and returns where the last ends.
 func (l *Log) noteRemains(seg segment.Segment, f disk.File, end, to int64) int64 {
 	for at := end; ; {
-		length, label := seg.Claimed(f, at, labelSize)
-		if label != nil && at+segment.Overhead+length <= to {
+		switch length, label := seg.Claimed(f, at, labelSize); {
+		case label != nil && at+segment.Overhead+length <= to:
 			l.remains[chapter.RefAt(label[1:])] = Place{seg.Number, uint32(at), uint32(length - labelSize)}
 			end = at + segment.Overhead + length
 			at = end
-		} else if at < disk.RoundUp(at) {
+		case at < disk.RoundUp(at):
 			at = disk.RoundUp(at)
-		} else {
+		default:
 			return end
 		}
 	}
