@@ -196,3 +196,15 @@ func TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit(t *
 		r.wantLane("first", "third")
 	})
 }
+
+// One kafka-go writer with a backlog sends the same.
+func TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake(t *testing.T) {
+	known.Bug(t)
+	madeup.Test(t, func(t *testing.T) {
+		r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+		r.propose(tallylog.SplitTopic(topic, 2))
+		r.dial("p").insist(produceRequest(-1, 1, -1, keyIn(1, 4)+"knows"))
+		wantOffset(t, r.beside().dial("p").produce(-1, 0, -1, keyIn(3, 4)+"another key"), -1)
+		wantOffset(t, r.dial("p").append(dated(1, produceRequest(-1, 0, -1, keyIn(1, 4)+"made since"))), -1)
+	})
+}

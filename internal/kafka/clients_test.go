@@ -222,15 +222,16 @@ func TestKafkaJSJoinsAgainAfterARestartBeforeItHandlesARecord(t *testing.T) {
 func TestKafkaJSThatCommitsAcrossARestartJoinsAgainWithoutRetrying(t *testing.T) {
 	known.Bug(t)
 	t.Parallel()
-	r, offsets := newRig(t, tallytest.Config{Lanes: 1}, quietly), make(chan int, 100)
+	var log logged
+	r, offsets := newRig(t, tallytest.Config{Lanes: 1}, log.instead), make(chan int, 100)
 	r.fill(0, tallylog.Event{})
 	p := launch(t, r.kafkaJS("commit", group), func(offset int) { offsets <- offset })
 	eventually(t, "a record comes", func() bool { return len(offsets) > 0 })
 	r.whileDown(func() {})
 	must(0, p.input.Close())(t)
 	eventually(t, "it is committed", func() bool { return r.group().Lanes[0].Committed == 1 })
-	if refusals := r.metric("errors_total"); refusals > 3 {
-		t.Errorf("%v requests were refused", refusals)
+	if refusals := log.count("as=NOT_COORDINATOR"); refusals > 1 {
+		t.Errorf("its commit was refused %d times", refusals)
 	}
 }
 

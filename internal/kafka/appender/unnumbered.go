@@ -18,7 +18,7 @@ import (
 // The cluster cannot tell that a run with no numbers was overtaken at a split, so the gateway does.
 
 var errOvertakenElsewhere = fmt.Errorf("the batch was made before a split, and its client may have sent later records of its keys on another connection. "+
-	"If this is a retry, look in the topic before sending its records again: %w", kerr.UnknownServerError)
+	"If this is a retry, look in the topic before sending its records again. Give each producer its own client.id: %w", kerr.UnknownServerError)
 
 // Sender is all that a client's connections have in common. Several clients may be one sender.
 type Sender uint64

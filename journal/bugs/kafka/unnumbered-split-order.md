@@ -18,6 +18,8 @@ This is row K7 of the list of known faults. An independent reviewer of the journ
 
 **Three more bugs in it.** It spared a batch that was dated after the first in the new lane, but kafka-go dates a record as it leaves the queue. An independent tester of clients (a model) so had up to 9,398 of 101,000 records reordered with no fault, and a few of sarama's after a broken connection. Timestamps no longer count. The same tester saw that the 65,537th key made the gateway forget the first, so for five minutes after that it now takes any key of that lane for sent. `TestAnOvertakenBatchIsRefusedWhateverItsDateAndHoweverManyKeysCameBetween` failed before, and both scripts pass. In the first, the writer's whole backlog of about 90,000 records is now refused. Lastly, a batch could be overtaken between its admission and its sending, which are now one step. That was found by reading, and has no test.
 
-**Across gateways.** Under the sixth rules, a gateway leaves a trace in the cluster before it stores a sender's first batch in a new lane. Any other gateway then refuses that sender's batches for the old count, unless their client has kept one connection to it since before the split. `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` failed before. A kafka-go writer can so have sends fail until it learns of a split, if one with its address and client id has shown that it knows at another gateway.
+**Across gateways.** Under the sixth rules, a gateway leaves a trace in the cluster before it stores a sender's first batch in a new lane. Any other gateway then refuses that sender's batches for the old count, unless their client has kept one connection to it since before the split. `TestUnnumberedBatchesThroughTwoGatewaysKeepTheirOrderAcrossASplit` failed before.
+
+**Their cost, which is open.** Producers with one address and client id can have sound sends refused until they learn of a split. With no fault, a tester (a model) had two kafka-go writers refused 441 of 4,171 records on two gateways, and 198 of 4,037 on one. On one gateway, their requests are those of one writer with a backlog. The fixes stay, since a refusal is told and a reordering is not. Going by the client's process lost on paper, since a proxy that forks would bring the reordering back. `TestAProducerThatHasYetToLearnOfASplitIsNotRefusedForANamesake` is marked.
 
 **What is open.** A connection asks for that trace once, so a client that uses two gateways at the same time can still be reordered. `TestUnnumberedBatchesThroughTwoGatewaysAtOnceKeepTheirOrderAcrossASplit` is marked. With `acks=0` a refusal would be a silent loss.
