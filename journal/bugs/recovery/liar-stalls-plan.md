@@ -16,6 +16,6 @@ This is part of row R7 of the list of known faults. The blame is fixed, and the 
 
 Take four brokers. Brokers 0 and 1 have lost their disks, 2 has an intact one that lacks the last block, and all four are named in a plan. Broker 3's account claims that block, and then nothing more comes from it. In the first run it is honest, alone has the block, which was acknowledged, and is cut off for a while. In the second it lies, and is silent for good. The others see the same in both. Only two have lost their disks, and all were heard, so in the first run nothing may be lost, and they must wait. So they wait for good in the second, and to refuse the plan is the same stall. Only the admins can agree to count broker 3 as not heard, and that is the next plan.
 
-An independent reviewer (a model) broke this: on paper, a broker could count as heard only once others hold its seal and all that its account claims, so that admins see a withholder as unheard before they sign, and a signed plan needs nothing more of it. So it is open.
+An independent reviewer (a model) broke this: on paper, a broker could count as heard only once others hold its seal and all that its account claims, so that admins see a withholder as unheard before they sign, and a signed plan needs nothing more of it. So it is open. That was not built. A seal is final, so brokers could give none before a quorum of admins had signed, and it would still take two rounds of signatures.
 
 **Found by** the model that wrote eras.

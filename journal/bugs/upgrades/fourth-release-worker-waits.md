@@ -12,6 +12,6 @@ That program is released, so only what brokers send can change. It ends a join f
 
 To let the join through would bring back [the skipped events](../groups/group-start-moved.md) for which those rules were retired. Waiting loses nothing.
 
-An independent reviewer (a model) broke this: on paper, the second answer does end the silent wait with an error about the rules, and brokers could log the true cause, so its wording is a trade-off and no impossibility. So it is open.
+An independent reviewer (a model) broke this: on paper, the second answer does end the silent wait with an error about the rules, and brokers could log the true cause, so its wording is a trade-off and no impossibility. So it is open. That was not built, since the false answer would also end every read and vote of the same client.
 
 **Found by** the model that retired the first three rules.

@@ -7,7 +7,17 @@
 
 **What failed.** The run under the race detector keeps both waits, as it had them. Without either, on a crowded machine, this build's brokers executed 5 to 13 s behind.
 With only the pacing, on four cores, one stayed unheard for a minute beside brokers of 4f05465. The detector slows only this build, so the likely cause is that the
-others set a pace which it cannot keep. That was not traced further.
+others set a pace which it cannot keep.
+
+**The slowed broker is open.** It is part of row R8 of the list of known faults. It repeated in both of two runs under the detector, on three cores and beside the fifth release, where a broker was 33 s behind after a minute. The simulator then gave one broker of four a slow core, and restarted it under load:
+
+| Times slower | Share of the core used before the restart | Blocks behind, every 10 s for a minute after it |
+|---|---|---|
+| 10 to 135 | 11% to 97% | At most 2 |
+| 150 to 250 | All | At most 65, and then at most 15 |
+| 400 | All | 72 to 726, with no trend down |
+
+So there, neither a restart nor an upgrade is the cause. A quorum sets the pace, and nothing slows it for a broker that cannot keep it. `status` names that broker, and `safe-to-stop` refuses. To wait for it would let a liar that feigns slowness set the pace, so that was not built. `TestARestartedBrokerCatchesUpOnACoreThatHasLittleToSpare` passes, and `TestABrokerWhoseCoreIsTooSlowForTheOthersPaceIsNotLeftBehind` is marked.
 
 **Test.** `rolling-upgrade.txtar`.
 
