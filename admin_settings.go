@@ -92,7 +92,7 @@ type Card struct {
 type Allowance struct {
 	// Requests include commits. A large one counts once for each 4 KiB.
 	Requests uint32 `json:"requests_per_second"`
-	// Batches is what its producers may send through any one relay, and Bytes what they may append through all.
+	// Batches and Bytes are what its producers may send through any one relay.
 	Batches   uint32 `json:"batches_per_second"`
 	Bytes     Size   `json:"bytes_per_second"`
 	Producers uint32 `json:"producers"`

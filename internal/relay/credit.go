@@ -24,6 +24,9 @@ func (m *member) grantProducers() {
 		}
 	}
 	m.grant = credit.ProducerGrant(m.window, m.maxWaiting()/2, demands)
+	if m.crowd != nil { // or one producer's batches would keep its others waiting for long
+		m.grant = min(m.grant, m.burst())
+	}
 }
 
 // nextWord returns how soon the host's producers will be told again to wait, or zero if they should not.

@@ -128,7 +128,7 @@ func (r *Relay) admitGuests() bool {
 			continue
 		}
 		ration := int(m.sends.TokensAt(now))
-		m.paused = crowded && m.crowd == nil || m.outstanding > m.window || ration < 1 || m.crowd != nil && (full || m.packs.TokensAt(now) <= 0 || r.inDebt(id))
+		m.paused = crowded && m.crowd == nil || m.outstanding > m.window || ration < 1 || m.crowd != nil && (full || m.packs.TokensAt(now) <= 0)
 		r.waiting.Ration(id, max(ration, 1))
 		r.waiting.Pause(id, m.paused)
 	}

@@ -2,14 +2,11 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/quorum"
-	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
@@ -81,14 +78,6 @@ func (m *member) follow(now time.Time, window int) {
 }
 
 func (m *member) burst() int { return int(min(maxWaiting, m.allowance.Bytes)) }
-
-// inDebt reports whether an honest broker says that a participant has passed its allowance, through any relays.
-func (r *Relay) inDebt(id wire.MemberID) bool {
-	return quorum.Count(r.brokers, func(b *broker) bool {
-		_, listed := slices.BinarySearch(b.word().GetInDebt(), uint32(id))
-		return listed
-	}) >= r.Client.Trust.Cluster().Witnesses()
-}
 
 // crowdsFull reports whether participants have their part of the stream. Brokers grant little more than is in use, so that must be
 // most of it while nobody else sends. Others have room to treble at each trip, until they have three fifths.

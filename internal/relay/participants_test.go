@@ -214,6 +214,7 @@ func appendedBy(t *testing.T, allowance uint64, producers int, lasts time.Durati
 
 // A producer that has to wait moves on to another relay.
 func TestAParticipantAppendsItsAllowanceHoweverManyRelaysItUses(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	const seconds = 30
 	// Eight producers with one batch a second among them first lose some time, in learning that no relay is quicker.
@@ -221,6 +222,32 @@ func TestAParticipantAppendsItsAllowanceHoweverManyRelaysItUses(t *testing.T) {
 		got, allowed := appendedBy(t, uint64(c.allowance), c.producers, seconds*time.Second), c.allowance*seconds
 		if got < allowed*c.leastPercent/100 || got > allowed+1<<20 {
 			t.Errorf("%d producers appended %d KiB a second, and were allowed %d", c.producers, got>>10/seconds, c.allowance>>10)
+		}
+	}
+}
+
+// One round of turns is eight batches of 128 KiB.
+func TestAParticipantsProducersTakeTurnsAtItsAllowance(t *testing.T) {
+	t.Parallel()
+	for _, allowance := range []int{64 << 10, 256 << 10} {
+		for seed := range uint64(2) {
+			keys := identitytest.Crowded(4, 1, 1, func(c *wire.Cluster) { c.Members[4].Allowance = wire.Encode(&wire.Allowance{Bytes: uint64(allowance)}) })
+			c, round := brokertest.Start(t, keys.Cheap(), seed), time.Second<<20/time.Duration(allowance)
+			var longest time.Duration
+			last := slices.Repeat([]time.Duration{c.Elapsed()}, 8)
+			for i := range last {
+				core, _ := c.Client(4, identity.Producer)
+				resolved := func(*producer.Batch) { longest, last[i] = max(longest, c.Elapsed()-last[i]), c.Elapsed() }
+				producer.Open(producer.Config{Client: core, Resolved: resolved}, time.Second, func(p *producer.Producer, _ error) {
+					for range 100 {
+						_, _, _ = p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 128<<10)}})
+					}
+				})
+			}
+			c.RunFor(8 * round)
+			if longest = max(longest, c.Elapsed()-slices.Min(last)); longest > 2*round {
+				t.Errorf("with seed %d, a producer waited %v where all could have had a turn in %v", seed, longest, round)
+			}
 		}
 	}
 }

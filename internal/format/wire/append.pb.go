@@ -548,9 +548,8 @@ type StreamStatus struct {
 	Late  bool   `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`  // that delay shows a queue
 	Store string `protobuf:"bytes,11,opt,name=store,proto3" json:"store,omitempty"` // the address of the store that the relay should use, if it is at another
 	// The connection that the relay moved from is still read, so what was sent on it need not be sent again.
-	CarryOn       bool     `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
-	Beat          int64    `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"`                          // the least that is worth having, given all members' producers
-	InDebt        []uint32 `protobuf:"varint,22,rep,packed,name=in_debt,json=inDebt,proto3" json:"in_debt,omitempty"` // the participants that have appended more than they are allowed, by rising id
+	CarryOn       bool  `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
+	Beat          int64 `protobuf:"varint,21,opt,name=beat,proto3" json:"beat,omitempty"` // the least that is worth having, given all members' producers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,13 +673,6 @@ func (x *StreamStatus) GetBeat() int64 {
 		return x.Beat
 	}
 	return 0
-}
-
-func (x *StreamStatus) GetInDebt() []uint32 {
-	if x != nil {
-		return x.InDebt
-	}
-	return nil
 }
 
 // Pull names a bundle. A broker sends it to ask, and gets it back with the bundle
@@ -817,7 +809,7 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xe9\x02\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xd0\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
@@ -832,8 +824,7 @@ const file_append_proto_rawDesc = "" +
 	" \x01(\bR\x04late\x12\x14\n" +
 	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
 	"\bcarry_on\x18\x14 \x01(\bR\acarryOn\x12\x12\n" +
-	"\x04beat\x18\x15 \x01(\x03R\x04beat\x12\x17\n" +
-	"\ain_debt\x18\x16 \x03(\rR\x06inDebtB\t\n" +
+	"\x04beat\x18\x15 \x01(\x03R\x04beatB\t\n" +
 	"\a_resend\"\x90\x01\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +

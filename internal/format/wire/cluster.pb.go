@@ -672,7 +672,7 @@ type Allowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      uint32                 `protobuf:"varint,1,opt,name=requests,proto3" json:"requests,omitempty"` // a second
 	Batches       uint32                 `protobuf:"varint,2,opt,name=batches,proto3" json:"batches,omitempty"`   // a second, at each relay
-	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`       // a second
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`       // likewise
 	Producers     uint32                 `protobuf:"varint,4,opt,name=producers,proto3" json:"producers,omitempty"`
 	Workers       uint32                 `protobuf:"varint,5,opt,name=workers,proto3" json:"workers,omitempty"`
 	Connections   uint32                 `protobuf:"varint,6,opt,name=connections,proto3" json:"connections,omitempty"` // to each server
