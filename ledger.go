@@ -158,8 +158,10 @@ func (c *Client) scanRecords(ctx context.Context, polled *polls, filter HistoryF
 		if err == nil {
 			err = polled.check(c.conn.Core, filter.poll(kind), filter.FromHeight, identity.Position{Era: basis.Era, Height: s.present})
 		}
-		if err == nil && !polled.knows(filter.poll(kind), filter.FromHeight, basis.Era) {
-			err = c.checkSkipped(ctx, s, filter, basis.Era)
+		if err == nil {
+			if given, follows := polled.given(filter.poll(kind), filter.FromHeight, basis.Era); !follows {
+				err = c.checkSkipped(ctx, s, filter, basis.Era, given)
+			}
 		}
 		if err == nil && (s.gap == nil || s.oneEvent) {
 			basis.Height = s.query.Height

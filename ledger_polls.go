@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +34,7 @@ type poll struct {
 type pollPlace struct {
 	identity.Position        // of the highest entry given
 	last              uint64 // the height of the latest
+	lowest            uint64
 }
 
 func (f HistoryFilter) poll(kind wire.GroupRecord_Kind) poll {
@@ -49,9 +51,9 @@ func (ps *polls) gave(p poll, at identity.Position) {
 	if ps.reached == nil {
 		ps.reached = map[poll]pollPlace{}
 	}
-	place := pollPlace{at, at.Height}
+	place := pollPlace{at, at.Height, at.Height}
 	if before, polled := ps.reached[p]; polled && before.Era.ID == at.Era.ID {
-		place.Height = max(place.Height, before.Height)
+		place.Height, place.lowest = max(place.Height, before.Height), min(place.lowest, before.lowest)
 	}
 	ps.reached[p] = place
 }
@@ -78,17 +80,17 @@ func (ps *polls) justFound(group string, height uint64, era *identity.Era) bool 
 	return false
 }
 
-// knows reports whether check can judge a height by the entries that this client gave.
-func (ps *polls) knows(p poll, from uint64, era *identity.Era) bool {
+// given returns the heights of a search's entries so far, and whether one follows from them, so that check can judge it.
+func (ps *polls) given(p poll, from uint64, era *identity.Era) (place pollPlace, follows bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	_, polled := ps.reached[p]
-	return from == 0 || polled || ps.justFound(p.group, from, era)
+	place = ps.reached[p]
+	return place, from == 0 || place.lowest <= from && from <= place.Height+1 || ps.justFound(p.group, from, era)
 }
 
 // checkSkipped refuses a height of no known era if it skips an entry from after a recovery, which its caller may
 // never have seen. The filter's time vouches for those up to then.
-func (c *Client) checkSkipped(ctx context.Context, s search, filter HistoryFilter, era *identity.Era) error {
+func (c *Client) checkSkipped(ctx context.Context, s search, filter HistoryFilter, era *identity.Era, given pollPlace) error {
 	q := proto.CloneOf(s.query)
 	q.Height = min(q.Height, filter.FromHeight-1)
 	usedOnce := q.Height
@@ -103,7 +105,9 @@ func (c *Client) checkSkipped(ctx context.Context, s search, filter HistoryFilte
 	}
 	var skips bool
 	err := c.scanPages(ctx, q, func(page *wire.Attested) bool {
-		skips = len(page.Answer.Records) > 0
+		skips = slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool {
+			return r.Height < given.lowest || r.Height > given.Height
+		})
 		return !skips
 	})
 	if skips {

@@ -304,8 +304,18 @@ func TestAPollerThatRestartsAcrossARecoveryPassesNoEntryOfTheLedger(t *testing.T
 		first := commit(2)
 		time.Sleep(2 * time.Minute)
 		backup.Send(tallytest.Topic, "newer")
-		commit(3)
+		last := commit(3)
 
+		for _, earlier := range []tallylog.LedgerEntry{kept, last} {
+			c := cluster.Client(0)
+			for _, err := range c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Since: earlier.Time}) {
+				must(t, err)
+				break
+			}
+			if _, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, FromHeight: lost.Height + 1, Since: lost.Time})); !errors.Is(err, tallylog.ErrHistoryLost) {
+				t.Errorf("once it has looked at the entry of height %d, it gets %v", earlier.Height, err)
+			}
+		}
 		for _, since := range []time.Time{{}, lost.Time} {
 			if entries, err := restartAt(lost.Height+1, since); !errors.Is(err, tallylog.ErrHistoryLost) {
 				t.Errorf("after a lost entry, and since %v, it gets %d entries and %v", since, len(entries), err)
