@@ -6,7 +6,7 @@
 
 **Fix.** Only a valid draft counts. That costs an honest leader nothing.
 
-**What is left.** Hostile members can still fill their own shares of valid blocks, under any leader. A hostile one may take about three times as long over those as an honest one would. On those links the tester still had every append wait 0.45 s, where 10 to 20 ms is usual. That is open, and has no marked test.
+**What is left.** Hostile members can still fill their own shares of valid blocks, under any leader. A hostile one may take about three times as long over those as an honest one would. On those links the tester still had every append wait 0.45 s, where 10 to 20 ms is usual. That is open, and `TestALeadersOwnJunkKeepsNoOtherRequestWaitingLong` is marked, in which the usual wait is 0.3 s. A rate for each member's bytes was weighed and not built. Honest commits of wide groups can need megabytes a second, which is about all that such a leader's link can send to six followers.
 
 **Test.** `TestAnInvalidDraftBuysALeaderNoTime` fails without the fix.
 

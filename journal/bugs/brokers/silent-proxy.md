@@ -14,6 +14,6 @@ A second connection could tell the two apart, since its handshake would wait in 
 
 An independent reviewer (a model) broke this: on paper, leaving a slow connection costs lanes only because brokers take a hang-up for death, so a caller could dial again before it closes the old one, and the rate of signs is only a cost. So it is open.
 
-**Tests.** `TestBothEndsNoticeAMiddleboxThatPassesNothing` holds callers to the 10 and 35 s.
+**Tests.** `TestBothEndsNoticeAMiddleboxThatPassesNothing` holds callers to the 10 and 35 s. `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` and `TestAnIdleCallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` are marked.
 
 **Found by** the model that was fixing [a silent link between stores](cut-sibling.md).

@@ -45,3 +45,23 @@ This is row T4. Their sync time had been doubled to 80 ms, and is 40 again.
 `TestABacklogWaitsAtItsProducersAndMovesNone` counted the batches under way after a second, when only 13 of 160 were left, and with timely words none is. It now applies the same bounds at 0.4, 0.7 and 1 s.
 
 **Found by** the models that measured overloads.
+
+## On real processes the probe never came
+
+**How it showed.** Four unchanged brokers took 45 MB a second from one member. A seccomp filter then added 35 ms to every sync. Appends fell to about 60% of the load, and stayed there for the 22 s that were left, with or without the fixes above. With 50, 100 or 150 ms more they were back within about 7 s. The model that was checking those fixes found it.
+
+**Causes.** The model executes bundles one by one, and real brokers execute them in uneven blocks.
+
+- The wait of 10 s for a probe began again at any one tick with little in flight, as when a block had just executed it all. In a traced run that happened every 1 to 5 s.
+- A probe compared one tick's delay with another's, and those ranged from 140 to 370 ms. With only the first cause mended, two probes of three in one run took a slower trip for a queue.
+- An idle member's latest delay can date from before the change, and then kept a probe's finding from counting. That was found by reading.
+
+**Fix.** A spell of delay ends only after half a second of calm. A probe compares averages. An idle member's next delay counts as its latest does, up to the one that was probed. In three such runs the backlog was gone 9 to 14 s after syncs slowed, and with 28 ms more there was none.
+
+**Tests.** `TestUnevenBlocksDoNotPutOffTheProbeForGood` failed before, with 57% of the load after 40 s. `TestTheWholeLoadIsCarriedAgainAfterSyncsBecomeSlower` plays slower syncs on whole simulated brokers, and passed before too.
+
+**Cost.** A lasting delay beside uneven blocks is now probed every 10 s, as an even one was. No vote is needed.
+
+**What failed.** A first probe after one second removed every dip in the model. But it took a growing queue for distance, and bundles then waited 13 s in `TestACapacityThatFallsSuddenlyIsNotTakenForSlowerTrips`.
+
+**Still open.** Appends dip until the probe has come. `TestAppendsHardlyDipWhenSyncsBecomeSlower` is marked, and gets half the load through in the first 4 s. With 250 ms more, real brokers settled at 14 of 20 MB a second. That is about what one sync for each 4 MiB of bundles allows, so the window was probably not the cause.

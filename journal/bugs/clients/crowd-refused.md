@@ -11,3 +11,5 @@ This is open. It is part of row B7 of the list of known faults, and the model th
 **Test.** `TestACrowdThatOpensAtOnceOnSlowBrokersIsAdmittedInTheEnd` is marked. It charges brokers 15 s of handshakes in all, and not one of 300 producers has opened after a minute. That is harsher than a real server, which skips a caller that it has itself timed out.
 
 **Not built.** Links could wait longer after a handshake has timed out. They would have to wait some 20 s, which every client would then also do after a broker had been frozen.
+
+**Found by** the model that made the run at full size.

@@ -21,3 +21,5 @@
 **Wrong guesses.** The leeway, the spreading of parked lanes' turns, and leaving sources for being slow. First reads of 16 KiB lost no lane in 40 seeds, but the group then gained only 1.5 times its arrivals.
 
 **Test.** `TestSmallReadsShareTripsSoThatEveryLaneSoonAdvances`.
+
+**Found by** the simulator's test of overloads.

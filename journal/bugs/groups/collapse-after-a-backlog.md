@@ -107,7 +107,7 @@ A worker whose frames queue sends each source a small message for every few fram
 
 - The run at full size has not been repeated.
 - On cores that are full before any fault, a backlog can last for minutes, and [healthy workers can lose lanes](events-that-never-arrive.md#when-its-sources-are-short-of-processors).
-- Hostile owners keep lanes for as long as lateness is shared, and honest workers then inherit lanes that are 30 s old. So the lab's "rogues were not contained within 15s" fails on full cores.
+- Hostile owners keep lanes for as long as lateness is shared, and honest workers then inherit lanes that are 30 s old. So the lab's "rogues were not contained within 15s" fails on full cores. `TestRoguesAreContainedInTimeOnFullCores` is marked. There the rogues have lost nearly all their lanes after 15 s, and the heirs have caught up after 19. With four times the cores, both take 6 s. No fix was tried.
 - In the worst run, quick sources were 480 MB ahead of slow ones, in events that could not yet be verified. A smaller lead would leave the processors to the sources that are waited for. That was not tried.
 - The voter opens a chapter's file once or twice for each lane's rows in it, which took about 8 µs for each copy of an event. Under 200 summaries of 4,096 lanes are cached, so a longer backlog may meet a cliff there.
 - In one run, 366 lanes went with sessions that ended by silence just after the loss of power. I did not trace that.

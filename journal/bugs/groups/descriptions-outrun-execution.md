@@ -34,4 +34,7 @@ This is row B5 of the list of known faults, which a model found by reading this 
 
 The brake may now last twice what a block takes, up to 2 s, and is let off by halves above 250 ms. A higher limit for all was not chosen: brokers that replay after a restart have a long backlog of cheap blocks, and would have held up the rest. A running average of the time between blocks failed, since it forgot the cost within each batch. `TestVeryDearBlocksDoNotOutrunExecutionEither` failed before. The cost is that more than f brokers with very slow execution or checkpoints slow agreement further.
 
-**Still open.** The brake charges nobody, so a member that makes blocks dear slows all. `TestTheMemberThatMakesBlocksDearPaysForThem` is marked. No fix was tried.
+**Still open.** The brake charges nobody, so a member that makes blocks dear slows all. `TestTheMemberThatMakesBlocksDearPaysForThem` is marked. No fix was built, and two were weighed on paper.
+
+- Each broker could time a member's requests, and leave out those of one in debt. But a leader must order what any follower forwards, or be replaced, and a hostile member has a follower of its own.
+- A rule could give each member a rate of weight. But an honest Kafka gateway can fill its member's share of every block, so any rate that binds a hostile member would slow that too.

@@ -9,3 +9,5 @@ None was lost for silence, although a broker called workers silent. The records 
 The checker reported that lane 3950 broke `fewest-moves`. It was handed over in good order between two workers of member 1, after a last call at 44.6 s and before a first at 52.8 s. That member was seen to be held back at 46 s.
 
 The checker allows such a move if the giver had two lanes more than the taker. It saw six and five, but it counts only recorded tenures. So one more lane at the giver, with no call yet, would explain the move. That is a guess. To settle it, record every grant and the cause of every loss.
+
+**Found by** the model that made the run at full size.

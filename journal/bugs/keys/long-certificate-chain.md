@@ -13,3 +13,15 @@
 **A second try** compared the rations with the largest certificates that the rules allow, and the limits on connections with the default `max_workers` and `max_producers`, by reading. Both fit. A member that raises both settings to 8,192 can reach the limit across channels. Clients and servers of 4f05465 and this build connected to each other in both directions.
 
 **Found by** the models that reviewed the third release.
+
+## A server that is nearly out of memory
+
+**Cause.** The limits allow for the largest members. Within them, one member's connections can take about 2 GiB, and its unread answers 512 MiB on each channel, where the manual asks for a server of 4 GiB. That was found by reading.
+
+**Fix.** Twice a second, a server compares what it holds with the memory of its machine, container or service. With under a quarter left, it holds each member's clients to a sixteenth, and likewise its admins and its broker. It closes the longest queues first, then waiting producers' connections, and then the newest, and refuses more.
+
+**Test.** `TestAServerThatIsNearlyOutOfMemoryHoldsEachMemberToAPart`.
+
+**Cost.** A nearly full server of 4 GiB keeps only 4,096 connections of an honest member's clients too. Fixed limits that follow the memory were not chosen, since they would refuse members that fit today. It works only on Linux, and does not see the kernel's buffers or other processes.
+
+**Still open.** While memory is not short, a member can hold as much as before, and the test of that stays marked.

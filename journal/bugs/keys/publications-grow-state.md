@@ -14,6 +14,6 @@ This is part of row S7 of the list of known faults.
 
 **Still open.** A hostile member can replace the keys of every voted topic at that rate, until it is banned. By arithmetic that is under 0.5 MB a day with ten topics, and about 8 MB with the most. An archived event may name any version, and its readers need all that version's keys, so a fix must keep old ones outside checkpoints. `TestTheKeysOfVotedTopicsDoNotGrowTheStateWithoutBound` is marked.
 
-**The rest of that row** is open: [the memory of a member's connections](long-certificate-chain.md). Each other part of a member's state has a bound, though their sum has no tighter one.
+**The rest of that row** is open: [the memory of a member's connections](long-certificate-chain.md). Each other part of a member's state has a bound, though their sum has no tighter one. Its Kafka producers can take 10 MiB of each checkpoint beside 8 MiB of results, and `TestAMembersWritersAndResultsTogetherKeepASnapshotSmall` is marked.
 
 **Found by** the model that wrote the keys for topics.
