@@ -106,3 +106,14 @@ func TestAnEpochBeginsWithAZeroByteInEveryGroup(t *testing.T) {
 		}
 	})
 }
+
+func TestAConsumerThatDroppedItsMemberIDIsRefusedAfterANamesakeThatKeptItsOwn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
+	c := r.join("kafkajs", group)
+	r.whileDown(r.remakeGroup)
+	c.wire = r.dial("kafkajs")
+	wantCode(t, c.heartbeat(), kerr.UnknownMemberID)
+	wantCode(t, c.joinAnew(), kerr.InvalidGroupID)
+	wantCode(t, r.dialFromAnotherProcess("kafkajs").joinAnew(), kerr.InvalidGroupID)
+}

@@ -85,7 +85,7 @@ func (r *Registry) admit(ctx context.Context, client *tallylog.Client, spec Spec
 			return err
 		}
 	}
-	if earlier && was == nil {
+	if earlier {
 		refused = time.Now()
 	}
 	if r.met.Add(spec.nameTrace(), refused); earlier {

@@ -55,7 +55,7 @@ type Registry struct {
 	clients *pool.Pool
 	workers sync.WaitGroup
 	formers *lru.Cache[Key, former] // by keys with no ID
-	// met has the client ids that have asked to join under each name, and when their traces last had them refused.
+	// met has the client ids that have asked to join under each name, and when each was last refused.
 	met *lru.Cache[trace.Trace, time.Time]
 
 	mu        sync.RWMutex

@@ -8,11 +8,11 @@ This is row K5 of the list of known faults. An independent reviewer of the journ
 
 **Cost.** A join takes one more round trip.
 
-**A client that drops its id** still joined as a new program would. A tester (a model) showed that of KafkaJS, which starts itself again if its gateway stays down. Under the sixth rules each consumer now leaves traces in the cluster of its client id with its group's name, and with its id. A gateway that has not met a client id, and finds only the first, refuses it until it has not asked for a minute. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` failed before.
+**A client that drops its id** still joined as a new program would. A tester (a model) showed that of KafkaJS, which starts itself again if its gateway stays down. Under the sixth rules each consumer now leaves traces in the cluster of its client id with its group's name, and with its id. A gateway that has not met a client id, and finds only the first, refuses it until it has not asked for a minute. `TestAConsumerThatDroppedItsMemberIDIsNotLedIntoAGroupThatWasMadeAgain` failed before. At first, the refusal of a namesake that had kept its id did not count, as `TestAConsumerThatDroppedItsMemberIDIsRefusedAfterANamesakeThatKeptItsOwn` showed.
 
 A join takes two blocks more, and a client id's first up to four. A program that was stopped on purpose is refused too at a new gateway, for a day, and so is another with its client id.
 
-**What is open.** A consumer that is cut off for over a minute after it was refused looks like one that was stopped. `TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain` is marked.
+**What is open.** A consumer that drops its id is still let in by a gateway that has met its client id, and has not refused that within a minute. So it is if a namesake has joined the new group. One that is cut off looks like one that was stopped. `TestAConsumerThatIsCutOffForAMinuteIsNotLedIntoAGroupThatWasMadeAgain` is marked.
 
 ## An argument that no fix can exist
 
